@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(tickwire VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Authoritative game state server with hot standbys, and its client library")
+
+option(TICKWIRE_BUILD_SERVER "Build tickwire::server beside tickwire::client" ON)
+option(TICKWIRE_BUILD_ARENA "Build the arena game and the tickwire command" ${PROJECT_IS_TOP_LEVEL})
+option(TICKWIRE_BUILD_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+option(TICKWIRE_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
+
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_CXX_VISIBILITY_PRESET hidden)
+set(CMAKE_VISIBILITY_INLINES_HIDDEN ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+include(GNUInstallDirs)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+add_subdirectory(src)
+if(TICKWIRE_BUILD_ARENA)
+  add_subdirectory(games/arena)
+endif()
+if(TICKWIRE_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+  add_subdirectory(bench)
+endif()

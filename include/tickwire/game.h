@@ -1,0 +1,125 @@
+// The server side of a game: what a studio implements, and what it may call during a tick.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tickwire/event.h"
+#include "tickwire/input.h"
+#include "tickwire/parameters.h"
+#include "tickwire/random.h"
+#include "tickwire/relevance.h"
+#include "tickwire/world.h"
+
+namespace tickwire {
+
+// Valid during one call into the Game.
+class TickContext {
+ public:
+  virtual ~TickContext() = default;
+
+  // `get_world().get_tick()` is the tick that is being produced.
+  virtual World& get_world() = 0;
+  // Seeded per match, and saved in checkpoints.
+  virtual Random& get_random() = 0;
+  // True for ticks that run late, in a batch, after a failover. The same on every replica.
+  [[nodiscard]] virtual bool is_catching_up() const = 0;
+
+  // Exceeding kMaxEventBytes or kMaxEventsPerTick ends the match with an error.
+  virtual void emit_event(EventType type, ByteSpan payload, Audience audience) = 0;
+  template <EventPayload Payload>
+  void emit(EventType type, const Payload& payload, Audience audience = {}) {
+    emit_event(type, std::as_bytes(std::span(&payload, 1)), audience);
+  }
+
+  // Returns the field as a player saw it at `time`, interpolated, or nullopt if `id` did not exist
+  // then. Requires TypeOptions::rewindable.
+  [[nodiscard]] virtual std::optional<std::int32_t> rewind(ViewTime time, ObjectId id,
+                                                           IntField field) const = 0;
+  [[nodiscard]] virtual std::optional<float> rewind(ViewTime time, ObjectId id,
+                                                    FloatField field) const = 0;
+
+  // Removes a player or spectator at the end of this tick.
+  virtual void kick(PlayerIndex player) = 0;
+  // Ends the match with this tick. The backend fetches `result`, of at most kMaxResultBytes.
+  virtual void finish(std::string result) = 0;
+};
+
+struct JoinInfo {
+  PlayerIndex player = 0;
+  std::string_view player_id;
+  std::string_view player_data;  // From the connect token, as the backend issued it.
+  bool is_spectator = false;
+};
+
+enum class LeaveReason : std::uint8_t {
+  kQuit,
+  kTimedOut,  // The grace period after a disconnect has passed.
+  kKicked,
+  kCrashedGame,  // The player's input crashed an earlier primary.
+};
+
+// One match. Every replica runs the same calls and must reach bit-identical state: read no clock,
+// file or address, and iterate over no unordered container. Within a tick the order is: seat
+// changes, backend commands, each player's inputs and commands, then `step`. An exception ends
+// this match only.
+class Game {
+ public:
+  virtual ~Game() = default;
+
+  // Populates the world of a new match. A replica that starts from a checkpoint gets `load`.
+  virtual void start(TickContext& context) = 0;
+
+  virtual void handle_join(TickContext& context, const JoinInfo& join) = 0;
+  // The seat is kept for a grace period after a disconnect.
+  virtual void handle_disconnect(TickContext& /*context*/, PlayerIndex /*player*/) {}
+  virtual void handle_reconnect(TickContext& /*context*/, PlayerIndex /*player*/) {}
+  virtual void handle_leave(TickContext& context, PlayerIndex player, LeaveReason reason) = 0;
+
+  // Called exactly once per input, in sequence order: usually once per tick and player, and more
+  // often while a backlog drains. Call the function that client prediction uses from here.
+  virtual void apply_input(TickContext& context, InputContext& input) = 0;
+  // Called for a connected player for whom this tick has no input.
+  virtual void handle_missing_input(TickContext& /*context*/, PlayerIndex /*player*/) {}
+  // `command` comes from an untrusted client, in order with its inputs.
+  virtual void handle_player_command(TickContext& /*context*/, PlayerIndex /*player*/,
+                                     ByteSpan /*command*/) {}
+  virtual void handle_backend_command(TickContext& /*context*/, std::string_view /*command*/) {}
+  // The backend has ended the match with this tick. Call `context.finish` to supply a result.
+  virtual void handle_end_request(TickContext& /*context*/) {}
+
+  virtual void step(TickContext& context) = 0;
+
+  // Appends all state that is not in the World to `output`; `load` restores it.
+  virtual void save(Bytes& /*output*/) const {}
+  virtual Status load(ByteSpan /*saved*/) { return {}; }
+};
+
+struct MatchInfo {
+  MatchParameters parameters;
+  std::size_t player_capacity = 0;
+  int tick_rate = 0;
+};
+
+struct MatchSetup {
+  std::unique_ptr<Game> game;
+  std::shared_ptr<const RelevanceRule> relevance = make_whole_world_rule();
+  std::map<TypeId, std::size_t> capacities{};  // Overrides TypeOptions::capacity.
+};
+
+struct GameDefinition {
+  std::string name;
+  // Change it with every change of the simulation. A match runs only on nodes of one build.
+  std::string build;
+  std::shared_ptr<const Schema> schema;
+  std::vector<ParameterSpec> parameters{};
+  // Called on every replica, from any thread. An error refuses the match.
+  std::function<Result<MatchSetup>(const MatchInfo&)> create_match;
+};
+
+}  // namespace tickwire

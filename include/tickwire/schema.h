@@ -1,0 +1,161 @@
+// Declares what a game replicates: object types, their fields and motion, the input and events.
+#pragma once
+
+#include <bit>
+#include <cmath>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tickwire/status.h"
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+struct TypeId {
+  std::uint8_t index = 0;
+  auto operator<=>(const TypeId&) const = default;
+};
+
+struct EventType {
+  std::uint16_t index = 0;
+  auto operator<=>(const EventType&) const = default;
+};
+
+// Every field is stored as one or more columns of 32-bit integers. This names the first.
+struct Column {
+  TypeId type;
+  std::uint8_t index = 0;
+  auto operator<=>(const Column&) const = default;
+};
+
+struct IntField : Column {};
+struct ReferenceField : Column {};
+struct BytesField : Column {
+  std::uint8_t max_size = 0;
+};
+struct FloatField : Column {
+  float precision = 0;
+
+  [[nodiscard]] std::int32_t quantize(float value) const;
+  [[nodiscard]] float dequantize(std::int32_t stored) const {
+    return precision == 0 ? std::bit_cast<float>(stored) : static_cast<float>(stored) * precision;
+  }
+};
+
+struct InputField {
+  std::uint8_t index = 0;
+};
+
+enum class FieldKind : std::uint8_t { kInt, kFloat, kReference, kBytes };
+
+// Who receives a field. Other viewers read zero.
+enum class Visibility : std::uint8_t {
+  kAll,
+  kOwner,   // The object's owner. Requires TypeOptions::has_owner.
+  kGroup,   // Viewers in the object's group. Requires TypeOptions::has_group.
+  kServer,  // No viewer; for state that only the game and the relevance rule read.
+};
+
+struct TypeOptions {
+  std::size_t capacity = 64;     // Live objects per match; MatchSetup can override it.
+  bool always_relevant = false;  // In every view, whatever the relevance rule selects.
+  bool has_owner = false;        // Enables World::set_owner.
+  bool has_group = false;        // Enables World::set_group.
+  bool can_teleport = false;     // Enables World::mark_teleported.
+  bool rewindable = false;       // Enables TickContext::rewind.
+  bool predicted_spawn = false;  // Enables InputContext::spawn. Implies `has_owner`.
+};
+
+struct FieldOptions {
+  Visibility visibility = Visibility::kAll;
+  // Written by apply_input. A difference from the server's value counts as a misprediction.
+  bool predicted = false;
+  // Integer fields: if nonzero, values wrap modulo 2^wrap_bits, as angles do.
+  int wrap_bits = 0;
+};
+
+// Each tick: velocity += acceleration, then position += velocity * numerator / denominator, in
+// stored units. The model only predicts: an object that moves otherwise costs bytes, not accuracy.
+struct MotionOptions {
+  std::int32_t numerator = 1;
+  std::int32_t denominator = 1;
+  std::int32_t acceleration = 0;
+};
+
+struct FieldInfo {
+  std::string name;
+  FieldKind kind = FieldKind::kInt;
+  FieldOptions options;
+  Column column;
+  std::uint8_t column_count = 1;
+  float precision = 0;        // kFloat.
+  std::uint8_t max_size = 0;  // kBytes.
+};
+
+struct MotionInfo {
+  Column position;
+  Column velocity;
+  MotionOptions options;
+};
+
+struct TypeInfo {
+  std::string name;
+  TypeOptions options;
+  std::vector<FieldInfo> fields;  // Includes the built-in fields below; their names start with "$".
+  std::vector<MotionInfo> motions;
+  std::vector<Column> position;  // The axes given to set_position.
+  std::size_t column_count = 0;
+  std::optional<IntField> owner_field;      // PlayerIndex + 1, or 0.
+  std::optional<IntField> group_field;      // GroupId.
+  std::optional<IntField> teleport_field;   // Counts calls of World::mark_teleported.
+  std::optional<IntField> spawn_key_field;  // Owner-only; matches a predicted spawn.
+};
+
+struct InputFieldInfo {
+  std::string name;
+  std::int32_t min = 0;
+  std::int32_t max = 0;
+};
+
+// Built once at start-up, identically by the server and the client. The add functions never fail:
+// `validate` returns the first mistake, and servers and clients refuse an invalid schema.
+class Schema {
+ public:
+  TypeId add_type(std::string name, TypeOptions options = {});
+  IntField add_int(TypeId type, std::string name, FieldOptions options = {});
+  // Values are rounded to a multiple of `precision`; 0 stores all 32 bits of the float.
+  FloatField add_float(TypeId type, std::string name, float precision, FieldOptions options = {});
+  ReferenceField add_reference(TypeId type, std::string name, FieldOptions options = {});
+  // Holds up to `max_size` bytes, at most 63.
+  BytesField add_bytes(TypeId type, std::string name, std::size_t max_size,
+                       FieldOptions options = {});
+
+  // Declares that `position` integrates `velocity`. Both are integers or quantized floats.
+  void add_motion(Column position, Column velocity, MotionOptions options = {});
+  // Names the two or three axes of an object's position, for the radius rule and for compression.
+  void set_position(std::vector<Column> axes);
+
+  // The server clamps each received value to [min, max].
+  InputField add_input(std::string name, std::int32_t min, std::int32_t max);
+  EventType add_event(std::string name);
+
+  // Returns an error that names the type and field of the first mistake.
+  Status validate() const;
+  // Covers everything that decoding depends on. Capacities are excluded: they vary by match.
+  [[nodiscard]] std::uint64_t compute_hash() const;
+
+  [[nodiscard]] const std::vector<TypeInfo>& get_types() const { return types_; }
+  [[nodiscard]] const TypeInfo& get_type(TypeId type) const { return types_[type.index]; }
+  [[nodiscard]] const std::vector<InputFieldInfo>& get_input_fields() const { return inputs_; }
+  [[nodiscard]] const std::vector<std::string>& get_event_names() const { return event_names_; }
+
+ private:
+  std::vector<TypeInfo> types_;
+  std::vector<InputFieldInfo> inputs_;
+  std::vector<std::string> event_names_;
+  Status first_error_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Checks formatting and runs clang-tidy and shellcheck, on the named files or on all tracked files.
+# With --fix as the first argument, it reformats the files first.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+format_options=(--dry-run --Werror)
+if [[ ${1:-} == --fix ]]; then
+  format_options=(-i)
+  shift
+fi
+files=("$@")
+((${#files[@]} > 0)) || mapfile -t files < <(git ls-files)
+
+# Prints the files that match the extended regular expression $1.
+select_files() { printf '%s\n' "${files[@]}" | { grep -E "$1" || true; }; }
+
+select_files '\.(c|cpp|h)$' | xargs -r clang-format-19 "${format_options[@]}"
+select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck -x
+# The asan preset compiles every source file, including the fuzz targets.
+cmake --preset asan --log-level=WARNING >/dev/null
+select_files '\.(c|cpp)$' | xargs -r -n 1 -P "$(nproc)" \
+  clang-tidy-19 -p build/asan --quiet --extra-arg=-fno-caret-diagnostics

@@ -1,0 +1,39 @@
+# shellcheck shell=bash
+# The Debian 12 packages that Tickwire needs, and a function that installs the missing ones.
+
+# shellcheck disable=SC2034
+BUILD_PACKAGES=(
+  ccache cmake etcd-server g++ mold ninja-build pkg-config
+  libbrotli-dev libcivetweb-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev libfmt-dev
+  libhwy-dev libisal-dev libsdl2-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
+  libzstd-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev
+  libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev
+)
+
+# shellcheck disable=SC2034
+TEST_PACKAGES=(
+  clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
+  git
+  shellcheck
+)
+
+# Installs those of the named packages that are missing.
+install_packages() {
+  local package missing=() sudo=()
+  for package in "$@"; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
+      missing+=("$package")
+  done
+  ((${#missing[@]} > 0)) || return 0
+  ((EUID == 0)) || sudo=(sudo)
+  echo "Installing: ${missing[*]}"
+  # etcd-server starts a system service when it is installed. Tickwire starts its own members, so
+  # the service is masked first. `systemctl unmask etcd` undoes this.
+  if [[ " ${missing[*]} " == *" etcd-server "* ]]; then
+    "${sudo[@]}" mkdir -p /etc/systemd/system
+    "${sudo[@]}" ln -sf /dev/null /etc/systemd/system/etcd.service
+  fi
+  "${sudo[@]}" apt-get update -qq
+  "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get install -y -qq --no-install-recommends "${missing[@]}"
+}

@@ -1,0 +1,44 @@
+// Noteworthy occurrences on a worker, for logs, metrics and scenario reports.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+enum class NodeEventKind : std::uint8_t {
+  kMatchStarted,
+  kMatchRefused,
+  kMatchEnded,
+  kMatchAborted,
+  kJoinRefused,
+  kTakeoverStarted,
+  kReconfigurationStarted,
+  kHandoverStarted,
+  kPrimaryChanged,      // Reported by the new primary.
+  kStandbyRemoved,      // Reported by the primary.
+  kStandbySetComplete,  // The configuration lists `standby_count` standbys again.
+  kStandbyDiverged,
+  kNoPromotableStandby,
+  kScheduleReset,
+  kGameCrashed,
+  kSnapshotRateChanged,
+};
+inline constexpr std::size_t kNodeEventKindCount =
+    static_cast<std::size_t>(NodeEventKind::kSnapshotRateChanged) + 1;
+
+// Returns the name of `kind` in snake case, such as "primary_changed".
+[[nodiscard]] std::string_view to_string(NodeEventKind kind);
+
+struct NodeEvent {
+  NodeEventKind kind = NodeEventKind::kMatchStarted;
+  TimePoint time;
+  std::string match_id;  // Empty for an event of the whole worker.
+  Term term = 0;
+  Tick tick = 0;
+  std::string detail;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,98 @@
+// One worker's share of a node: its match replicas, their clients and the control plane.
+#pragma once
+
+#include <memory>
+
+#include "common/endpoints.h"
+#include "node/control.h"
+#include "node/worker_io.h"
+#include "tickwire/game.h"
+
+namespace tickwire {
+
+class Keyring;
+
+struct WorkerOptions {
+  // `id` is random. The addresses are the advertised ones.
+  WorkerEndpoint endpoint;
+  std::size_t worker_index = 0;  // With the node's name, it identifies the worker across restarts.
+  std::shared_ptr<const Keyring> keyring;
+  Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
+  bool is_standalone = false;        // Matches get no standby.
+  bool allows_fault_injection = false;
+};
+
+struct JournalProgress {
+  // The first `durable_record_count` records that this worker appended are fsynced, without a gap.
+  std::uint64_t durable_record_count = 0;
+  // False while writes fail or the disk is short of space. Failed writes are retried, in order.
+  bool is_healthy = true;
+};
+
+struct WorkerStats {
+  // Gauges.
+  std::size_t primary_count = 0;
+  std::size_t standby_count = 0;
+  std::size_t session_count = 0;
+  std::size_t unprotected_match_count = 0;  // Primaries without a promotable standby.
+  double load = 0;                          // The measured busy share of the worker's time.
+  double spare_capacity = 0;                // The share that is left for new matches.
+  int snapshot_rate_limit = 0;
+  // Counters.
+  std::uint64_t primary_tick_count = 0;
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t empty_baseline_count = 0;  // After the client's first acknowledgement.
+  std::uint64_t malformed_datagram_count = 0;
+  std::uint64_t forged_datagram_count = 0;
+  std::uint64_t replayed_datagram_count = 0;
+};
+
+// Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
+//
+// The driver repeats: deliver what has arrived, peer datagrams first; call `run_next_task` and send
+// what it produced; wait for `get_next_deadline` or an arrival if it returned false. Client
+// datagrams need not wake the driver, but must be delivered before the next task runs.
+class Worker {
+ public:
+  // `game` and `io` must outlive the worker.
+  Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now);
+  ~Worker();
+
+  // Both may overwrite `datagram`. `receive_time` is when it reached the socket.
+  void handle_client_datagram(const Address& source, std::span<std::byte> datagram,
+                              TimePoint receive_time, TimePoint now);
+  void handle_peer_datagram(const Address& source, std::span<std::byte> datagram, TimePoint now);
+  void handle_store_response(std::uint64_t request_id, const StoreResponse& response,
+                             TimePoint now);
+  void handle_journal_progress(const JournalProgress& progress, TimePoint now);
+  // Answered exactly once, within 5 s, through WorkerIo::complete_control_request.
+  void handle_control_request(std::uint64_t request_id, ControlRequest request, TimePoint now);
+
+  // Runs the most urgent task that is due, such as one match tick. Returns false if none was due.
+  bool run_next_task(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Reports time that the driver spent not waiting. It is the measure of the worker's load.
+  void record_busy_time(Duration duration);
+
+  void set_keyring(std::shared_ptr<const Keyring> keyring);
+  // Takes no new matches, and stops when the last has ended.
+  void start_cordon(TimePoint now);
+  // Moves every replica to other nodes, and then stops.
+  void start_drain(TimePoint now);
+  // True once the worker is registered and until a drain or cordon starts.
+  [[nodiscard]] bool is_ready() const;
+  // True once a drain or cordon is complete.
+  [[nodiscard]] bool is_stopped() const;
+
+  // Call on this worker's thread when the game has crashed inside `run_next_task`, and send the
+  // output before exiting. It tells the standbys which match and player were executing.
+  void send_crash_notice();
+
+  [[nodiscard]] WorkerStats get_stats() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,47 @@
+find_package(GTest REQUIRED)
+find_package(rapidcheck REQUIRED)
+include(GoogleTest)
+
+# Adds the executable <directory>_test from the sources in tests/<directory>. Its tests carry the
+# directory's name as their label.
+function(tickwire_add_tests directory)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  if(NOT sources)
+    return()
+  endif()
+  tickwire_add_internal_executable(${directory}_test SOURCES ${sources}
+    LIBRARIES ${ARGN} GTest::gmock GTest::gtest_main rapidcheck)
+  target_compile_definitions(${directory}_test PRIVATE
+    TICKWIRE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+    TICKWIRE_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  gtest_discover_tests(${directory}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+    PROPERTIES LABELS ${directory} TIMEOUT 900)
+endfunction()
+
+tickwire_add_tests(common tickwire_common)
+tickwire_add_tests(world tickwire_world)
+tickwire_add_tests(snapshot tickwire_snapshot)
+tickwire_add_tests(transport tickwire_transport)
+tickwire_add_tests(client tickwire_client)
+tickwire_add_tests(match tickwire_match)
+tickwire_add_tests(journal tickwire_journal)
+tickwire_add_tests(replication tickwire_replication)
+tickwire_add_tests(sessions tickwire_node tickwire_client)
+tickwire_add_tests(node tickwire_scenario)
+tickwire_add_tests(runtime tickwire_runtime)
+tickwire_add_tests(scenario tickwire_scenario)
+tickwire_add_tests(arena arena_game tickwire_scenario)
+tickwire_add_tests(simulation arena_game tickwire_scenario)
+# These start real processes, so scripts/test.sh runs them apart from the others.
+tickwire_add_tests(end_to_end arena_game tickwire_cli)
+
+if(TICKWIRE_BUILD_FUZZERS)
+  file(GLOB fuzz_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cpp)
+  foreach(source IN LISTS fuzz_sources)
+    cmake_path(GET source STEM name)
+    tickwire_add_internal_executable(${name} SOURCES ${source}
+      LIBRARIES tickwire_scenario -fsanitize=fuzzer)
+    add_test(NAME ${name} COMMAND ${name} -seed=1 -max_total_time=10 -timeout=60)
+    set_tests_properties(${name} PROPERTIES LABELS fuzz)
+  endforeach()
+endif()
