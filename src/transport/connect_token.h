@@ -1,0 +1,81 @@
+// Connect tokens. A node issues one, the backend passes its text to the player, and the client
+// presents the sealed part to the match's replicas.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/serialization.h"
+#include "common/time.h"
+#include "transport/keyring.h"
+
+namespace tickwire {
+
+using TokenId = std::array<std::byte, 16>;  // Random, and not secret.
+
+inline constexpr std::size_t kMaxSealedTokenBytes = 640;
+inline constexpr std::size_t kMaxTokenAddressCount = 8;
+// How far the wall clocks of the issuing node and the checking node may differ.
+inline constexpr Duration kTokenClockTolerance = 30s;
+
+// What the issuer grants. Only nodes can read it.
+struct TokenClaims {
+  std::string match_id;
+  std::string player_id;
+  std::string player_data;
+  bool is_spectator = false;
+  std::string build;
+  std::uint64_t schema_hash = 0;
+  WallTime issue_time;
+  WallTime expiry_time;
+
+  TICKWIRE_FIELDS(match_id, player_id, player_data, is_spectator, build, schema_hash, issue_time,
+                  expiry_time)
+  bool operator==(const TokenClaims&) const = default;
+};
+
+// What the client reads from a token's text.
+struct ConnectToken {
+  std::vector<Address> addresses;  // The replicas' client addresses, the primary's first.
+  std::uint64_t schema_hash = 0;   // Lets the client report a mismatch without a round trip.
+  Secret session_secret{};
+  Bytes sealed;  // For open_connect_token. At most kMaxSealedTokenBytes.
+
+  TICKWIRE_FIELDS(addresses, schema_hash, session_secret, sealed)
+};
+
+struct OpenedToken {
+  KeyId key_id = 0;
+  TokenId token_id{};
+  TokenClaims claims;
+  Secret session_secret{};
+};
+
+// Returns the token's text: URL-safe ASCII. Fails if the claims or `addresses` exceed their limits.
+Result<std::string> issue_connect_token(const Keyring& keyring, const TokenClaims& claims,
+                                        std::span<const Address> addresses, EntropySource& entropy);
+
+// Ignores whitespace around `text`. An error never quotes the text.
+Result<ConnectToken> parse_connect_token(std::string_view text);
+
+// Authenticates and decrypts ConnectToken::sealed. Returns kInvalidArgument if it is malformed,
+// kNotFound for an unknown key id, and kUnauthenticated if it is forged. The caller checks the
+// times, the match, the build and that the token is unused.
+Result<OpenedToken> open_connect_token(const Keyring& keyring, ByteSpan sealed);
+
+enum class TokenTimeliness : std::uint8_t {
+  kValid,
+  kExpired,         // `now` is past `expiry_time + kTokenClockTolerance`.
+  kIssuedInFuture,  // The issuer's clock is ahead by more than kTokenClockTolerance.
+};
+
+[[nodiscard]] TokenTimeliness check_token_times(const TokenClaims& claims, WallTime now);
+
+// Returns a token's session secret, or nullopt if `keyring` lacks `key_id`.
+[[nodiscard]] std::optional<Secret> derive_session_secret(const Keyring& keyring, KeyId key_id,
+                                                          const TokenId& token_id);
+
+}  // namespace tickwire
