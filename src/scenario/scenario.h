@@ -1,0 +1,150 @@
+// A parsed scenario file. Members have the names, units and defaults of the file's keys, which
+// docs/scenarios.md describes.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "tickwire/link_model.h"
+#include "tickwire/parameters.h"
+
+namespace tickwire {
+
+struct ClusterSection {
+  int node_count = 4;
+  int threads_per_node = 1;
+  int nodes_per_machine = 1;
+  int zone_count = 1;
+  int standby_count = 2;
+  int etcd_member_count = 1;
+  bool pin_cores = false;
+  double link_rtt_ms = 0;
+  double link_loss_percent = 0;
+
+  [[nodiscard]] int get_machine_index(int node_index) const {
+    return node_index / nodes_per_machine;
+  }
+  [[nodiscard]] int get_zone_index(int node_index) const {
+    return get_machine_index(node_index) % zone_count;
+  }
+  [[nodiscard]] int get_machine_count() const { return get_machine_index(node_count - 1) + 1; }
+};
+
+struct MatchSection {
+  int count = 1;
+  int player_count = 64;
+  int tick_rate = 60;
+  double start_spread_s = 0;
+  double extra_tick_cost_us = 0;
+};
+
+struct PlayersSection {
+  double churn_per_minute = 0;
+  double clock_drift_ppm = 100;
+  double frame_rate = 144;
+};
+
+struct LinkSection {
+  std::string name = "default";
+  double share = 1;
+  double rtt_low_ms = 100;
+  double rtt_high_ms = 100;
+  std::string trace_file;  // Absolute. Its content is in `options.trace`.
+  LinkOptions options;     // `options.rtt_ms` is drawn per client.
+};
+
+// The actions up to kClockJump have targets.
+enum class FaultAction : std::uint8_t {
+  kKill,
+  kKillWipe,
+  kKillStale,
+  kPowerLoss,
+  kPause,
+  kIsolate,
+  kIsolateFromCluster,
+  kIsolateOutbound,
+  kIsolateInbound,
+  kIsolateFromClients,
+  kDrain,
+  kSlowDisk,
+  kDiskFull,
+  kCpuOverload,
+  kClockJump,
+  kBlackout,
+  kRebind,
+  kClientRestart,
+  kGameCrash,
+  kEventStorm,
+  kJoinStorm,
+};
+
+enum class FaultTarget : std::uint8_t {
+  kPrimary,
+  kStandby,
+  kRandomNode,
+  kRandomZone,
+  kAllNodes,
+  kEtcdLeader,
+  kEtcdAll,
+};
+
+enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHandover };
+
+[[nodiscard]] constexpr bool has_targets(FaultAction action) {
+  return action <= FaultAction::kClockJump;
+}
+// Returns the name that the file uses, such as "kill_wipe".
+[[nodiscard]] std::string_view to_string(FaultAction action);
+
+struct Fault {
+  double at_s = 10;
+  FaultAction action = FaultAction::kKill;
+  std::vector<FaultTarget> targets{FaultTarget::kPrimary};
+  double duration_s = 0;
+  double repeat_every_s = 0;
+  FaultTrigger on = FaultTrigger::kNone;
+  double offset_ms = 0;
+  double share = 1;
+  int count = 1;
+  double delay_ms = 0;
+};
+
+// One entry of [expect].
+struct Bound {
+  std::string key;
+  std::optional<double> min{};
+  std::optional<double> max{};
+};
+
+struct Scenario {
+  std::string name = "default";
+  std::uint64_t seed = 1;
+  double warmup_s = 3;
+  double duration_s = 20;
+  ClusterSection cluster;
+  MatchSection match;
+  // For the game: [world], match.relevance and match.relevance_radius_m, where the file sets them.
+  ParameterValues parameters;
+  PlayersSection players;
+  std::vector<LinkSection> links{LinkSection{}};
+  std::vector<Fault> faults;
+  std::vector<Bound> bounds;
+};
+
+// `overrides` have the form "dotted.key=value". `path` names the file in errors and anchors
+// relative paths. An error names the file, the line, the key and the allowed values.
+Result<Scenario> parse_scenario(std::string_view text, const std::filesystem::path& path,
+                                std::span<const ParameterSpec> parameter_specs,
+                                std::span<const std::string> overrides = {});
+Result<Scenario> read_scenario_file(const std::filesystem::path& path,
+                                    std::span<const ParameterSpec> parameter_specs,
+                                    std::span<const std::string> overrides = {});
+
+// Returns TOML that parse_scenario reads back as `scenario`. Omits keys that have their default.
+[[nodiscard]] std::string format_scenario(const Scenario& scenario);
+
+}  // namespace tickwire
