@@ -1,0 +1,46 @@
+// The default driver of a Client: a UDP socket and the monotonic clock.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "tickwire/client.h"
+
+namespace tickwire {
+
+// Reaches IPv4 and IPv6 servers. Not thread-safe. In each frame:
+//
+//   const TimePoint now = udp_client.receive();
+//   ... submit inputs to `udp_client.get_client()` ...
+//   udp_client.send();
+//   ... poll events and draw ...
+class UdpClient {
+ public:
+  // Opens a socket and starts connecting. Fails as Client::connect does, or with kInternal.
+  static Result<UdpClient> connect(ClientOptions options, std::string_view token);
+
+  // Disconnects, so that the seat is free at once.
+  ~UdpClient();
+  UdpClient(UdpClient&&) noexcept;
+  UdpClient& operator=(UdpClient&&) noexcept;
+
+  [[nodiscard]] Client& get_client();
+  [[nodiscard]] const Client& get_client() const;
+
+  // Hands the datagrams that have arrived to the client and runs its timers. Returns the time to
+  // pass to the client until the next call of `receive` or `send`. Does not block.
+  TimePoint receive();
+  // Sends the client's pending datagrams. Does not block.
+  void send();
+  // Blocks until a datagram arrives, an input or a timer is due, or `timeout` has passed. For
+  // programs without a frame loop.
+  void wait(Duration timeout);
+
+ private:
+  class Implementation;
+  explicit UdpClient(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickwire
