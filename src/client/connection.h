@@ -1,0 +1,113 @@
+// The client's end of the wire protocol. docs/protocol.md specifies the datagrams.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/datagram_sink.h"
+#include "tickwire/disconnect_reason.h"
+#include "tickwire/event.h"
+#include "tickwire/input.h"
+#include "transport/connect_token.h"
+#include "transport/session_info.h"
+
+namespace tickwire {
+
+struct ConnectionConfig {
+  std::shared_ptr<const Schema> schema;
+  std::string build;  // If not empty, a match of another build refuses the client.
+  Duration connect_timeout = 10s;
+};
+
+enum class ConnectionPhase : std::uint8_t { kConnecting, kConnected, kDisconnected };
+
+struct ReceivedSnapshot {
+  Tick tick = 0;
+  std::optional<Tick> baseline_tick;
+  // The state at `tick` includes every input and command of this player up to this one.
+  InputSequence last_applied_input = 0;
+  Term term = 0;
+  ByteSpan payload;  // For the decoder. Valid until the next handle_datagram.
+};
+
+struct ConnectionStats {
+  Duration round_trip_time{};  // Smoothed; 0 until it has been measured.
+  double loss_share = 0;       // Of the primary's datagrams, over about the last two seconds.
+  // The link cannot carry 20 complete snapshots per second.
+  bool is_link_too_slow = false;
+  Term term = 0;
+  Address primary_address;
+  std::size_t pending_input_count = 0;
+  // Counters. Bytes are UDP payload.
+  std::uint64_t primary_change_count = 0;
+  std::uint64_t sent_datagram_count = 0;
+  std::uint64_t sent_byte_count = 0;
+  std::uint64_t received_datagram_count = 0;
+  std::uint64_t received_byte_count = 0;
+  std::uint64_t malformed_datagram_count = 0;
+  std::uint64_t forged_datagram_count = 0;
+  std::uint64_t replayed_datagram_count = 0;
+};
+
+// Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
+//
+// In each frame: pass every datagram to `handle_datagram`, and decode and acknowledge the snapshots
+// that it returns; drain `poll_event`; submit inputs while `get_next_input_time() <= now`; and then
+// call `send_datagrams`.
+class ClientConnection {
+ public:
+  // Requires a valid `config.schema`. Does not retain `entropy`.
+  ClientConnection(ConnectionConfig config, ConnectToken token, EntropySource& entropy,
+                   TimePoint now);
+  ~ClientConnection();
+
+  // Returns the snapshot that `datagram` completes, if it is newer than every acknowledged one. An
+  // invalid datagram is counted and changes no other state. `now` is best the time of arrival.
+  std::optional<ReceivedSnapshot> handle_datagram(const Address& source, ByteSpan datagram,
+                                                  TimePoint now);
+  // Reports that the snapshot of `tick` was decoded and applied, and names the newest tick that the
+  // decoder retains as a baseline.
+  void acknowledge_snapshot(Tick tick, Tick baseline_tick);
+  // Reports that the decoder cannot use its baselines: the server then sends a full snapshot.
+  void request_full_snapshot();
+
+  // Returns the next event, exactly once and in order, also after a disconnect. While too many are
+  // waiting, the connection acknowledges no further events.
+  std::optional<Event> poll_event();
+
+  // Both return the sequence number. They fail with kFailedPrecondition unless connected as a
+  // player, and with kResourceExhausted at kMaxPendingInputCount. Each value of `input` must be
+  // within the range of its field (kInvalidArgument).
+  Result<InputSequence> submit_input(const Input& input, const ViewTime& view_time, TimePoint now);
+  // Also fails with kInvalidArgument above kMaxPlayerCommandBytes, and with kResourceExhausted
+  // above the command rate limit.
+  Result<InputSequence> submit_command(ByteSpan command, TimePoint now);
+  // Returns when the next input is due: about one tick after the previous one, adjusted so that
+  // inputs reach the server just in time. kNever while `submit_input` would fail.
+  [[nodiscard]] TimePoint get_next_input_time() const;
+  // Every input and command up to this one is applied and replicated.
+  [[nodiscard]] InputSequence get_acknowledged_input() const;
+
+  // Runs the timers and sends what is due. Cheap if nothing is.
+  void send_datagrams(DatagramSink& sink, TimePoint now);
+  // Returns the latest time for the next `send_datagrams`, or kNever once there is nothing to do.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Gives up the seat. The next `send_datagrams` tells the server, without waiting for a reply.
+  void close();
+
+  [[nodiscard]] ConnectionPhase get_phase() const;
+  [[nodiscard]] DisconnectReason get_disconnect_reason() const;
+  // Null until the client is admitted. The values are within the limits of tickwire/types.h.
+  [[nodiscard]] const SessionInfo* get_session_info() const;
+  // Returns the fractional tick whose snapshot would arrive at `now` if it met no jitter, queueing
+  // or loss. Changes smoothly, except after a step of over 250 ms. Nullopt before any snapshot.
+  [[nodiscard]] std::optional<double> estimate_arriving_tick(TimePoint now) const;
+  [[nodiscard]] ConnectionStats get_stats() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,50 @@
+// The first stop of every client datagram on a worker. It keeps no state for a client until that
+// client has answered a challenge and proved that it holds a token.
+#pragma once
+
+#include <memory>
+
+#include "node/worker_io.h"
+#include "tickwire/disconnect_reason.h"
+#include "tickwire/game.h"
+#include "transport/keyring.h"
+
+namespace tickwire {
+
+struct GatewayStats {
+  std::uint64_t malformed_datagram_count = 0;
+  std::uint64_t forged_datagram_count = 0;  // Includes unknown connection ids.
+  std::uint64_t replayed_datagram_count = 0;
+  std::uint64_t rate_limited_datagram_count = 0;
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t empty_baseline_count = 0;  // After the client's first acknowledgement.
+};
+
+struct GatewayState;
+
+// One per worker. Needs no timer. Uses the client sink, entropy, wall time and `report_event` (for
+// kJoinRefused, with the reason's name as the detail) of `io`. Not thread-safe.
+class ClientGateway {
+ public:
+  // `game` and `io` must outlive the gateway, and the gateway every MatchSessions that uses it.
+  ClientGateway(const GameDefinition& game, std::shared_ptr<const Keyring> keyring, WorkerIo& io);
+  ~ClientGateway();
+
+  // Decrypts `datagram` in place. An invalid datagram is counted and changes no other state.
+  void handle_datagram(const Address& source, std::span<std::byte> datagram, TimePoint receive_time,
+                       TimePoint now);
+
+  void set_keyring(std::shared_ptr<const Keyring> keyring);
+  // Refuses new players and spectators with `reason`, or none with kNone. A player that has a seat
+  // can always return to it.
+  void set_join_refusal(DisconnectReason reason);
+
+  // Includes the counters of every MatchSessions, past and present.
+  [[nodiscard]] const GatewayStats& get_stats() const;
+
+ private:
+  friend class MatchSessions;
+  std::unique_ptr<GatewayState> state_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,83 @@
+// The clients of one match replica. A standby has the same sessions as its primary, derived from
+// the replicated seat table, so that it can send deltas as soon as it is promoted.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "common/endpoints.h"
+#include "node/sessions/client_gateway.h"
+
+namespace tickwire {
+
+class Match;
+struct Frame;
+
+// How long a disconnected player keeps its seat.
+inline constexpr Duration kSeatGracePeriod = std::chrono::seconds(30);
+
+// Owns the tick history and the snapshot encoder. Not thread-safe.
+//
+// A primary's tick: `fill_frame`; simulate; `record_tick`; `write_hints`; send the frame;
+// `encode_snapshots`; and `release` whenever a watermark moves. A standby's tick: simulate;
+// `record_tick`; `apply_hints`.
+class MatchSessions {
+ public:
+  // Starts as a standby, records the current tick of `match`, and registers with `gateway`. Both
+  // must outlive this object. A `replica_id` must never be used for a second MatchSessions, because
+  // it is what makes the traffic keys unique.
+  MatchSessions(ClientGateway& gateway, const Match& match, ReplicaId replica_id, TimePoint now);
+  ~MatchSessions();
+
+  // Call when the match has simulated the whole log. `start_time` is the scheduled time of tick 0.
+  // Restarts the session timeouts if this replica was a standby. Call it again if `term` or
+  // `start_time` changes.
+  void become_primary(Term term, TimePoint start_time, TimePoint now);
+  // Stops sending, and drops unreleased snapshots and the inputs and joins that are in no frame.
+  void become_standby();
+  // Sets the replicas that clients keep a path to, including this one. Cheap if nothing changed.
+  void set_replicas(std::span<const ReplicaEndpoint> replicas);
+
+  // Primary: adds the seat changes and the players' inputs and commands to `frame`, whose `tick` is
+  // set to the match's next tick. The match must simulate that frame next.
+  void fill_frame(Frame& frame, TimePoint now);
+  // Call after every simulated tick, on every replica, with the frame of that tick.
+  void record_tick(const Frame& frame, TimePoint now);
+  // Primary: encodes the newest recorded tick for each client that is due, and returns their count.
+  std::size_t encode_snapshots(TimePoint now);
+  // Primary: sends the snapshots, input acknowledgements, admissions and disconnects of ticks up to
+  // `replicated_tick`, and the events of ticks up to `saved_tick`. Cheap if nothing is new.
+  void release(Tick replicated_tick, Tick saved_tick, TimePoint now);
+
+  // Primary: appends what a standby needs to continue each session; about 2 bytes per client.
+  void write_hints(Bytes& output) const;
+  // Standby: takes hints at any time. Lost, late or invalid hints cost only bytes after a failover.
+  void apply_hints(ByteSpan hints);
+
+  // Returns kNever while ticks are being released: those drive all periodic work.
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  void handle_timeout(TimePoint now);
+
+  // Limits each client to `snapshots_per_second`, which is raised to 20 if it is lower.
+  void set_snapshot_rate_limit(int snapshots_per_second);
+
+  // Refuses joins, delivers the events that `release` has reported as saved, and then disconnects
+  // each client with `reason`, kMatchEnded or kMatchAborted. Works in either role. Afterwards, only
+  // the timer functions need to be called.
+  void close(DisconnectReason reason, TimePoint now);
+  // True once every client has confirmed the `close`, or kSessionTimeout after it.
+  [[nodiscard]] bool is_closed() const;
+
+  // Standby: returns the share of sessions whose clients have had no new tick for 300 ms and say so
+  // to this replica. Returns 0 for a match without sessions.
+  [[nodiscard]] double get_probing_share(TimePoint now) const;
+  // Primary: returns the share of sessions from which a datagram arrived in the last 300 ms.
+  [[nodiscard]] double get_reachable_share(TimePoint now) const;
+  [[nodiscard]] std::size_t get_session_count() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,49 @@
+#include "tickwire/disconnect_reason.h"
+
+#include <array>
+
+namespace tickwire {
+namespace {
+
+struct ReasonText {
+  std::string_view name;
+  std::string_view description;
+};
+
+constexpr auto kReasonTexts = std::to_array<ReasonText>({
+    {"none", "The connection has not ended."},
+    {"protocol_mismatch", "The client and the server use different wire protocol versions."},
+    {"invalid_token", "The connect token is damaged, or its key is unknown to the servers."},
+    {"token_expired", "The connect token has expired."},
+    {"token_issued_in_future", "The issuer's wall clock is ahead of the server's wall clock."},
+    {"token_already_used", "The connect token has already started another session."},
+    {"schema_mismatch", "The client's schema differs from the schema of the match."},
+    {"build_mismatch", "The build of the client or the token differs from the build of the match."},
+    {"match_not_found", "No server in the connect token hosts the token's match."},
+    {"match_full", "The match has no free seat."},
+    {"overloaded", "The server is overloaded and accepts no new players."},
+    {"role_mismatch", "The player id has a seat in the other role, player or spectator."},
+    {"match_ended", "The match has ended."},
+    {"match_aborted", "The match was aborted because it could not continue."},
+    {"kicked", "The game or the backend removed the player."},
+    {"crashed_game", "An input or command of this player crashed the game."},
+    {"replaced", "A client with a newer token for this player id took over the seat."},
+    {"too_far_behind", "The client has too many unacknowledged events."},
+    {"timed_out", "No datagram arrived within the session timeout."},
+    {"connect_timed_out", "No server admitted the client within the connect timeout."},
+    {"closed_by_client", "The client closed the connection."},
+    {"protocol_error", "The server sent data that the client cannot decode."},
+});
+static_assert(kReasonTexts.size() == static_cast<std::size_t>(kLastDisconnectReason) + 1);
+
+const ReasonText& get_text(DisconnectReason reason) {
+  return kReasonTexts.at(static_cast<std::size_t>(reason));
+}
+
+}  // namespace
+
+std::string_view to_string(DisconnectReason reason) { return get_text(reason).name; }
+
+std::string_view describe_reason(DisconnectReason reason) { return get_text(reason).description; }
+
+}  // namespace tickwire

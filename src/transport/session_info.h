@@ -1,0 +1,31 @@
+// What a client learns when it is admitted, and the limits that both ends of a session share.
+#pragma once
+
+#include <vector>
+
+#include "common/serialization.h"
+#include "common/time.h"
+
+namespace tickwire {
+
+// The silence after which either end gives up a session.
+inline constexpr Duration kSessionTimeout = 10s;
+// Inputs and commands that a client has submitted and the server has not acknowledged.
+inline constexpr std::size_t kMaxPendingInputCount = 128;
+
+struct SessionInfo {
+  PlayerIndex player = 0;
+  bool is_spectator = false;
+  int tick_rate = 0;
+  std::size_t player_capacity = 0;
+  std::size_t viewer_capacity = 0;             // For WorldLayout::create.
+  std::vector<std::size_t> object_capacities;  // For WorldLayout::create.
+  InputSequence first_input = 1;
+  EventSequence first_event = 1;
+
+  TICKWIRE_FIELDS(player, is_spectator, tick_rate, player_capacity, viewer_capacity,
+                  object_capacities, first_input, first_event)
+  bool operator==(const SessionInfo&) const = default;
+};
+
+}  // namespace tickwire
