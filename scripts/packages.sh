@@ -4,7 +4,7 @@
 # shellcheck disable=SC2034
 BUILD_PACKAGES=(
   ccache cmake etcd-server g++ mold ninja-build pkg-config
-  libbrotli-dev libcivetweb-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev libfmt-dev
+  libcivetweb-dev libcli11-dev libmicrohttpd-dev libcurl4-openssl-dev libfmt-dev
   libhwy-dev libisal-dev libsdl2-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev

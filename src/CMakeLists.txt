@@ -12,7 +12,7 @@ if(TICKWIRE_BUILD_SERVER)
   tickwire_add_module(journal tickwire_match)
   tickwire_add_module(replication tickwire_journal nlohmann_json::nlohmann_json)
   tickwire_add_module(node tickwire_replication)
-  tickwire_add_module(runtime tickwire_node CURL::libcurl OpenSSL::SSL PkgConfig::httplib
+  tickwire_add_module(runtime tickwire_node CURL::libcurl PkgConfig::microhttpd
     prometheus-cpp::core spdlog::spdlog Threads::Threads tomlplusplus::tomlplusplus)
   tickwire_add_module(scenario tickwire_runtime tickwire_client)
   tickwire_add_module(cli tickwire_scenario CLI11::CLI11)

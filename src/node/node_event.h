@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/serialization.h"
 #include "tickwire/types.h"
 
 namespace tickwire {
@@ -39,6 +40,8 @@ struct NodeEvent {
   Term term = 0;
   Tick tick = 0;
   std::string detail;
+
+  TICKWIRE_FIELDS(kind, time, match_id, term, tick, detail)
 };
 
 }  // namespace tickwire

@@ -45,6 +45,11 @@ struct WorkerStats {
   std::uint64_t malformed_datagram_count = 0;
   std::uint64_t forged_datagram_count = 0;
   std::uint64_t replayed_datagram_count = 0;
+
+  TICKWIRE_FIELDS(primary_count, standby_count, session_count, unprotected_match_count, load,
+                  spare_capacity, snapshot_rate_limit, primary_tick_count, snapshot_count,
+                  empty_baseline_count, malformed_datagram_count, forged_datagram_count,
+                  replayed_datagram_count)
 };
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.

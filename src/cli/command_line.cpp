@@ -1,0 +1,51 @@
+#include "cli/command_line.h"
+
+#include <fmt/core.h>
+
+namespace tickwire {
+
+int report_status(const Status& status) {
+  if (status.is_ok()) {
+    return kExitSuccess;
+  }
+  fmt::print(stderr, "error: {}\n", status.get_message());
+  return status.get_code() == StatusCode::kInvalidArgument ? kExitBadInput : kExitFailure;
+}
+
+CommandLine::CommandLine(const Application& application)
+    : application_(application),
+      root_(fmt::format("Tickwire game state server for the game \"{}\"", application.game.name)) {
+  root_.set_version_flag("--version",
+                         fmt::format("tickwire {}, game {}, build {}", TICKWIRE_VERSION,
+                                     application.game.name, application.game.build));
+  root_.require_subcommand(0, 1);
+  root_.option_defaults()->always_capture_default();
+}
+
+CLI::App& CommandLine::get_group(const std::string& name, const std::string& description) {
+  const auto groups =
+      root_.get_subcommands([&](CLI::App* group) { return group->get_name() == name; });
+  return groups.empty() ? *root_.add_subcommand(name, description) : *groups.front();
+}
+
+CLI::App& CommandLine::add_command(CLI::App& parent, const std::string& name,
+                                   const std::string& description, Action action) {
+  return *parent.add_subcommand(name, description)->callback([this, action = std::move(action)] {
+    selected_action_ = action;
+  });
+}
+
+int CommandLine::parse_and_run(int argc, char** argv) {
+  try {
+    root_.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return root_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
+  }
+  if (!selected_action_) {
+    fmt::print(stderr, "error: a subcommand is required\n\n{}", root_.help());
+    return kExitBadInput;
+  }
+  return selected_action_();
+}
+
+}  // namespace tickwire

@@ -1,0 +1,11 @@
+// The command groups. Each function is defined in the file of the same name.
+#pragma once
+
+#include "cli/command_line.h"
+
+namespace tickwire {
+
+// The studio's own commands, from Application::extra_commands.
+void add_extra_commands(CommandLine& command_line);
+
+}  // namespace tickwire

@@ -1,0 +1,11 @@
+#include "cli/commands.h"
+
+namespace tickwire {
+
+int run_command_line(const Application& application, int argc, char** argv) {
+  CommandLine command_line(application);
+  add_extra_commands(command_line);
+  return command_line.parse_and_run(argc, argv);
+}
+
+}  // namespace tickwire

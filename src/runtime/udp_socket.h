@@ -1,0 +1,128 @@
+// Non-blocking UDP sockets that send and receive in batches. The batches own the buffers, so one
+// batch can serve any number of sockets on its thread.
+#pragma once
+
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "common/datagram_sink.h"
+#include "runtime/system.h"
+
+namespace tickwire {
+
+// An Address in the form of the socket API.
+struct SocketAddress {
+  union {
+    sockaddr_in6 ipv6{};
+    sockaddr_in ipv4;
+    sockaddr generic;
+  };
+
+  // `family` is AF_INET6, or AF_INET if `address` is an IPv4 address.
+  static SocketAddress from_address(const Address& address, int family);
+  [[nodiscard]] Address to_address() const;
+  [[nodiscard]] socklen_t get_size() const;
+};
+
+inline int get_address_family(const Address& address) {
+  return address.is_ipv4() ? AF_INET : AF_INET6;
+}
+
+class UdpSocket {
+ public:
+  // Port 0 picks a free port. "[::]" serves IPv4 too. Requests `buffer_bytes` for each direction;
+  // the kernel caps it at net.core.rmem_max and wmem_max.
+  static Result<UdpSocket> open(const Address& bind_address, int buffer_bytes = 4 << 20);
+
+  [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
+  [[nodiscard]] const Address& get_local_address() const { return local_address_; }
+
+ private:
+  FileDescriptor descriptor_;
+  Address local_address_;
+};
+
+struct ReceivedDatagram {
+  Address source;
+  std::span<std::byte> bytes;
+  TimePoint receive_time;  // When the kernel received it.
+};
+
+class ReceiveBatch {
+ public:
+  explicit ReceiveBatch(std::size_t capacity = 64);
+  ReceiveBatch(const ReceiveBatch&) = delete;
+  ReceiveBatch& operator=(const ReceiveBatch&) = delete;
+
+  // Returns what one system call reads, valid until the next call. Does not block. A datagram over
+  // kMaxDatagramBytes is cut to kMaxDatagramBytes + 1, so that its parser rejects and counts it.
+  std::span<const ReceivedDatagram> receive(const UdpSocket& socket);
+  // True if the last `receive` filled the batch, so that the socket may hold more.
+  [[nodiscard]] bool is_full() const { return datagrams_.size() == slots_.size(); }
+
+ private:
+  struct Slot {
+    SocketAddress source;
+    iovec vector{};
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
+    std::array<std::byte, kMaxDatagramBytes + 1> payload{};
+  };
+
+  void reset_header(std::size_t index);
+
+  std::vector<Slot> slots_;
+  std::vector<mmsghdr> headers_;
+  std::vector<ReceivedDatagram> datagrams_;
+};
+
+struct SendCounters {
+  std::uint64_t datagram_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t dropped_datagram_count = 0;  // Refused by the kernel, e.g. for a full buffer.
+};
+
+// Joins consecutive datagrams to one destination into one UDP GSO message, until the kernel or the
+// device first refuses GSO. Grows to the largest batch so far, and then does not allocate.
+class SendBatch final : public DatagramSink {
+ public:
+  std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override;
+
+  // Sends and removes all datagrams. Does not block.
+  void flush(const UdpSocket& socket);
+  void clear();
+
+  [[nodiscard]] bool is_empty() const { return messages_.empty(); }
+  [[nodiscard]] bool is_gso_enabled() const { return is_gso_enabled_; }
+  [[nodiscard]] const SendCounters& get_counters() const { return counters_; }
+
+ private:
+  // Datagrams of `segment_bytes` each, of which the last may be shorter.
+  struct Message {
+    Address destination;
+    std::size_t offset = 0;
+    std::size_t size = 0;
+    std::size_t segment_bytes = 0;
+    std::size_t segment_count = 0;
+  };
+  struct MessageStorage {
+    SocketAddress destination;
+    iovec vector{};
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+  };
+
+  [[nodiscard]] bool can_extend_last_message(const Address& destination, std::size_t size) const;
+  void prepare_headers(int family);
+  void handle_send_error(const UdpSocket& socket, std::size_t message_index);
+
+  Bytes payload_;
+  std::size_t payload_size_ = 0;
+  std::vector<Message> messages_;
+  std::vector<MessageStorage> storage_;
+  std::vector<mmsghdr> headers_;
+  bool is_gso_enabled_ = true;
+  SendCounters counters_;
+};
+
+}  // namespace tickwire
