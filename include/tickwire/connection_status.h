@@ -19,29 +19,38 @@ enum class ConnectionState : std::uint8_t {
 // The values are sent on the wire and mirrored in the C API, so they may only be appended.
 enum class DisconnectReason : std::uint8_t {
   kNone,
-  kClientQuit,
-  kConnectTimedOut,
-  kTimedOut,
+  // Refusals.
+  kProtocolMismatch,
+  kInvalidToken,
   kTokenExpired,
-  kTokenInvalid,
+  kTokenIssuedInFuture,
   kTokenAlreadyUsed,
-  kClockSkew,  // The token's issuer and the match's node disagree about the time.
-  kVersionMismatch,
+  kSchemaMismatch,
+  kBuildMismatch,
   kMatchNotFound,
   kMatchFull,
-  kServerOverloaded,
-  kReplaced,  // The same player connected again with a newer token.
-  kKicked,
-  kCrashedGame,
-  kTooFarBehind,  // The client did not take its events.
+  kOverloaded,
+  kRoleMismatch,
+  // Ends of a session that the server reports.
   kMatchEnded,
   kMatchAborted,
+  kKicked,
+  kCrashedGame,
+  kReplaced,
+  kTooFarBehind,
+  kTimedOut,
+  // Ends that the client decides.
+  kConnectTimedOut,
+  kClosedByClient,
   kProtocolError,
 };
+inline constexpr DisconnectReason kLastDisconnectReason = DisconnectReason::kProtocolError;
 
 // These return the name in snake case, such as "match_full".
 [[nodiscard]] std::string_view to_string(ConnectionState state);
 [[nodiscard]] std::string_view to_string(DisconnectReason reason);
+// Returns one sentence that explains `reason` to a developer.
+[[nodiscard]] std::string_view describe_reason(DisconnectReason reason);
 
 struct ConnectionStats {
   Duration round_trip_time{};  // Smoothed.

@@ -6,11 +6,11 @@
 #include <string>
 
 #include "common/datagram_sink.h"
-#include "tickwire/disconnect_reason.h"
+#include "tickwire/connection_status.h"
 #include "tickwire/event.h"
 #include "tickwire/input.h"
+#include "transport/admission.h"
 #include "transport/connect_token.h"
-#include "transport/session_info.h"
 
 namespace tickwire {
 
@@ -20,8 +20,6 @@ struct ConnectionConfig {
   Duration connect_timeout = 10s;
 };
 
-enum class ConnectionPhase : std::uint8_t { kConnecting, kConnected, kDisconnected };
-
 struct ReceivedSnapshot {
   Tick tick = 0;
   std::optional<Tick> baseline_tick;
@@ -29,25 +27,6 @@ struct ReceivedSnapshot {
   InputSequence last_applied_input = 0;
   Term term = 0;
   ByteSpan payload;  // For the decoder. Valid until the next handle_datagram.
-};
-
-struct ConnectionStats {
-  Duration round_trip_time{};  // Smoothed; 0 until it has been measured.
-  double loss_share = 0;       // Of the primary's datagrams, over about the last two seconds.
-  // The link cannot carry 20 complete snapshots per second.
-  bool is_link_too_slow = false;
-  Term term = 0;
-  Address primary_address;
-  std::size_t pending_input_count = 0;
-  // Counters. Bytes are UDP payload.
-  std::uint64_t primary_change_count = 0;
-  std::uint64_t sent_datagram_count = 0;
-  std::uint64_t sent_byte_count = 0;
-  std::uint64_t received_datagram_count = 0;
-  std::uint64_t received_byte_count = 0;
-  std::uint64_t malformed_datagram_count = 0;
-  std::uint64_t forged_datagram_count = 0;
-  std::uint64_t replayed_datagram_count = 0;
 };
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
@@ -75,6 +54,8 @@ class ClientConnection {
   // Returns the next event, exactly once and in order, also after a disconnect. While too many are
   // waiting, the connection acknowledges no further events.
   std::optional<Event> poll_event();
+  // Returns the event that `poll_event` would return, or null.
+  [[nodiscard]] const Event* peek_event() const;
 
   // Both return the sequence number. They fail with kFailedPrecondition unless connected as a
   // player, and with kResourceExhausted at kMaxPendingInputCount. Each value of `input` must be
@@ -96,10 +77,10 @@ class ClientConnection {
   // Gives up the seat. The next `send_datagrams` tells the server, without waiting for a reply.
   void close();
 
-  [[nodiscard]] ConnectionPhase get_phase() const;
+  [[nodiscard]] ConnectionState get_state() const;
   [[nodiscard]] DisconnectReason get_disconnect_reason() const;
   // Null until the client is admitted. The values are within the limits of tickwire/types.h.
-  [[nodiscard]] const SessionInfo* get_session_info() const;
+  [[nodiscard]] const Admission* get_admission() const;
   // Returns the fractional tick whose snapshot would arrive at `now` if it met no jitter, queueing
   // or loss. Changes smoothly, except after a step of over 250 ms. Nullopt before any snapshot.
   [[nodiscard]] std::optional<double> estimate_arriving_tick(TimePoint now) const;

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "node/worker_io.h"
-#include "tickwire/disconnect_reason.h"
+#include "tickwire/connection_status.h"
 #include "tickwire/game.h"
 #include "transport/keyring.h"
 

@@ -13,7 +13,7 @@ inline constexpr Duration kSessionTimeout = 10s;
 // Inputs and commands that a client has submitted and the server has not acknowledged.
 inline constexpr std::size_t kMaxPendingInputCount = 128;
 
-struct SessionInfo {
+struct Admission {
   PlayerIndex player = 0;
   bool is_spectator = false;
   int tick_rate = 0;
@@ -25,7 +25,7 @@ struct SessionInfo {
 
   TICKWIRE_FIELDS(player, is_spectator, tick_rate, player_capacity, viewer_capacity,
                   object_capacities, first_input, first_event)
-  bool operator==(const SessionInfo&) const = default;
+  bool operator==(const Admission&) const = default;
 };
 
 }  // namespace tickwire

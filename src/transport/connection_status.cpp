@@ -1,4 +1,4 @@
-#include "tickwire/disconnect_reason.h"
+#include "tickwire/connection_status.h"
 
 #include <array>
 
@@ -41,6 +41,12 @@ const ReasonText& get_text(DisconnectReason reason) {
 }
 
 }  // namespace
+
+std::string_view to_string(ConnectionState state) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"connecting", "connected", "reconnecting", "disconnected"});
+  return kNames.at(static_cast<std::size_t>(state));
+}
 
 std::string_view to_string(DisconnectReason reason) { return get_text(reason).name; }
 
