@@ -1,0 +1,24 @@
+// Look-ups in the field list of a type.
+#pragma once
+
+#include "tickwire/schema.h"
+
+namespace tickwire {
+
+// Returns the field that `column` belongs to, or null if it is not a column of `type`.
+[[nodiscard]] inline const FieldInfo* find_field(const TypeInfo& type, Column column) {
+  for (const FieldInfo& field : type.fields) {
+    if (field.column.type == column.type && column.index >= field.column.index &&
+        column.index < field.column.index + field.column_count) {
+      return &field;
+    }
+  }
+  return nullptr;
+}
+
+// Returns the bits that the stored values of `field` may have set at the end of a tick.
+[[nodiscard]] inline std::uint32_t get_value_mask(const FieldInfo& field) {
+  return field.options.wrap_bits == 0 ? ~0U : (1U << field.options.wrap_bits) - 1;
+}
+
+}  // namespace tickwire

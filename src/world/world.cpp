@@ -1,0 +1,179 @@
+#include "tickwire/world.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+// A bytes field packs its size and then its content into consecutive columns.
+using PackedBytes = std::array<char, 64>;
+
+std::size_t count_bits(std::span<const std::uint64_t> words) {
+  std::size_t count = 0;
+  for (const std::uint64_t word : words) {
+    count += static_cast<std::size_t>(std::popcount(word));
+  }
+  return count;
+}
+
+const TypeInfo& get_type_info(const World& world, ObjectId id) {
+  check(id.index < world.get_layout().index_count, "the object index is out of range");
+  return world.get_schema().get_type(world.get_type(id));
+}
+
+Status validate_capacities(const Schema& schema, std::span<const std::size_t> capacities,
+                           std::size_t viewer_capacity) {
+  if (capacities.size() != schema.get_types().size()) {
+    return make_error(StatusCode::kInvalidArgument, "{} capacities were given for {} types",
+                      capacities.size(), schema.get_types().size());
+  }
+  if (viewer_capacity > kMaxPlayerCount + kMaxSpectatorCount) {
+    return make_error(StatusCode::kInvalidArgument, "viewer_capacity ({}) exceeds the limit of {}",
+                      viewer_capacity, kMaxPlayerCount + kMaxSpectatorCount);
+  }
+  std::size_t total = 0;
+  for (std::size_t type = 0; type < capacities.size(); ++type) {
+    if (capacities[type] > kMaxObjectCount - total) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "type \"{}\": its capacity ({}) and that of earlier types ({}) exceed the "
+                        "limit of {} objects",
+                        schema.get_types()[type].name, capacities[type], total, kMaxObjectCount);
+    }
+    total += capacities[type];
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const WorldLayout>> WorldLayout::create(
+    std::shared_ptr<const Schema> schema, std::span<const std::size_t> capacities,
+    std::size_t viewer_capacity) {
+  if (schema == nullptr) {
+    return make_error(StatusCode::kInvalidArgument, "schema is null");
+  }
+  TICKWIRE_RETURN_IF_ERROR(schema->validate());
+  TICKWIRE_RETURN_IF_ERROR(validate_capacities(*schema, capacities, viewer_capacity));
+  WorldLayout layout{.schema = std::move(schema), .viewer_capacity = viewer_capacity};
+  for (std::size_t index = 0; index < capacities.size(); ++index) {
+    const TypeId type{static_cast<std::uint8_t>(index)};
+    const std::size_t stride = (capacities[index] + 63) / 64 * 64;
+    layout.ranges.push_back({layout.index_count, capacities[index], stride, layout.word_count});
+    layout.block_types.insert(layout.block_types.end(), stride / 64, type);
+    layout.index_count += stride;
+    layout.word_count += stride * layout.schema->get_type(type).column_count;
+  }
+  return std::make_shared<const WorldLayout>(std::move(layout));
+}
+
+std::size_t ObjectMask::count() const { return count_bits(words_); }
+
+World::World(std::shared_ptr<const WorldLayout> layout)
+    : layout_(std::move(layout)),
+      alive_(*layout_),
+      generations_(layout_->index_count),
+      words_(layout_->word_count),
+      viewers_(layout_->viewer_capacity) {}
+
+ObjectId World::spawn(TypeId type) {
+  const TypeRange& range = get_range(type);
+  std::size_t slot = 0;
+  for (const std::uint64_t word :
+       alive_.get_words().subspan(range.first_index / 64, range.stride / 64)) {
+    slot += static_cast<std::size_t>(std::countr_one(word));
+    if (~word != 0) {
+      break;
+    }
+  }
+  if (slot >= range.capacity) {
+    return {};
+  }
+  for (std::size_t column = 0; column < get_schema().get_type(type).column_count; ++column) {
+    words_[range.first_word + column * range.stride + slot] = 0;
+  }
+  const std::size_t index = range.first_index + slot;
+  alive_.set(index);
+  // Generation 0 is the null handle.
+  generations_[index] = static_cast<std::uint16_t>(generations_[index] % 0xffff + 1);
+  return get_id(index);
+}
+
+void World::despawn(ObjectId id) {
+  if (contains(id)) {
+    alive_.reset(id.index);
+  }
+}
+
+std::size_t World::count_objects(TypeId type) const {
+  const TypeRange& range = get_range(type);
+  return count_bits(alive_.get_words().subspan(range.first_index / 64, range.stride / 64));
+}
+
+ObjectId World::get(ObjectId id, ReferenceField field) const {
+  return std::bit_cast<ObjectId>(words_[locate_word(id, field)]);
+}
+
+void World::set(ObjectId id, ReferenceField field, ObjectId target) {
+  words_[locate_word(id, field)] = target.is_null() ? 0 : std::bit_cast<std::int32_t>(target);
+}
+
+std::string World::get(ObjectId id, BytesField field) const {
+  PackedBytes packed{};
+  const std::size_t first_word = locate_word(id, field);
+  for (std::size_t column = 0; column <= field.max_size / 4U; ++column) {
+    std::memcpy(&packed[column * 4], &words_[first_word + column * get_range(field.type).stride],
+                4);
+  }
+  return {&packed[1], std::min(static_cast<std::uint8_t>(packed[0]), field.max_size)};
+}
+
+void World::set(ObjectId id, BytesField field, std::string_view value) {
+  check(value.size() <= field.max_size, "the value is longer than the field's max_size");
+  PackedBytes packed{static_cast<char>(value.size())};
+  value.copy(&packed[1], value.size());
+  const std::size_t first_word = locate_word(id, field);
+  for (std::size_t column = 0; column <= field.max_size / 4U; ++column) {
+    std::memcpy(&words_[first_word + column * get_range(field.type).stride], &packed[column * 4],
+                4);
+  }
+}
+
+PlayerIndex World::get_owner(ObjectId id) const {
+  const auto& field = get_type_info(*this, id).owner_field;
+  return field ? static_cast<PlayerIndex>(static_cast<std::uint32_t>(get(id, *field)) - 1)
+               : kNoPlayer;
+}
+
+void World::set_owner(ObjectId id, PlayerIndex owner) {
+  const auto& field = get_type_info(*this, id).owner_field;
+  check(field.has_value(), "set_owner requires TypeOptions::has_owner");
+  set(id, *field, owner == kNoPlayer ? 0 : owner + 1);
+}
+
+GroupId World::get_group(ObjectId id) const {
+  const auto& field = get_type_info(*this, id).group_field;
+  return field ? static_cast<GroupId>(get(id, *field)) : kNoGroup;
+}
+
+void World::set_group(ObjectId id, GroupId group) {
+  const auto& field = get_type_info(*this, id).group_field;
+  check(field.has_value(), "set_group requires TypeOptions::has_group");
+  set(id, *field, group);
+}
+
+void World::mark_teleported(ObjectId id) {
+  const auto& field = get_type_info(*this, id).teleport_field;
+  check(field.has_value(), "mark_teleported requires TypeOptions::can_teleport");
+  set(id, *field, static_cast<std::uint8_t>(get(id, *field)) + 1);
+}
+
+bool World::operator==(const World& other) const {
+  return tick_ == other.tick_ && alive_ == other.alive_ && generations_ == other.generations_ &&
+         words_ == other.words_ && viewers_ == other.viewers_;
+}
+
+}  // namespace tickwire
