@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string_view>
+
+namespace tickwire {
+
+inline constexpr std::string_view kWhitespace = " \t\r\n";
+
+// Removes a leading UTF-8 byte order mark, and whitespace at both ends.
+constexpr std::string_view trim_text(std::string_view text) {
+  if (constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+      text.starts_with(kByteOrderMark)) {
+    text.remove_prefix(kByteOrderMark.size());
+  }
+  const std::size_t first = text.find_first_not_of(kWhitespace);
+  if (first == std::string_view::npos) {
+    return {};
+  }
+  return text.substr(first, text.find_last_not_of(kWhitespace) + 1 - first);
+}
+
+}  // namespace tickwire
