@@ -1,0 +1,71 @@
+// A simulated disk, for tests and the simulator.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "journal/file_system.h"
+#include "tickwire/random.h"
+
+namespace tickwire {
+
+class MemoryFileSystem final : public FileSystem {
+ public:
+  // `directory` appears only in messages.
+  explicit MemoryFileSystem(std::string directory = "memory");
+
+  [[nodiscard]] Result<std::vector<FileInfo>> list_files() const override;
+  Status read_file(const std::string& name, std::uint64_t offset, std::size_t size,
+                   Bytes& output) const override;
+  [[nodiscard]] Result<std::uint64_t> get_free_bytes() const override;
+  [[nodiscard]] std::string get_path(const std::string& name) const override;
+  Result<std::unique_ptr<WritableFile>> create_file(const std::string& name) override;
+  Status rename_file(const std::string& name, const std::string& new_name) override;
+  Status remove_file(const std::string& name) override;
+  Status sync_directory() override;
+
+  // While the disk is full, appends write half of their bytes and fail, and creations fail.
+  void set_full(bool is_full) { is_full_ = is_full; }
+  // A failed sync zeroes the bytes that it should have written, as the loss of dirty pages does.
+  void set_sync_failing(bool is_failing) { is_sync_failing_ = is_failing; }
+  // The size of the disk. Appends past it fail.
+  void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
+
+  // Reverts the directory to its last sync. Of each file's unsynced bytes, keeps nothing, a prefix,
+  // or a prefix with zeroed sectors. Close all files first.
+  void lose_power(Random& random);
+  // Returns an independent copy, such as a backup to restart from later.
+  [[nodiscard]] std::unique_ptr<MemoryFileSystem> clone() const;
+  // Flips one bit. Requires that the byte exists.
+  void corrupt_byte(const std::string& name, std::uint64_t offset);
+
+  // Sets the time with which later syncs are recorded: the time at which they complete.
+  void set_time(TimePoint now) { now_ = now; }
+  // Returns when the first `size` bytes of the file became durable, or nullopt if they are not.
+  [[nodiscard]] std::optional<TimePoint> find_sync_time(const std::string& name,
+                                                        std::uint64_t size) const;
+
+ private:
+  struct Sync {
+    std::uint64_t size = 0;
+    TimePoint time;
+  };
+  struct File {
+    Bytes bytes;
+    std::vector<Sync> syncs;
+  };
+  class Writer;
+  using Directory = std::map<std::string, std::shared_ptr<File>>;
+
+  [[nodiscard]] Status make_not_found_error(const std::string& name) const;
+
+  std::string directory_;
+  Directory files_;
+  Directory durable_files_;
+  std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40;
+  bool is_full_ = false;
+  bool is_sync_failing_ = false;
+  TimePoint now_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,55 @@
+// The records that a replica appends to its node's journal: one start, then frames in tick order
+// with saved ticks between them, and one close.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "common/endpoints.h"
+#include "common/serialization.h"
+
+namespace tickwire {
+
+struct ReplicaStartRecord {
+  WallTime wall_time;
+  ByteSpan checkpoint;  // From Match::save_checkpoint. It contains the spec and the build.
+  TICKWIRE_FIELDS(wall_time, checkpoint)
+};
+
+struct FrameRecord {
+  ByteSpan frame;  // From encode_frame.
+  TICKWIRE_FIELDS(frame)
+};
+
+// Append one when the saved tick passes an event or the last frame, and about once a second.
+struct SavedTickRecord {
+  Tick saved_tick = 0;
+  TICKWIRE_FIELDS(saved_tick)
+};
+
+enum class CloseKind : std::uint8_t {
+  kDiscarded,  // The match goes on elsewhere, or never started.
+  kEnded,
+  kAborted,
+};
+
+struct ReplicaCloseRecord {
+  CloseKind kind = CloseKind::kDiscarded;
+  std::string reason;
+  TICKWIRE_FIELDS(kind, reason)
+};
+
+struct JournalRecord {
+  ReplicaId replica_id = 0;
+  std::variant<ReplicaStartRecord, FrameRecord, SavedTickRecord, ReplicaCloseRecord> body;
+  TICKWIRE_FIELDS(replica_id, body)
+};
+
+// Replaces `output`; reuse it to avoid allocation.
+void encode_record(const JournalRecord& record, Bytes& output);
+
+// The spans of the result point into `bytes`. Returns nullopt if it is malformed.
+[[nodiscard]] std::optional<JournalRecord> decode_record(ByteSpan bytes);
+
+}  // namespace tickwire

@@ -1,0 +1,124 @@
+// A frame is one tick of a match: everything that went into it, and what came out.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/serialization.h"
+#include "tickwire/game.h"
+#include "transport/connect_token.h"
+
+namespace tickwire {
+
+inline constexpr std::uint8_t kFrameFormatVersion = 1;
+
+// Identifies the session that holds a seat. It contains no secret.
+struct SessionIdentity {
+  KeyId key_id = 0;
+  TokenId token_id{};
+  WallTime token_expiry;
+  std::uint64_t nonce = 0;  // Chosen by the session layer; tells two uses of one token apart.
+
+  TICKWIRE_FIELDS(key_id, token_id, token_expiry, nonce)
+  bool operator==(const SessionIdentity&) const = default;
+};
+
+struct SeatChange {
+  enum class Kind : std::uint8_t {
+    kJoin,        // Takes a free seat.
+    kRejoin,      // A new session takes over an occupied seat, and is connected.
+    kDisconnect,  // The seat is kept.
+    kReconnect,   // The seat's session is back.
+    kLeave,       // Frees the seat.
+  };
+
+  Kind kind = Kind::kJoin;
+  PlayerIndex player = 0;
+  std::string player_id;    // kJoin.
+  std::string player_data;  // kJoin.
+  SessionIdentity session;  // kJoin and kRejoin.
+  WallTime wall_time;       // kJoin and kRejoin: the primary's, for expiring used-token records.
+  LeaveReason leave_reason = LeaveReason::kQuit;  // kLeave.
+
+  TICKWIRE_FIELDS(kind, player, player_id, player_data, session, wall_time, leave_reason)
+  bool operator==(const SeatChange&) const = default;
+};
+
+// One entry of a player's input sequence: a command if `command` is set, and otherwise an input.
+struct FrameInput {
+  PlayerIndex player = 0;
+  InputSequence sequence = 0;
+  Input input;
+  ViewTime view_time;
+  std::optional<Bytes> command;
+
+  bool operator==(const FrameInput&) const = default;
+};
+
+// An event whose payload is stored elsewhere.
+struct EventView {
+  EventSequence sequence = 0;
+  Tick tick = 0;
+  EventType type;
+  Audience audience;
+  ByteSpan payload;
+
+  [[nodiscard]] Event to_event() const {
+    return {sequence, tick, type, Bytes(payload.begin(), payload.end())};
+  }
+};
+
+struct FrameEvent {
+  EventType type;
+  Audience audience;
+  std::uint32_t payload_offset = 0;  // In Frame::event_payloads.
+  std::uint32_t payload_size = 0;
+
+  bool operator==(const FrameEvent&) const = default;
+};
+
+// Reuse one Frame with `reset` or `decode_frame`: both keep its capacity.
+struct Frame {
+  Tick tick = 0;
+  Term term = 0;  // Of the primary that simulated it.
+  bool is_catching_up = false;
+  std::vector<SeatChange> seat_changes;
+  std::vector<std::string> backend_commands;
+  bool has_end_request = false;
+  std::vector<FrameInput> inputs;  // By player, and then by sequence.
+
+  // Outputs, which Match::produce_frame fills.
+  EventSequence first_event = 0;  // The sequence of `events[0]`, or of the match's next event.
+  std::vector<FrameEvent> events;
+  Bytes event_payloads;
+  bool is_last = false;
+  std::string result;  // If `is_last`.
+  // Covers the state after this tick, its events, and the hash of the frame before it.
+  std::uint64_t state_hash = 0;
+
+  // Empties the frame.
+  void reset(Tick new_tick, Term new_term);
+  // The payload points into this frame.
+  [[nodiscard]] EventView get_event(std::size_t index) const;
+  bool operator==(const Frame&) const = default;
+};
+
+// Appends the encoding of `frame`, which Match::produce_frame has completed, to `output`.
+void encode_frame(const Frame& frame, Bytes& output);
+
+// Returns kDataLoss if `bytes` is malformed or exceeds a limit; `frame` is then unspecified.
+Status decode_frame(ByteSpan bytes, Frame& frame);
+
+struct FrameHeader {
+  Tick tick = 0;
+  Term term = 0;
+  bool has_events = false;
+  bool is_last = false;
+  std::uint64_t state_hash = 0;
+};
+
+// Reads only the first bytes of an encoded frame. Returns nullopt if they are malformed.
+[[nodiscard]] std::optional<FrameHeader> peek_frame(ByteSpan bytes);
+
+}  // namespace tickwire

@@ -1,0 +1,67 @@
+// The deterministic state machine of one match replica.
+#pragma once
+
+#include <memory>
+
+#include "match/event_log.h"
+#include "match/fault_injection.h"
+#include "match/frame.h"
+#include "match/match_spec.h"
+#include "match/seat_table.h"
+
+namespace tickwire {
+
+// Performs no I/O and reads no clock. Not thread-safe. After any error from a step, the state is
+// incomplete: further steps return that error, and only the seats and earlier events may be read.
+class Match {
+ public:
+  // Validates `spec` and runs Game::start: the match is at tick 0, term 0.
+  static Result<std::unique_ptr<Match>> create(const GameDefinition& game, const MatchSpec& spec);
+  // Returns kDataLoss if `checkpoint` is corrupt or Game::load does not restore the saved state,
+  // and kFailedPrecondition if it is of another build or schema. The spec is in the checkpoint.
+  static Result<std::unique_ptr<Match>> load(const GameDefinition& game, ByteSpan checkpoint);
+  ~Match();
+
+  // The primary's step. Requires `frame.tick == get_tick() + 1` and a match that is not over.
+  // First normalizes the frame: drops the seat changes that do not fit their seat and the inputs of
+  // free seats, sorts inputs by player, and clamps input values and view times. Then simulates and
+  // fills the outputs. Returns kInternal if the game throws or exceeds a limit, or if an input's
+  // sequence is not its seat's next.
+  Status produce_frame(Frame& frame);
+  // The step of a standby or a replay. Returns kDataLoss if the frame does not follow this state or
+  // the outputs differ, which means that the replica has diverged; kInternal if the game throws.
+  Status apply_frame(const Frame& frame);
+
+  // Returns the whole state, compressed, with all events so far. Equal states give equal bytes.
+  [[nodiscard]] Result<Bytes> save_checkpoint() const;
+
+  [[nodiscard]] const MatchSpec& get_spec() const;
+  [[nodiscard]] Tick get_tick() const;
+  // These two are of the last frame.
+  [[nodiscard]] Term get_term() const;
+  [[nodiscard]] std::uint64_t get_state_hash() const;
+  [[nodiscard]] const World& get_world() const;
+  [[nodiscard]] const std::shared_ptr<const RelevanceRule>& get_relevance_rule() const;
+  [[nodiscard]] const SeatTable& get_seat_table() const;
+  [[nodiscard]] const EventLog& get_event_log() const;
+  // True after the frame with `is_last`.
+  [[nodiscard]] bool is_over() const;
+  [[nodiscard]] const std::string& get_result() const;
+  // Returns the output of Game::save, for diagnostics.
+  [[nodiscard]] Result<Bytes> save_private_state() const;
+
+  // Both are safe in a signal handler on the thread that steps the match.
+  [[nodiscard]] bool is_executing() const;
+  // The player whose join, input or command the game is handling, or kNoPlayer.
+  [[nodiscard]] PlayerIndex get_executing_player() const;
+
+  // Replaces raise_segmentation_fault.
+  void set_crash_hook(CrashHook hook);
+
+ private:
+  class Implementation;
+  explicit Match(std::unique_ptr<Implementation> implementation);
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,73 @@
+// Who plays in a match. It changes only when a frame is applied, so all replicas agree on it.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "match/frame.h"
+
+namespace tickwire {
+
+enum class SeatState : std::uint8_t { kFree, kConnected, kDisconnected };
+
+// A free seat keeps the fields of its last holder.
+struct Seat {
+  SeatState state = SeatState::kFree;
+  std::string player_id;
+  SessionIdentity session;
+  Tick session_tick = 0;  // The frame in which `session` joined or rejoined.
+  Tick state_tick = 0;    // The frame in which `state` last changed.
+  LeaveReason leave_reason = LeaveReason::kQuit;  // If the seat is free.
+  // Is 1 after a join, and continues across a rejoin.
+  InputSequence next_input_sequence = 1;
+  // The two positions at which `session` started.
+  InputSequence first_input_sequence = 1;
+  EventSequence first_event = 1;
+
+  TICKWIRE_FIELDS(state, player_id, session, session_tick, state_tick, leave_reason,
+                  next_input_sequence, first_input_sequence, first_event)
+  bool operator==(const Seat&) const = default;
+};
+
+class SeatTable {
+ public:
+  SeatTable(std::size_t player_capacity, std::size_t spectator_capacity);
+
+  // By PlayerIndex: players, and then spectators.
+  [[nodiscard]] std::span<const Seat> get_seats() const { return seats_; }
+  [[nodiscard]] const Seat& get_seat(PlayerIndex player) const { return seats_[player]; }
+  [[nodiscard]] bool is_occupied(PlayerIndex player) const {
+    return player < seats_.size() && seats_[player].state != SeatState::kFree;
+  }
+  [[nodiscard]] bool is_spectator(PlayerIndex player) const { return player >= player_capacity_; }
+  // Returns the occupied seat of `player_id`.
+  [[nodiscard]] std::optional<PlayerIndex> find_player(std::string_view player_id) const;
+  // These count occupied seats.
+  [[nodiscard]] std::size_t count_players() const;
+  [[nodiscard]] std::size_t count_spectators() const;
+  // True if a join or rejoin has presented the token. A record outlives the token's expiry.
+  [[nodiscard]] bool is_token_used(const TokenId& token_id) const;
+  // Increases with every seat change, so that a reader can skip an unchanged table.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+
+  // Returns false, and changes nothing, if `change` does not fit the state of its seat.
+  bool apply_change(const SeatChange& change, Tick tick, EventSequence next_event);
+  void advance_input_sequence(PlayerIndex player) { ++seats_[player].next_input_sequence; }
+
+  void save(ByteWriter& writer) const;
+  // Fails `reader` if the bytes do not fit this table's capacities.
+  void load(ByteReader& reader);
+
+ private:
+  void start_session(Seat& seat, const SeatChange& change, Tick tick, EventSequence next_event);
+
+  std::size_t player_capacity_;
+  std::vector<Seat> seats_;
+  std::map<TokenId, WallTime> used_token_expiries_;
+  std::uint64_t change_count_ = 0;
+};
+
+}  // namespace tickwire
