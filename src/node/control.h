@@ -10,6 +10,7 @@
 #include "common/serialization.h"
 #include "common/time.h"
 #include "match/match_spec.h"
+#include "replication/match_config.h"
 #include "tickwire/event.h"
 
 namespace tickwire {
@@ -85,8 +86,6 @@ using ControlRequest =
     std::variant<CreateMatchRequest, IssueTokenRequest, GetMatchRequest, ListMatchesRequest,
                  SendCommandRequest, KickPlayerRequest, EndMatchRequest, ReadEventsRequest,
                  GetResultRequest, AcknowledgeResultRequest>;
-
-enum class MatchPhase : std::uint8_t { kRunning, kEnded, kAborted };
 
 // What the configuration store knows of a match.
 struct MatchSummary {

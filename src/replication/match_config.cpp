@@ -1,0 +1,198 @@
+#include "replication/match_config.h"
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int kFormatVersion = 1;
+constexpr std::size_t kMaxRecordBytes = 16384;
+constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 53;  // Exact in every JSON reader.
+constexpr std::array<std::string_view, 3> kPhaseNames{"running", "ended", "aborted"};
+
+// Ids use all 64 bits, so they are stored as hexadecimal strings.
+std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
+
+Json format_endpoint(const ReplicaEndpoint& endpoint) {
+  const WorkerEndpoint& worker = endpoint.worker;
+  return {{"replica_id", format_id(endpoint.id)},
+          {"worker_id", format_id(worker.id)},
+          {"peer_address", to_string(worker.peer_address)},
+          {"client_address", to_string(worker.client_address)},
+          {"node", worker.node},
+          {"machine", worker.machine},
+          {"zone", worker.zone}};
+}
+
+// The parse functions below throw, as nlohmann::json does; parse_match_config catches both kinds.
+[[noreturn]] void throw_invalid_field(const Json& object, const char* name) {
+  throw std::invalid_argument(fmt::format("{} ({}) is invalid", name, object.at(name).dump()));
+}
+
+std::uint64_t parse_id(const Json& object, const char* name) {
+  const auto text = object.at(name).get<std::string>();
+  std::uint64_t id = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    throw_invalid_field(object, name);
+  }
+  return id;
+}
+
+std::uint64_t parse_counter(const Json& object, const char* name,
+                            std::uint64_t max_value = kMaxCounter) {
+  const Json& value = object.at(name);
+  if (!value.is_number_unsigned() || value.get<std::uint64_t>() > max_value) {
+    throw_invalid_field(object, name);
+  }
+  return value.get<std::uint64_t>();
+}
+
+Address parse_address_field(const Json& object, const char* name) {
+  const Result<Address> address = parse_address(object.at(name).get<std::string>());
+  if (!address.is_ok()) {
+    throw_invalid_field(object, name);
+  }
+  return *address;
+}
+
+MatchPhase parse_phase(const Json& object) {
+  const auto* const name = std::ranges::find(kPhaseNames, object.at("phase").get<std::string>());
+  if (name == kPhaseNames.end()) {
+    throw_invalid_field(object, "phase");
+  }
+  return static_cast<MatchPhase>(name - kPhaseNames.begin());
+}
+
+ReplicaEndpoint parse_endpoint(const Json& object) {
+  ReplicaEndpoint endpoint{.id = parse_id(object, "replica_id")};
+  endpoint.worker.id = parse_id(object, "worker_id");
+  endpoint.worker.peer_address = parse_address_field(object, "peer_address");
+  endpoint.worker.client_address = parse_address_field(object, "client_address");
+  object.at("node").get_to(endpoint.worker.node);
+  object.at("machine").get_to(endpoint.worker.machine);
+  object.at("zone").get_to(endpoint.worker.zone);
+  return endpoint;
+}
+
+MatchConfig parse_record(const Json& record) {
+  if (const std::uint64_t version = parse_counter(record, "version"); version != kFormatVersion) {
+    throw std::invalid_argument(
+        fmt::format("version ({}) is not supported; expected {}", version, kFormatVersion));
+  }
+  MatchConfig config;
+  record.at("build").get_to(config.build);
+  config.spec_hash = parse_id(record, "spec_hash");
+  config.standby_count = static_cast<int>(parse_counter(record, "standby_count", kMaxStandbyCount));
+  config.term = parse_counter(record, "term");
+  config.primary = parse_endpoint(record.at("primary"));
+  for (const Json& standby : record.at("standbys").get_ref<const Json::array_t&>()) {
+    config.standbys.push_back(parse_endpoint(standby));
+  }
+  config.min_tick = parse_counter(record, "min_tick");
+  config.attempt_id = parse_id(record, "attempt_id");
+  config.phase = parse_phase(record);
+  record.at("end_reason").get_to(config.end_reason);
+  constexpr auto kMaxMilliseconds = Duration::max() / std::chrono::milliseconds(1);
+  config.end_time =
+      WallTime(std::chrono::milliseconds(parse_counter(record, "end_time_ms", kMaxMilliseconds)));
+  record.at("is_result_acknowledged").get_to(config.is_result_acknowledged);
+  return config;
+}
+
+// Stops the parser at nesting that no record has, so that later recursion is bounded.
+bool check_depth(int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
+  if (depth > 4) {
+    throw std::invalid_argument("the nesting is deeper than 4 levels");
+  }
+  return true;
+}
+
+}  // namespace
+
+std::string_view to_string(MatchPhase phase) {
+  return kPhaseNames.at(static_cast<std::size_t>(phase));
+}
+
+const ReplicaEndpoint* MatchConfig::find_standby(ReplicaId id) const {
+  const auto standby = std::ranges::find(standbys, id, &ReplicaEndpoint::id);
+  return standby == standbys.end() ? nullptr : &*standby;
+}
+
+bool MatchConfig::has_member(ReplicaId id) const {
+  return primary.id == id || find_standby(id) != nullptr;
+}
+
+std::string get_match_key(std::string_view match_id) {
+  return std::string(kMatchKeyPrefix).append(match_id);
+}
+
+Status validate_match_config(const MatchConfig& config) {
+  if (config.term == 0 || config.term > kMaxCounter || config.min_tick > kMaxCounter ||
+      config.phase > MatchPhase::kAborted) {
+    return make_error(StatusCode::kDataLoss, "term ({}), min_tick ({}) or phase ({}) is invalid",
+                      config.term, config.min_tick, static_cast<int>(config.phase));
+  }
+  if (config.standby_count > kMaxStandbyCount ||
+      std::ssize(config.standbys) > config.standby_count) {
+    return make_error(StatusCode::kDataLoss,
+                      "standby_count ({}) must be from the number of standbys ({}) to {}",
+                      config.standby_count, config.standbys.size(), kMaxStandbyCount);
+  }
+  const auto is_invalid = [&](const ReplicaEndpoint& standby) {
+    return standby.id == 0 || standby.id == config.primary.id ||
+           config.find_standby(standby.id) != &standby;
+  };
+  if (config.primary.id == 0 || std::ranges::any_of(config.standbys, is_invalid)) {
+    return {StatusCode::kDataLoss, "replica ids must be nonzero and distinct"};
+  }
+  return {};
+}
+
+std::string format_match_config(const MatchConfig& config) {
+  Json standbys = Json::array();
+  for (const ReplicaEndpoint& standby : config.standbys) {
+    standbys.push_back(format_endpoint(standby));
+  }
+  const auto end_time =
+      std::chrono::floor<std::chrono::milliseconds>(std::max(config.end_time, WallTime()));
+  const Json record{{"version", kFormatVersion},
+                    {"build", config.build},
+                    {"spec_hash", format_id(config.spec_hash)},
+                    {"standby_count", config.standby_count},
+                    {"term", config.term},
+                    {"primary", format_endpoint(config.primary)},
+                    {"standbys", standbys},
+                    {"min_tick", config.min_tick},
+                    {"attempt_id", format_id(config.attempt_id)},
+                    {"phase", to_string(config.phase)},
+                    {"end_reason", config.end_reason.substr(0, kMaxEndReasonBytes)},
+                    {"end_time_ms", end_time.time_since_epoch().count()},
+                    {"is_result_acknowledged", config.is_result_acknowledged}};
+  // An end reason may quote a game's exception, which need not be UTF-8.
+  return record.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+Result<MatchConfig> parse_match_config(std::string_view text) {
+  if (text.size() > kMaxRecordBytes) {
+    return make_error(StatusCode::kDataLoss, "the match record has {} bytes; the limit is {}",
+                      text.size(), kMaxRecordBytes);
+  }
+  try {
+    MatchConfig config = parse_record(Json::parse(text, check_depth));
+    TICKWIRE_RETURN_IF_ERROR(validate_match_config(config));
+    return config;
+  } catch (const std::exception& error) {
+    return make_error(StatusCode::kDataLoss, "the match record is malformed: {}", error.what());
+  }
+}
+
+}  // namespace tickwire

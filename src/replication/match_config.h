@@ -1,0 +1,65 @@
+// The record that says who owns a match: one key in the configuration store, without a lease,
+// changed only by compare-and-swap.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/endpoints.h"
+#include "replication/config_store.h"
+
+namespace tickwire {
+
+inline constexpr int kMaxStandbyCount = 2;
+inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is stored truncated.
+
+// The keys of all matches are in [kMatchKeyPrefix, kMatchKeyRangeEnd), in the order of match ids.
+inline constexpr std::string_view kMatchKeyPrefix = "matches/";
+inline constexpr std::string_view kMatchKeyRangeEnd = "matches0";
+
+enum class MatchPhase : std::uint8_t { kRunning, kEnded, kAborted };
+
+// Returns "running", "ended" or "aborted".
+[[nodiscard]] std::string_view to_string(MatchPhase phase);
+
+struct MatchConfig {
+  // Fixed at creation.
+  std::string build;
+  std::uint64_t spec_hash = 0;  // Tells a repeated create request from a conflicting one.
+  int standby_count = 0;
+
+  Term term = 0;
+  // A finished match keeps its last members, whose journals hold its events and its result.
+  ReplicaEndpoint primary;
+  std::vector<ReplicaEndpoint> standbys;  // The longest-serving one first.
+  // No replica with a shorter log may become primary. In phase kEnded, the match's last tick.
+  Tick min_tick = 0;
+  std::uint64_t attempt_id = 0;  // Random. A proposer recognises its own write by it.
+
+  MatchPhase phase = MatchPhase::kRunning;
+  std::string end_reason;
+  WallTime end_time;
+  bool is_result_acknowledged = false;  // The backend has allowed the deletion of the journals.
+
+  // Returns the standby with `id`, or nullptr.
+  [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;
+  [[nodiscard]] bool has_member(ReplicaId id) const;
+
+  TICKWIRE_FIELDS(build, spec_hash, standby_count, term, primary, standbys, min_tick, attempt_id,
+                  phase, end_reason, end_time, is_result_acknowledged)
+  bool operator==(const MatchConfig&) const = default;
+};
+
+[[nodiscard]] std::string get_match_key(std::string_view match_id);
+
+// Returns kDataLoss unless the values are in range and the members are distinct.
+Status validate_match_config(const MatchConfig& config);
+
+// Returns the stored form: one JSON object with a format version.
+[[nodiscard]] std::string format_match_config(const MatchConfig& config);
+
+// Returns kDataLoss for a malformed or invalid record, or an unknown format version.
+Result<MatchConfig> parse_match_config(std::string_view text);
+
+}  // namespace tickwire

@@ -1,0 +1,139 @@
+// The replication protocol for one replica of one match. See docs/replication.md.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "common/time.h"
+#include "replication/match_config.h"
+#include "replication/replica_host.h"
+#include "replication/store_client.h"
+
+namespace tickwire {
+
+enum class ReplicaRole : std::uint8_t {
+  kEmpty,     // Waits for its seed.
+  kCreating,  // Seeds the first standbys and creates the key. Becomes kPrimary or kDiscarded.
+  kStandby,   // Seeded, whether or not it is listed yet. A primary becomes one by a handover.
+  kPrimary,
+  // The last two are final: the replica has no deadline, and the host may destroy it.
+  kFinished,   // The match is over; get_config has the phase and the reason.
+  kDiscarded,  // The match goes on without this replica, or was not created.
+};
+
+struct ReplicaOptions {
+  std::string match_id;
+  ReplicaEndpoint endpoint;
+  int tick_rate = 60;
+  Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
+};
+
+struct FrameFlags {
+  bool has_events = false;  // Its fsync is urgent, and standbys report it at once.
+  bool is_last = false;     // The match ends once this frame is saved.
+};
+
+// Frames, hints, seeds and crash notices are opaque bytes. Performs no I/O and reads no clock;
+// `now` must not decrease between calls. Not thread-safe. It may be destroyed while callbacks are
+// outstanding, but not from inside one of its calls.
+//
+// After each call that is not const, and after ReplicaHost::schedule_poll, the host
+//   1. compares get_role, get_term and get_revision with what it last saw;
+//   2. simulates and journals the frames after its simulated tick, up to get_last_tick, in every
+//      role: a new primary starts with such frames. It sends pending messages first, because they
+//      hold the acknowledgement;
+//   3. as primary, releases output up to get_replicated_tick and get_saved_tick, and runs a due
+//   tick
+//      only if can_append_frame;
+//   4. reads get_next_deadline.
+class Replica {
+ public:
+  // Starts in kEmpty. `host` and `store` must outlive the replica.
+  Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now);
+  ~Replica();
+
+  // Makes this the first primary of a new match, whose host holds tick 0. Requires kEmpty. Reads
+  // `build`, `spec_hash` and `standby_count` of `config`. The match starts with fewer standbys, but
+  // at least one, if machines are missing; it is refused if they are only busy. Once the key's
+  // creation is submitted, the role stays kCreating for as long as the store is unavailable.
+  void create_match(const MatchConfig& config, TimePoint now);
+
+  // Returns false, and changes nothing, if `message` is malformed. `sender` is the worker that sent
+  // it, of which only `id` and `peer_address` are read, to address a reply.
+  bool handle_message(const WorkerEndpoint& sender, ByteSpan message, TimePoint now);
+  // Both are ignored unless they concern a replica of this match.
+  void handle_replica_gone(ReplicaId id, TimePoint now);
+  void handle_worker_gone(WorkerId id, TimePoint now);
+
+  // In steady state the deadline moves with every tick and is never reached. Deliver the messages
+  // that have arrived before calling `handle_timeout`.
+  void handle_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  // True if this is a primary that has simulated its whole log and may run the next tick. False
+  // during a handover, after the last frame, and while half a second of ticks is unreplicated.
+  [[nodiscard]] bool can_append_frame() const;
+  // Sends the frame of tick get_last_tick() + 1, which the host has simulated. Requires that
+  // can_append_frame was true before that tick ran, with no call in between.
+  void append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now);
+
+  [[nodiscard]] Tick get_last_tick() const;
+  // Requires simulated tick < `tick` <= get_last_tick(). Valid until the next call that is not
+  // const.
+  [[nodiscard]] ByteSpan get_frame(Tick tick) const;
+  // Reports that the frames up to `tick` were simulated with matching hashes.
+  void set_simulated_tick(Tick tick, TimePoint now);
+  // Reports that the seed and the frames up to `tick` are fsynced.
+  void set_durable_tick(Tick tick, TimePoint now);
+  // Reports that a frame could not be reproduced. The host stops simulating and reading frames; the
+  // replica is replaced and never runs a tick.
+  void set_diverged(std::string_view detail, TimePoint now);
+
+  // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
+  // ticks are being released, the primary hands over.
+  void set_probed_by_clients(bool is_probed);
+  // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a
+  // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other
+  // worker takes one. Passing false withdraws the request.
+  void set_leaving(bool is_leaving, TimePoint now);
+  // Stops ticking and proposes to abort the match. Requires kPrimary. Ends in kFinished, or in
+  // another role if another replica has become primary first.
+  void abort_match(std::string reason, TimePoint now);
+
+  // Tells the standbys that this process is dying, so that they take over at once. Does not
+  // allocate if `notice` has at most 256 bytes. Does nothing unless this is the primary.
+  void send_crash_notice(ByteSpan notice);
+  // Returns, once, the notice of the primary that this one has replaced.
+  std::optional<Bytes> take_crash_notice();
+
+  // The scheduled time of tick 0 on this machine's clock. It starts as the time at which the match
+  // was created. A standby follows its primary's, and keeps it when it is promoted.
+  [[nodiscard]] TimePoint get_start_time() const;
+  // Staggers or re-anchors the schedule. Requires kPrimary.
+  void set_start_time(TimePoint start_time);
+
+  // Both never decrease, and 0 releases nothing. A standby has the values that it last heard. In
+  // phase kEnded, both are the last tick of the log.
+  [[nodiscard]] Tick get_replicated_tick() const;
+  [[nodiscard]] Tick get_saved_tick() const;
+
+  [[nodiscard]] ReplicaRole get_role() const;
+  // The term of get_config. It also rises when a primary re-elects itself.
+  [[nodiscard]] Term get_term() const;
+  // The newest committed configuration that this replica knows, and its revision: 0 if it knows
+  // none. After a creation has failed with kAlreadyExists, that of the existing match.
+  [[nodiscard]] const MatchConfig& get_config() const;
+  [[nodiscard]] Revision get_revision() const;
+  // Why the role is kDiscarded. A failed creation has kAlreadyExists, kResourceExhausted or
+  // kUnavailable.
+  [[nodiscard]] const Status& get_discard_reason() const;
+  // True on a primary with a listed standby that answers and has not diverged.
+  [[nodiscard]] bool has_promotable_standby() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickwire

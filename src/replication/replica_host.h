@@ -1,0 +1,71 @@
+// Everything that a Replica asks of the worker that hosts it.
+#pragma once
+
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "common/endpoints.h"
+#include "common/entropy.h"
+
+namespace tickwire {
+
+enum class ReplicaEventKind : std::uint8_t {
+  kTakeoverStarted,         // This standby starts to seal the standbys.
+  kReconfigurationStarted,  // This primary starts to seed, add or remove a standby.
+  kHandoverStarted,         // This primary has stopped ticking for its successor.
+  kPrimaryChanged,          // This replica has replaced another one as primary.
+  kStandbyRemoved,          // Reported by the primary, once for each standby.
+  kStandbySetComplete,      // The configuration lists `standby_count` standbys again.
+  kStandbyDiverged,         // Reported by the diverged replica.
+  kNoPromotableStandby,     // Reported by the primary, when the condition begins.
+  kMatchEnded,              // This replica's proposal has ended the match.
+  kMatchAborted,            // This replica's proposal has aborted the match.
+};
+
+struct StandbyRequest {
+  // The new replica must be on another machine than these, and in another zone where possible.
+  std::vector<WorkerEndpoint> retained_workers;
+  // Workers that have just failed or are being replaced. The new replica must not be on them.
+  std::vector<WorkerId> excluded_workers;
+  bool is_new_match = false;  // False if the replica restores the redundancy of a running match.
+};
+
+// No function blocks, or calls a function of the Replica that is not const.
+class ReplicaHost {
+ public:
+  // On failure: kResourceExhausted if eligible workers refused because of their load, and any other
+  // code if there is no eligible worker or none answered.
+  using StandbyCallback = std::function<void(const Result<ReplicaEndpoint>&, TimePoint now)>;
+
+  virtual ~ReplicaHost() = default;
+
+  // Sends `message` to Replica::handle_message of `destination`. It may be lost or reordered. If
+  // the destination's worker does not know the replica, or has restarted, the host calls
+  // Replica::handle_replica_gone or Replica::handle_worker_gone.
+  virtual void send_message(const ReplicaEndpoint& destination, ByteSpan message) = 0;
+
+  // Has another worker construct an empty Replica of this match. Calls `callback` exactly once,
+  // after returning. A replica that is never seeded discards itself.
+  virtual void find_standby(const StandbyRequest& request, StandbyCallback callback) = 0;
+
+  // Returns the seed of a new standby: a checkpoint at the simulated tick, with the events so far.
+  virtual Bytes create_seed() = 0;
+  // Restores and journals a seed. On success the simulated tick is `tick`; on failure the replica
+  // is discarded. Called at most once.
+  virtual Status load_seed(ByteSpan seed, Tick tick) = 0;
+
+  // Delivers the hints that the primary passed to `append_frame` with the frame of `tick`, which
+  // this standby has not simulated yet. Hints are not retransmitted, and never arrive out of order.
+  virtual void handle_hints(ByteSpan hints, Tick tick) = 0;
+
+  // Called after the callback of a store request or of `find_standby` has run. As after any call
+  // into the Replica, the host must then read its state again.
+  virtual void schedule_poll() = 0;
+
+  virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;
+  virtual EntropySource& get_entropy() = 0;
+  virtual WallTime get_wall_time() = 0;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <functional>
+
+#include "replication/config_store.h"
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+// Asynchronous access to the configuration store.
+class StoreClient {
+ public:
+  using Callback = std::function<void(const StoreResponse& response, TimePoint now)>;
+
+  virtual ~StoreClient() = default;
+
+  // Calls `callback` at most once, and never before `submit` has returned.
+  virtual void submit(StoreRequest request, Callback callback) = 0;
+};
+
+}  // namespace tickwire
