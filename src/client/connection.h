@@ -41,15 +41,12 @@ class ClientConnection {
                    TimePoint now);
   ~ClientConnection();
 
-  // Returns the snapshot that `datagram` completes, if it is newer than every acknowledged one. An
+  // Returns the snapshot that `datagram` completes, if it is newer than every earlier one. An
   // invalid datagram is counted and changes no other state. `now` is best the time of arrival.
   std::optional<ReceivedSnapshot> handle_datagram(const Address& source, ByteSpan datagram,
                                                   TimePoint now);
-  // Reports that the snapshot of `tick` was decoded and applied, and names the newest tick that the
-  // decoder retains as a baseline.
-  void acknowledge_snapshot(Tick tick, Tick baseline_tick);
-  // Reports that the decoder cannot use its baselines: the server then sends a full snapshot.
-  void request_full_snapshot();
+  // Names the newest tick that the decoder retains as a baseline. Nullopt asks for a full snapshot.
+  void acknowledge_baseline(std::optional<Tick> tick);
 
   // Returns the next event, exactly once and in order, also after a disconnect. While too many are
   // waiting, the connection acknowledges no further events.
