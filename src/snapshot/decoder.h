@@ -3,21 +3,11 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
+#include "tickwire/view_change.h"
 #include "tickwire/world.h"
 
 namespace tickwire {
-
-// The differences between two consecutive applied views, each list in index order. An index that
-// was reused appears twice, with its old and its new generation.
-struct SnapshotChanges {
-  std::vector<ObjectId> spawned;    // Created since the previous view.
-  std::vector<ObjectId> entered;    // Older, but not in the previous view. All of the first view.
-  std::vector<ObjectId> despawned;  // No longer exists.
-  std::vector<ObjectId> left;       // Still exists, but is no longer relevant.
-  std::vector<ObjectId> teleported;
-};
 
 class SnapshotDecoder {
  public:
@@ -42,8 +32,9 @@ class SnapshotDecoder {
   [[nodiscard]] std::span<const World* const> get_views() const;
   // Returns null before the first view.
   [[nodiscard]] const World* get_newest_view() const;
-  // What the last successful `decode` changed.
-  [[nodiscard]] const SnapshotChanges& get_changes() const;
+  // What the last successful `decode` changed, in index order. Where an index was reused, the
+  // removal comes first.
+  [[nodiscard]] std::span<const ViewChange> get_changes() const;
 
  private:
   struct State;

@@ -1,0 +1,165 @@
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <map>
+
+#include "snapshot/decoder.h"
+#include "snapshot/encoder.h"
+#include "support/random_world.h"
+#include "world/view.h"
+
+namespace tickwire {
+namespace {
+
+struct Conditions {
+  double loss_probability = 0;
+  int min_delay_ticks = 0;
+  int jitter_ticks = 0;
+  double failover_probability = 0;
+};
+
+struct Snapshot {
+  std::optional<Tick> baseline;
+  Bytes payload;
+  World expected_view;
+};
+
+// A client, the server's record of it, and the messages between them by arrival tick.
+struct Session {
+  std::unique_ptr<SnapshotDecoder> decoder;
+  std::optional<Tick> acknowledged_tick;
+  std::multimap<Tick, Snapshot> snapshots;
+  std::multimap<Tick, Tick> acknowledgements;
+};
+
+// Two replicas that take turns as the primary, and clients behind lossy links.
+class Simulation {
+ public:
+  Simulation(std::uint64_t seed, const Conditions& conditions)
+      : conditions_(conditions), random_(seed), source_(seed) {
+    for (PlayerIndex viewer = 0; viewer < RandomWorld::kViewerCount; ++viewer) {
+      sessions_.push_back({std::make_unique<SnapshotDecoder>(world_.share_layout(), viewer)});
+    }
+  }
+
+  void run(int tick_count) {
+    for (int tick = 0; tick < tick_count; ++tick) {
+      for (Replica& replica : replicas_) {
+        replica.history.record(world_);
+      }
+      primary_index_ ^= random_.draw_bool(conditions_.failover_probability) ? 1 : 0;
+      for (std::size_t viewer = 0; viewer < sessions_.size(); ++viewer) {
+        send_snapshot(static_cast<PlayerIndex>(viewer), sessions_[viewer]);
+        deliver_messages(sessions_[viewer]);
+      }
+      source_.step();
+    }
+  }
+
+  [[nodiscard]] int get_delta_count() const { return delta_count_; }
+
+ private:
+  struct Replica {
+    explicit Replica(RandomWorld& source)
+        : history(source.get_world().share_layout(), source.get_rule()) {}
+    TickHistory history;
+    SnapshotEncoder encoder{history};
+  };
+
+  template <class Message>
+  void transmit(std::multimap<Tick, Message>& link, Message message) {
+    if (!random_.draw_bool(conditions_.loss_probability)) {
+      const int delay = conditions_.min_delay_ticks + random_.draw_int(0, conditions_.jitter_ticks);
+      link.emplace(world_.get_tick() + static_cast<Tick>(delay), std::move(message));
+    }
+  }
+
+  void send_snapshot(PlayerIndex viewer, Session& session) {
+    Replica& primary = replicas_[primary_index_];
+    Snapshot snapshot{.expected_view = World(world_.share_layout())};
+    if (session.acknowledged_tick && primary.history.has_baseline(*session.acknowledged_tick)) {
+      snapshot.baseline = session.acknowledged_tick;
+    }
+    primary.encoder.encode(viewer, snapshot.baseline, snapshot.payload);
+    project_view(world_, *source_.get_rule(), viewer, snapshot.expected_view);
+    transmit(session.snapshots, std::move(snapshot));
+  }
+
+  void receive_snapshot(Session& session, const Snapshot& snapshot) {
+    SnapshotDecoder& decoder = *session.decoder;
+    const Tick tick = snapshot.expected_view.get_tick();
+    const World* newest = decoder.get_newest_view();
+    const bool is_stale = newest != nullptr && newest->get_tick() >= tick;
+    const Status status = decoder.decode(tick, snapshot.baseline, snapshot.payload);
+    if (is_stale) {
+      RC_ASSERT(status.get_code() == StatusCode::kFailedPrecondition);
+    } else if (status.get_code() != StatusCode::kNotFound) {
+      RC_ASSERT(status.get_message() == std::string());
+      RC_ASSERT(*decoder.get_newest_view() == snapshot.expected_view);
+      delta_count_ += snapshot.baseline ? 1 : 0;
+    }
+    transmit(session.acknowledgements, *decoder.get_acknowledged_tick());
+  }
+
+  void deliver_messages(Session& session) {
+    while (const auto snapshot = session.snapshots.extract(world_.get_tick())) {
+      receive_snapshot(session, snapshot.mapped());
+    }
+    // A reordered acknowledgement moves the baseline backwards.
+    while (const auto acknowledgement = session.acknowledgements.extract(world_.get_tick())) {
+      session.acknowledged_tick = acknowledgement.mapped();
+    }
+  }
+
+  Conditions conditions_;
+  Random random_;
+  RandomWorld source_;
+  const World& world_ = source_.get_world();
+  std::array<Replica, 2> replicas_{Replica(source_), Replica(source_)};
+  std::size_t primary_index_ = 0;
+  std::vector<Session> sessions_;
+  int delta_count_ = 0;
+};
+
+// Checks `property` on `case_count` cases. RC_PARAMS="seed=N" selects other cases.
+template <class Property>
+void check_property(int case_count, Property property) {
+  rc::detail::TestParams parameters = rc::detail::configuration().testParams;
+  if (std::getenv("RC_PARAMS") == nullptr) {
+    parameters.seed = 1;
+    parameters.maxSuccess = case_count;
+  }
+  const auto result = rc::detail::checkTestable(property, rc::detail::TestMetadata{}, parameters);
+  std::ostringstream message;
+  rc::detail::printResultMessage(result, message);
+  EXPECT_TRUE(result.template is<rc::detail::SuccessResult>()) << message.str();
+}
+
+int generate_int(int low, int high) {
+  return *rc::gen::resize(100, rc::gen::inRange(low, high + 1));
+}
+
+TEST(CodecPropertyTest, AnyLossReorderingAndFailoverDecodesToTheProjectedView) {
+  check_property(40, [] {
+    Simulation simulation(generate_int(0, 1 << 30),
+                          {.loss_probability = generate_int(0, 90) / 100.0,
+                           .min_delay_ticks = generate_int(0, 8),
+                           .jitter_ticks = generate_int(0, 8),
+                           .failover_probability = generate_int(0, 10) / 100.0});
+    simulation.run(generate_int(1, 120));
+  });
+}
+
+TEST(CodecPropertyTest, RoundTripsUpToTheHistoryLengthKeepDecodingDeltas) {
+  check_property(6, [] {
+    Simulation simulation(generate_int(0, 1 << 30), {.loss_probability = 0.1,
+                                                     .min_delay_ticks = generate_int(30, 58),
+                                                     .jitter_ticks = 1,
+                                                     .failover_probability = 0.01});
+    simulation.run(300);
+    RC_ASSERT(simulation.get_delta_count() > 300);
+  });
+}
+
+}  // namespace
+}  // namespace tickwire
