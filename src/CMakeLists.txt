@@ -5,6 +5,7 @@ tickwire_add_module(world tickwire_common hwy::hwy PkgConfig::xxhash)
 tickwire_add_module(snapshot tickwire_world PkgConfig::isal)
 tickwire_add_module(transport tickwire_snapshot OpenSSL::Crypto)
 tickwire_add_module(client tickwire_transport)
+target_include_directories(tickwire_client SYSTEM PRIVATE ${ASIO_INCLUDE_DIRECTORY})
 add_library(tickwire::client ALIAS tickwire_client)
 
 if(TICKWIRE_BUILD_SERVER)

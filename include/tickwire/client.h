@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "tickwire/connection_status.h"
@@ -16,8 +17,8 @@
 
 namespace tickwire {
 
-// Notifications, delivered from within Client::handle_datagram and Client::update. They may call
-// the client's const functions only.
+// Notifications, delivered from within Client::handle_datagram and Client::poll_datagram. They may
+// call the client's const functions only.
 class ClientListener {
  public:
   virtual ~ClientListener() = default;
@@ -44,17 +45,20 @@ enum class EventTiming : std::uint8_t {
 
 struct ClientOptions {
   std::shared_ptr<const Schema> schema;
+  // If not empty, a match whose GameDefinition::build differs refuses the client.
+  std::string build{};
   // The movement code that the server's Game::apply_input also runs. Empty disables prediction.
   std::function<void(InputContext&)> predict_input{};
   ClientListener* listener = nullptr;  // Must outlive the client.
   EventTiming event_timing = EventTiming::kImmediate;
+  Duration connect_timeout = std::chrono::seconds(10);
 
   // With more unacknowledged inputs than this, prediction pauses until the server catches up.
   std::size_t max_predicted_input_count = 64;
   // How fast `get_smoothed` forgets a correction. Zero disables smoothing.
   Duration correction_half_life = std::chrono::milliseconds(50);
 
-  // The interpolation delay adapts so that this share of frames has a newer view to move towards,
+  // The interpolation delay adapts so that this share of views arrives before it is needed,
   // but is at most `max_interpolation_delay` behind the earliest arrival of a view.
   double interpolation_coverage = 0.99;
   Duration max_interpolation_delay = std::chrono::milliseconds(100);
@@ -94,7 +98,6 @@ struct OutgoingDatagram {
 // must not decrease between calls. Not thread-safe. In each frame:
 //
 //   for each received datagram: client.handle_datagram(source, payload, now);
-//   client.update(now);
 //   while (client.is_input_due(now)) { client.submit_input(read_controls(), now); }
 //   while (auto datagram = client.poll_datagram(now)) { send it }
 //   while (auto event = client.poll_event()) { show it }
@@ -110,15 +113,14 @@ class Client {
   Client& operator=(Client&&) noexcept;
 
   // Gives up the seat. Send the remaining datagrams afterwards.
-  void disconnect(TimePoint now);
+  void disconnect();
 
   // An invalid datagram is counted and ignored.
   void handle_datagram(const Address& source, ByteSpan payload, TimePoint now);
-  // Runs the timers.
-  void update(TimePoint now);
+  // Runs the timers, and returns the next datagram to send. Call it until it returns nullopt.
   [[nodiscard]] std::optional<OutgoingDatagram> poll_datagram(TimePoint now);
-  // Returns the time at which `update` and `poll_datagram` next have work. A game that calls them
-  // in every frame can ignore it.
+  // Returns the time at which `poll_datagram` next has work. A game that calls it in every
+  // frame can ignore it.
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   // True once per tick, at the pace that keeps the server supplied. False without a view, for a
@@ -142,14 +144,16 @@ class Client {
   [[nodiscard]] const SessionInfo& get_session() const;
   // The newest state from the server: every relevant object, exactly as it was at one tick.
   [[nodiscard]] const World& get_view() const;
-  // The newest view with the unacknowledged inputs applied. Draw the local player from it.
+  // The newest view with the later inputs applied, and its tick advanced by one for each. This
+  // player's objects of `predicted_spawn` types also move by the schema's motion model. Draw them
+  // and the avatar from it.
   [[nodiscard]] const World& get_predicted_world() const;
   // The object that the game has assigned to this player, or null.
   [[nodiscard]] ObjectId get_avatar() const;
 
   // These return a field of an object in the predicted world, for drawing: blended between the last
   // two inputs, and with corrections fading out instead of jumping. That applies to the `predicted`
-  // fields of the avatar and of the objects that this player owns; others are returned unchanged.
+  // fields of the avatar and of this player's objects, except those of `predicted_spawn` types.
   [[nodiscard]] float get_smoothed(ObjectId id, FloatField field, TimePoint now) const;
   [[nodiscard]] double get_smoothed(ObjectId id, IntField field, TimePoint now) const;
 

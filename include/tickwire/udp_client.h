@@ -2,9 +2,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "tickwire/client.h"
+#include "tickwire/link_model.h"
 
 namespace tickwire {
 
@@ -16,8 +18,10 @@ namespace tickwire {
 //   ... poll events and draw ...
 class UdpClient {
  public:
-  // Opens a socket and starts connecting. Fails as Client::connect does, or with kInternal.
-  static Result<UdpClient> connect(ClientOptions options, std::string_view token);
+  // Starts connecting. `added_link` adds delay and loss to the real path, for testing a game. Fails
+  // as Client::connect does, or with kInternal if no socket can be opened.
+  static Result<UdpClient> connect(ClientOptions options, std::string_view token,
+                                   const std::optional<LinkOptions>& added_link = std::nullopt);
 
   // Disconnects, so that the seat is free at once.
   ~UdpClient();
@@ -27,10 +31,10 @@ class UdpClient {
   [[nodiscard]] Client& get_client();
   [[nodiscard]] const Client& get_client() const;
 
-  // Hands the datagrams that have arrived to the client and runs its timers. Returns the time to
+  // Hands the datagrams that have arrived to the client. Returns the time to
   // pass to the client until the next call of `receive` or `send`. Does not block.
   TimePoint receive();
-  // Sends the client's pending datagrams. Does not block.
+  // Runs the timers of the client and sends its pending datagrams. Does not block.
   void send();
   // Blocks until a datagram arrives, an input or a timer is due, or `timeout` has passed. For
   // programs without a frame loop.

@@ -1,0 +1,323 @@
+#include "tickwire/client.h"
+
+#include <algorithm>
+
+#include "client/datagram_queue.h"
+#include "client/field_math.h"
+#include "client/replicated_state.h"
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+Status validate_duration(std::string_view name, Duration value, Duration min, Duration max) {
+  if (value < min || value > max) {
+    return make_error(StatusCode::kInvalidArgument, "{} ({} ms) must be from {} to {} ms", name,
+                      to_milliseconds(value), to_milliseconds(min), to_milliseconds(max));
+  }
+  return {};
+}
+
+Status validate_options(const ClientOptions& options) {
+  if (options.schema == nullptr) {
+    return make_error(StatusCode::kInvalidArgument, "ClientOptions::schema is null");
+  }
+  if (options.max_predicted_input_count < 1 ||
+      options.max_predicted_input_count > kMaxPendingInputCount) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "max_predicted_input_count ({}) must be from 1 to {}",
+                      options.max_predicted_input_count, kMaxPendingInputCount);
+  }
+  if (!(options.interpolation_coverage >= 0 && options.interpolation_coverage <= 1)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "interpolation_coverage ({}) must be from 0 to 1",
+                      options.interpolation_coverage);
+  }
+  TICKWIRE_RETURN_IF_ERROR(validate_duration("connect_timeout", options.connect_timeout, 1ms, 1h));
+  TICKWIRE_RETURN_IF_ERROR(
+      validate_duration("correction_half_life", options.correction_half_life, 0s, 10s));
+  TICKWIRE_RETURN_IF_ERROR(
+      validate_duration("max_interpolation_delay", options.max_interpolation_delay, 0s, 1s));
+  return options.schema->validate();
+}
+
+Input clamp_input(const Schema& schema, const Input& input) {
+  Input clamped;
+  for (std::size_t index = 0; const InputFieldInfo& field : schema.get_input_fields()) {
+    clamped.values[index] = std::clamp(input.values[index], field.min, field.max);
+    ++index;
+  }
+  return clamped;
+}
+
+}  // namespace
+
+class Client::Implementation {
+ public:
+  Implementation(ClientOptions client_options, ConnectToken token, EntropySource& entropy,
+                 TimePoint now)
+      : options(std::move(client_options)),
+        connection({options.schema, options.build, options.connect_timeout}, std::move(token),
+                   entropy, now) {}
+
+  void handle_snapshot(const ReceivedSnapshot& snapshot, TimePoint now) {
+    if (!state && !create_state()) {
+      has_protocol_error = true;
+      connection.close();
+      return;
+    }
+    const double arriving_tick =
+        connection.estimate_arriving_tick(now).value_or(static_cast<double>(snapshot.tick));
+    const bool is_applied = state->apply_snapshot(snapshot, arriving_tick, now);
+    if (const std::optional<Tick> baseline = state->get_decoder().get_acknowledged_tick()) {
+      connection.acknowledge_snapshot(find_view()->get_tick(), *baseline);
+    } else {
+      connection.request_full_snapshot();
+    }
+    if (is_applied) {
+      report_term(snapshot.term);
+      if (options.listener != nullptr) {
+        state->report_view(*options.listener);
+      }
+    }
+  }
+
+  // Tells the listener what has changed in the connection since the last call.
+  void report_progress() {
+    if (options.listener == nullptr) {
+      return;
+    }
+    if (const InputSequence sequence = connection.get_acknowledged_input();
+        sequence > reported_sequence_) {
+      reported_sequence_ = sequence;
+      options.listener->handle_input_acknowledgement(sequence);
+    }
+    if (connection.get_state() != reported_state_) {
+      reported_state_ = connection.get_state();
+      options.listener->handle_state_change(reported_state_);
+    }
+  }
+
+  void collect_datagrams(TimePoint now) {
+    if (outgoing.is_empty()) {
+      outgoing.clear();
+      connection.send_datagrams(outgoing, now);
+      report_progress();
+    }
+  }
+
+  [[nodiscard]] const World* find_view() const {
+    return state ? state->get_decoder().get_newest_view() : nullptr;
+  }
+
+  [[nodiscard]] const ReplicatedState& get_state_with_view() const {
+    check(find_view() != nullptr, "this function requires Client::has_view()");
+    return *state;
+  }
+
+  // Requires a view.
+  [[nodiscard]] double estimate_arriving_tick(TimePoint now) const {
+    return connection.estimate_arriving_tick(now).value_or(
+        static_cast<double>(find_view()->get_tick()));
+  }
+
+  [[nodiscard]] Status check_view() const {
+    if (find_view() == nullptr) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "the client has no view to act on; its state is {}",
+                        to_string(connection.get_state()));
+    }
+    return {};
+  }
+
+  [[nodiscard]] bool is_event_due(const Event& event) const {
+    // After a disconnect no later view comes, so waiting would lose the last events.
+    if (options.event_timing == EventTiming::kImmediate ||
+        connection.get_state() == ConnectionState::kDisconnected) {
+      return true;
+    }
+    if (find_view() == nullptr) {
+      return false;
+    }
+    return options.event_timing == EventTiming::kAfterView
+               ? event.tick <= find_view()->get_tick()
+               : static_cast<double>(event.tick) <= state->get_render_tick();
+  }
+
+  const ClientOptions options;
+  ClientConnection connection;
+  DatagramQueue outgoing;
+  std::optional<ReplicatedState> state;
+  std::uint64_t primary_change_count = 0;
+  bool has_protocol_error = false;
+
+ private:
+  bool create_state() {
+    const Admission* const admission = connection.get_admission();
+    if (admission == nullptr || admission->player >= admission->viewer_capacity) {
+      return false;
+    }
+    auto layout = WorldLayout::create(options.schema, admission->object_capacities,
+                                      admission->viewer_capacity);
+    if (layout.is_ok()) {
+      state.emplace(options,
+                    SessionInfo{admission->player, admission->is_spectator, admission->tick_rate},
+                    std::move(*layout));
+    }
+    return layout.is_ok();
+  }
+
+  void report_term(Term term) {
+    const bool has_changed = term_ != 0 && term > term_;
+    term_ = std::max(term_, term);
+    primary_change_count += has_changed ? 1 : 0;
+    if (has_changed && options.listener != nullptr) {
+      options.listener->handle_primary_change(term);
+    }
+  }
+
+  Term term_ = 0;
+  InputSequence reported_sequence_ = 0;
+  ConnectionState reported_state_ = ConnectionState::kConnecting;
+};
+
+Result<Client> Client::connect(ClientOptions options, std::string_view token, TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(validate_options(options));
+  Result<ConnectToken> parsed = parse_connect_token(token);
+  TICKWIRE_RETURN_IF_ERROR(parsed);
+  if (const std::uint64_t hash = options.schema->compute_hash(); hash != parsed->schema_hash) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "schema mismatch: the client's schema has hash {:016x}, and the match's has "
+                      "{:016x}; both must declare the same types, fields, inputs and events",
+                      hash, parsed->schema_hash);
+  }
+  SystemEntropy system_entropy;
+  SeededEntropy seeded_entropy(options.entropy_seed.value_or(0));
+  EntropySource& entropy =
+      options.entropy_seed ? static_cast<EntropySource&>(seeded_entropy) : system_entropy;
+  return Client(
+      std::make_unique<Implementation>(std::move(options), std::move(*parsed), entropy, now));
+}
+
+Client::Client(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+Client::~Client() = default;
+Client::Client(Client&&) noexcept = default;
+Client& Client::operator=(Client&&) noexcept = default;
+
+void Client::disconnect() { implementation_->connection.close(); }
+
+void Client::handle_datagram(const Address& source, ByteSpan payload, TimePoint now) {
+  if (const auto snapshot = implementation_->connection.handle_datagram(source, payload, now)) {
+    implementation_->handle_snapshot(*snapshot, now);
+  }
+  implementation_->report_progress();
+}
+
+std::optional<OutgoingDatagram> Client::poll_datagram(TimePoint now) {
+  implementation_->collect_datagrams(now);
+  return implementation_->outgoing.pop();
+}
+
+TimePoint Client::get_next_deadline() const {
+  return implementation_->connection.get_next_deadline();
+}
+
+bool Client::is_input_due(TimePoint now) const { return get_next_input_time() <= now; }
+
+TimePoint Client::get_next_input_time() const {
+  return has_view() ? implementation_->connection.get_next_input_time() : kNever;
+}
+
+Result<InputSequence> Client::submit_input(const Input& input, TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(implementation_->check_view());
+  ReplicatedState& state = *implementation_->state;
+  const Input clamped = clamp_input(*implementation_->options.schema, input);
+  const TimePoint input_time = std::min(now, get_next_input_time());
+  Result<InputSequence> sequence =
+      implementation_->connection.submit_input(clamped, state.get_view_time(), now);
+  if (sequence.is_ok()) {
+    state.predict_input(*sequence, clamped, input_time);
+  }
+  return sequence;
+}
+
+Result<InputSequence> Client::submit_command(ByteSpan command, TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(implementation_->check_view());
+  return implementation_->connection.submit_command(command, now);
+}
+
+std::optional<Event> Client::poll_event() {
+  const Event* const event = implementation_->connection.peek_event();
+  if (event == nullptr || !implementation_->is_event_due(*event)) {
+    return std::nullopt;
+  }
+  return implementation_->connection.poll_event();
+}
+
+bool Client::has_view() const { return implementation_->find_view() != nullptr; }
+
+const SessionInfo& Client::get_session() const {
+  return implementation_->get_state_with_view().get_session();
+}
+
+const World& Client::get_view() const {
+  return *implementation_->get_state_with_view().get_decoder().get_newest_view();
+}
+
+const World& Client::get_predicted_world() const {
+  return implementation_->get_state_with_view().get_predicted_world();
+}
+
+ObjectId Client::get_avatar() const {
+  if (!has_view()) {
+    return {};
+  }
+  const ObjectId avatar = get_view().get_viewer(get_session().player).avatar;
+  return get_view().contains(avatar) ? avatar : ObjectId{};
+}
+
+float Client::get_smoothed(ObjectId id, FloatField field, TimePoint now) const {
+  const float value = get_predicted_world().get(id, field);
+  return value + static_cast<float>(implementation_->state->get_smoothing_offset(id, field, now));
+}
+
+double Client::get_smoothed(ObjectId id, IntField field, TimePoint now) const {
+  const World& world = get_predicted_world();
+  return wrap_value(
+      get_field_info(world, field),
+      world.get(id, field) + implementation_->state->get_smoothing_offset(id, field, now));
+}
+
+std::optional<RenderFrame> Client::interpolate(TimePoint now) {
+  if (!has_view()) {
+    return std::nullopt;
+  }
+  return implementation_->state->interpolate(implementation_->estimate_arriving_tick(now));
+}
+
+ConnectionState Client::get_state() const { return implementation_->connection.get_state(); }
+
+DisconnectReason Client::get_disconnect_reason() const {
+  return implementation_->has_protocol_error ? DisconnectReason::kProtocolError
+                                             : implementation_->connection.get_disconnect_reason();
+}
+
+InputSequence Client::get_acknowledged_sequence() const {
+  return implementation_->connection.get_acknowledged_input();
+}
+
+ClientStats Client::get_stats(TimePoint now) const {
+  ClientStats stats = implementation_->state ? implementation_->state->get_stats() : ClientStats{};
+  stats.connection = implementation_->connection.get_stats();
+  stats.primary_change_count = implementation_->primary_change_count;
+  if (has_view()) {
+    const double lag_ticks =
+        implementation_->estimate_arriving_tick(now) - static_cast<double>(get_view().get_tick());
+    stats.view_age = from_seconds(std::max(0.0, lag_ticks) / get_session().tick_rate) +
+                     stats.connection.round_trip_time / 2;
+  }
+  return stats;
+}
+
+}  // namespace tickwire

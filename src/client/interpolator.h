@@ -1,0 +1,47 @@
+// Chooses the time that each frame draws. See journal/prediction-and-interpolation.md.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "tickwire/render_frame.h"
+
+namespace tickwire {
+
+// All times are fractional ticks. `arriving_tick` is the tick whose view would arrive now on a path
+// without jitter or loss; the drawn time follows it at an adaptive delay.
+class Interpolator {
+ public:
+  // `coverage` is the share of views that should arrive before they are needed.
+  Interpolator(double coverage, double max_delay_ticks);
+
+  void record_view(Tick tick, double arriving_tick);
+  // `views` is not empty and in tick order.
+  [[nodiscard]] RenderFrame select_frame(std::span<const World* const> views, double arriving_tick);
+
+  [[nodiscard]] double get_delay_ticks() const { return delay_ticks_; }
+  // Returns the time of the last frame, or 0.
+  [[nodiscard]] double get_render_tick() const { return render_tick_; }
+  [[nodiscard]] std::uint64_t get_frame_count() const { return frame_count_; }
+  [[nodiscard]] std::uint64_t get_starved_frame_count() const { return starved_frame_count_; }
+
+ private:
+  void update_target_delay();
+
+  double coverage_;
+  double max_delay_ticks_;
+  double target_delay_ticks_;
+  double delay_ticks_;
+  // For each recent view, the delay at which it would just have been in time. A ring.
+  std::vector<float> required_delays_;
+  std::vector<float> sorting_buffer_;
+  std::size_t sample_count_ = 0;
+  std::optional<Tick> newest_tick_;
+  std::optional<double> last_arriving_tick_;
+  double render_tick_ = 0;
+  std::uint64_t frame_count_ = 0;
+  std::uint64_t starved_frame_count_ = 0;
+};
+
+}  // namespace tickwire
