@@ -1,1 +1,11 @@
+# The arena uses only the public headers, as any other game would.
+add_library(arena_game STATIC
+  ambient_objects.cpp bot.cpp combat.cpp game.cpp physics.cpp pickups.cpp placement.cpp
+  player_input.cpp projectiles.cpp schema.cpp scoreboard.cpp settings.cpp)
+target_include_directories(arena_game PUBLIC ${PROJECT_SOURCE_DIR}/games)
+target_link_libraries(arena_game PUBLIC tickwire::client)
+tickwire_set_warnings(arena_game)
 
+add_executable(tickwire main.cpp)
+target_link_libraries(tickwire PRIVATE arena_game tickwire::server)
+tickwire_set_warnings(tickwire)
