@@ -97,6 +97,22 @@ enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHa
 [[nodiscard]] constexpr bool has_targets(FaultAction action) {
   return action <= FaultAction::kClockJump;
 }
+[[nodiscard]] constexpr bool is_store_target(FaultTarget target) {
+  return target == FaultTarget::kEtcdLeader || target == FaultTarget::kEtcdAll;
+}
+
+enum class StoreMemberState : std::uint8_t { kRunning, kPaused, kKilled };
+
+// Returns what `action` does to an etcd member, or nullopt if it does not apply to one. A member
+// keeps its data directory, and to the rest of the cluster an isolated member is a paused one.
+[[nodiscard]] constexpr std::optional<StoreMemberState> get_store_member_state(FaultAction action) {
+  if (action <= FaultAction::kPowerLoss || action == FaultAction::kDrain) {
+    return StoreMemberState::kKilled;
+  }
+  return action <= FaultAction::kIsolateInbound ? std::optional(StoreMemberState::kPaused)
+                                                : std::nullopt;
+}
+
 // Returns the name that the file uses, such as "kill_wipe".
 [[nodiscard]] std::string_view to_string(FaultAction action);
 

@@ -1,0 +1,96 @@
+// The keys of a scenario file with their allowed values. The reader and the writer both visit these
+// lists, so they cannot disagree.
+#pragma once
+
+#include <array>
+#include <limits>
+
+#include "scenario/scenario.h"
+#include "transport/link_option_ranges.h"
+
+namespace tickwire {
+
+// Each list of names is in the order of its enumerators.
+using KeyChoices = std::span<const std::string_view>;
+
+inline constexpr auto kLossModelNames =
+    std::to_array<std::string_view>({"uniform", "gilbert", "outage", "trace"});
+inline constexpr auto kFaultActionNames = std::to_array<std::string_view>(
+    {"kill", "kill_wipe", "kill_stale", "power_loss", "pause", "isolate", "isolate_from_cluster",
+     "isolate_outbound", "isolate_inbound", "isolate_from_clients", "drain", "slow_disk",
+     "disk_full", "cpu_overload", "clock_jump", "blackout", "rebind", "client_restart",
+     "game_crash", "event_storm", "join_storm"});
+inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(
+    {"primary", "standby", "random_node", "random_zone", "all_nodes", "etcd_leader", "etcd_all"});
+inline constexpr auto kFaultTriggerNames =
+    std::to_array<std::string_view>({"", "takeover", "reconfiguration", "handover"});
+// The parameters of the game that the file keeps in [match] and not in [world].
+inline constexpr auto kMatchParameterNames =
+    std::to_array<std::string_view>({"relevance", "relevance_radius_m"});
+
+inline constexpr double kMaxScenarioSeconds = 604'800;
+inline constexpr int kMaxScenarioMatchCount = 100'000;
+
+void visit_keys(auto& visitor, Scenario& scenario) {
+  visitor.visit_text("name", scenario.name);
+  visitor.visit_number("seed", scenario.seed, 0, std::numeric_limits<std::int64_t>::max());
+  visitor.visit_number("warmup_s", scenario.warmup_s, 0, kMaxScenarioSeconds);
+  visitor.visit_number("duration_s", scenario.duration_s, 0.1, kMaxScenarioSeconds);
+}
+
+void visit_keys(auto& visitor, ClusterSection& cluster) {
+  visitor.visit_number("node_count", cluster.node_count, 1, 10'000);
+  visitor.visit_number("threads_per_node", cluster.threads_per_node, 1, 64);
+  visitor.visit_number("nodes_per_machine", cluster.nodes_per_machine, 1, 1000);
+  visitor.visit_number("zone_count", cluster.zone_count, 1, 1000);
+  visitor.visit_number("standby_count", cluster.standby_count, 0, 2);
+  visitor.visit_either("etcd_member_count", cluster.etcd_member_count, 1, 3);
+  visitor.visit_flag("pin_cores", cluster.pin_cores);
+  visitor.visit_number("link_rtt_ms", cluster.link_rtt_ms, 0, kMaxLinkRttMs);
+  visitor.visit_number("link_loss_percent", cluster.link_loss_percent, 0, 100);
+}
+
+void visit_keys(auto& visitor, MatchSection& match) {
+  visitor.visit_number("count", match.count, 1, kMaxScenarioMatchCount);
+  visitor.visit_number("player_count", match.player_count, 1, kMaxPlayerCount);
+  visitor.visit_number("tick_rate", match.tick_rate, kMinTickRate, kMaxTickRate);
+  visitor.visit_number("start_spread_s", match.start_spread_s, 0, kMaxScenarioSeconds);
+  visitor.visit_number("extra_tick_cost_us", match.extra_tick_cost_us, 0, 1'000'000);
+}
+
+void visit_keys(auto& visitor, PlayersSection& players) {
+  visitor.visit_number("churn_per_minute", players.churn_per_minute, 0, 6000);
+  visitor.visit_number("clock_drift_ppm", players.clock_drift_ppm, 0, 100'000);
+  visitor.visit_number("frame_rate", players.frame_rate, 1, 10'000);
+}
+
+void visit_keys(auto& visitor, LinkSection& link) {
+  visitor.visit_text("name", link.name);
+  visitor.visit_number("share", link.share, 0, 1e9);
+  visitor.visit_interval("rtt_ms", link.rtt_low_ms, link.rtt_high_ms, kMaxLinkRttMs);
+  for (const LinkOptionRange& range : kLinkOptionRanges) {
+    visitor.visit_number(range.name, link.options.*range.member, range.min, range.max);
+  }
+  visitor.visit_choice("loss_model", link.options.loss_model, kLossModelNames);
+  visitor.visit_text("trace_file", link.trace_file);
+  visitor.visit_number("mtu", link.options.mtu, kMinLinkMtu, kMaxLinkMtu);
+  visitor.visit_flag("nat", link.options.nat);
+}
+
+void visit_keys(auto& visitor, Fault& fault) {
+  visitor.visit_number("at_s", fault.at_s, 0, kMaxScenarioSeconds);
+  visitor.visit_choice("action", fault.action, kFaultActionNames);
+  visitor.visit_targets("target", fault.targets, has_targets(fault.action));
+  visitor.visit_number("duration_s", fault.duration_s, 0, kMaxScenarioSeconds);
+  visitor.visit_number("repeat_every_s", fault.repeat_every_s, 0, kMaxScenarioSeconds);
+  visitor.visit_choice("on", fault.on, kFaultTriggerNames);
+  visitor.visit_number("offset_ms", fault.offset_ms, -1e11, 1e11);
+  visitor.visit_number("share", fault.share, 0, 1);
+  visitor.visit_number("count", fault.count, 1,
+                       fault.action == FaultAction::kEventStorm
+                           ? static_cast<int>(kMaxEventsPerTick)
+                           : kMaxScenarioMatchCount);
+  visitor.visit_number("delay_ms", fault.delay_ms, 0, 600'000);
+}
+
+}  // namespace tickwire
