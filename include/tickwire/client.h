@@ -25,6 +25,7 @@ class ClientListener {
 
   virtual void handle_state_change(ConnectionState /*state*/) {}
   // A failover or a handover has happened. Play continues without any action from the game.
+  // Called before the new primary's first view or input acknowledgement.
   virtual void handle_primary_change(Term /*term*/) {}
   // Called for every applied view, in tick order. `changes` is relative to the previous view.
   virtual void handle_view(const World& /*view*/, std::span<const ViewChange> /*changes*/) {}

@@ -69,11 +69,7 @@ class Client::Implementation {
     const double arriving_tick =
         connection.estimate_arriving_tick(now).value_or(static_cast<double>(snapshot.tick));
     const bool is_applied = state->apply_snapshot(snapshot, arriving_tick, now);
-    if (const std::optional<Tick> baseline = state->get_decoder().get_acknowledged_tick()) {
-      connection.acknowledge_snapshot(find_view()->get_tick(), *baseline);
-    } else {
-      connection.request_full_snapshot();
-    }
+    connection.acknowledge_baseline(state->get_decoder().get_acknowledged_tick());
     if (is_applied) {
       report_term(snapshot.term);
       if (options.listener != nullptr) {
@@ -84,6 +80,7 @@ class Client::Implementation {
 
   // Tells the listener what has changed in the connection since the last call.
   void report_progress() {
+    report_term(connection.get_stats().term);
     if (options.listener == nullptr) {
       return;
     }

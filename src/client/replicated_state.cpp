@@ -28,19 +28,8 @@ bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double ar
   return true;
 }
 
-void ReplicatedState::report_view(ClientListener& listener) {
-  const SnapshotChanges& changes = decoder_.get_changes();
-  changes_.clear();
-  for (const auto& [ids, kind] : {std::pair(&changes.despawned, ChangeKind::kDespawned),
-                                  std::pair(&changes.left, ChangeKind::kLeft),
-                                  std::pair(&changes.spawned, ChangeKind::kSpawned),
-                                  std::pair(&changes.entered, ChangeKind::kEntered),
-                                  std::pair(&changes.teleported, ChangeKind::kTeleported)}) {
-    for (const ObjectId id : *ids) {
-      changes_.push_back({id, kind});
-    }
-  }
-  listener.handle_view(*decoder_.get_newest_view(), changes_);
+void ReplicatedState::report_view(ClientListener& listener) const {
+  listener.handle_view(*decoder_.get_newest_view(), decoder_.get_changes());
   if (predictor_) {
     predictor_->report_spawns(listener);
   }

@@ -20,7 +20,7 @@ class ReplicatedState {
   // cannot be decoded.
   bool apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick, TimePoint now);
   // Tells `listener` what the last successful `apply_snapshot` changed.
-  void report_view(ClientListener& listener);
+  void report_view(ClientListener& listener) const;
 
   [[nodiscard]] const SessionInfo& get_session() const { return session_; }
   [[nodiscard]] const SnapshotDecoder& get_decoder() const { return decoder_; }
@@ -43,7 +43,6 @@ class ReplicatedState {
   Interpolator interpolator_;
   std::optional<Predictor> predictor_;
   std::optional<ViewTime> drawn_time_;
-  std::vector<ViewChange> changes_;
   ClientStats counters_;
 };
 

@@ -129,13 +129,13 @@ TEST_F(PeerLinkTest, ExpiryAllowsNeitherAReplayNorARepeatedNonce) {
 
 TEST_F(PeerLinkTest, DirectionsAndRestartsUseDifferentKeys) {
   RecordingPeer restarted(4, 7001, keyring);
-  std::set<Bytes> ciphertexts;
+  std::set<std::string> ciphertexts;
   for (const auto& datagrams :
        {sender.send(receiver.peer, message), receiver.send(sender.peer, message),
         restarted.send(receiver.peer, message)}) {
     ASSERT_EQ(PeerHeader::read(datagrams[0].bytes)->sequence, 1);
-    ciphertexts.emplace(datagrams[0].bytes.begin() + PeerHeader::kSize,
-                        datagrams[0].bytes.end() - kAeadTagBytes);
+    ciphertexts.emplace(
+        to_string_view(datagrams[0].bytes).substr(PeerHeader::kSize, message.size()));
   }
   EXPECT_EQ(ciphertexts.size(), 3);
 }
