@@ -166,4 +166,13 @@ struct ControlResponse {
   TICKWIRE_FIELDS(status, body)
 };
 
+// Checks the limits that do not depend on the game or on the state of the match.
+Status validate_control_request(const ControlRequest& request);
+
+// Returns the empty string for a ListMatchesRequest.
+[[nodiscard]] const std::string& get_match_id(const ControlRequest& request);
+[[nodiscard]] MatchSummary summarize_match(std::string match_id, const MatchConfig& config);
+// Returns the primary and then the standbys.
+[[nodiscard]] std::vector<ReplicaEndpoint> get_members(const MatchConfig& config);
+
 }  // namespace tickwire

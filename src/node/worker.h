@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/endpoints.h"
+#include "match/fault_injection.h"
 #include "node/control.h"
 #include "node/worker_io.h"
 #include "tickwire/game.h"
@@ -20,6 +21,7 @@ struct WorkerOptions {
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
   bool is_standalone = false;        // Matches get no standby.
   bool allows_fault_injection = false;
+  CrashHook crash_hook = raise_segmentation_fault;  // What an injected game crash does.
 };
 
 struct JournalProgress {

@@ -1,0 +1,68 @@
+#include "node/control/config_cache.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kMaxConfigCount = 1024;
+
+Result<StoredConfig> parse_response(const std::string& match_id, const StoreResponse& response) {
+  if (!response.is_answered) {
+    return Status(StatusCode::kUnavailable, "the configuration store did not answer");
+  }
+  if (response.entries.empty()) {
+    return make_error(StatusCode::kNotFound, R"(match "{}" does not exist)", match_id);
+  }
+  Result<MatchConfig> config = parse_match_config(response.entries.front().value);
+  TICKWIRE_RETURN_IF_ERROR(config);
+  return StoredConfig{*std::move(config), response.entries.front().revision};
+}
+
+}  // namespace
+
+const StoredConfig* ConfigCache::find_config(const std::string& match_id) const {
+  const auto entry = configs_.find(match_id);
+  return entry == configs_.end() ? nullptr : &entry->second;
+}
+
+void ConfigCache::read_config(const std::string& match_id,
+                              Callback<const Result<StoredConfig>&> callback) {
+  const auto [entry, is_first] = waiting_callbacks_.try_emplace(match_id);
+  entry->second.push_back(std::move(callback));
+  if (is_first) {
+    start_read(match_id);
+  }
+}
+
+void ConfigCache::start_read(const std::string& match_id) {
+  context_.store.submit(
+      {.key = get_match_key(match_id)},
+      [this, match_id, callbacks = std::exchange(waiting_callbacks_[match_id], {})](
+          const StoreResponse& response, TimePoint) {
+        const Result<StoredConfig> stored = parse_response(match_id, response);
+        if (stored.is_ok()) {
+          store_config(match_id, *stored);
+        } else if (response.is_answered) {
+          configs_.erase(match_id);
+        }
+        if (waiting_callbacks_[match_id].empty()) {
+          waiting_callbacks_.erase(match_id);
+        } else {
+          start_read(match_id);
+        }
+        for (const auto& callback : callbacks) {
+          callback(stored);
+        }
+      });
+}
+
+void ConfigCache::store_config(const std::string& match_id, const StoredConfig& stored) {
+  if (configs_.size() >= kMaxConfigCount && !configs_.contains(match_id)) {
+    configs_.erase(std::ranges::min_element(
+        configs_, {}, [](const auto& entry) { return entry.second.revision; }));
+  }
+  configs_[match_id] = stored;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,203 @@
+#include "node/control/match_sweeper.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kPageSize = 64;
+constexpr Duration kMinPageInterval = 2s;
+// The fleet as a whole reads about one page in this time.
+constexpr Duration kFleetPageInterval = 200ms;
+constexpr Duration kProbeTimeout = 1s;
+// Rounds, and not a duration, so that a pause of this process does not count as silence.
+constexpr int kSilentRoundCount = 9;
+// A record outlives its match, so that a late create request cannot start the match again.
+constexpr Duration kRecordRetention = 24h;
+
+struct FindReplicaRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kFindReplica;
+  using Response = bool;
+  ReplicaId replica_id = 0;
+  TICKWIRE_FIELDS(replica_id)
+};
+
+struct ProbeMembersRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kProbeMembers;
+  using Response = MemberState;
+  std::vector<ReplicaEndpoint> members;
+  TICKWIRE_FIELDS(members)
+};
+
+MemberState to_member_state(const Result<bool>& is_found) {
+  if (is_found.is_ok()) {
+    return *is_found ? MemberState::kAlive : MemberState::kGone;
+  }
+  return is_found.get_status().get_code() == StatusCode::kNotFound ? MemberState::kGone
+                                                                   : MemberState::kSilent;
+}
+
+}  // namespace
+
+StoreRequest make_match_list_request(std::string_view after_match_id, std::size_t limit) {
+  return {.kind = StoreRequest::Kind::kList,
+          .key = get_match_key(after_match_id) + '\0',
+          .range_end = std::string(kMatchKeyRangeEnd),
+          .limit = limit};
+}
+
+MatchSweeper::MatchSweeper(WorkerContext& context, WorkerDirectory& directory,
+                           const MatchTable& matches)
+    : context_(context), directory_(directory), matches_(matches) {
+  context_.rpc.serve<FindReplicaRequest>(
+      [this](const FindReplicaRequest& request, const Callback<bool>& respond) {
+        const HostedMatch* const match = matches_.find_replica(request.replica_id);
+        respond(match != nullptr && match->is_active());
+      });
+  context_.rpc.serve<ProbeMembersRequest>(
+      [this](const ProbeMembersRequest& request, const Callback<MemberState>& respond) {
+        probe_members(request.members, respond);
+      });
+  // After a restart of the whole cluster, the first page finds the matches that were lost.
+  context_.scheduler.run_after(200ms, [this] { read_next_page(); });
+}
+
+void MatchSweeper::read_next_page() {
+  context_.store.submit(
+      make_match_list_request(cursor_, kPageSize), [this](const StoreResponse& response, TimePoint) {
+        for (const StoreEntry& entry : response.entries) {
+          sweep_record(entry);
+        }
+        if (response.entries.size() == kPageSize) {
+          cursor_ = response.entries.back().key.substr(kMatchKeyPrefix.size());
+        } else if (response.is_answered) {
+          cursor_.clear();
+        }
+        // Workers that started together would all read the same pages. Jumping to the id of a local
+        // match spreads them over the records.
+        Random random(context_.io.get_entropy().draw_id());
+        if (const auto& local = matches_.get_matches();
+            !cursor_.empty() && !local.empty() && random.draw_bool(0.25)) {
+          cursor_ = local[random.draw_bits() % local.size()]->get_spec().match_id;
+        }
+        directory_.estimate_worker_count([this, random](std::size_t worker_count) mutable {
+          const Duration interval =
+              std::max(kMinPageInterval, kFleetPageInterval * static_cast<int>(worker_count));
+          context_.scheduler.run_after(from_seconds(to_seconds(interval) * random.draw_real(0.5, 1.5)),
+                                       [this] { read_next_page(); });
+        });
+      });
+}
+
+void MatchSweeper::sweep_record(const StoreEntry& entry) {
+  Result<MatchConfig> config = parse_match_config(entry.value);
+  if (!config.is_ok()) {
+    return;  // A request for the match reports this.
+  }
+  if (config->phase == MatchPhase::kRunning) {
+    check_match(entry.key.substr(kMatchKeyPrefix.size()), {*std::move(config), entry.revision});
+  } else if (config->is_result_acknowledged &&
+             context_.io.get_wall_time() > config->end_time + kRecordRetention) {
+    context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
+                           .key = entry.key,
+                           .expected_revision = entry.revision},
+                          [](const StoreResponse&, TimePoint) {});
+  }
+}
+
+void MatchSweeper::check_match(const std::string& match_id, const StoredConfig& stored) {
+  if (matches_.find_match(match_id) == nullptr && checked_match_ids_.insert(match_id).second) {
+    run_probe_round(match_id, stored, 1);
+  }
+}
+
+// Asks one member at a time, so that a healthy match costs one call.
+void MatchSweeper::probe_members(const std::vector<ReplicaEndpoint>& members,
+                                 Callback<MemberState> callback) {
+  if (members.empty()) {
+    callback(MemberState::kGone);
+    return;
+  }
+  context_.rpc.call(
+      members.front().worker, FindReplicaRequest{members.front().id},
+      {kProbeTimeout / (kMaxStandbyCount + 1)},
+      [this, others = std::vector(members.begin() + 1, members.end()),
+       callback = std::move(callback)](const Result<bool>& is_found) {
+        const MemberState state = to_member_state(is_found);
+        if (state == MemberState::kAlive) {
+          callback(state);
+        } else {
+          probe_members(others, [state, callback](MemberState best) {
+            callback(std::min(state, best));
+          });
+        }
+      });
+}
+
+void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConfig& stored,
+                                   int round) {
+  const TimePoint start_time = context_.get_now();
+  probe_members(get_members(stored.config), [=, this](MemberState state) {
+    if (state == MemberState::kAlive) {
+      checked_match_ids_.erase(match_id);
+    } else if (state == MemberState::kGone) {
+      abort_match(match_id, stored, "the nodes of all its replicas have restarted");
+    } else {
+      context_.scheduler.run_after(start_time + kProbeTimeout - context_.get_now(), [=, this] {
+        if (round < kSilentRoundCount) {
+          run_probe_round(match_id, stored, round + 1);
+        } else {
+          confirm_silence(match_id, stored);
+        }
+      });
+    }
+  });
+}
+
+// A worker that is itself cut off from its peers must not abort their matches.
+void MatchSweeper::confirm_silence(const std::string& match_id, const StoredConfig& stored) {
+  directory_.get_sample(context_.game.build, [=, this](const WorkerDirectory::Sample& sample) {
+    const std::vector<ReplicaEndpoint> members = get_members(stored.config);
+    const auto witness = std::ranges::find_if(sample, [&](const WorkerEndpoint& worker) {
+      return worker.machine != context_.options.endpoint.machine &&
+             std::ranges::count(members, worker, &ReplicaEndpoint::worker) == 0;
+    });
+    if (witness == sample.end()) {
+      checked_match_ids_.erase(match_id);
+      return;
+    }
+    context_.rpc.call(*witness, ProbeMembersRequest{members}, {2 * kProbeTimeout},
+                      [=, this](const Result<MemberState>& state) {
+                        if (state.is_ok() && *state != MemberState::kAlive) {
+                          abort_match(match_id, stored, "all its replicas are unreachable");
+                        } else {
+                          checked_match_ids_.erase(match_id);
+                        }
+                      });
+  });
+}
+
+// The comparison fails if the match has been reconfigured since `stored` was read.
+void MatchSweeper::abort_match(const std::string& match_id, const StoredConfig& stored,
+                               std::string reason) {
+  MatchConfig config = stored.config;
+  config.phase = MatchPhase::kAborted;
+  config.end_reason = std::move(reason);
+  config.end_time = context_.io.get_wall_time();
+  config.attempt_id = context_.io.get_entropy().draw_id();
+  const std::string record = format_match_config(config);
+  context_.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
+                         .key = get_match_key(match_id),
+                         .value = record,
+                         .expected_revision = stored.revision},
+                        [=, this](const StoreResponse& response, TimePoint now) {
+                          checked_match_ids_.erase(match_id);
+                          if (!response.entries.empty() && response.entries.front().value == record) {
+                            context_.io.report_event({NodeEventKind::kMatchAborted, now, match_id,
+                                                      config.term, config.min_tick,
+                                                      config.end_reason});
+                          }
+                        });
+}
+
+}  // namespace tickwire

@@ -1,0 +1,48 @@
+// Looks after the records that no replica looks after: aborts a match whose replicas are all lost,
+// and deletes the record of a match that was acknowledged and has been over for a day.
+#pragma once
+
+#include <set>
+
+#include "node/control/config_cache.h"
+#include "node/match_table.h"
+
+namespace tickwire {
+
+// Returns the request for up to `limit` match records after `after_match_id`, which may be empty.
+[[nodiscard]] StoreRequest make_match_list_request(std::string_view after_match_id,
+                                                   std::size_t limit);
+
+// From best to worst for the match.
+enum class MemberState : std::uint8_t {
+  kAlive,
+  kSilent,
+  kGone,  // Its worker has restarted or does not know it.
+};
+
+class MatchSweeper {
+ public:
+  // Starts to read the records, one page at a time and more slowly in a larger fleet.
+  MatchSweeper(WorkerContext& context, WorkerDirectory& directory, const MatchTable& matches);
+
+  // Aborts the match if every member is gone, or if those that are not stay silent for 10 s both
+  // to this worker and to one on another machine.
+  void check_match(const std::string& match_id, const StoredConfig& stored);
+
+ private:
+  void read_next_page();
+  void sweep_record(const StoreEntry& entry);
+  // Passes the best state of any member to `callback`.
+  void probe_members(const std::vector<ReplicaEndpoint>& members, Callback<MemberState> callback);
+  void run_probe_round(const std::string& match_id, const StoredConfig& stored, int round);
+  void confirm_silence(const std::string& match_id, const StoredConfig& stored);
+  void abort_match(const std::string& match_id, const StoredConfig& stored, std::string reason);
+
+  WorkerContext& context_;
+  WorkerDirectory& directory_;
+  const MatchTable& matches_;
+  std::string cursor_;
+  std::set<std::string> checked_match_ids_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,113 @@
+#include "node/control/primary_service.h"
+
+#include "common/overloaded.h"
+#include "transport/connect_token.h"
+
+namespace tickwire {
+namespace {
+
+// Well within kMaxPeerMessageBytes.
+constexpr std::size_t kMaxEventPageBytes = 64 * 1024;
+constexpr std::size_t kEventOverheadBytes = 24;
+
+MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner, TimePoint now) {
+  const Replica& replica = match.get_replica();
+  const SeatTable& seats = runner.get_match().get_seat_table();
+  return {summarize_match(match.get_spec().match_id, replica.get_config()),
+          MatchProgress{.replicated_tick = replica.get_replicated_tick(),
+                        .saved_tick = replica.get_saved_tick(),
+                        .player_count = seats.count_players(),
+                        .spectator_count = seats.count_spectators(),
+                        .snapshot_rate_limit =
+                            std::min(match.get_snapshot_rate_limit(), match.get_spec().tick_rate),
+                        .start_time = replica.get_start_time(),
+                        .report_time = now}};
+}
+
+ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig& config,
+                            WorkerContext& context) {
+  const WallTime now = context.io.get_wall_time();
+  const TokenClaims claims{.match_id = request.match_id,
+                           .player_id = request.player_id,
+                           .player_data = request.player_data,
+                           .is_spectator = request.is_spectator,
+                           .build = config.build,
+                           .schema_hash = context.schema_hash,
+                           .issue_time = now,
+                           .expiry_time = now + request.lifetime};
+  std::vector<Address> addresses;
+  for (const ReplicaEndpoint& member : get_members(config)) {
+    addresses.push_back(member.worker.client_address);
+  }
+  Result<std::string> token =
+      issue_connect_token(*context.options.keyring, claims, addresses, context.io.get_entropy());
+  if (!token.is_ok()) {
+    return {token.get_status()};
+  }
+  return {.body = IssuedToken{*std::move(token), claims.expiry_time}};
+}
+
+EventPage read_events(const ReadEventsRequest& request, const EventLog& log, Tick saved_tick) {
+  EventPage page;
+  std::size_t page_bytes = 0;
+  const EventSequence last_sequence = log.count_events_through(saved_tick);
+  for (EventSequence sequence = request.first_sequence;
+       sequence <= last_sequence && page.events.size() < request.limit &&
+       page_bytes < kMaxEventPageBytes;
+       ++sequence) {
+    const EventView event = log.get_event(sequence);
+    page.events.push_back({event.to_event(), event.audience});
+    page_bytes += event.payload.size() + kEventOverheadBytes;
+  }
+  return page;
+}
+
+void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
+                   WorkerContext& context, const Callback<ServeRequest::Response>& respond) {
+  const Replica& replica = match.get_replica();
+  const auto enqueue = [&](const auto& queued) {
+    runner.get_backend_queue().add_request(queued, respond);
+  };
+  std::visit(
+      Overloaded{
+          [&](const GetMatchRequest&) {
+            respond(ControlResponse{.body = get_match_status(match, runner, context.get_now())});
+          },
+          [&](const IssueTokenRequest& token) {
+            respond(issue_token(token, replica.get_config(), context));
+          },
+          [&](const ReadEventsRequest& events) {
+            respond(ControlResponse{.body = read_events(events, runner.get_match().get_event_log(),
+                                                        replica.get_saved_tick())});
+          },
+          [&](const SendCommandRequest& command) { enqueue(command); },
+          [&](const KickPlayerRequest& kick) { enqueue(kick); },
+          [&](const EndMatchRequest& end) { enqueue(end); },
+          [&](const auto&) {
+            respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
+                                               R"(match "{}" is still running)",
+                                               get_match_id(request))});
+          }},
+      request);
+}
+
+}  // namespace
+
+void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
+  context.rpc.serve<ServeRequest>([&context, &matches](
+                                      const ServeRequest& call,
+                                      const Callback<ServeRequest::Response>& respond) {
+    HostedMatch* const match = matches.find_match(get_match_id(call.request));
+    MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
+    // After its last frame a match is about to be recorded as ended, and the caller will see that.
+    if (runner == nullptr || runner->get_match().is_over()) {
+      respond(std::nullopt);
+    } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
+      respond(ControlResponse{std::move(status)});
+    } else {
+      serve_request(call.request, *match, *runner, context, respond);
+    }
+  });
+}
+
+}  // namespace tickwire

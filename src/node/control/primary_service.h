@@ -1,0 +1,20 @@
+// Answers the backend's requests for the matches that this worker leads.
+#pragma once
+
+#include <optional>
+
+#include "node/match_table.h"
+
+namespace tickwire {
+
+struct ServeRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kServeRequest;
+  // Nullopt if this worker does not lead the match, and so has not applied the request.
+  using Response = std::optional<ControlResponse>;
+  ControlRequest request;
+  TICKWIRE_FIELDS(request)
+};
+
+void serve_primary_requests(WorkerContext& context, MatchTable& matches);
+
+}  // namespace tickwire

@@ -1,0 +1,250 @@
+#include "node/control/request_router.h"
+
+#include <xxhash.h>
+
+#include "node/control/placement.h"
+#include "node/control/primary_service.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kRequestTimeout = 4500ms;
+constexpr Duration kRetryDelay = 25ms;
+constexpr Duration kQueryTimeout = 200ms;
+constexpr Duration kCommandTimeout = 2s;
+// After this long without a primary, the status of a match is given from its record alone.
+constexpr Duration kProgressTimeout = 500ms;
+constexpr std::size_t kMaxOperationCount = 4096;
+
+// The build is left out, because a request that names none gets that of the node that receives it.
+std::uint64_t hash_spec(MatchSpec spec) {
+  spec.build.clear();
+  const Bytes bytes = serialize(spec);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+// True for a request that would have its effect again if it were sent twice.
+bool is_command(const ControlRequest& request) {
+  return std::holds_alternative<SendCommandRequest>(request) ||
+         std::holds_alternative<KickPlayerRequest>(request);
+}
+
+}  // namespace
+
+struct RequestRouter::Operation {
+  std::uint64_t request_id = 0;
+  ControlRequest request;
+  TimePoint start_time;
+  std::size_t attempt_count = 0;
+  Status last_error{StatusCode::kUnavailable, "no node answered"};
+  bool is_finished = false;
+};
+
+RequestRouter::RequestRouter(WorkerContext& context, WorkerDirectory& directory,
+                             MatchSweeper& sweeper)
+    : context_(context), directory_(directory), sweeper_(sweeper), configs_(context) {}
+
+void RequestRouter::handle_request(std::uint64_t request_id, ControlRequest request) {
+  Status status = validate_control_request(request);
+  if (status.is_ok() && operation_count_ >= kMaxOperationCount) {
+    status = make_error(StatusCode::kResourceExhausted, "this node has {} requests in progress",
+                        operation_count_);
+  }
+  if (!status.is_ok()) {
+    context_.io.complete_control_request(request_id, {std::move(status)});
+    return;
+  }
+  ++operation_count_;
+  const auto operation =
+      std::make_shared<Operation>(Operation{request_id, std::move(request), context_.get_now()});
+  context_.scheduler.run_after(kRequestTimeout, [this, weak = std::weak_ptr(operation)] {
+    if (const OperationPointer unfinished = weak.lock()) {
+      finish(unfinished, {unfinished->last_error});
+    }
+  });
+  start_attempt(operation);
+}
+
+void RequestRouter::start_attempt(const OperationPointer& operation) {
+  if (operation->is_finished) {
+    return;
+  }
+  const std::string& match_id = get_match_id(operation->request);
+  const StoredConfig* const cached = configs_.find_config(match_id);
+  const bool is_first_attempt = operation->attempt_count++ == 0;
+  if (std::holds_alternative<ListMatchesRequest>(operation->request)) {
+    list_matches(operation);
+  } else if (std::holds_alternative<CreateMatchRequest>(operation->request)) {
+    configs_.read_config(match_id, [this, operation](const Result<StoredConfig>& existing) {
+      create_match(operation, existing);
+    });
+  } else if (is_first_attempt && cached != nullptr && !is_command(operation->request) &&
+             cached->config.phase == MatchPhase::kRunning) {
+    call_replica(operation, cached->config.primary.worker);
+  } else {
+    configs_.read_config(match_id, [this, operation](const Result<StoredConfig>& stored) {
+      route_request(operation, stored);
+    });
+  }
+}
+
+void RequestRouter::retry(const OperationPointer& operation, Status error) {
+  operation->last_error = {StatusCode::kUnavailable, error.get_message()};
+  context_.scheduler.run_after(kRetryDelay, [this, operation] { start_attempt(operation); });
+}
+
+void RequestRouter::finish(const OperationPointer& operation, ControlResponse response) {
+  if (!std::exchange(operation->is_finished, true)) {
+    --operation_count_;
+    context_.io.complete_control_request(operation->request_id, std::move(response));
+  }
+}
+
+void RequestRouter::list_matches(const OperationPointer& operation) {
+  const auto& request = std::get<ListMatchesRequest>(operation->request);
+  context_.store.submit(
+      make_match_list_request(request.after_match_id, request.limit + 1),
+      [this, operation, limit = request.limit](const StoreResponse& response, TimePoint) {
+        if (!response.is_answered) {
+          retry(operation, {StatusCode::kUnavailable, "the configuration store did not answer"});
+          return;
+        }
+        MatchPage page{.has_more = response.entries.size() > limit};
+        for (const StoreEntry& entry :
+             std::span(response.entries).first(std::min(limit, response.entries.size()))) {
+          const Result<MatchConfig> config = parse_match_config(entry.value);
+          if (!config.is_ok()) {
+            finish(operation, {make_error(StatusCode::kDataLoss, R"(record "{}": {})", entry.key,
+                                          config.get_status().get_message())});
+            return;
+          }
+          page.matches.push_back(summarize_match(entry.key.substr(kMatchKeyPrefix.size()), *config));
+        }
+        finish(operation, {.body = std::move(page)});
+      });
+}
+
+void RequestRouter::create_match(const OperationPointer& operation,
+                                 const Result<StoredConfig>& existing) {
+  const MatchSpec& spec = std::get<CreateMatchRequest>(operation->request).spec;
+  if (existing.get_status().get_code() == StatusCode::kNotFound) {
+    place_primary(operation);
+  } else if (!existing.is_ok()) {
+    retry(operation, existing.get_status());
+  } else if (existing->config.spec_hash != hash_spec(spec) ||
+             (!spec.build.empty() && spec.build != existing->config.build)) {
+    finish(operation, {make_error(StatusCode::kAlreadyExists,
+                                  R"(match "{}" exists with other settings)", spec.match_id)});
+  } else {
+    operation->request = GetMatchRequest{spec.match_id};
+    route_request(operation, existing);
+  }
+}
+
+void RequestRouter::place_primary(const OperationPointer& operation) {
+  const MatchSpec& requested = std::get<CreateMatchRequest>(operation->request).spec;
+  ReplicaDescription primary{
+      .spec = requested, .is_primary = true, .is_new_match = true, .spec_hash = hash_spec(requested)};
+  MatchSpec& spec = primary.spec;
+  spec.build = spec.build.empty() ? context_.game.build : spec.build;
+  spec.seed = spec.seed == 0 ? context_.io.get_entropy().draw_id() : spec.seed;
+  Status status = spec.build == context_.game.build ? validate_match_spec(spec, context_.game)
+                                                    : Status();
+  if (context_.options.is_standalone) {
+    spec.standby_count = 0;
+  } else if (spec.standby_count == 0) {
+    status = make_error(StatusCode::kInvalidArgument,
+                        "standby_count (0) must be from 1 to {}, except on a standalone node",
+                        kMaxStandbyCount);
+  }
+  if (!status.is_ok() || operation->is_finished) {
+    finish(operation, {std::move(status)});
+    return;
+  }
+  place_replica(context_, directory_, std::move(primary), {},
+                [this, operation](const Result<ReplicaEndpoint>& replica) {
+                  const StatusCode code = replica.get_status().get_code();
+                  if (replica.is_ok()) {
+                    operation->request = GetMatchRequest{get_match_id(operation->request)};
+                    operation->start_time = context_.get_now();
+                    call_replica(operation, replica->worker);
+                  } else if (code == StatusCode::kUnavailable || code == StatusCode::kAlreadyExists) {
+                    retry(operation, replica.get_status());
+                  } else {
+                    finish(operation, {replica.get_status()});
+                  }
+                });
+}
+
+void RequestRouter::route_request(const OperationPointer& operation,
+                                  const Result<StoredConfig>& stored) {
+  const std::string match_id = get_match_id(operation->request);
+  if (stored.get_status().get_code() == StatusCode::kUnavailable) {
+    // Healthy matches play through a store outage. One of the last known members probably leads.
+    const StoredConfig* const cached = configs_.find_config(match_id);
+    if (cached == nullptr) {
+      retry(operation, stored.get_status());
+      return;
+    }
+    const std::vector<ReplicaEndpoint> members = get_members(cached->config);
+    call_replica(operation, members[(operation->attempt_count - 1) % members.size()].worker);
+  } else if (!stored.is_ok()) {
+    finish(operation, {stored.get_status()});
+  } else if (stored->config.phase != MatchPhase::kRunning) {
+    serve_finished_match(operation, *stored);
+  } else if (operation->attempt_count == 1 ||
+             context_.get_now() - operation->start_time < kProgressTimeout) {
+    call_replica(operation, stored->config.primary.worker);
+  } else {
+    sweeper_.check_match(match_id, *stored);
+    if (std::holds_alternative<GetMatchRequest>(operation->request)) {
+      finish(operation, {.body = MatchStatus{summarize_match(match_id, stored->config)}});
+    } else {
+      call_replica(operation, stored->config.primary.worker);
+    }
+  }
+}
+
+void RequestRouter::call_replica(const OperationPointer& operation, const WorkerEndpoint& worker) {
+  if (operation->is_finished) {
+    return;
+  }
+  const bool is_repeatable = !is_command(operation->request);
+  context_.rpc.call(
+      worker, ServeRequest{operation->request},
+      {is_repeatable ? kQueryTimeout : kCommandTimeout, is_repeatable},
+      [this, operation, is_repeatable](Result<ServeRequest::Response> response) {
+        if (response.is_ok() && response->has_value()) {
+          ControlResponse& answer = **response;
+          if (is_repeatable && answer.status.get_code() == StatusCode::kUnavailable) {
+            retry(operation, answer.status);
+          } else {
+            finish(operation, std::move(answer));
+          }
+        } else if (response.is_ok()) {
+          retry(operation, make_error(StatusCode::kUnavailable, R"(match "{}" has no working primary)",
+                                      get_match_id(operation->request)));
+        } else if (is_repeatable) {
+          retry(operation, response.get_status());
+        } else {
+          finish(operation, {make_error(StatusCode::kUnavailable,
+                                        "{}; the request may or may not have been applied",
+                                        response.get_status().get_message())});
+        }
+      });
+}
+
+void RequestRouter::serve_finished_match(const OperationPointer& operation,
+                                         const StoredConfig& stored) {
+  const std::string& match_id = get_match_id(operation->request);
+  if (std::holds_alternative<GetMatchRequest>(operation->request)) {
+    finish(operation, {.body = MatchStatus{summarize_match(match_id, stored.config)}});
+  } else if (std::holds_alternative<EndMatchRequest>(operation->request)) {
+    finish(operation, {.body = AppliedTick{stored.config.min_tick}});
+  } else {
+    finish(operation, {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is over ({}))",
+                                  match_id, to_string(stored.config.phase))});
+  }
+}
+
+}  // namespace tickwire

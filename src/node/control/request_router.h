@@ -1,0 +1,42 @@
+// Takes a backend request on any worker to where it can be answered: the match's primary, the
+// configuration store, or placement.
+#pragma once
+
+#include <memory>
+
+#include "node/control/config_cache.h"
+#include "node/control/match_sweeper.h"
+#include "node/control/worker_directory.h"
+
+namespace tickwire {
+
+class RequestRouter {
+ public:
+  RequestRouter(WorkerContext& context, WorkerDirectory& directory, MatchSweeper& sweeper);
+
+  void handle_request(std::uint64_t request_id, ControlRequest request);
+  [[nodiscard]] bool is_idle() const { return operation_count_ == 0; }
+
+ private:
+  struct Operation;
+  using OperationPointer = std::shared_ptr<Operation>;
+
+  void start_attempt(const OperationPointer& operation);
+  void retry(const OperationPointer& operation, Status error);
+  void finish(const OperationPointer& operation, ControlResponse response);
+
+  void list_matches(const OperationPointer& operation);
+  void create_match(const OperationPointer& operation, const Result<StoredConfig>& existing);
+  void place_primary(const OperationPointer& operation);
+  void route_request(const OperationPointer& operation, const Result<StoredConfig>& stored);
+  void call_replica(const OperationPointer& operation, const WorkerEndpoint& worker);
+  void serve_finished_match(const OperationPointer& operation, const StoredConfig& stored);
+
+  WorkerContext& context_;
+  WorkerDirectory& directory_;
+  MatchSweeper& sweeper_;
+  ConfigCache configs_;
+  std::size_t operation_count_ = 0;
+};
+
+}  // namespace tickwire

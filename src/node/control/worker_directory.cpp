@@ -1,0 +1,206 @@
+#include "node/control/worker_directory.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace tickwire {
+namespace {
+
+constexpr std::uint8_t kRecordFormatVersion = 1;
+constexpr std::size_t kSampleSize = 32;
+constexpr double kMaxWorkerCount = 100'000;
+constexpr Duration kSampleLifetime = 1s;
+constexpr Duration kRegistrationRetryDelay = 100ms;
+constexpr Duration kVerificationInterval = 60s;
+constexpr Duration kSilenceBeforeDeletion = 10min;
+constexpr std::size_t kMaxSilentWorkerCount = 1024;
+
+std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
+
+// Within a build, keys are ordered by a hash, so a range from a random position is a random sample.
+std::string make_key(std::string_view build, std::uint64_t position) {
+  return fmt::format("{}{:016x}/{:016x}", kWorkerKeyPrefix, hash_text(build), position);
+}
+
+std::uint64_t get_position(const std::string& key) {
+  return std::strtoull(key.substr(key.rfind('/') + 1).c_str(), nullptr, 16);
+}
+
+std::string make_end_key(std::string_view build) {
+  return fmt::format("{}{:016x}0", kWorkerKeyPrefix, hash_text(build));
+}
+
+}  // namespace
+
+std::string format_worker_record(const WorkerRecord& record) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_values(writer, kRecordFormatVersion, record);
+  return std::string(to_string_view(bytes));
+}
+
+Result<WorkerRecord> parse_worker_record(std::string_view text) {
+  ByteReader reader(to_byte_span(text));
+  std::uint8_t version = 0;
+  WorkerRecord record;
+  read_values(reader, version, record);
+  if (version != kRecordFormatVersion || !reader.is_complete()) {
+    return make_error(StatusCode::kDataLoss,
+                      "the worker record is malformed, or its format version ({}) is not {}",
+                      version, kRecordFormatVersion);
+  }
+  return record;
+}
+
+WorkerDirectory::WorkerDirectory(WorkerContext& context)
+    : context_(context),
+      key_(make_key(context.game.build, hash_text(fmt::format("{}/{}", context.options.endpoint.node,
+                                                              context.options.worker_index)))),
+      record_(format_worker_record({context.options.endpoint, context.game.build})) {
+  context_.scheduler.run_after(0s, [this] { verify_registration(); });
+}
+
+void WorkerDirectory::verify_registration() {
+  if (is_deregistered_) {
+    return;
+  }
+  context_.store.submit({.key = key_}, [this](const StoreResponse& response, TimePoint) {
+    if (!response.is_answered) {
+      context_.scheduler.run_after(is_registered_ ? kVerificationInterval : kRegistrationRetryDelay,
+                                   [this] { verify_registration(); });
+      return;
+    }
+    revision_ = response.entries.empty() ? 0 : response.entries.front().revision;
+    if (revision_ != 0 && response.entries.front().value == record_) {
+      is_registered_ = true;
+      context_.scheduler.run_after(kVerificationInterval, [this] { verify_registration(); });
+    } else if (!is_deregistered_) {
+      register_worker();
+    }
+  });
+}
+
+// The comparison keeps a late write of an earlier process from replacing this worker's record.
+void WorkerDirectory::register_worker() {
+  context_.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
+                         .key = key_,
+                         .value = record_,
+                         .expected_revision = revision_},
+                        [this](const StoreResponse& response, TimePoint) {
+                          context_.scheduler.run_after(
+                              response.is_answered ? 0ms : kRegistrationRetryDelay,
+                              [this] { verify_registration(); });
+                        });
+}
+
+void WorkerDirectory::deregister() {
+  is_deregistered_ = true;
+  context_.store.submit(
+      {.kind = StoreRequest::Kind::kCompareAndDelete, .key = key_, .expected_revision = revision_},
+      [](const StoreResponse&, TimePoint) {});
+}
+
+void WorkerDirectory::get_sample(const std::string& build, Callback<Sample> callback) {
+  BuildSample& sample = samples_[build];
+  sample.waiting_callbacks.push_back(std::move(callback));
+  if (sample.waiting_callbacks.size() > 1) {
+    return;
+  }
+  if (context_.get_now() < sample.expiry_time) {
+    context_.scheduler.run_after(0s, [this, build] { answer_callbacks(build); });
+  } else {
+    list_workers(build, make_key(build, context_.io.get_entropy().draw_id()), make_end_key(build),
+                 {});
+  }
+}
+
+void WorkerDirectory::list_workers(const std::string& build, const std::string& first_key,
+                                   const std::string& end_key, std::vector<SampledWorker> workers) {
+  StoreRequest request{.kind = StoreRequest::Kind::kList,
+                       .key = first_key,
+                       .range_end = end_key,
+                       .limit = kSampleSize - workers.size()};
+  context_.store.submit(std::move(request), [=, this](const StoreResponse& response,
+                                                      TimePoint now) mutable {
+    for (const StoreEntry& entry : response.entries) {
+      if (Result<WorkerRecord> record = parse_worker_record(entry.value);
+          record.is_ok() && record->build == build) {
+        workers.push_back({std::move(record->endpoint), entry.key, entry.revision});
+      }
+    }
+    if (response.is_answered) {
+      if (workers.size() < kSampleSize && end_key == make_end_key(build)) {
+        list_workers(build, make_key(build, 0), first_key, std::move(workers));  // Wraps around.
+        return;
+      }
+      samples_[build].workers = std::move(workers);
+      samples_[build].expiry_time = now + kSampleLifetime;
+    }
+    answer_callbacks(build);
+  });
+}
+
+void WorkerDirectory::answer_callbacks(const std::string& build) {
+  Sample endpoints;
+  for (const SampledWorker& worker : samples_[build].workers) {
+    endpoints.push_back(worker.endpoint);
+  }
+  const auto callbacks = std::exchange(samples_[build].waiting_callbacks, {});
+  if (endpoints.empty()) {
+    samples_.erase(build);
+  }
+  Random random(context_.io.get_entropy().draw_id());
+  for (const Callback<Sample>& callback : callbacks) {
+    // std::shuffle differs between standard libraries, and the simulator must not.
+    for (int index = static_cast<int>(endpoints.size()) - 1; index > 0; --index) {
+      std::swap(endpoints[index], endpoints[random.draw_int(0, index)]);
+    }
+    callback(endpoints);
+  }
+}
+
+void WorkerDirectory::estimate_worker_count(Callback<std::size_t> callback) {
+  get_sample(context_.game.build, [this, callback = std::move(callback)](const Sample& sample) {
+    if (sample.size() < kSampleSize) {
+      callback(sample.size());
+      return;
+    }
+    // The keys are uniformly distributed, and the sample is consecutive, modulo 2^64.
+    const std::vector<SampledWorker>& workers = samples_[context_.game.build].workers;
+    const std::uint64_t span = get_position(workers.back().key) - get_position(workers.front().key);
+    callback(static_cast<std::size_t>(
+        std::min(kSampleSize * 0x1p64 / (static_cast<double>(span) + 1), kMaxWorkerCount)));
+  });
+}
+
+void WorkerDirectory::record_call_outcome(const std::string& build, WorkerId worker,
+                                          StatusCode outcome) {
+  if (outcome == StatusCode::kOk) {
+    first_silence_times_.erase(worker);
+    return;
+  }
+  if (first_silence_times_.size() >= kMaxSilentWorkerCount) {
+    first_silence_times_.erase(first_silence_times_.begin());
+  }
+  const TimePoint now = context_.get_now();
+  const TimePoint first_silence_time = first_silence_times_.try_emplace(worker, now).first->second;
+  const auto sample = samples_.find(build);
+  if (sample == samples_.end() ||
+      (outcome != StatusCode::kNotFound && now - first_silence_time < kSilenceBeforeDeletion)) {
+    return;
+  }
+  first_silence_times_.erase(worker);
+  sample->second.expiry_time = now;
+  for (const SampledWorker& sampled : sample->second.workers) {
+    if (sampled.endpoint.id == worker) {
+      context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
+                             .key = sampled.key,
+                             .expected_revision = sampled.revision},
+                            [](const StoreResponse&, TimePoint) {});
+    }
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,443 @@
+#include "node/hosted_match.h"
+
+#include <algorithm>
+#include <array>
+
+namespace tickwire {
+namespace {
+
+// A longer stall moves the schedule instead of being caught up.
+constexpr Duration kMaxCatchUp = 2s;
+// A primary that is behind its schedule skips snapshots, but not for longer than this.
+constexpr Duration kMaxEncodeInterval = 40ms;
+// A standby's simulation yields to the ticks of primaries for this long.
+constexpr Duration kStandbySlack = 30ms;
+constexpr Duration kMaxLeaderSilence = 500ms;
+constexpr Tick kProbeCheckIntervalTicks = 4;
+
+NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
+  constexpr std::array kKinds{
+      NodeEventKind::kTakeoverStarted,  NodeEventKind::kReconfigurationStarted,
+      NodeEventKind::kHandoverStarted,  NodeEventKind::kPrimaryChanged,
+      NodeEventKind::kStandbyRemoved,   NodeEventKind::kStandbySetComplete,
+      NodeEventKind::kStandbyDiverged,  NodeEventKind::kNoPromotableStandby,
+      NodeEventKind::kMatchEnded,       NodeEventKind::kMatchAborted};
+  static_assert(kKinds.size() == static_cast<std::size_t>(ReplicaEventKind::kMatchAborted) + 1);
+  return kKinds.at(static_cast<std::size_t>(kind));
+}
+
+}  // namespace
+
+HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
+                         MatchSpec spec)
+    : context_(context),
+      gateway_(gateway),
+      directory_(directory),
+      id_(context.io.get_entropy().draw_id()),
+      spec_(std::move(spec)),
+      replica_({.match_id = spec_.match_id,
+                .endpoint = {id_, context.options.endpoint},
+                .tick_rate = spec_.tick_rate,
+                .failure_timeout = context.options.failure_timeout},
+               *this, context.store, context.get_now()) {
+  select_next_task();
+}
+
+void HostedMatch::create_match(std::uint64_t spec_hash,
+                               std::function<TimePoint()> choose_start_time,
+                               Callback<Status> callback) {
+  Result<std::unique_ptr<Match>> match = Match::create(context_.game, spec_);
+  const Result<Bytes> checkpoint =
+      match.is_ok() ? (*match)->save_checkpoint() : Result<Bytes>(match.get_status());
+  if (!checkpoint.is_ok()) {
+    is_closed_ = true;
+    callback(checkpoint.get_status());
+    return;
+  }
+  start_runner(*std::move(match), *checkpoint);
+  choose_start_time_ = std::move(choose_start_time);
+  creation_callback_ = std::move(callback);
+  replica_.create_match(
+      {.build = spec_.build, .spec_hash = spec_hash, .standby_count = spec_.standby_count},
+      context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint) {
+  runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(match), checkpoint);
+  runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
+  context_.io.record_work(WorkKind::kCheckpoint, 1);
+}
+
+bool HostedMatch::handle_message(const Peer& source, ByteSpan message) {
+  const bool is_valid = replica_.handle_message({.id = source.id, .peer_address = source.address},
+                                                message, context_.get_now());
+  poll_replica();
+  return is_valid;
+}
+
+void HostedMatch::handle_replica_gone(ReplicaId id) {
+  replica_.handle_replica_gone(id, context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::handle_worker_gone(WorkerId id) {
+  replica_.handle_worker_gone(id, context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::handle_durable_records(std::uint64_t durable_record_count) {
+  if (!runner_ || is_closed_) {
+    return;
+  }
+  if (const auto tick = runner_->get_journal().take_durable_tick(durable_record_count)) {
+    replica_.set_durable_tick(*tick, context_.get_now());
+    poll_replica();
+  }
+}
+
+void HostedMatch::set_leaving(bool is_leaving) {
+  replica_.set_leaving(is_leaving, context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
+  snapshot_rate_limit_ = snapshots_per_second;
+  if (runner_) {
+    runner_->get_sessions().set_snapshot_rate_limit(snapshots_per_second);
+  }
+}
+
+// Runs in a signal handler, so it does not allocate.
+void HostedMatch::send_crash_notice() {
+  if (runner_) {
+    const Match& match = runner_->get_match();
+    const PlayerIndex player = match.get_executing_player();
+    const std::array<std::uint8_t, 3> notice{match.is_executing(), static_cast<std::uint8_t>(player),
+                                             static_cast<std::uint8_t>(player >> 8)};
+    replica_.send_crash_notice(std::as_bytes(std::span(notice)));
+  }
+}
+
+void HostedMatch::handle_crash_notice(ByteSpan notice_bytes) {
+  ByteReader reader(notice_bytes);
+  const bool was_executing = reader.read_fixed<std::uint8_t>() != 0;
+  const auto player = reader.read_fixed<PlayerIndex>();
+  if (!was_executing) {
+    return;  // Another match crashed the process.
+  }
+  const SeatTable& seats = runner_->get_match().get_seat_table();
+  if (seats.is_occupied(player)) {
+    report_node_event(NodeEventKind::kGameCrashed,
+                      fmt::format(R"(evicting player "{}")", seats.get_seat(player).player_id));
+    runner_->evict_player(player);
+  } else {
+    report_node_event(NodeEventKind::kGameCrashed, "no seated player was executing");
+    replica_.abort_match("the game crashed its primary", context_.get_now());
+  }
+}
+
+void HostedMatch::send_message(const ReplicaEndpoint& destination, ByteSpan message) {
+  context_.sender.send(to_peer(destination.worker), ReplicaMessage{id_, destination.id, message});
+}
+
+void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback callback) {
+  place_replica(context_, directory_, {.spec = spec_, .is_new_match = request.is_new_match}, request,
+                [&context = context_, callback = std::move(callback)](
+                    const Result<ReplicaEndpoint>& standby) { callback(standby, context.get_now()); });
+}
+
+// An empty seed is refused by the standby, and reported there.
+Bytes HostedMatch::create_seed() {
+  context_.io.record_work(WorkKind::kCheckpoint, 1);
+  Result<Bytes> checkpoint = runner_->get_match().save_checkpoint();
+  return checkpoint.is_ok() ? *std::move(checkpoint) : Bytes();
+}
+
+Status HostedMatch::load_seed(ByteSpan seed, Tick tick) {
+  Result<std::unique_ptr<Match>> match = Match::load(context_.game, seed);
+  if (match.is_ok() && ((*match)->get_tick() != tick || (*match)->get_spec() != spec_)) {
+    match = make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
+  }
+  if (!match.is_ok()) {
+    report_node_event(NodeEventKind::kStandbyDiverged, match.get_status().get_message());
+    return match.get_status();
+  }
+  start_runner(*std::move(match), seed);
+  return {};
+}
+
+void HostedMatch::handle_hints(ByteSpan hints, Tick /*tick*/) {
+  runner_->get_sessions().apply_hints(hints);
+}
+
+void HostedMatch::schedule_poll() {
+  next_task_ = {MatchTask::Kind::kPoll, context_.get_now(), TimePoint::min()};
+}
+
+void HostedMatch::report_event(ReplicaEventKind kind, std::string_view detail) {
+  report_node_event(to_node_event_kind(kind), std::string(detail));
+}
+
+void HostedMatch::report_node_event(NodeEventKind kind, std::string detail) {
+  context_.io.report_event({kind, context_.get_now(), spec_.match_id, replica_.get_term(),
+                            replica_.get_last_tick(), std::move(detail)});
+}
+
+void HostedMatch::poll_replica() {
+  if (creation_callback_ && replica_.get_role() != ReplicaRole::kCreating) {
+    finish_creation();
+  }
+  if (runner_ && !is_closed_) {
+    journal_new_frames();
+    update_replica_list();
+    if (is_active()) {
+      update_leadership();
+    }
+  }
+  if (!is_closed_ && !is_active()) {
+    close();
+  }
+  select_next_task();
+}
+
+void HostedMatch::finish_creation() {
+  Status status;
+  if (replica_.get_role() == ReplicaRole::kPrimary) {
+    replica_.set_start_time(choose_start_time_());
+    report_node_event(NodeEventKind::kMatchStarted, {});
+  } else if (status = replica_.get_discard_reason(); status.is_ok()) {
+    status = {StatusCode::kUnavailable, "the match changed its primary during its creation"};
+  }
+  std::exchange(creation_callback_, {})(status);
+}
+
+// A standby journals a frame before it simulates it, because an event may be waiting for the fsync.
+void HostedMatch::journal_new_frames() {
+  ReplicaJournal& journal = runner_->get_journal();
+  while (!has_failed_ && replica_.get_role() != ReplicaRole::kDiscarded &&
+         journal.get_last_tick() < replica_.get_last_tick()) {
+    const ByteSpan frame = replica_.get_frame(journal.get_last_tick() + 1);
+    const FrameHeader header = peek_frame(frame).value_or(FrameHeader());
+    journal.append_frame(frame, header.has_events || header.is_last);
+  }
+  journal.record_saved_tick(replica_.get_saved_tick());
+}
+
+void HostedMatch::update_replica_list() {
+  if (std::exchange(known_revision_, replica_.get_revision()) != replica_.get_revision()) {
+    runner_->get_sessions().set_replicas(get_members(replica_.get_config()));
+  }
+}
+
+void HostedMatch::update_leadership() {
+  const TimePoint now = context_.get_now();
+  const bool is_leading =
+      replica_.get_role() == ReplicaRole::kPrimary && runner_->get_tick() >= replica_.get_last_tick();
+  if (!is_leading) {
+    if (std::exchange(leading_term_, 0) != 0) {
+      runner_->get_sessions().become_standby();
+      runner_->get_backend_queue().cancel_requests();
+      is_encode_pending_ = is_release_pending_ = false;
+    }
+    return;
+  }
+  if (leading_term_ != replica_.get_term()) {
+    leading_term_ = replica_.get_term();
+    last_replication_time_ = last_encode_time_ = now;
+    is_release_pending_ = true;
+    runner_->get_sessions().become_primary(leading_term_, replica_.get_start_time(), now);
+    if (const std::optional<Bytes> notice = replica_.take_crash_notice()) {
+      handle_crash_notice(*notice);
+    }
+  }
+  is_release_pending_ |= replica_.get_replicated_tick() > released_tick_ ||
+                         runner_->get_match().get_event_log().count_events_through(
+                             replica_.get_saved_tick()) > released_event_count_;
+}
+
+void HostedMatch::close() {
+  is_closed_ = true;
+  is_encode_pending_ = is_release_pending_ = false;
+  if (!runner_) {
+    return;
+  }
+  if (replica_.get_role() == ReplicaRole::kDiscarded) {
+    runner_->get_backend_queue().cancel_requests();
+    runner_->get_journal().append_close(CloseKind::kDiscarded,
+                                        replica_.get_discard_reason().get_message());
+    runner_.reset();
+    return;
+  }
+  while (has_unsimulated_frame()) {
+    simulate_next_frame();
+  }
+  release_output();
+  runner_->get_backend_queue().cancel_requests();
+  const MatchConfig& config = replica_.get_config();
+  const bool has_ended = config.phase == MatchPhase::kEnded;
+  runner_->get_journal().append_close(has_ended ? CloseKind::kEnded : CloseKind::kAborted,
+                                      config.end_reason);
+  runner_->get_sessions().close(
+      has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
+      context_.get_now());
+}
+
+bool HostedMatch::has_unsimulated_frame() const {
+  return runner_ && !has_failed_ && runner_->get_tick() < replica_.get_last_tick();
+}
+
+void HostedMatch::select_next_task() {
+  using Kind = MatchTask::Kind;
+  const TimePoint now = context_.get_now();
+  // A tick that has been simulated is sent before any match starts another.
+  if (is_encode_pending_ || is_release_pending_) {
+    next_task_ = {is_encode_pending_ ? Kind::kEncode : Kind::kRelease, now, TimePoint::min()};
+    return;
+  }
+  const TimePoint deadline =
+      std::min(is_closed_ ? kNever : replica_.get_next_deadline(),
+               runner_ ? runner_->get_sessions().get_next_deadline() : kNever);
+  next_task_ = {Kind::kTimeout, deadline, deadline};
+  if (deadline <= now) {
+    return;
+  }
+  if (has_unsimulated_frame()) {
+    const TimePoint tick_time = get_tick_time(runner_->get_tick() + 1);
+    next_task_ = {Kind::kSimulate, now,
+                  std::min(deadline, is_primary() ? tick_time : tick_time + kStandbySlack)};
+  } else if (leading_term_ != 0 && replica_.can_append_frame()) {
+    if (const TimePoint tick_time = get_tick_time(runner_->get_tick() + 1); tick_time < deadline) {
+      next_task_ = {Kind::kTick, tick_time, tick_time};
+    }
+  }
+}
+
+std::optional<TaskWork> HostedMatch::run_next_task() {
+  using Activity = LoadController::Activity;
+  std::optional<TaskWork> work;
+  switch (next_task_.kind) {
+    case MatchTask::Kind::kTick:
+      run_tick();
+      work = {Activity::kSimulation, 1};
+      break;
+    case MatchTask::Kind::kSimulate:
+      simulate_next_frame();
+      work = {Activity::kSimulation, 1};
+      break;
+    case MatchTask::Kind::kEncode:
+      work = {Activity::kSnapshots, encode_snapshots()};
+      break;
+    case MatchTask::Kind::kRelease:
+      release_output();
+      work = {Activity::kSnapshots, 0};
+      break;
+    case MatchTask::Kind::kTimeout:
+      if (!is_closed_ && replica_.get_next_deadline() <= context_.get_now()) {
+        replica_.handle_timeout(context_.get_now());
+      }
+      if (runner_ && runner_->get_sessions().get_next_deadline() <= context_.get_now()) {
+        runner_->get_sessions().handle_timeout(context_.get_now());
+      }
+      break;
+    case MatchTask::Kind::kNone:
+    case MatchTask::Kind::kPoll:
+      break;
+  }
+  poll_replica();
+  return work;
+}
+
+void HostedMatch::run_tick() {
+  const TimePoint now = context_.get_now();
+  const Tick tick = runner_->get_tick() + 1;
+  if (const Duration delay = now - get_tick_time(tick); delay > kMaxCatchUp) {
+    replica_.set_start_time(replica_.get_start_time() + delay);
+    runner_->get_sessions().become_primary(leading_term_, replica_.get_start_time(), now);
+    report_node_event(NodeEventKind::kScheduleReset,
+                      fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(delay)));
+  }
+  context_.io.record_tick_start_delay(now - get_tick_time(tick));
+  const bool is_catching_up = get_tick_time(tick + 1) <= now;
+  if (const Status status = runner_->produce_frame(leading_term_, is_catching_up); !status.is_ok()) {
+    has_failed_ = true;
+    replica_.abort_match(status.get_message(), now);
+    return;
+  }
+  const Frame& frame = runner_->get_frame();
+  const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
+  runner_->get_journal().append_frame(runner_->get_frame_bytes(),
+                                      flags.has_events || flags.is_last);
+  replica_.append_frame(runner_->get_frame_bytes(), flags, runner_->get_hints(), now);
+  is_encode_pending_ =
+      !is_catching_up || frame.is_last || now - last_encode_time_ >= kMaxEncodeInterval;
+}
+
+void HostedMatch::simulate_next_frame() {
+  const TimePoint now = context_.get_now();
+  if (const Status status = runner_->apply_frame(replica_.get_frame(runner_->get_tick() + 1));
+      !status.is_ok()) {
+    has_failed_ = true;
+    replica_.set_diverged(status.get_message(), now);
+    return;
+  }
+  replica_.set_simulated_tick(runner_->get_tick(), now);
+  if (runner_->get_tick() % kProbeCheckIntervalTicks == 0) {
+    replica_.set_probed_by_clients(runner_->get_sessions().get_probing_share(now) > 0.5);
+  }
+}
+
+std::size_t HostedMatch::encode_snapshots() {
+  is_encode_pending_ = false;
+  last_encode_time_ = context_.get_now();
+  is_release_pending_ |= released_tick_ >= runner_->get_tick();
+  const std::size_t snapshot_count = runner_->get_sessions().encode_snapshots(last_encode_time_);
+  context_.io.record_work(WorkKind::kSnapshotEncode, snapshot_count);
+  return snapshot_count;
+}
+
+void HostedMatch::release_output() {
+  const Tick replicated_tick = std::min(replica_.get_replicated_tick(), runner_->get_tick());
+  const Tick saved_tick = std::min(replica_.get_saved_tick(), runner_->get_tick());
+  if (std::exchange(released_tick_, replicated_tick) < replicated_tick) {
+    last_replication_time_ = context_.get_now();
+  }
+  released_event_count_ = runner_->get_match().get_event_log().count_events_through(saved_tick);
+  is_release_pending_ = false;
+  runner_->get_sessions().release(replicated_tick, saved_tick, context_.get_now());
+  runner_->get_backend_queue().confirm_requests(replicated_tick);
+}
+
+MatchRunner* HostedMatch::find_leading_runner() {
+  const bool is_leading = leading_term_ != 0 && !is_closed_ && !has_failed_ &&
+                          context_.get_now() - last_replication_time_ <= kMaxLeaderSilence;
+  return is_leading ? runner_.get() : nullptr;
+}
+
+bool HostedMatch::is_done() const {
+  return is_closed_ && (!runner_ || runner_->get_sessions().is_closed());
+}
+
+bool HostedMatch::is_primary() const {
+  return replica_.get_role() == ReplicaRole::kPrimary ||
+         replica_.get_role() == ReplicaRole::kCreating;
+}
+
+bool HostedMatch::is_active() const {
+  return replica_.get_role() != ReplicaRole::kFinished &&
+         replica_.get_role() != ReplicaRole::kDiscarded;
+}
+
+std::size_t HostedMatch::count_sessions() const {
+  return runner_ && is_primary() ? runner_->get_sessions().get_session_count() : 0;
+}
+
+TimePoint HostedMatch::get_tick_time(Tick tick) const {
+  return replica_.get_start_time() + get_tick_offset(tick, spec_.tick_rate);
+}
+
+Duration HostedMatch::get_age() const {
+  return creation_callback_ ? Duration() : context_.get_now() - replica_.get_start_time();
+}
+
+}  // namespace tickwire

@@ -1,0 +1,126 @@
+// One replica on a worker: joins the replication protocol to the match, and decides what is due.
+#pragma once
+
+#include <optional>
+
+#include "node/control/placement.h"
+#include "node/load_controller.h"
+#include "node/match_runner.h"
+#include "replication/replica.h"
+
+namespace tickwire {
+
+struct MatchTask {
+  enum class Kind : std::uint8_t { kNone, kPoll, kEncode, kRelease, kSimulate, kTick, kTimeout };
+
+  Kind kind = Kind::kNone;
+  TimePoint due_time = kNever;
+  // Among the tasks that are due, the one with the earliest priority time runs first.
+  TimePoint priority_time = kNever;
+};
+
+// What a task did, for the load measurement.
+struct TaskWork {
+  LoadController::Activity activity{};
+  std::size_t unit_count = 0;
+};
+
+class HostedMatch final : private ReplicaHost {
+ public:
+  // An empty replica that waits for its seed.
+  HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
+              MatchSpec spec);
+
+  // Makes this the first primary. `choose_start_time` staggers the match when it has been created,
+  // and `callback` then gets the outcome.
+  void create_match(std::uint64_t spec_hash, std::function<TimePoint()> choose_start_time,
+                    Callback<Status> callback);
+
+  [[nodiscard]] const MatchTask& get_next_task() const { return next_task_; }
+  // Requires that the next task is due.
+  std::optional<TaskWork> run_next_task();
+  // True once the worker may destroy this object.
+  [[nodiscard]] bool is_done() const;
+
+  // Returns false if `message` is malformed.
+  bool handle_message(const Peer& source, ByteSpan message);
+  void handle_replica_gone(ReplicaId id);
+  void handle_worker_gone(WorkerId id);
+  void handle_durable_records(std::uint64_t durable_record_count);
+  void set_leaving(bool is_leaving);
+  void set_snapshot_rate_limit(int snapshots_per_second);
+  void send_crash_notice();
+
+  // Returns the runner if this is a primary whose ticks have recently been replicated, so that it
+  // may answer for the match.
+  MatchRunner* find_leading_runner();
+  [[nodiscard]] ReplicaId get_id() const { return id_; }
+  [[nodiscard]] const MatchSpec& get_spec() const { return spec_; }
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  // True for a primary, and while the match is being created.
+  [[nodiscard]] bool is_primary() const;
+  // False once the match is over or goes on without this replica.
+  [[nodiscard]] bool is_active() const;
+  // The sessions that this replica serves, which is 0 on a standby.
+  [[nodiscard]] std::size_t count_sessions() const;
+  [[nodiscard]] TimePoint get_tick_time(Tick tick) const;
+  // The time since tick 0 was scheduled, or 0 until the match has been created.
+  [[nodiscard]] Duration get_age() const;
+  [[nodiscard]] int get_snapshot_rate_limit() const { return snapshot_rate_limit_; }
+
+ private:
+  // ReplicaHost.
+  void send_message(const ReplicaEndpoint& destination, ByteSpan message) override;
+  void find_standby(const StandbyRequest& request, StandbyCallback callback) override;
+  Bytes create_seed() override;
+  Status load_seed(ByteSpan seed, Tick tick) override;
+  void handle_hints(ByteSpan hints, Tick tick) override;
+  void schedule_poll() override;
+  void report_event(ReplicaEventKind kind, std::string_view detail) override;
+  EntropySource& get_entropy() override { return context_.io.get_entropy(); }
+  WallTime get_wall_time() override { return context_.io.get_wall_time(); }
+
+  void start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint);
+  void report_node_event(NodeEventKind kind, std::string detail);
+
+  // Acts on the replica's state, after every call into it.
+  void poll_replica();
+  void finish_creation();
+  void journal_new_frames();
+  void update_replica_list();
+  void update_leadership();
+  void handle_crash_notice(ByteSpan notice_bytes);
+  void close();
+  void select_next_task();
+  [[nodiscard]] bool has_unsimulated_frame() const;
+
+  void run_tick();
+  void simulate_next_frame();
+  std::size_t encode_snapshots();
+  void release_output();
+
+  WorkerContext& context_;
+  ClientGateway& gateway_;
+  WorkerDirectory& directory_;
+  MatchTask next_task_;
+  ReplicaId id_;
+  MatchSpec spec_;
+  Replica replica_;
+  std::unique_ptr<MatchRunner> runner_;  // From the seed on.
+  std::function<TimePoint()> choose_start_time_;
+  Callback<Status> creation_callback_;
+  int snapshot_rate_limit_ = kMaxTickRate;
+
+  Revision known_revision_ = 0;
+  Term leading_term_ = 0;  // The term in which the sessions act as primary, or 0.
+  Tick released_tick_ = 0;
+  EventSequence released_event_count_ = 0;
+  TimePoint last_replication_time_;
+  TimePoint last_encode_time_;
+  bool is_encode_pending_ = false;
+  bool is_release_pending_ = false;
+  bool has_failed_ = false;  // The match has diverged or thrown, and cannot be stepped again.
+  bool is_closed_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,152 @@
+#include "node/load_controller.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tickwire {
+namespace {
+
+// The rate falls above kMaxLoad, and rises only if the load would then be below kNormalLoad. New
+// work is admitted up to kNormalLoad at the lowest rate; the rest is slack for a failed neighbour.
+constexpr double kMaxLoad = 0.9;
+constexpr double kNormalLoad = 0.8;
+constexpr Duration kRaiseDelay = 2s;
+constexpr double kAveragingSeconds = 1;
+// A longer sample is a pause of the process, not work.
+constexpr Duration kMaxSample = 50ms;
+constexpr double kCalibrationTickCount = 6;
+// Messages and wake-ups of one replica tick, in units of one received client datagram.
+constexpr double kMessagesPerReplicaTick = 12;
+
+double count_messages(const Demand& demand) {
+  return demand.session_ticks + kMessagesPerReplicaTick * demand.replica_ticks;
+}
+
+}  // namespace
+
+void Demand::add_replica(int tick_rate, std::size_t session_count) {
+  replica_ticks += tick_rate;
+  add_sessions(tick_rate, session_count);
+}
+
+void Demand::add_sessions(int tick_rate, std::size_t session_count) {
+  const auto count = static_cast<double>(session_count);
+  session_ticks += count * tick_rate;
+  for (std::size_t index = 0; index < snapshots.size(); ++index) {
+    snapshots[index] += count * std::min(tick_rate, kSnapshotRateLimits[index]);
+  }
+}
+
+Demand& Demand::operator+=(const Demand& other) {
+  replica_ticks += other.replica_ticks;
+  session_ticks += other.session_ticks;
+  std::ranges::transform(snapshots, other.snapshots, snapshots.begin(), std::plus());
+  return *this;
+}
+
+void LoadController::record_activity(Activity activity, Duration duration,
+                                     std::size_t unit_count) {
+  duration = std::min(duration, kMaxSample);
+  UnitCost& cost = activity == Activity::kSimulation ? simulation_cost_ : snapshot_cost_;
+  cost.seconds += to_seconds(duration);
+  cost.unit_count += static_cast<double>(unit_count);
+  activity_time_ += duration;
+}
+
+void LoadController::record_busy_time(Duration duration) { busy_time_ += duration; }
+
+void LoadController::update(const Demand& current, const Demand& promised, TimePoint now) {
+  const double elapsed_seconds = to_seconds(now - last_update_time_);
+  // A much longer interval was idle or paused, and says nothing about the cost of messages.
+  if (elapsed_seconds > 0 && now - last_update_time_ < 3 * kUpdateInterval) {
+    message_cost_.seconds += to_seconds(std::clamp(busy_time_ - activity_time_, Duration(0), kMaxSample));
+    message_cost_.unit_count += count_messages(current) * elapsed_seconds;
+  }
+  const double decay = std::exp(-elapsed_seconds / kAveragingSeconds);
+  if (elapsed_seconds > 0) {
+    measured_load_ = std::lerp(std::min(to_seconds(busy_time_) / elapsed_seconds, 1.0),
+                               measured_load_, decay);
+  }
+  for (UnitCost* cost : {&simulation_cost_, &snapshot_cost_, &message_cost_}) {
+    cost->seconds *= decay;
+    cost->unit_count *= decay;
+  }
+  busy_time_ = activity_time_ = {};
+  last_update_time_ = now;
+  current_ = current;
+  promised_ = promised;
+  lower_rate_to_fit(now);
+  raise_rate_if_stable(now);
+}
+
+double LoadController::project_load(const Demand& demand, std::size_t rate_index) const {
+  return demand.replica_ticks * simulation_cost_.get_seconds() +
+         count_messages(demand) * message_cost_.get_seconds() +
+         demand.snapshots[rate_index] * snapshot_cost_.get_seconds();
+}
+
+void LoadController::lower_rate_to_fit(TimePoint now) {
+  while (rate_index_ > 0 && project_load(current_, rate_index_) > kMaxLoad) {
+    --rate_index_;
+    earliest_raise_time_ = now + kRaiseDelay;
+  }
+}
+
+void LoadController::raise_rate_if_stable(TimePoint now) {
+  const auto fits_next_rate = [&] {
+    return rate_index_ + 1 < kSnapshotRateLimits.size() &&
+           project_load(promised_, rate_index_ + 1) < kNormalLoad;
+  };
+  if (!fits_next_rate()) {
+    earliest_raise_time_ = now + kRaiseDelay;
+  } else if (now >= earliest_raise_time_) {
+    while (fits_next_rate()) {
+      ++rate_index_;
+    }
+  }
+}
+
+bool LoadController::has_capacity(const Demand& addition, WorkPriority priority) const {
+  return project_load(promised_, 0) + project_load(addition, 0) <=
+         (priority == WorkPriority::kNewWork ? kNormalLoad : kMaxLoad);
+}
+
+bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePoint now) {
+  if (!has_capacity(addition, priority)) {
+    refuse(now);
+    return false;
+  }
+  promised_ += addition;
+  return true;
+}
+
+bool LoadController::admit_player(int tick_rate, TimePoint now) {
+  Demand demand = current_;
+  demand.add_sessions(tick_rate, 1);
+  if (project_load(demand, 0) > kMaxLoad) {
+    refuse(now);
+    return false;
+  }
+  current_ = demand;
+  lower_rate_to_fit(now);
+  return true;
+}
+
+void LoadController::refuse(TimePoint now) {
+  rate_index_ = 0;
+  earliest_raise_time_ = now + kRaiseDelay;
+}
+
+bool LoadController::is_calibrated() const {
+  return simulation_cost_.unit_count >= kCalibrationTickCount;
+}
+
+double LoadController::get_promised_load() const {
+  return project_load(promised_, kSnapshotRateLimits.size() - 1);
+}
+
+double LoadController::get_spare_capacity() const {
+  return std::max(kNormalLoad - get_promised_load(), 0.0);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,95 @@
+// Promise 5: measures what a worker's work costs, lowers its snapshot rate when that work does not
+// fit, and refuses more work only when it would not fit at the lowest rate.
+#pragma once
+
+#include <array>
+
+#include "common/time.h"
+
+namespace tickwire {
+
+inline constexpr std::array kSnapshotRateLimits{20, 30, 40, 60, kMaxTickRate};
+
+// Work per second, independent of what it costs on this machine.
+struct Demand {
+  double replica_ticks = 0;
+  double session_ticks = 0;  // Each receives one client datagram.
+  std::array<double, kSnapshotRateLimits.size()> snapshots{};  // Under each limit.
+
+  // `session_count` is 0 for a standby.
+  void add_replica(int tick_rate, std::size_t session_count);
+  void add_sessions(int tick_rate, std::size_t session_count);
+  Demand& operator+=(const Demand& other);
+};
+
+// From the first to be refused to the last.
+enum class WorkPriority : std::uint8_t {
+  kNewWork,       // A new match or a spectator.
+  kPromisedWork,  // A player's seat, or the replacement of a running match's standby.
+};
+
+// Load is the share of the worker's time that it is busy. Reads no clock.
+class LoadController {
+ public:
+  enum class Activity : std::uint8_t { kSimulation, kSnapshots };
+  static constexpr Duration kUpdateInterval = 100ms;
+
+  explicit LoadController(TimePoint now) : last_update_time_(now) {}
+
+  // `unit_count` is in ticks or in encoded snapshots. `duration` is also part of the busy time.
+  void record_activity(Activity activity, Duration duration, std::size_t unit_count);
+  void record_busy_time(Duration duration);
+
+  // Call every kUpdateInterval while there is work. `current` is what the worker does now, and
+  // `promised` adds the seats of new matches whose players have not joined yet.
+  void update(const Demand& current, const Demand& promised, TimePoint now);
+
+  [[nodiscard]] bool has_capacity(const Demand& addition, WorkPriority priority) const;
+  // Counts `addition` until the next update and returns true, or lowers the rate limit to its
+  // minimum and returns false.
+  bool admit(const Demand& addition, WorkPriority priority, TimePoint now);
+  // The same for a player whose seat was promised, and so is not counted again.
+  bool admit_player(int tick_rate, TimePoint now);
+
+  // False until enough ticks have been timed to know the cost of the game.
+  [[nodiscard]] bool is_calibrated() const;
+  [[nodiscard]] int get_snapshot_rate_limit() const { return kSnapshotRateLimits[rate_index_]; }
+  [[nodiscard]] double get_measured_load() const { return measured_load_; }
+  // The load at the full snapshot rate once all promised work has arrived.
+  [[nodiscard]] double get_promised_load() const;
+  // The load that new matches can add before snapshot rates fall.
+  [[nodiscard]] double get_spare_capacity() const;
+
+ private:
+  // The mean of recent samples, which tends to `prior_seconds` when they are few.
+  struct UnitCost {
+    double prior_seconds = 0;
+    double prior_weight = 0;
+    double seconds = 0;
+    double unit_count = 0;
+
+    [[nodiscard]] double get_seconds() const {
+      return (seconds + prior_seconds * prior_weight) / (unit_count + prior_weight);
+    }
+  };
+
+  [[nodiscard]] double project_load(const Demand& demand, std::size_t rate_index) const;
+  void lower_rate_to_fit(TimePoint now);
+  void raise_rate_if_stable(TimePoint now);
+  void refuse(TimePoint now);
+
+  UnitCost simulation_cost_{.prior_seconds = 100e-6, .prior_weight = 1};
+  UnitCost snapshot_cost_{.prior_seconds = 10e-6, .prior_weight = 500};
+  // Receiving, replication and wake-ups: all busy time outside the two activities.
+  UnitCost message_cost_{.prior_seconds = 1.5e-6, .prior_weight = 5000};
+  Duration busy_time_{};      // Since the last update.
+  Duration activity_time_{};  // Since the last update.
+  TimePoint last_update_time_;
+  double measured_load_ = 0;
+  Demand current_;
+  Demand promised_;
+  std::size_t rate_index_ = kSnapshotRateLimits.size() - 1;
+  TimePoint earliest_raise_time_;
+};
+
+}  // namespace tickwire

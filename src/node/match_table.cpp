@@ -1,0 +1,266 @@
+#include "node/match_table.h"
+
+#include <algorithm>
+
+#include "node/tick_schedule.h"
+
+namespace tickwire {
+namespace {
+
+// For this long, the empty seats of a new match count as load.
+constexpr Duration kSeatPromiseDuration = 60s;
+// Until the cost of the game has been measured, a worker creates only this many matches.
+constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
+
+Demand get_demand(const ReplicaDescription& replica) {
+  Demand demand;
+  demand.add_replica(replica.spec.tick_rate, replica.is_primary ? replica.spec.player_capacity : 0);
+  return demand;
+}
+
+WorkPriority get_priority(const ReplicaDescription& replica) {
+  return replica.is_new_match ? WorkPriority::kNewWork : WorkPriority::kPromisedWork;
+}
+
+}  // namespace
+
+MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory)
+    : context_(context),
+      directory_(directory),
+      gateway_(context.game, context.options.keyring, context.io),
+      load_(context.get_now()),
+      snapshot_rate_limit_(load_.get_snapshot_rate_limit()) {
+  gateway_.set_join_filter([this](bool is_spectator) { return admit_join(is_spectator); });
+  context_.rpc.serve<ProbeLoadRequest>(
+      [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
+        respond(report_load(request.replica));
+      });
+  context_.rpc.serve<HostReplicaRequest>(
+      [this](const HostReplicaRequest& request, const Callback<HostReplicaResponse>& respond) {
+        host_replica(request, respond);
+      });
+}
+
+void MatchTable::set_hosting_policy(HostingPolicy policy) {
+  if (std::exchange(policy_, policy) != policy) {
+    for (const auto& match : matches_) {
+      match->set_leaving(policy == HostingPolicy::kNone);
+    }
+  }
+}
+
+bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
+  if (policy_ == HostingPolicy::kNone ||
+      (policy_ == HostingPolicy::kRunningMatchesOnly && replica.is_new_match) ||
+      replica.spec.build != context_.game.build || find_match(replica.spec.match_id) != nullptr) {
+    return false;
+  }
+  return !replica.is_primary || load_.is_calibrated() ||
+         std::ranges::count_if(matches_, &HostedMatch::is_primary) < kMaxUncalibratedPrimaryCount;
+}
+
+LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
+  return {.is_eligible = is_eligible(replica),
+          .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica)),
+          .load = load_.get_promised_load()};
+}
+
+void MatchTable::host_replica(const HostReplicaRequest& request,
+                              const Callback<HostReplicaResponse>& respond) {
+  using Outcome = HostReplicaResponse::Outcome;
+  const ReplicaDescription& replica = request.replica;
+  if (!is_eligible(replica)) {
+    respond({.outcome = Outcome::kDeclined});
+    return;
+  }
+  Status status = validate_match_spec(replica.spec, context_.game);
+  if (replica.spec.allows_fault_injection && !context_.options.allows_fault_injection) {
+    status = {StatusCode::kInvalidArgument,
+              "allows_fault_injection requires nodes that run with --enable-fault-injection"};
+  }
+  if (!status.is_ok()) {
+    respond({.outcome = Outcome::kFailed, .status = status});
+    return;
+  }
+  if (load_.get_promised_load() > request.load_limit) {
+    respond({.outcome = Outcome::kLoadChanged, .load = load_.get_promised_load()});
+    return;
+  }
+  if (status = admit_replica(replica); !status.is_ok()) {
+    respond({.outcome = Outcome::kOverloaded, .status = status});
+    return;
+  }
+
+  HostedMatch& match = *matches_.emplace_back(
+      std::make_unique<HostedMatch>(context_, gateway_, directory_, replica.spec));
+  match.set_snapshot_rate_limit(snapshot_rate_limit_);
+  next_load_update_time_ =
+      std::min(next_load_update_time_, context_.get_now() + LoadController::kUpdateInterval);
+  const auto finish = [respond, id = match.get_id()](const Status& outcome) {
+    respond({.outcome = outcome.is_ok() ? Outcome::kHosted : Outcome::kFailed,
+             .replica_id = id,
+             .status = outcome});
+  };
+  if (replica.is_primary) {
+    match.create_match(
+        replica.spec_hash, [this, &match] { return choose_match_start_time(match); }, finish);
+    std::erase_if(matches_, [](const auto& hosted) { return hosted->is_done(); });
+  } else {
+    finish({});
+  }
+}
+
+Status MatchTable::admit_replica(const ReplicaDescription& replica) {
+  const bool is_admitted = load_.admit(get_demand(replica), get_priority(replica), context_.get_now());
+  apply_snapshot_rate_limit();
+  if (is_admitted) {
+    return {};
+  }
+  Status refusal = make_error(StatusCode::kResourceExhausted,
+                              R"(node "{}" is overloaded: its {} replicas leave no room for )"
+                              "another at {} snapshots/s",
+                              context_.options.endpoint.node, matches_.size(), snapshot_rate_limit_);
+  context_.io.report_event({.kind = NodeEventKind::kMatchRefused,
+                            .time = context_.get_now(),
+                            .match_id = replica.spec.match_id,
+                            .detail = refusal.get_message()});
+  return refusal;
+}
+
+DisconnectReason MatchTable::admit_join(bool is_spectator) {
+  Demand spectator;
+  spectator.add_sessions(max_tick_rate_, 1);
+  const bool is_admitted = is_spectator
+                               ? load_.admit(spectator, WorkPriority::kNewWork, context_.get_now())
+                               : load_.admit_player(max_tick_rate_, context_.get_now());
+  apply_snapshot_rate_limit();
+  return is_admitted ? DisconnectReason::kNone : DisconnectReason::kOverloaded;
+}
+
+TimePoint MatchTable::choose_match_start_time(const HostedMatch& new_match) const {
+  std::vector<TimePoint> tick_times;
+  for (const auto& match : matches_) {
+    if (match.get() != &new_match && match->get_replica().get_role() == ReplicaRole::kPrimary) {
+      tick_times.push_back(match->get_tick_time(match->get_replica().get_last_tick()));
+    }
+  }
+  if (tick_times.empty()) {
+    // A random phase keeps the first matches of different workers apart.
+    tick_times.push_back(TimePoint(Duration(context_.io.get_entropy().draw_id() >> 32)));
+  }
+  return choose_start_time(tick_times, new_match.get_spec().tick_rate, context_.get_now());
+}
+
+void MatchTable::update_load() {
+  Demand current;
+  Demand promised;
+  max_tick_rate_ = kMinTickRate;
+  for (const auto& match : matches_) {
+    if (!match->is_active()) {
+      continue;
+    }
+    const MatchSpec& spec = match->get_spec();
+    const std::size_t session_count = match->count_sessions();
+    const bool has_promised_seats = match->is_primary() && match->get_age() < kSeatPromiseDuration;
+    current.add_replica(spec.tick_rate, session_count);
+    promised.add_replica(spec.tick_rate,
+                         std::max(session_count, has_promised_seats ? spec.player_capacity : 0));
+    max_tick_rate_ = std::max(max_tick_rate_, spec.tick_rate);
+  }
+  load_.update(current, promised, context_.get_now());
+  apply_snapshot_rate_limit();
+  std::erase_if(matches_, [](const auto& match) { return match->is_done(); });
+  const bool is_idle = matches_.empty() && snapshot_rate_limit_ == kSnapshotRateLimits.back() &&
+                       load_.get_measured_load() < 0.01 && load_.get_promised_load() == 0;
+  next_load_update_time_ = is_idle ? kNever : context_.get_now() + LoadController::kUpdateInterval;
+}
+
+void MatchTable::apply_snapshot_rate_limit() {
+  if (snapshot_rate_limit_ == load_.get_snapshot_rate_limit()) {
+    return;
+  }
+  snapshot_rate_limit_ = load_.get_snapshot_rate_limit();
+  for (const auto& match : matches_) {
+    match->set_snapshot_rate_limit(snapshot_rate_limit_);
+  }
+  context_.io.report_event({.kind = NodeEventKind::kSnapshotRateChanged,
+                            .time = context_.get_now(),
+                            .detail = fmt::format("{} snapshots/s at load {:.2f}",
+                                                  snapshot_rate_limit_, load_.get_measured_load())});
+}
+
+bool MatchTable::run_next_task() {
+  const TimePoint now = context_.get_now();
+  if (next_load_update_time_ <= now) {
+    update_load();
+    return true;
+  }
+  HostedMatch* next = nullptr;
+  for (const auto& match : matches_) {
+    const MatchTask& task = match->get_next_task();
+    if (task.due_time <= now &&
+        (next == nullptr || task.priority_time < next->get_next_task().priority_time)) {
+      next = match.get();
+    }
+  }
+  if (next == nullptr) {
+    return false;
+  }
+  primary_tick_count_ += next->get_next_task().kind == MatchTask::Kind::kTick ? 1 : 0;
+  task_start_time_ = now;
+  unmeasured_work_ = next->run_next_task();
+  return true;
+}
+
+void MatchTable::finish_task_measurement() {
+  if (const std::optional<TaskWork> work = std::exchange(unmeasured_work_, std::nullopt)) {
+    load_.record_activity(work->activity, context_.get_now() - task_start_time_, work->unit_count);
+  }
+}
+
+TimePoint MatchTable::get_next_deadline() const {
+  TimePoint deadline = next_load_update_time_;
+  for (const auto& match : matches_) {
+    deadline = std::min(deadline, match->get_next_task().due_time);
+  }
+  return deadline;
+}
+
+HostedMatch* MatchTable::find_replica(ReplicaId id) const {
+  const auto match = std::ranges::find(matches_, id, &HostedMatch::get_id);
+  return match == matches_.end() ? nullptr : match->get();
+}
+
+HostedMatch* MatchTable::find_match(std::string_view match_id) const {
+  const auto match = std::ranges::find_if(matches_, [&](const auto& hosted) {
+    return hosted->is_active() && hosted->get_spec().match_id == match_id;
+  });
+  return match == matches_.end() ? nullptr : match->get();
+}
+
+WorkerStats MatchTable::get_stats() const {
+  const GatewayStats& gateway = gateway_.get_stats();
+  WorkerStats stats{.load = load_.get_measured_load(),
+                    .spare_capacity = policy_ == HostingPolicy::kAll ? load_.get_spare_capacity() : 0,
+                    .snapshot_rate_limit = snapshot_rate_limit_,
+                    .primary_tick_count = primary_tick_count_,
+                    .snapshot_count = gateway.snapshot_count,
+                    .empty_baseline_count = gateway.empty_baseline_count,
+                    .malformed_datagram_count = gateway.malformed_datagram_count,
+                    .forged_datagram_count = gateway.forged_datagram_count,
+                    .replayed_datagram_count = gateway.replayed_datagram_count};
+  for (const auto& match : matches_) {
+    const Replica& replica = match->get_replica();
+    if (replica.get_role() == ReplicaRole::kPrimary) {
+      ++stats.primary_count;
+      stats.session_count += match->count_sessions();
+      stats.unprotected_match_count +=
+          match->get_spec().standby_count > 0 && !replica.has_promotable_standby() ? 1 : 0;
+    } else if (replica.get_role() == ReplicaRole::kStandby) {
+      ++stats.standby_count;
+    }
+  }
+  return stats;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,65 @@
+// The replicas on one worker: admits them, runs their tasks in order, and applies the load limits.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "node/hosted_match.h"
+
+namespace tickwire {
+
+enum class HostingPolicy : std::uint8_t {
+  kAll,
+  kRunningMatchesOnly,  // Cordoned: still replaces standbys of running matches.
+  kNone,                // Draining or short of disk: moves its replicas elsewhere.
+};
+
+class MatchTable {
+ public:
+  // Serves the placement calls of other workers.
+  MatchTable(WorkerContext& context, WorkerDirectory& directory);
+
+  void set_hosting_policy(HostingPolicy policy);
+
+  // Runs the most urgent task that is due. Returns false if none is.
+  bool run_next_task();
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Call at the start of every call into the worker: the time since the last task began is its
+  // cost, which includes sending its output.
+  void finish_task_measurement();
+
+  [[nodiscard]] const std::vector<std::unique_ptr<HostedMatch>>& get_matches() const {
+    return matches_;
+  }
+  [[nodiscard]] HostedMatch* find_replica(ReplicaId id) const;
+  // Returns the active replica of the match, or null.
+  [[nodiscard]] HostedMatch* find_match(std::string_view match_id) const;
+  ClientGateway& get_gateway() { return gateway_; }
+  LoadController& get_load_controller() { return load_; }
+  [[nodiscard]] WorkerStats get_stats() const;
+
+ private:
+  [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
+  [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
+  void host_replica(const HostReplicaRequest& request, const Callback<HostReplicaResponse>& respond);
+  Status admit_replica(const ReplicaDescription& replica);
+  DisconnectReason admit_join(bool is_spectator);
+  [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;
+  void update_load();
+  void apply_snapshot_rate_limit();
+
+  WorkerContext& context_;
+  WorkerDirectory& directory_;
+  ClientGateway gateway_;
+  LoadController load_;
+  std::vector<std::unique_ptr<HostedMatch>> matches_;
+  HostingPolicy policy_ = HostingPolicy::kAll;
+  int snapshot_rate_limit_;
+  int max_tick_rate_ = kMinTickRate;  // Of the matches at the last load update.
+  TimePoint next_load_update_time_ = kNever;
+  std::optional<TaskWork> unmeasured_work_;
+  TimePoint task_start_time_;
+  std::uint64_t primary_tick_count_ = 0;
+};
+
+}  // namespace tickwire

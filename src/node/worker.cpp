@@ -1,0 +1,215 @@
+#include "node/worker.h"
+
+#include "node/control/primary_service.h"
+#include "node/control/request_router.h"
+
+namespace tickwire {
+
+class Worker::Implementation final : private PeerReceiver {
+ public:
+  Implementation(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
+      : context(std::move(options), game, io, now),
+        directory(context),
+        matches(context, directory),
+        sweeper(context, directory, matches),
+        router(context, directory, sweeper) {
+    serve_primary_requests(context, matches);
+  }
+
+  // Runs `function` as one call from the driver at `now`.
+  void run_call(TimePoint now, const auto& function) {
+    context.scheduler.set_now(now);
+    matches.finish_task_measurement();
+    function();
+    context.link.flush(context.io.get_peer_sink());
+  }
+
+  void handle_peer_datagram(std::span<std::byte> datagram) {
+    context.link.handle_datagram(datagram, context.get_now(), *this);
+  }
+
+  // Timers and match tasks take turns by due time, so that a burst of requests cannot delay ticks
+  // and a busy worker still answers requests.
+  bool run_next_task() {
+    const TimePoint timer_deadline = context.scheduler.get_next_deadline();
+    const bool is_timer_due = timer_deadline <= context.get_now();
+    const bool prefers_timer = is_timer_due && timer_deadline + kTimerSlack <= context.get_now() &&
+                               !std::exchange(has_just_run_timer_, false);
+    if (!prefers_timer && matches.run_next_task()) {
+      return true;
+    }
+    if (is_timer_due) {
+      has_just_run_timer_ = true;
+      context.scheduler.run_next_timer();
+    }
+    return is_timer_due;
+  }
+
+  void update_hosting_policy() {
+    if (is_draining || !is_disk_healthy) {
+      matches.set_hosting_policy(HostingPolicy::kNone);
+    } else {
+      matches.set_hosting_policy(is_cordoned ? HostingPolicy::kRunningMatchesOnly
+                                             : HostingPolicy::kAll);
+    }
+  }
+
+  WorkerContext context;
+  WorkerDirectory directory;
+  MatchTable matches;
+  MatchSweeper sweeper;
+  RequestRouter router;
+  bool is_cordoned = false;
+  bool is_draining = false;
+  bool is_disk_healthy = true;
+  std::uint64_t malformed_message_count = 0;
+
+ private:
+  static constexpr Duration kTimerSlack = 5ms;
+
+  void handle_peer_message(const Peer& source, ByteSpan bytes) override {
+    PeerMessage message;
+    const bool is_valid =
+        deserialize(bytes, message) &&
+        std::visit([&](const auto& content) { return handle_message(source, content); }, message);
+    malformed_message_count += is_valid ? 0 : 1;
+  }
+
+  void handle_peer_gone(const Peer& peer) override {
+    context.rpc.handle_peer_gone(peer);
+    for (const auto& match : matches.get_matches()) {
+      match->handle_worker_gone(peer.id);
+    }
+  }
+
+  bool handle_message(const Peer& source, const ReplicaMessage& message) {
+    if (HostedMatch* const match = matches.find_replica(message.destination)) {
+      return match->handle_message(source, message.body);
+    }
+    context.sender.send(source, ReplicaGoneMessage{message.destination, message.source});
+    return true;
+  }
+
+  bool handle_message(const Peer& /*source*/, const ReplicaGoneMessage& message) const {
+    if (HostedMatch* const match = matches.find_replica(message.destination)) {
+      match->handle_replica_gone(message.gone);
+    }
+    return true;
+  }
+
+  bool handle_message(const Peer& source, const RpcRequestMessage& message) {
+    return context.rpc.handle_request(source, message);
+  }
+
+  bool handle_message(const Peer& source, const RpcResponseMessage& message) {
+    context.rpc.handle_response(source, message);
+    return true;
+  }
+
+  bool has_just_run_timer_ = false;
+};
+
+Worker::Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(std::move(options), game, io, now)) {}
+
+Worker::~Worker() = default;
+
+void Worker::handle_client_datagram(const Address& source, std::span<std::byte> datagram,
+                                    TimePoint receive_time, TimePoint now) {
+  implementation_->run_call(now, [&] {
+    implementation_->matches.get_gateway().handle_datagram(source, datagram, receive_time, now);
+  });
+}
+
+// The link authenticates the sender's advertised address, so the source address is not needed.
+void Worker::handle_peer_datagram(const Address& /*source*/, std::span<std::byte> datagram,
+                                  TimePoint now) {
+  implementation_->run_call(now, [&] { implementation_->handle_peer_datagram(datagram); });
+}
+
+void Worker::handle_store_response(std::uint64_t request_id, const StoreResponse& response,
+                                   TimePoint now) {
+  implementation_->run_call(
+      now, [&] { implementation_->context.store.handle_response(request_id, response, now); });
+}
+
+void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint now) {
+  implementation_->run_call(now, [&] {
+    implementation_->is_disk_healthy = progress.is_healthy;
+    implementation_->update_hosting_policy();
+    for (const auto& match : implementation_->matches.get_matches()) {
+      match->handle_durable_records(progress.durable_record_count);
+    }
+  });
+}
+
+void Worker::handle_control_request(std::uint64_t request_id, ControlRequest request,
+                                    TimePoint now) {
+  implementation_->run_call(
+      now, [&] { implementation_->router.handle_request(request_id, std::move(request)); });
+}
+
+bool Worker::run_next_task(TimePoint now) {
+  bool has_run = false;
+  implementation_->run_call(now, [&] { has_run = implementation_->run_next_task(); });
+  return has_run;
+}
+
+TimePoint Worker::get_next_deadline() const {
+  return std::min(implementation_->context.scheduler.get_next_deadline(),
+                  implementation_->matches.get_next_deadline());
+}
+
+void Worker::record_busy_time(Duration duration) {
+  implementation_->matches.get_load_controller().record_busy_time(duration);
+}
+
+void Worker::set_keyring(std::shared_ptr<const Keyring> keyring) {
+  implementation_->context.link.set_keyring(keyring);
+  implementation_->matches.get_gateway().set_keyring(keyring);
+  implementation_->context.options.keyring = std::move(keyring);
+}
+
+void Worker::start_cordon(TimePoint now) {
+  implementation_->run_call(now, [&] {
+    implementation_->is_cordoned = true;
+    implementation_->update_hosting_policy();
+  });
+}
+
+void Worker::start_drain(TimePoint now) {
+  implementation_->run_call(now, [&] {
+    implementation_->is_draining = true;
+    implementation_->directory.deregister();
+    implementation_->update_hosting_policy();
+  });
+}
+
+bool Worker::is_ready() const {
+  return implementation_->directory.is_registered() && !implementation_->is_cordoned &&
+         !implementation_->is_draining;
+}
+
+bool Worker::is_stopped() const {
+  return (implementation_->is_cordoned || implementation_->is_draining) &&
+         implementation_->matches.get_matches().empty() && implementation_->router.is_idle();
+}
+
+void Worker::send_crash_notice() {
+  for (const auto& match : implementation_->matches.get_matches()) {
+    match->send_crash_notice();
+  }
+  implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
+}
+
+WorkerStats Worker::get_stats() const {
+  WorkerStats stats = implementation_->matches.get_stats();
+  const PeerLinkStats& link = implementation_->context.link.get_stats();
+  stats.malformed_datagram_count +=
+      link.malformed_datagram_count + implementation_->malformed_message_count;
+  stats.forged_datagram_count += link.forged_datagram_count;
+  stats.replayed_datagram_count += link.replayed_datagram_count;
+  return stats;
+}
+
+}  // namespace tickwire

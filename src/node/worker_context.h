@@ -1,0 +1,44 @@
+// The services that all parts of one worker share.
+#pragma once
+
+#include "node/rpc.h"
+#include "node/store_dispatcher.h"
+#include "node/worker.h"
+
+namespace tickwire {
+
+struct WorkerContext {
+  WorkerContext(WorkerOptions worker_options, const GameDefinition& game_definition,
+                WorkerIo& worker_io, TimePoint now)
+      : options(std::move(worker_options)),
+        game(game_definition),
+        schema_hash(game.schema->compute_hash()),
+        io(worker_io),
+        scheduler(now),
+        store(io),
+        link(to_peer(options.endpoint), options.keyring),
+        sender(link, scheduler),
+        rpc(sender, scheduler) {}
+
+  [[nodiscard]] TimePoint get_now() const { return scheduler.get_now(); }
+
+  // Returns the record's number, which JournalProgress::durable_record_count reaches once the
+  // record is durable.
+  std::uint64_t append_journal_record(ByteSpan record, bool is_urgent) {
+    io.append_journal_record(record, is_urgent);
+    return ++journal_record_count;
+  }
+
+  WorkerOptions options;
+  const GameDefinition& game;
+  std::uint64_t schema_hash;
+  WorkerIo& io;
+  Scheduler scheduler;
+  StoreDispatcher store;
+  PeerLink link;
+  PeerSender sender;
+  Rpc rpc;
+  std::uint64_t journal_record_count = 0;
+};
+
+}  // namespace tickwire
