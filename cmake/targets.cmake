@@ -2,6 +2,8 @@
 
 function(tickwire_set_warnings target)
   target_compile_options(${target} PRIVATE -Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+  # Clang reports a deprecated call inside std::stable_sort of libstdc++ 12. GCC still checks ours.
+  target_compile_options(${target} PRIVATE $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 endfunction()
 
 # Adds the static library tickwire_<name> from the sources under src/<name>.

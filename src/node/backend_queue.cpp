@@ -37,10 +37,10 @@ Status add_to_frame(const BackendQueue::Request& request, const SeatTable& seats
 
 void BackendQueue::add_request(Request request, Responder respond) {
   if (waiting_.size() >= kMaxWaitingRequestCount) {
-    respond(ControlResponse{make_error(
-        StatusCode::kResourceExhausted,
-        "{} backend requests are waiting for this match, which applies {} per tick",
-        waiting_.size(), kMaxRequestsPerTick)});
+    respond(ControlResponse{
+        make_error(StatusCode::kResourceExhausted,
+                   "{} backend requests are waiting for this match, which applies {} per tick",
+                   waiting_.size(), kMaxRequestsPerTick)});
     return;
   }
   waiting_.push_back({std::move(request), std::move(respond)});

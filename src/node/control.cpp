@@ -68,10 +68,11 @@ Status validate_control_request(const ControlRequest& request) {
 
 const std::string& get_match_id(const ControlRequest& request) {
   static const std::string no_match_id;
-  return *std::visit(Overloaded{[](const CreateMatchRequest& create) { return &create.spec.match_id; },
-                                [](const ListMatchesRequest&) { return &no_match_id; },
-                                [](const auto& other) { return &other.match_id; }},
-                     request);
+  return *std::visit(
+      Overloaded{[](const CreateMatchRequest& create) { return &create.spec.match_id; },
+                 [](const ListMatchesRequest&) { return &no_match_id; },
+                 [](const auto& other) { return &other.match_id; }},
+      request);
 }
 
 MatchSummary summarize_match(std::string match_id, const MatchConfig& config) {

@@ -17,11 +17,11 @@ constexpr Tick kProbeCheckIntervalTicks = 4;
 
 NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
   constexpr std::array kKinds{
-      NodeEventKind::kTakeoverStarted,  NodeEventKind::kReconfigurationStarted,
-      NodeEventKind::kHandoverStarted,  NodeEventKind::kPrimaryChanged,
-      NodeEventKind::kStandbyRemoved,   NodeEventKind::kStandbySetComplete,
-      NodeEventKind::kStandbyDiverged,  NodeEventKind::kNoPromotableStandby,
-      NodeEventKind::kMatchEnded,       NodeEventKind::kMatchAborted};
+      NodeEventKind::kTakeoverStarted, NodeEventKind::kReconfigurationStarted,
+      NodeEventKind::kHandoverStarted, NodeEventKind::kPrimaryChanged,
+      NodeEventKind::kStandbyRemoved,  NodeEventKind::kStandbySetComplete,
+      NodeEventKind::kStandbyDiverged, NodeEventKind::kNoPromotableStandby,
+      NodeEventKind::kMatchEnded,      NodeEventKind::kMatchAborted};
   static_assert(kKinds.size() == static_cast<std::size_t>(ReplicaEventKind::kMatchAborted) + 1);
   return kKinds.at(static_cast<std::size_t>(kind));
 }
@@ -113,7 +113,8 @@ void HostedMatch::send_crash_notice() {
   if (runner_) {
     const Match& match = runner_->get_match();
     const PlayerIndex player = match.get_executing_player();
-    const std::array<std::uint8_t, 3> notice{match.is_executing(), static_cast<std::uint8_t>(player),
+    const std::array<std::uint8_t, 3> notice{match.is_executing(),
+                                             static_cast<std::uint8_t>(player),
                                              static_cast<std::uint8_t>(player >> 8)};
     replica_.send_crash_notice(std::as_bytes(std::span(notice)));
   }
@@ -142,9 +143,10 @@ void HostedMatch::send_message(const ReplicaEndpoint& destination, ByteSpan mess
 }
 
 void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback callback) {
-  place_replica(context_, directory_, {.spec = spec_, .is_new_match = request.is_new_match}, request,
-                [&context = context_, callback = std::move(callback)](
-                    const Result<ReplicaEndpoint>& standby) { callback(standby, context.get_now()); });
+  place_replica(
+      context_, directory_, {.spec = spec_, .is_new_match = request.is_new_match}, request,
+      [&context = context_, callback = std::move(callback)](
+          const Result<ReplicaEndpoint>& standby) { callback(standby, context.get_now()); });
 }
 
 // An empty seed is refused by the standby, and reported there.
@@ -232,8 +234,8 @@ void HostedMatch::update_replica_list() {
 
 void HostedMatch::update_leadership() {
   const TimePoint now = context_.get_now();
-  const bool is_leading =
-      replica_.get_role() == ReplicaRole::kPrimary && runner_->get_tick() >= replica_.get_last_tick();
+  const bool is_leading = replica_.get_role() == ReplicaRole::kPrimary &&
+                          runner_->get_tick() >= replica_.get_last_tick();
   if (!is_leading) {
     if (std::exchange(leading_term_, 0) != 0) {
       runner_->get_sessions().become_standby();
@@ -359,7 +361,8 @@ void HostedMatch::run_tick() {
   }
   context_.io.record_tick_start_delay(now - get_tick_time(tick));
   const bool is_catching_up = get_tick_time(tick + 1) <= now;
-  if (const Status status = runner_->produce_frame(leading_term_, is_catching_up); !status.is_ok()) {
+  if (const Status status = runner_->produce_frame(leading_term_, is_catching_up);
+      !status.is_ok()) {
     has_failed_ = true;
     replica_.abort_match(status.get_message(), now);
     return;

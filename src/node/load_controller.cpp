@@ -44,8 +44,7 @@ Demand& Demand::operator+=(const Demand& other) {
   return *this;
 }
 
-void LoadController::record_activity(Activity activity, Duration duration,
-                                     std::size_t unit_count) {
+void LoadController::record_activity(Activity activity, Duration duration, std::size_t unit_count) {
   duration = std::min(duration, kMaxSample);
   UnitCost& cost = activity == Activity::kSimulation ? simulation_cost_ : snapshot_cost_;
   cost.seconds += to_seconds(duration);
@@ -59,13 +58,14 @@ void LoadController::update(const Demand& current, const Demand& promised, TimeP
   const double elapsed_seconds = to_seconds(now - last_update_time_);
   // A much longer interval was idle or paused, and says nothing about the cost of messages.
   if (elapsed_seconds > 0 && now - last_update_time_ < 3 * kUpdateInterval) {
-    message_cost_.seconds += to_seconds(std::clamp(busy_time_ - activity_time_, Duration(0), kMaxSample));
+    message_cost_.seconds +=
+        to_seconds(std::clamp(busy_time_ - activity_time_, Duration(0), kMaxSample));
     message_cost_.unit_count += count_messages(current) * elapsed_seconds;
   }
   const double decay = std::exp(-elapsed_seconds / kAveragingSeconds);
   if (elapsed_seconds > 0) {
-    measured_load_ = std::lerp(std::min(to_seconds(busy_time_) / elapsed_seconds, 1.0),
-                               measured_load_, decay);
+    measured_load_ =
+        std::lerp(std::min(to_seconds(busy_time_) / elapsed_seconds, 1.0), measured_load_, decay);
   }
   for (UnitCost* cost : {&simulation_cost_, &snapshot_cost_, &message_cost_}) {
     cost->seconds *= decay;

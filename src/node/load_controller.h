@@ -13,7 +13,7 @@ inline constexpr std::array kSnapshotRateLimits{20, 30, 40, 60, kMaxTickRate};
 // Work per second, independent of what it costs on this machine.
 struct Demand {
   double replica_ticks = 0;
-  double session_ticks = 0;  // Each receives one client datagram.
+  double session_ticks = 0;                                    // Each receives one client datagram.
   std::array<double, kSnapshotRateLimits.size()> snapshots{};  // Under each limit.
 
   // `session_count` is 0 for a standby.

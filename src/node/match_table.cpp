@@ -111,15 +111,17 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
 }
 
 Status MatchTable::admit_replica(const ReplicaDescription& replica) {
-  const bool is_admitted = load_.admit(get_demand(replica), get_priority(replica), context_.get_now());
+  const bool is_admitted =
+      load_.admit(get_demand(replica), get_priority(replica), context_.get_now());
   apply_snapshot_rate_limit();
   if (is_admitted) {
     return {};
   }
-  Status refusal = make_error(StatusCode::kResourceExhausted,
-                              R"(node "{}" is overloaded: its {} replicas leave no room for )"
-                              "another at {} snapshots/s",
-                              context_.options.endpoint.node, matches_.size(), snapshot_rate_limit_);
+  Status refusal =
+      make_error(StatusCode::kResourceExhausted,
+                 R"(node "{}" is overloaded: its {} replicas leave no room for )"
+                 "another at {} snapshots/s",
+                 context_.options.endpoint.node, matches_.size(), snapshot_rate_limit_);
   context_.io.report_event({.kind = NodeEventKind::kMatchRefused,
                             .time = context_.get_now(),
                             .match_id = replica.spec.match_id,
@@ -183,10 +185,11 @@ void MatchTable::apply_snapshot_rate_limit() {
   for (const auto& match : matches_) {
     match->set_snapshot_rate_limit(snapshot_rate_limit_);
   }
-  context_.io.report_event({.kind = NodeEventKind::kSnapshotRateChanged,
-                            .time = context_.get_now(),
-                            .detail = fmt::format("{} snapshots/s at load {:.2f}",
-                                                  snapshot_rate_limit_, load_.get_measured_load())});
+  context_.io.report_event(
+      {.kind = NodeEventKind::kSnapshotRateChanged,
+       .time = context_.get_now(),
+       .detail = fmt::format("{} snapshots/s at load {:.2f}", snapshot_rate_limit_,
+                             load_.get_measured_load())});
 }
 
 bool MatchTable::run_next_task() {
@@ -219,7 +222,8 @@ void MatchTable::finish_task_measurement() {
 }
 
 TimePoint MatchTable::get_next_deadline() const {
-  TimePoint deadline = next_load_update_time_;
+  // The driver must call again before it waits, or the wait would count as the task's cost.
+  TimePoint deadline = unmeasured_work_ ? task_start_time_ : next_load_update_time_;
   for (const auto& match : matches_) {
     deadline = std::min(deadline, match->get_next_task().due_time);
   }
@@ -240,15 +244,16 @@ HostedMatch* MatchTable::find_match(std::string_view match_id) const {
 
 WorkerStats MatchTable::get_stats() const {
   const GatewayStats& gateway = gateway_.get_stats();
-  WorkerStats stats{.load = load_.get_measured_load(),
-                    .spare_capacity = policy_ == HostingPolicy::kAll ? load_.get_spare_capacity() : 0,
-                    .snapshot_rate_limit = snapshot_rate_limit_,
-                    .primary_tick_count = primary_tick_count_,
-                    .snapshot_count = gateway.snapshot_count,
-                    .empty_baseline_count = gateway.empty_baseline_count,
-                    .malformed_datagram_count = gateway.malformed_datagram_count,
-                    .forged_datagram_count = gateway.forged_datagram_count,
-                    .replayed_datagram_count = gateway.replayed_datagram_count};
+  WorkerStats stats{
+      .load = load_.get_measured_load(),
+      .spare_capacity = policy_ == HostingPolicy::kAll ? load_.get_spare_capacity() : 0,
+      .snapshot_rate_limit = snapshot_rate_limit_,
+      .primary_tick_count = primary_tick_count_,
+      .snapshot_count = gateway.snapshot_count,
+      .empty_baseline_count = gateway.empty_baseline_count,
+      .malformed_datagram_count = gateway.malformed_datagram_count,
+      .forged_datagram_count = gateway.forged_datagram_count,
+      .replayed_datagram_count = gateway.replayed_datagram_count};
   for (const auto& match : matches_) {
     const Replica& replica = match->get_replica();
     if (replica.get_role() == ReplicaRole::kPrimary) {

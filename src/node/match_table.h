@@ -41,7 +41,8 @@ class MatchTable {
  private:
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
-  void host_replica(const HostReplicaRequest& request, const Callback<HostReplicaResponse>& respond);
+  void host_replica(const HostReplicaRequest& request,
+                    const Callback<HostReplicaResponse>& respond);
   Status admit_replica(const ReplicaDescription& replica);
   DisconnectReason admit_join(bool is_spectator);
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;

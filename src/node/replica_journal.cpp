@@ -42,8 +42,8 @@ void ReplicaJournal::append_close(CloseKind kind, std::string reason) {
 }
 
 std::optional<Tick> ReplicaJournal::take_durable_tick(std::uint64_t durable_record_count) {
-  const auto end =
-      std::ranges::upper_bound(pending_ticks_, durable_record_count, {}, &PendingTick::record_number);
+  const auto end = std::ranges::upper_bound(pending_ticks_, durable_record_count, {},
+                                            &PendingTick::record_number);
   if (end == pending_ticks_.begin()) {
     return std::nullopt;
   }

@@ -15,10 +15,10 @@ constexpr Duration kResponseRetention = 60s;
 
 void Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
                      CallOptions options, Callback<const Result<ByteSpan>&> callback) {
-  calls_.emplace(++last_call_id_,
-                 Call{to_peer(server), method, std::move(body), options.is_idempotent,
-                      scheduler_.get_now() + std::max(options.timeout, Duration(1ms)),
-                      std::move(callback)});
+  calls_.emplace(
+      ++last_call_id_,
+      Call{to_peer(server), method, std::move(body), options.is_idempotent,
+           scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(callback)});
   transmit_request(last_call_id_, kFirstRetransmissionInterval);
 }
 
@@ -76,9 +76,9 @@ bool Rpc::handle_request(const Peer& client, const RpcRequestMessage& request) {
     }
     return true;
   }
-  const bool is_valid = handler->second(
-      request.body, [this, client, call_id = request.call_id,
-                     is_idempotent = request.is_idempotent](Bytes response) {
+  const bool is_valid =
+      handler->second(request.body, [this, client, call_id = request.call_id,
+                                     is_idempotent = request.is_idempotent](Bytes response) {
         finish_execution(client, call_id, is_idempotent, std::move(response));
       });
   if (!is_valid) {

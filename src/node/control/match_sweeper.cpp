@@ -64,7 +64,8 @@ MatchSweeper::MatchSweeper(WorkerContext& context, WorkerDirectory& directory,
 
 void MatchSweeper::read_next_page() {
   context_.store.submit(
-      make_match_list_request(cursor_, kPageSize), [this](const StoreResponse& response, TimePoint) {
+      make_match_list_request(cursor_, kPageSize),
+      [this](const StoreResponse& response, TimePoint) {
         for (const StoreEntry& entry : response.entries) {
           sweep_record(entry);
         }
@@ -83,8 +84,9 @@ void MatchSweeper::read_next_page() {
         directory_.estimate_worker_count([this, random](std::size_t worker_count) mutable {
           const Duration interval =
               std::max(kMinPageInterval, kFleetPageInterval * static_cast<int>(worker_count));
-          context_.scheduler.run_after(from_seconds(to_seconds(interval) * random.draw_real(0.5, 1.5)),
-                                       [this] { read_next_page(); });
+          context_.scheduler.run_after(
+              from_seconds(to_seconds(interval) * random.draw_real(0.5, 1.5)),
+              [this] { read_next_page(); });
         });
       });
 }
@@ -118,20 +120,19 @@ void MatchSweeper::probe_members(const std::vector<ReplicaEndpoint>& members,
     callback(MemberState::kGone);
     return;
   }
-  context_.rpc.call(
-      members.front().worker, FindReplicaRequest{members.front().id},
-      {kProbeTimeout / (kMaxStandbyCount + 1)},
-      [this, others = std::vector(members.begin() + 1, members.end()),
-       callback = std::move(callback)](const Result<bool>& is_found) {
-        const MemberState state = to_member_state(is_found);
-        if (state == MemberState::kAlive) {
-          callback(state);
-        } else {
-          probe_members(others, [state, callback](MemberState best) {
-            callback(std::min(state, best));
-          });
-        }
-      });
+  context_.rpc.call(members.front().worker, FindReplicaRequest{members.front().id},
+                    {kProbeTimeout / (kMaxStandbyCount + 1)},
+                    [this, others = std::vector(members.begin() + 1, members.end()),
+                     callback = std::move(callback)](const Result<bool>& is_found) {
+                      const MemberState state = to_member_state(is_found);
+                      if (state == MemberState::kAlive) {
+                        callback(state);
+                      } else {
+                        probe_members(others, [state, callback](MemberState best) {
+                          callback(std::min(state, best));
+                        });
+                      }
+                    });
 }
 
 void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConfig& stored,
@@ -186,18 +187,18 @@ void MatchSweeper::abort_match(const std::string& match_id, const StoredConfig& 
   config.end_time = context_.io.get_wall_time();
   config.attempt_id = context_.io.get_entropy().draw_id();
   const std::string record = format_match_config(config);
-  context_.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
-                         .key = get_match_key(match_id),
-                         .value = record,
-                         .expected_revision = stored.revision},
-                        [=, this](const StoreResponse& response, TimePoint now) {
-                          checked_match_ids_.erase(match_id);
-                          if (!response.entries.empty() && response.entries.front().value == record) {
-                            context_.io.report_event({NodeEventKind::kMatchAborted, now, match_id,
-                                                      config.term, config.min_tick,
-                                                      config.end_reason});
-                          }
-                        });
+  context_.store.submit(
+      {.kind = StoreRequest::Kind::kCompareAndSwap,
+       .key = get_match_key(match_id),
+       .value = record,
+       .expected_revision = stored.revision},
+      [=, this](const StoreResponse& response, TimePoint now) {
+        checked_match_ids_.erase(match_id);
+        if (!response.entries.empty() && response.entries.front().value == record) {
+          context_.io.report_event({NodeEventKind::kMatchAborted, now, match_id, config.term,
+                                    config.min_tick, config.end_reason});
+        }
+      });
 }
 
 }  // namespace tickwire

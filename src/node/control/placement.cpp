@@ -64,10 +64,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
 
   void start_round() {
     if (unprobed_workers_.empty() || round_ == kMaxRoundCount) {
-      callback_(failure_.is_ok() ? make_error(StatusCode::kUnavailable,
-                                              R"(no eligible node of build "{}" answered)",
-                                              replica_.spec.build)
-                                 : failure_);
+      callback_(failure_.is_ok()
+                    ? make_error(StatusCode::kUnavailable,
+                                 R"(no eligible node of build "{}" answered)", replica_.spec.build)
+                    : failure_);
       return;
     }
     ++round_;
@@ -79,11 +79,11 @@ class Placement : public std::enable_shared_from_this<Placement> {
   }
 
   void probe_worker(const WorkerEndpoint& worker) {
-    context_.rpc.call(worker, ProbeLoadRequest{replica_}, {kProbeTimeout},
-                      [self = shared_from_this(), worker, round = round_](
-                          const Result<LoadReport>& report) {
-                        self->handle_report(worker, round, report);
-                      });
+    context_.rpc.call(
+        worker, ProbeLoadRequest{replica_}, {kProbeTimeout},
+        [self = shared_from_this(), worker, round = round_](const Result<LoadReport>& report) {
+          self->handle_report(worker, round, report);
+        });
   }
 
   void handle_report(const WorkerEndpoint& worker, int round, const Result<LoadReport>& report) {
@@ -159,8 +159,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
   }
 
   static Status get_error(const HostReplicaResponse& response) {
-    return response.status.is_ok() ? Status(StatusCode::kInternal, "a worker refused with no reason")
-                                   : response.status;
+    return response.status.is_ok()
+               ? Status(StatusCode::kInternal, "a worker refused with no reason")
+               : response.status;
   }
 
   WorkerContext& context_;

@@ -57,8 +57,9 @@ struct HostReplicaRequest {
   TICKWIRE_FIELDS(replica, load_limit)
 };
 
-// Calls `callback` once, after returning. The error is kResourceExhausted if workers refused because
-// of their load, kUnavailable if none was eligible or answered, or that of a failed creation.
+// Calls `callback` once, after returning. The error is kResourceExhausted if workers refused
+// because of their load, kUnavailable if none was eligible or answered, or that of a failed
+// creation.
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
                    StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback);
 

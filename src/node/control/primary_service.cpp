@@ -94,20 +94,21 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
 }  // namespace
 
 void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
-  context.rpc.serve<ServeRequest>([&context, &matches](
-                                      const ServeRequest& call,
-                                      const Callback<ServeRequest::Response>& respond) {
-    HostedMatch* const match = matches.find_match(get_match_id(call.request));
-    MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
-    // After its last frame a match is about to be recorded as ended, and the caller will see that.
-    if (runner == nullptr || runner->get_match().is_over()) {
-      respond(std::nullopt);
-    } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
-      respond(ControlResponse{std::move(status)});
-    } else {
-      serve_request(call.request, *match, *runner, context, respond);
-    }
-  });
+  context.rpc.serve<ServeRequest>(
+      [&context, &matches](const ServeRequest& call,
+                           const Callback<ServeRequest::Response>& respond) {
+        HostedMatch* const match = matches.find_match(get_match_id(call.request));
+        MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
+        // After its last frame a match is about to be recorded as ended, and the caller will see
+        // that.
+        if (runner == nullptr || runner->get_match().is_over()) {
+          respond(std::nullopt);
+        } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
+          respond(ControlResponse{std::move(status)});
+        } else {
+          serve_request(call.request, *match, *runner, context, respond);
+        }
+      });
 }
 
 }  // namespace tickwire

@@ -88,7 +88,7 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
   }
 }
 
-void RequestRouter::retry(const OperationPointer& operation, Status error) {
+void RequestRouter::retry(const OperationPointer& operation, const Status& error) {
   operation->last_error = {StatusCode::kUnavailable, error.get_message()};
   context_.scheduler.run_after(kRetryDelay, [this, operation] { start_attempt(operation); });
 }
@@ -118,7 +118,8 @@ void RequestRouter::list_matches(const OperationPointer& operation) {
                                           config.get_status().get_message())});
             return;
           }
-          page.matches.push_back(summarize_match(entry.key.substr(kMatchKeyPrefix.size()), *config));
+          page.matches.push_back(
+              summarize_match(entry.key.substr(kMatchKeyPrefix.size()), *config));
         }
         finish(operation, {.body = std::move(page)});
       });
@@ -143,13 +144,15 @@ void RequestRouter::create_match(const OperationPointer& operation,
 
 void RequestRouter::place_primary(const OperationPointer& operation) {
   const MatchSpec& requested = std::get<CreateMatchRequest>(operation->request).spec;
-  ReplicaDescription primary{
-      .spec = requested, .is_primary = true, .is_new_match = true, .spec_hash = hash_spec(requested)};
+  ReplicaDescription primary{.spec = requested,
+                             .is_primary = true,
+                             .is_new_match = true,
+                             .spec_hash = hash_spec(requested)};
   MatchSpec& spec = primary.spec;
   spec.build = spec.build.empty() ? context_.game.build : spec.build;
   spec.seed = spec.seed == 0 ? context_.io.get_entropy().draw_id() : spec.seed;
-  Status status = spec.build == context_.game.build ? validate_match_spec(spec, context_.game)
-                                                    : Status();
+  Status status =
+      spec.build == context_.game.build ? validate_match_spec(spec, context_.game) : Status();
   if (context_.options.is_standalone) {
     spec.standby_count = 0;
   } else if (spec.standby_count == 0) {
@@ -161,19 +164,20 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
     finish(operation, {std::move(status)});
     return;
   }
-  place_replica(context_, directory_, std::move(primary), {},
-                [this, operation](const Result<ReplicaEndpoint>& replica) {
-                  const StatusCode code = replica.get_status().get_code();
-                  if (replica.is_ok()) {
-                    operation->request = GetMatchRequest{get_match_id(operation->request)};
-                    operation->start_time = context_.get_now();
-                    call_replica(operation, replica->worker);
-                  } else if (code == StatusCode::kUnavailable || code == StatusCode::kAlreadyExists) {
-                    retry(operation, replica.get_status());
-                  } else {
-                    finish(operation, {replica.get_status()});
-                  }
-                });
+  place_replica(
+      context_, directory_, std::move(primary), {},
+      [this, operation](const Result<ReplicaEndpoint>& replica) {
+        const StatusCode code = replica.get_status().get_code();
+        if (replica.is_ok()) {
+          operation->request = GetMatchRequest{get_match_id(operation->request)};
+          operation->start_time = context_.get_now();
+          call_replica(operation, replica->worker);
+        } else if (code == StatusCode::kUnavailable || code == StatusCode::kAlreadyExists) {
+          retry(operation, replica.get_status());
+        } else {
+          finish(operation, {replica.get_status()});
+        }
+      });
 }
 
 void RequestRouter::route_request(const OperationPointer& operation,
@@ -222,8 +226,9 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
             finish(operation, std::move(answer));
           }
         } else if (response.is_ok()) {
-          retry(operation, make_error(StatusCode::kUnavailable, R"(match "{}" has no working primary)",
-                                      get_match_id(operation->request)));
+          retry(operation,
+                make_error(StatusCode::kUnavailable, R"(match "{}" has no working primary)",
+                           get_match_id(operation->request)));
         } else if (is_repeatable) {
           retry(operation, response.get_status());
         } else {

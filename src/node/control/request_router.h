@@ -22,7 +22,7 @@ class RequestRouter {
   using OperationPointer = std::shared_ptr<Operation>;
 
   void start_attempt(const OperationPointer& operation);
-  void retry(const OperationPointer& operation, Status error);
+  void retry(const OperationPointer& operation, const Status& error);
   void finish(const OperationPointer& operation, ControlResponse response);
 
   void list_matches(const OperationPointer& operation);

@@ -56,8 +56,9 @@ Result<WorkerRecord> parse_worker_record(std::string_view text) {
 
 WorkerDirectory::WorkerDirectory(WorkerContext& context)
     : context_(context),
-      key_(make_key(context.game.build, hash_text(fmt::format("{}/{}", context.options.endpoint.node,
-                                                              context.options.worker_index)))),
+      key_(
+          make_key(context.game.build, hash_text(fmt::format("{}/{}", context.options.endpoint.node,
+                                                             context.options.worker_index)))),
       record_(format_worker_record({context.options.endpoint, context.game.build})) {
   context_.scheduler.run_after(0s, [this] { verify_registration(); });
 }

@@ -35,9 +35,9 @@ class ClientGateway {
                        TimePoint now);
 
   void set_keyring(std::shared_ptr<const Keyring> keyring);
-  // Refuses new players and spectators with `reason`, or none with kNone. A player that has a seat
-  // can always return to it.
-  void set_join_refusal(DisconnectReason reason);
+  // `filter` is called once for each new seat, just before the join is queued. It returns kNone to
+  // admit, or the reason to refuse. A player that has a seat can always return to it.
+  void set_join_filter(std::function<DisconnectReason(bool is_spectator)> filter);
 
   // Includes the counters of every MatchSessions, past and present.
   [[nodiscard]] const GatewayStats& get_stats() const;
