@@ -85,8 +85,8 @@ Status Keyring::parse_key_line(const std::vector<std::string_view>& words) {
     return {StatusCode::kInvalidArgument, R"(expected "ID KEY" or "ID KEY current")"};
   }
   KeyId id = 0;
-  const char* const id_end = words[0].data() + words[0].size();
-  if (std::from_chars(words[0].data(), id_end, id).ptr != id_end || id == 0) {
+  const char* const id_end = std::to_address(words[0].end());
+  if (std::from_chars(&words[0].front(), id_end, id).ptr != id_end || id == 0) {
     return {StatusCode::kInvalidArgument, "the key id must be an integer from 1 to 4294967295"};
   }
   const std::optional<Bytes> key = decode_base64(words[1]);

@@ -185,13 +185,14 @@ class PeerLink::Implementation {
 
   void queue_fragments(PeerState& state, ByteSpan message) {
     const ShardLayout layout = ShardLayout::plan(message.size(), kMaxPeerShardBytes);
-    PeerFragmentHeader header{.message_size = static_cast<std::uint32_t>(message.size())};
-    for (; header.index < layout.data_count; ++header.index) {
+    for (std::size_t index = 0; index < layout.data_count; ++index) {
+      const PeerFragmentHeader header{static_cast<std::uint32_t>(message.size()),
+                                      static_cast<std::uint16_t>(index)};
       Bytes& body = queue_datagram(state, PeerDatagramKind::kFragment);
       ByteWriter writer(body);
       header.write(writer);
       body.resize(PeerFragmentHeader::kSize + layout.get_shard_size());
-      write_shard(message, layout, header.index,
+      write_shard(message, layout, index,
                   std::span(body).subspan(PeerFragmentHeader::kSize));
     }
   }
