@@ -1,1 +1,9 @@
+find_package(benchmark REQUIRED)
 
+# Each bench/NAME_bench.cpp becomes the executable NAME_bench. It may define its own `main`.
+file(GLOB bench_sources CONFIGURE_DEPENDS *_bench.cpp)
+foreach(source IN LISTS bench_sources)
+  cmake_path(GET source STEM name)
+  tickwire_add_internal_executable(${name} SOURCES ${source}
+    LIBRARIES arena_game tickwire_scenario benchmark::benchmark_main)
+endforeach()

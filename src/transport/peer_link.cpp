@@ -192,8 +192,7 @@ class PeerLink::Implementation {
       ByteWriter writer(body);
       header.write(writer);
       body.resize(PeerFragmentHeader::kSize + layout.get_shard_size());
-      write_shard(message, layout, index,
-                  std::span(body).subspan(PeerFragmentHeader::kSize));
+      write_shard(message, layout, index, std::span(body).subspan(PeerFragmentHeader::kSize));
     }
   }
 

@@ -9,7 +9,8 @@ void fuzz_token(ByteSpan input) {
   SeededEntropy entropy(1);
   const Keyring keyring = Keyring::generate(entropy);
   const TokenClaims claims{.match_id = "match", .player_id = "player", .build = "build"};
-  const std::string valid_text = *issue_connect_token(keyring, claims, std::array{Address{}}, entropy);
+  const std::string valid_text =
+      *issue_connect_token(keyring, claims, std::array{Address{}}, entropy);
   const std::string prefix = valid_text.substr(0, valid_text.find('.') + 1);
   const Bytes valid_sealed = parse_connect_token(valid_text)->sealed;
 

@@ -13,7 +13,8 @@ namespace {
 void add_arbitrary_shard(FuzzedDataProvider& input, Reassembler& reassembler, std::uint64_t id) {
   const ShardLayout layout{input.ConsumeIntegralInRange<std::size_t>(0, 1 << 21),
                            input.ConsumeIntegralInRange<std::size_t>(0, kMaxDataShardCount + 1)};
-  const Bytes shard((layout.is_valid() ? layout.get_shard_size() : 0) + (input.ConsumeBool() ? 1 : 0));
+  const Bytes shard((layout.is_valid() ? layout.get_shard_size() : 0) +
+                    (input.ConsumeBool() ? 1 : 0));
   if (reassembler.add_shard(id, layout, input.ConsumeIntegral<std::uint16_t>() % 1200, shard) ==
       ShardOutcome::kCompleted) {
     check(reassembler.get_payload().size() == layout.payload_size, "the payload has a wrong size");

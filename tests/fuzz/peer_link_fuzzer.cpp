@@ -62,7 +62,7 @@ void fuzz_peer_link(FuzzedDataProvider& input) {
   }
   test::RecordingPeer sender(kLastFuzzedId + 1, 7004, keyring);
   receiver.receive(sender.send(receiver.peer, Bytes(3000), now), now);
-  check(receiver.messages == std::vector{Bytes(3000)}, "an unrelated peer was disturbed");
+  check(receiver.messages == std::vector<Bytes>{Bytes(3000)}, "an unrelated peer was disturbed");
 }
 
 }  // namespace
