@@ -12,6 +12,12 @@ namespace tickwire {
 inline constexpr Duration kSessionTimeout = 10s;
 // Inputs and commands that a client has submitted and the server has not acknowledged.
 inline constexpr std::size_t kMaxPendingInputCount = 128;
+// Commands among them. With the next limit, it keeps commands from delaying movement.
+inline constexpr std::size_t kMaxPendingCommandCount = 8;
+// The sustained rate of one player's commands.
+inline constexpr int kMaxCommandsPerSecond = 20;
+// Ticks and sequence numbers on the wire are below this, so arithmetic on them cannot overflow.
+inline constexpr std::uint64_t kMaxWireCounter = std::uint64_t{1} << 33;
 
 struct Admission {
   PlayerIndex player = 0;

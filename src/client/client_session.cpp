@@ -1,0 +1,236 @@
+#include "client/client_session.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// Longer than the outages of a bursty link, and shorter than a failover.
+constexpr Duration kProbeDelay = 80ms;
+// From the start of probing until the client reports itself as stalled.
+constexpr Duration kStallDelay = 200ms;
+// Probes carry inputs for this long, so that a new primary has them without waiting a round trip.
+constexpr Duration kFastProbeDuration = 600ms;
+constexpr Duration kFastProbeInterval = 30ms;
+constexpr Duration kSlowProbeInterval = 100ms;
+// Five of them must be lost in a row before a NAT with a 15 s timeout forgets the mapping.
+constexpr Duration kKeepAliveInterval = 2500ms;
+constexpr Duration kConfirmationInterval = 100ms;
+// Each such time of unacknowledged inputs adds a tick between datagrams, which are then large.
+constexpr Duration kBacklogStep = 400ms;
+constexpr std::size_t kMaxInputDatagramCount = 4;
+constexpr int kClosingRoundCount = 3;
+constexpr Duration kClosingInterval = 50ms;
+
+}  // namespace
+
+ClientSession::ClientSession(const Schema& schema, const SessionKeys& keys,
+                             const ConnectReply& reply, TimePoint now)
+    : admission_(*reply.admission),
+      tick_period_(get_tick_offset(1, admission_.tick_rate)),
+      replicas_(keys, reply, now),
+      inputs_(schema.get_input_fields(), admission_, now),
+      events_(admission_.first_event),
+      clock_(admission_.tick_rate),
+      sent_input_(inputs_.get_submitted()),
+      receive_time_(now),
+      snapshot_time_(now),
+      snapshot_gap_(6 * tick_period_),
+      closing_time_(now) {}
+
+DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan datagram,
+                                             TimePoint now,
+                                             std::optional<ReceivedSnapshot>& snapshot) {
+  ReplicaPath* path = nullptr;
+  const Delivery delivery = replicas_.receive(source, datagram, now, path);
+  if (!delivery.message) {
+    return delivery.fault;
+  }
+  const ServerMessage& message = *delivery.message;
+  if (message.term == 0) {
+    handle_standby_message(*path, message, now);
+    return DatagramFault::kNone;
+  }
+  const std::optional<InputSequence> applied_input = inputs_.expand_sequence(message.applied_input);
+  if (!applied_input) {
+    return DatagramFault::kMalformed;
+  }
+  replicas_.follow_term(*path, message.term);
+  if (message.term < replicas_.get_term() || path != &replicas_.get_primary()) {
+    return DatagramFault::kNone;
+  }
+  inputs_.acknowledge(*applied_input);
+  handle_primary_message(message, now);
+  if (delivery.snapshot && message.tick > newest_tick_) {
+    record_snapshot(message.tick, now);
+    snapshot = {.tick = message.tick,
+                .last_applied_input = *applied_input,
+                .term = message.term,
+                .payload = *delivery.snapshot};
+    if (message.baseline_age != 0) {
+      snapshot->baseline_tick = message.tick - message.baseline_age;
+    }
+  }
+  return DatagramFault::kNone;
+}
+
+void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessage& message,
+                                           TimePoint now) {
+  receive_time_ = now;
+  if (message.path_challenge) {
+    path.handle_challenge(*message.path_challenge);
+    if (&path == &replicas_.get_primary()) {
+      // The client's address has changed, and probably for the standbys too.
+      for (const auto& other : replicas_.get_paths()) {
+        other->set_confirmed(false);
+      }
+    }
+  }
+  path.set_confirmed(!message.path_challenge);
+  if (message.replicas) {
+    replicas_.extend_list(*message.replicas, now);
+  }
+  if (!message.event_block.empty()) {
+    events_.handle_block(message.event_block);
+    path.request_send();
+  }
+  end(message.disconnect_reason);
+}
+
+void ClientSession::handle_primary_message(const ServerMessage& message, TimePoint now) {
+  receive_time_ = now;
+  if (message.tick >= newest_message_tick_) {
+    newest_message_tick_ = message.tick;
+    inputs_.record_lead(std::chrono::milliseconds(message.input_lead_ms), now);
+    link_status_ = message.link_status.value_or(link_status_);
+    if (message.replicas) {
+      replicas_.replace_list(*message.replicas, now);
+    }
+  }
+  events_.handle_block(message.event_block);
+  end(message.disconnect_reason);
+}
+
+void ClientSession::record_snapshot(Tick tick, TimePoint now) {
+  snapshot_gap_ += (std::min<Duration>(now - snapshot_time_, 2 * snapshot_gap_ + tick_period_) - snapshot_gap_) / 8;
+  newest_tick_ = tick;
+  snapshot_time_ = now;
+  is_stalled_ = false;
+  clock_.record_arrival(tick, now);
+}
+
+void ClientSession::end(DisconnectReason reason) {
+  if (end_reason_ != DisconnectReason::kNone || reason == DisconnectReason::kNone) {
+    return;
+  }
+  end_reason_ = reason;
+  // After a timeout the seat stays, so that the player can return to it with a new token.
+  closing_round_count_ = reason == DisconnectReason::kTimedOut ? 0 : kClosingRoundCount;
+}
+
+ClientMessage ClientSession::make_message() const {
+  return {.is_stalled = is_stalled_,
+          .is_closing = end_reason_ != DisconnectReason::kNone,
+          .replica_list_hash = replicas_.get_list_hash(),
+          .next_event = events_.get_next_sequence(),
+          .baseline_tick = baseline_tick_};
+}
+
+void ClientSession::send_datagrams(DatagramSink& sink, TimePoint now) {
+  if (now - receive_time_ >= kSessionTimeout) {
+    end(DisconnectReason::kTimedOut);
+  }
+  if (end_reason_ != DisconnectReason::kNone) {
+    send_closing_messages(sink, now);
+    return;
+  }
+  const Duration probe_duration = now - get_probe_start_time();
+  is_stalled_ = probe_duration >= kStallDelay;
+  for (const auto& path : replicas_.get_paths()) {
+    if (get_send_time(*path) > now) {
+      continue;
+    }
+    ClientMessage message = make_message();
+    const bool is_primary = path.get() == &replicas_.get_primary();
+    message.requests_reply = is_stalled_ || (!is_primary && !path->is_confirmed());
+    if (is_primary || (probe_duration >= 0s && probe_duration < kFastProbeDuration)) {
+      send_with_inputs(*path, message, sink, now);
+    } else {
+      path->send(message, sink, now);
+    }
+    sent_input_ = is_primary ? inputs_.get_submitted() : sent_input_;
+  }
+}
+
+void ClientSession::send_with_inputs(ReplicaPath& path, ClientMessage message, DatagramSink& sink,
+                                     TimePoint now) {
+  std::size_t offset = 0;
+  std::size_t datagram_count = 0;
+  do {
+    if (offset < inputs_.get_pending_count()) {
+      offset = inputs_.write_block(offset, kMaxClientBodyBytes - kMaxClientMessageHeaderBytes,
+                                   input_block_);
+      message.input_block = input_block_;
+    }
+    path.send(message, sink, now);
+  } while (offset < inputs_.get_pending_count() && ++datagram_count < kMaxInputDatagramCount);
+}
+
+void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {
+  if (closing_round_count_ == 0 || now < closing_time_) {
+    return;
+  }
+  --closing_round_count_;
+  closing_time_ = now + kClosingInterval;
+  for (const auto& path : replicas_.get_paths()) {
+    path->send(make_message(), sink, now);
+  }
+}
+
+TimePoint ClientSession::get_probe_start_time() const {
+  return snapshot_time_ + snapshot_gap_ + kProbeDelay;
+}
+
+Duration ClientSession::get_min_input_interval() const {
+  const auto pending_count = static_cast<std::int64_t>(inputs_.get_pending_count());
+  return tick_period_ * (tick_period_ * pending_count / kBacklogStep);
+}
+
+TimePoint ClientSession::get_send_time(const ReplicaPath& path) const {
+  if (&path == &replicas_.get_primary()) {
+    // Without a new input, acknowledgements and repeats still leave.
+    const Duration interval = inputs_.get_submitted() > sent_input_ ? 0s : tick_period_ * 3 / 2;
+    return path.get_send_time(std::max(interval, get_min_input_interval()));
+  }
+  const TimePoint keep_alive_time = path.get_send_time(
+      path.is_confirmed()
+          ? kKeepAliveInterval
+          : std::min(kConfirmationInterval * (1 + path.get_unanswered_count()), kKeepAliveInterval));
+  const TimePoint probe_start_time = get_probe_start_time();
+  const bool is_fast = path.get_send_time(0s) < probe_start_time + kFastProbeDuration;
+  const TimePoint probe_time = path.get_send_time(
+      is_fast ? kFastProbeInterval + 2 * get_min_input_interval() : kSlowProbeInterval);
+  return std::min(keep_alive_time, std::max(probe_time, probe_start_time));
+}
+
+TimePoint ClientSession::get_next_deadline() const {
+  if (end_reason_ != DisconnectReason::kNone) {
+    return closing_round_count_ > 0 ? closing_time_ : kNever;
+  }
+  TimePoint deadline = receive_time_ + kSessionTimeout;
+  for (const auto& path : replicas_.get_paths()) {
+    deadline = std::min(deadline, get_send_time(*path));
+  }
+  return deadline;
+}
+
+void ClientSession::describe_link(ConnectionStats& stats) const {
+  stats.round_trip_time = std::chrono::milliseconds(link_status_.round_trip_ms);
+  stats.downlink_loss = link_status_.loss_rate / 256.0;
+  stats.is_link_too_slow = link_status_.is_too_slow;
+  stats.term = replicas_.get_term();
+  stats.primary_address = replicas_.get_primary().get_replica().address;
+  stats.unacknowledged_input_count = inputs_.get_pending_count();
+}
+
+}  // namespace tickwire

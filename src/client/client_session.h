@@ -1,0 +1,74 @@
+// A client's connection from its admission on.
+#pragma once
+
+#include "client/connection.h"
+#include "client/event_lane.h"
+#include "client/input_lane.h"
+#include "client/replica_set.h"
+#include "client/server_clock.h"
+
+namespace tickwire {
+
+// The functions are those of ClientConnection.
+class ClientSession {
+ public:
+  // `schema` must outlive the session. Requires `reply.admission`.
+  ClientSession(const Schema& schema, const SessionKeys& keys, const ConnectReply& reply,
+                TimePoint now);
+
+  // Sets `snapshot` if the datagram completes a newer one.
+  DatagramFault handle_datagram(const Address& source, ByteSpan datagram, TimePoint now,
+                                std::optional<ReceivedSnapshot>& snapshot);
+  void acknowledge_baseline(std::optional<Tick> tick) { baseline_tick_ = tick; }
+  void send_datagrams(DatagramSink& sink, TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Does nothing if the session has ended.
+  void end(DisconnectReason reason);
+
+  [[nodiscard]] InputLane& get_inputs() { return inputs_; }
+  [[nodiscard]] EventLane& get_events() { return events_; }
+  [[nodiscard]] const ServerClock& get_clock() const { return clock_; }
+  [[nodiscard]] const Admission& get_admission() const { return admission_; }
+  [[nodiscard]] DisconnectReason get_end_reason() const { return end_reason_; }
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  // Fills all but the counters.
+  void describe_link(ConnectionStats& stats) const;
+
+ private:
+  void handle_standby_message(ReplicaPath& path, const ServerMessage& message, TimePoint now);
+  void handle_primary_message(const ServerMessage& message, TimePoint now);
+  void record_snapshot(Tick tick, TimePoint now);
+
+  [[nodiscard]] ClientMessage make_message() const;
+  void send_with_inputs(ReplicaPath& path, ClientMessage message, DatagramSink& sink,
+                        TimePoint now);
+  void send_closing_messages(DatagramSink& sink, TimePoint now);
+  // Returns when the lack of a newer snapshot starts the probing of the standbys.
+  [[nodiscard]] TimePoint get_probe_start_time() const;
+  [[nodiscard]] Duration get_min_input_interval() const;
+  [[nodiscard]] TimePoint get_send_time(const ReplicaPath& path) const;
+
+  Admission admission_;
+  Duration tick_period_;
+  ReplicaSet replicas_;
+  InputLane inputs_;
+  EventLane events_;
+  ServerClock clock_;
+  Bytes input_block_;
+  InputSequence sent_input_;  // The newest that has been sent to the primary.
+
+  std::optional<Tick> newest_tick_;
+  std::optional<Tick> baseline_tick_;
+  Tick newest_message_tick_ = 0;
+  TimePoint receive_time_;   // Of the last valid message.
+  TimePoint snapshot_time_;  // Of the last newer snapshot.
+  Duration snapshot_gap_;    // Smoothed.
+  bool is_stalled_ = false;
+  LinkStatus link_status_;
+
+  DisconnectReason end_reason_ = DisconnectReason::kNone;
+  int closing_round_count_ = 0;  // How many more times to tell the replicas of the end.
+  TimePoint closing_time_;
+};
+
+}  // namespace tickwire

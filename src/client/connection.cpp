@@ -1,0 +1,200 @@
+#include "client/connection.h"
+
+#include "client/client_session.h"
+#include "client/connection_handshake.h"
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+class CountingSink final : public DatagramSink {
+ public:
+  CountingSink(DatagramSink& sink, ConnectionStats& stats) : sink_(sink), stats_(stats) {}
+
+  std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override {
+    ++stats_.sent_datagram_count;
+    stats_.sent_byte_count += size;
+    return sink_.add_datagram(destination, size);
+  }
+
+ private:
+  DatagramSink& sink_;
+  ConnectionStats& stats_;
+};
+
+bool is_handshake_reply(ByteSpan datagram) {
+  const PacketType type = get_packet_type(datagram);
+  return type == PacketType::kChallenge || type == PacketType::kConnectReply ||
+         type == PacketType::kRejection;
+}
+
+}  // namespace
+
+// Has a handshake, then a session or neither.
+class ClientConnection::Implementation {
+ public:
+  void finish_handshake(TimePoint now) {
+    if (const ConnectReply* reply = handshake->get_admitting_reply()) {
+      keys.token_id = reply->token_id;
+      session.emplace(*config.schema, keys, *reply, now);
+      handshake.reset();
+    } else if (handshake->get_failure() != DisconnectReason::kNone) {
+      handshake_failure = handshake->get_failure();
+      handshake.reset();
+    }
+  }
+
+  [[nodiscard]] bool is_playing() const {
+    return session && session->get_end_reason() == DisconnectReason::kNone &&
+           !session->get_admission().is_spectator;
+  }
+
+  Status check_playing() const {
+    if (!is_playing()) {
+      return {StatusCode::kFailedPrecondition,
+              "inputs and commands require a client that is connected as a player"};
+    }
+    return {};
+  }
+
+  ConnectionConfig config;
+  SessionKeys keys;
+  std::optional<ConnectionHandshake> handshake;
+  DisconnectReason handshake_failure = DisconnectReason::kNone;
+  std::optional<ClientSession> session;
+  ConnectionStats stats;
+};
+
+ClientConnection::ClientConnection(ConnectionConfig config, ConnectToken token,
+                                   EntropySource& entropy, TimePoint now)
+    : implementation_(std::make_unique<Implementation>()) {
+  Implementation& self = *implementation_;
+  self.keys = {.session_secret = token.session_secret, .nonce = entropy.draw_id()};
+  const ConnectRequest request{.nonce = self.keys.nonce,
+                               .schema_hash = config.schema->compute_hash(),
+                               .build_hash = config.build.empty() ? 0 : hash_build(config.build)};
+  self.handshake.emplace(std::move(token), request, now, config.connect_timeout);
+  self.config = std::move(config);
+}
+
+ClientConnection::~ClientConnection() = default;
+
+std::optional<ReceivedSnapshot> ClientConnection::handle_datagram(const Address& source,
+                                                                  ByteSpan datagram,
+                                                                  TimePoint now) {
+  Implementation& self = *implementation_;
+  ++self.stats.received_datagram_count;
+  self.stats.received_byte_count += datagram.size();
+  std::optional<ReceivedSnapshot> snapshot;
+  DatagramFault fault = DatagramFault::kNone;
+  if (self.handshake) {
+    fault = self.handshake->handle_datagram(source, datagram, now);
+    self.finish_handshake(now);
+  } else if (get_state() != ConnectionState::kDisconnected && !is_handshake_reply(datagram)) {
+    fault = self.session->handle_datagram(source, datagram, now, snapshot);
+  }
+  self.stats.rejected_datagram_count += fault != DatagramFault::kNone ? 1 : 0;
+  return snapshot;
+}
+
+void ClientConnection::acknowledge_baseline(std::optional<Tick> tick) {
+  if (auto& session = implementation_->session) {
+    session->acknowledge_baseline(tick);
+  }
+}
+
+std::optional<Event> ClientConnection::poll_event() {
+  auto& session = implementation_->session;
+  return session ? session->get_events().poll_event() : std::nullopt;
+}
+
+const Event* ClientConnection::peek_event() const {
+  auto& session = implementation_->session;
+  return session ? session->get_events().peek_event() : nullptr;
+}
+
+Result<InputSequence> ClientConnection::submit_input(const Input& input, const ViewTime& view_time,
+                                                     TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(implementation_->check_playing());
+  return implementation_->session->get_inputs().submit_input(input, view_time, now);
+}
+
+Result<InputSequence> ClientConnection::submit_command(ByteSpan command, TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(implementation_->check_playing());
+  return implementation_->session->get_inputs().submit_command(command, now);
+}
+
+TimePoint ClientConnection::get_next_input_time() const {
+  Implementation& self = *implementation_;
+  return self.is_playing() ? self.session->get_inputs().get_next_input_time() : kNever;
+}
+
+InputSequence ClientConnection::get_acknowledged_input() const {
+  auto& session = implementation_->session;
+  return session ? session->get_inputs().get_acknowledged() : 0;
+}
+
+void ClientConnection::send_datagrams(DatagramSink& sink, TimePoint now) {
+  Implementation& self = *implementation_;
+  CountingSink counting_sink(sink, self.stats);
+  if (self.handshake) {
+    self.handshake->send_datagrams(counting_sink, now);
+    self.finish_handshake(now);
+  } else if (self.session) {
+    self.session->send_datagrams(counting_sink, now);
+  }
+}
+
+TimePoint ClientConnection::get_next_deadline() const {
+  const Implementation& self = *implementation_;
+  if (self.handshake) {
+    return self.handshake->get_next_deadline();
+  }
+  return self.session ? self.session->get_next_deadline() : kNever;
+}
+
+void ClientConnection::close() {
+  Implementation& self = *implementation_;
+  if (self.handshake) {
+    self.handshake.reset();
+    self.handshake_failure = DisconnectReason::kClosedByClient;
+  } else if (self.session) {
+    self.session->end(DisconnectReason::kClosedByClient);
+  }
+}
+
+ConnectionState ClientConnection::get_state() const {
+  if (implementation_->handshake) {
+    return ConnectionState::kConnecting;
+  }
+  if (get_disconnect_reason() != DisconnectReason::kNone) {
+    return ConnectionState::kDisconnected;
+  }
+  return implementation_->session->is_stalled() ? ConnectionState::kReconnecting
+                                                : ConnectionState::kConnected;
+}
+
+DisconnectReason ClientConnection::get_disconnect_reason() const {
+  const Implementation& self = *implementation_;
+  return self.session ? self.session->get_end_reason() : self.handshake_failure;
+}
+
+const Admission* ClientConnection::get_admission() const {
+  const auto& session = implementation_->session;
+  return session ? &session->get_admission() : nullptr;
+}
+
+std::optional<double> ClientConnection::estimate_arriving_tick(TimePoint now) const {
+  const auto& session = implementation_->session;
+  return session ? session->get_clock().estimate_tick(now) : std::nullopt;
+}
+
+ConnectionStats ClientConnection::get_stats() const {
+  ConnectionStats stats = implementation_->stats;
+  if (const auto& session = implementation_->session) {
+    session->describe_link(stats);
+  }
+  return stats;
+}
+
+}  // namespace tickwire

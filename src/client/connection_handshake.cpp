@@ -1,0 +1,155 @@
+#include "client/connection_handshake.h"
+
+#include <algorithm>
+
+#include "transport/packet_type.h"
+
+namespace tickwire {
+namespace {
+
+// Shorter than most round trips: waiting for one would add it to the join time at every loss.
+constexpr Duration kPrimaryRetryInterval = 40ms;
+// A request costs a replica a key derivation, and a standby's answer is rarely needed.
+constexpr Duration kStandbyRetryInterval = 250ms;
+constexpr std::size_t kMaxCandidateCount = 4 * kMaxReplicaCount;
+
+}  // namespace
+
+ConnectionHandshake::ConnectionHandshake(ConnectToken token, const ConnectRequest& request,
+                                         TimePoint now, Duration timeout)
+    : token_(std::move(token)),
+      request_(request),
+      cipher_(derive_handshake_key(token_.session_secret, request.nonce)),
+      timeout_time_(now + timeout) {
+  check(!token_.addresses.empty(), "a connect token requires an address");
+  likely_primary_ = token_.addresses.front();
+  for (const Address& address : token_.addresses) {
+    add_candidate(address, now);
+  }
+}
+
+DatagramFault ConnectionHandshake::handle_datagram(const Address& source, ByteSpan datagram,
+                                                   TimePoint now) {
+  const auto candidate = std::ranges::find(candidates_, source, &Candidate::address);
+  if (candidate == candidates_.end()) {
+    return DatagramFault::kForged;
+  }
+  switch (get_packet_type(datagram)) {
+    case PacketType::kChallenge:
+      return handle_challenge(*candidate, datagram, now);
+    case PacketType::kRejection:
+      return handle_rejection(*candidate, datagram);
+    case PacketType::kConnectReply:
+      return handle_reply(*candidate, datagram, now);
+    case PacketType::kServerData:
+    case PacketType::kFirstShard:
+    case PacketType::kLaterShard:
+      return DatagramFault::kNone;  // It has overtaken the admission, and cannot be opened yet.
+    default:
+      return DatagramFault::kMalformed;
+  }
+}
+
+DatagramFault ConnectionHandshake::handle_challenge(Candidate& candidate, ByteSpan datagram,
+                                                    TimePoint now) {
+  const std::optional<Challenge> challenge = parse_challenge(datagram);
+  if (!challenge) {
+    return DatagramFault::kMalformed;
+  }
+  if (challenge->nonce != request_.nonce) {
+    return DatagramFault::kForged;
+  }
+  if (!candidate.cookie && candidate.address == likely_primary_) {
+    candidate.next_send_time = now;
+  }
+  candidate.cookie = challenge->cookie;
+  return DatagramFault::kNone;
+}
+
+DatagramFault ConnectionHandshake::handle_rejection(Candidate& candidate, ByteSpan datagram) {
+  const std::optional<Rejection> rejection = parse_rejection(datagram);
+  if (!rejection) {
+    return DatagramFault::kMalformed;
+  }
+  if (rejection->nonce != request_.nonce) {
+    return DatagramFault::kForged;
+  }
+  record_refusal(candidate, rejection->reason);
+  return DatagramFault::kNone;
+}
+
+DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan datagram,
+                                                TimePoint now) {
+  std::optional<ConnectReply> reply = open_connect_reply(datagram, cipher_);
+  if (!reply) {
+    return DatagramFault::kForged;
+  }
+  if (reply->admission) {
+    // The address that the client dialled is known to work, whatever the replica advertises.
+    std::erase_if(reply->replicas,
+                  [&](const ReplicaAddress& replica) { return replica.id == reply->sender; });
+    reply->replicas.push_back({reply->sender, candidate.address});
+    admitting_reply_ = std::move(reply);
+    return DatagramFault::kNone;
+  }
+  if (reply->term != 0) {
+    likely_primary_ = candidate.address;
+    failure_ = reply->refusal;
+  } else {
+    record_refusal(candidate, reply->refusal);
+  }
+  for (const ReplicaAddress& replica : reply->replicas) {
+    add_candidate(replica.address, now);
+  }
+  return DatagramFault::kNone;
+}
+
+void ConnectionHandshake::record_refusal(Candidate& candidate, DisconnectReason reason) {
+  candidate.refusal = reason;
+  if (reason == DisconnectReason::kNone) {
+    return;
+  }
+  if (timeout_reason_ == DisconnectReason::kConnectTimedOut ||
+      reason != DisconnectReason::kMatchNotFound) {
+    timeout_reason_ = reason;
+  }
+  if (std::ranges::count(candidates_, DisconnectReason::kNone, &Candidate::refusal) == 0) {
+    failure_ = timeout_reason_;
+  }
+}
+
+void ConnectionHandshake::add_candidate(const Address& address, TimePoint now) {
+  if (candidates_.size() < kMaxCandidateCount &&
+      std::ranges::count(candidates_, address, &Candidate::address) == 0) {
+    candidates_.push_back({.address = address, .next_send_time = now});
+  }
+}
+
+void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
+  if (now >= timeout_time_) {
+    failure_ = timeout_reason_;
+    return;
+  }
+  for (Candidate& candidate : candidates_) {
+    if (candidate.next_send_time > now) {
+      continue;
+    }
+    const bool is_primary = candidate.address == likely_primary_;
+    candidate.next_send_time = now + (is_primary ? kPrimaryRetryInterval : kStandbyRetryInterval);
+    if (candidate.cookie) {
+      ++request_.attempt;
+      request_.cookie = *candidate.cookie;
+      request_.sealed_token = token_.sealed;
+      send_connect_request(request_, cipher_, candidate.address, sink);
+    } else {
+      send_hello({.nonce = request_.nonce}, candidate.address, sink);
+    }
+  }
+}
+
+TimePoint ConnectionHandshake::get_next_deadline() const {
+  return std::min(timeout_time_,
+                  std::ranges::min(candidates_, {}, &Candidate::next_send_time).next_send_time);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,55 @@
+// The client's side of the handshake. It continues with every replica until one admits or refuses
+// the client, so a failover in the middle of it only delays it.
+#pragma once
+
+#include <vector>
+
+#include "transport/datagram_fault.h"
+#include "transport/handshake.h"
+
+namespace tickwire {
+
+class ConnectionHandshake {
+ public:
+  // `request` has the nonce and the hashes.
+  ConnectionHandshake(ConnectToken token, const ConnectRequest& request, TimePoint now,
+                      Duration timeout);
+
+  DatagramFault handle_datagram(const Address& source, ByteSpan datagram, TimePoint now);
+  void send_datagrams(DatagramSink& sink, TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  // Returns the reply that admitted the client, or null.
+  [[nodiscard]] const ConnectReply* get_admitting_reply() const {
+    return admitting_reply_ ? &*admitting_reply_ : nullptr;
+  }
+  // Returns kNone unless the handshake has failed.
+  [[nodiscard]] DisconnectReason get_failure() const { return failure_; }
+
+ private:
+  struct Candidate {
+    Address address;
+    TimePoint next_send_time;
+    std::optional<Cookie> cookie;
+    // A refusal that another replica may still overrule by admitting the client.
+    DisconnectReason refusal = DisconnectReason::kNone;
+  };
+
+  DatagramFault handle_challenge(Candidate& candidate, ByteSpan datagram, TimePoint now);
+  DatagramFault handle_rejection(Candidate& candidate, ByteSpan datagram);
+  DatagramFault handle_reply(Candidate& candidate, ByteSpan datagram, TimePoint now);
+  void record_refusal(Candidate& candidate, DisconnectReason reason);
+  void add_candidate(const Address& address, TimePoint now);
+
+  ConnectToken token_;
+  ConnectRequest request_;
+  Aead cipher_;
+  TimePoint timeout_time_;
+  std::vector<Candidate> candidates_;
+  Address likely_primary_;
+  std::optional<ConnectReply> admitting_reply_;
+  DisconnectReason failure_ = DisconnectReason::kNone;
+  DisconnectReason timeout_reason_ = DisconnectReason::kConnectTimedOut;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,123 @@
+#include "client/input_lane.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "transport/packet_cipher.h"
+
+namespace tickwire {
+namespace {
+
+// After a longer hitch, the missed inputs are not made up.
+constexpr Duration kMaxCatchUpTime = 100ms;
+constexpr Duration kLeadLifetime = 250ms;
+constexpr Duration kCommandInterval = Duration(1s) / kMaxCommandsPerSecond;
+
+// A small lead decays with a time constant of 1 s, which is stable at any supported round trip. A
+// large one means that the server has lost ticks, and is worked off at up to two thirds of the pace.
+double compute_dilation(Duration lead) {
+  constexpr double kSmallLeadSeconds = 0.05;
+  const double seconds = to_seconds(lead);
+  return std::clamp(seconds, -kSmallLeadSeconds, kSmallLeadSeconds) +
+         std::max(seconds - kSmallLeadSeconds, 0.0) * 6;
+}
+
+}  // namespace
+
+InputLane::InputLane(std::span<const InputFieldInfo> fields, const Admission& admission,
+                     TimePoint now)
+    : fields_(fields),
+      tick_period_(get_tick_offset(1, admission.tick_rate)),
+      acknowledged_(admission.first_input - 1),
+      next_input_time_(now),
+      command_paid_time_(now),
+      lead_time_(now) {}
+
+Status InputLane::check_capacity() const {
+  if (pending_.size() >= kMaxPendingInputCount) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "the input queue is full: {} inputs and commands are unacknowledged",
+                      pending_.size());
+  }
+  return {};
+}
+
+Result<InputSequence> InputLane::submit_input(const Input& input, const ViewTime& view_time,
+                                              TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(check_capacity());
+  for (std::size_t index = 0; index < fields_.size(); ++index) {
+    const InputFieldInfo& field = fields_[index];
+    if (input.values[index] < field.min || input.values[index] > field.max) {
+      return make_error(StatusCode::kInvalidArgument, "input field {} ({}) must be in [{}, {}]",
+                        field.name, input.values[index], field.min, field.max);
+    }
+  }
+  if (std::max(view_time.from_tick, view_time.to_tick) >= kMaxWireCounter) {
+    return make_error(StatusCode::kInvalidArgument, "view_time ({} to {}) must be below tick {}",
+                      view_time.from_tick, view_time.to_tick, kMaxWireCounter);
+  }
+  pending_.push_back({.input = input, .view_time = view_time});
+
+  if (now - next_input_time_ > kMaxCatchUpTime) {
+    next_input_time_ = now;
+  }
+  const double dilation = now - lead_time_ <= kLeadLifetime ? dilation_ : 0;
+  next_input_time_ += from_seconds(to_seconds(tick_period_) * (1 + dilation));
+  return get_submitted();
+}
+
+Result<InputSequence> InputLane::submit_command(ByteSpan command, TimePoint now) {
+  if (command.size() > kMaxPlayerCommandBytes) {
+    return make_error(StatusCode::kInvalidArgument, "command ({} bytes) must be at most {} bytes",
+                      command.size(), kMaxPlayerCommandBytes);
+  }
+  TICKWIRE_RETURN_IF_ERROR(check_capacity());
+  const auto pending_count = static_cast<std::size_t>(std::ranges::count_if(
+      pending_, [](const InputEntry& entry) { return entry.command.has_value(); }));
+  if (pending_count >= kMaxPendingCommandCount ||
+      command_paid_time_ - now >= kCommandInterval * kMaxPendingCommandCount) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "commands are limited to {} per second, and to {} unacknowledged",
+                      kMaxCommandsPerSecond, kMaxPendingCommandCount);
+  }
+  command_paid_time_ = std::max(command_paid_time_, now) + kCommandInterval;
+  pending_.push_back({.command = Bytes(command.begin(), command.end())});
+  return get_submitted();
+}
+
+TimePoint InputLane::get_next_input_time() const {
+  return pending_.size() < kMaxPendingInputCount ? next_input_time_ : kNever;
+}
+
+std::optional<InputSequence> InputLane::expand_sequence(std::uint16_t truncated) const {
+  const InputSequence sequence = expand_truncated(truncated, 16, acknowledged_);
+  return sequence <= get_submitted() ? std::optional(sequence) : std::nullopt;
+}
+
+void InputLane::acknowledge(InputSequence sequence) {
+  if (sequence > acknowledged_) {
+    pending_.erase(pending_.begin(),
+                   pending_.begin() + static_cast<std::ptrdiff_t>(sequence - acknowledged_));
+    acknowledged_ = sequence;
+  }
+}
+
+void InputLane::record_lead(Duration lead, TimePoint now) {
+  dilation_ = compute_dilation(lead);
+  lead_time_ = now;
+}
+
+std::size_t InputLane::write_block(std::size_t offset, std::size_t max_size, Bytes& output) const {
+  for (std::size_t count = pending_.size() - offset;;) {
+    output.clear();
+    write_input_block(fields_, acknowledged_ + 1 + offset,
+                      std::span(pending_).subspan(offset, count), output);
+    if (output.size() <= max_size) {
+      return offset + count;
+    }
+    check(count > 1, "one input or command must fit in a datagram");
+    count = std::max<std::size_t>(count * max_size / output.size(), 1);
+  }
+}
+
+}  // namespace tickwire

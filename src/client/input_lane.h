@@ -1,0 +1,49 @@
+// The client's unacknowledged inputs and commands, and the pace at which it produces them.
+#pragma once
+
+#include <vector>
+
+#include "transport/admission.h"
+#include "transport/input_block.h"
+
+namespace tickwire {
+
+class InputLane {
+ public:
+  // `fields` must outlive the lane.
+  InputLane(std::span<const InputFieldInfo> fields, const Admission& admission, TimePoint now);
+
+  // See ClientConnection.
+  Result<InputSequence> submit_input(const Input& input, const ViewTime& view_time, TimePoint now);
+  Result<InputSequence> submit_command(ByteSpan command, TimePoint now);
+  [[nodiscard]] TimePoint get_next_input_time() const;
+
+  // Returns the sequence with these low bits, or nullopt if it has not been submitted.
+  [[nodiscard]] std::optional<InputSequence> expand_sequence(std::uint16_t truncated) const;
+  // Requires a result of `expand_sequence`.
+  void acknowledge(InputSequence sequence);
+  // Takes the server's measure of how much earlier than necessary the inputs arrive.
+  void record_lead(Duration lead, TimePoint now);
+
+  // Replaces `output` with a block of at most `max_size` bytes that starts at the `offset`-th
+  // pending entry, and returns the offset after it. Requires `offset < get_pending_count()`.
+  std::size_t write_block(std::size_t offset, std::size_t max_size, Bytes& output) const;
+
+  [[nodiscard]] InputSequence get_acknowledged() const { return acknowledged_; }
+  [[nodiscard]] InputSequence get_submitted() const { return acknowledged_ + pending_.size(); }
+  [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
+
+ private:
+  Status check_capacity() const;
+
+  std::span<const InputFieldInfo> fields_;
+  Duration tick_period_;
+  InputSequence acknowledged_;
+  std::vector<InputEntry> pending_;
+  TimePoint next_input_time_;
+  TimePoint command_paid_time_;  // A token bucket: when the commands so far are paid for.
+  double dilation_ = 0;          // The share by which the next input period is lengthened.
+  TimePoint lead_time_;
+};
+
+}  // namespace tickwire

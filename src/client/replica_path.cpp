@@ -1,0 +1,126 @@
+#include "client/replica_path.h"
+
+#include <algorithm>
+
+#include "transport/event_block.h"
+
+namespace tickwire {
+namespace {
+
+constexpr double kShardLossDecay = 1 - 1.0 / 256;
+// Keeps the first few payloads from deciding the loss rate.
+constexpr double kPriorShardCount = 16;
+
+Delivery read_delivery(ByteSpan bytes, bool is_whole_snapshot) {
+  ByteReader reader(bytes);
+  Delivery delivery{.message = read_server_message(reader)};
+  if (!reader.is_ok() || !is_valid_event_block(delivery.message->event_block) ||
+      (is_whole_snapshot && delivery.message->term == 0)) {
+    return {.fault = DatagramFault::kMalformed};
+  }
+  if (is_whole_snapshot) {
+    delivery.snapshot = reader.get_remaining();
+  }
+  return delivery;
+}
+
+}  // namespace
+
+ReplicaPath::ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, TimePoint now)
+    : replica_(replica),
+      cipher_(keys, replica.id, PacketCipher::Side::kClient),
+      last_send_time_(now) {}
+
+Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
+  const OpenedPacket packet = cipher_.open(datagram, plaintext_);
+  if (packet.fault != DatagramFault::kNone) {
+    return {.fault = packet.fault};
+  }
+  const PacketType type = get_packet_type(datagram);
+  Delivery delivery = type == PacketType::kServerData ? read_delivery(packet.body, false)
+                                                      : receive_shard(type, packet);
+  if (delivery.fault != DatagramFault::kNone) {
+    return delivery;
+  }
+  LinkReport& report = report_ ? *report_ : report_.emplace();
+  ++report.received_count;
+  if (cipher_.accept(packet.number)) {
+    report.packet_number = static_cast<std::uint16_t>(packet.number);
+    report.receive_time = to_report_time(now);
+    report_time_ = now;
+  }
+  unanswered_count_ = 0;
+  return delivery;
+}
+
+Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet) {
+  ByteReader reader(packet.body);
+  ShardHeader header;
+  read_values(reader, header);
+  const ByteSpan shard = reader.get_remaining();
+  const PacketType expected_type =
+      header.index == 0 ? PacketType::kFirstShard : PacketType::kLaterShard;
+  if (!reader.is_ok() || type != expected_type || header.packet_offset >= packet.number) {
+    return {.fault = DatagramFault::kMalformed};
+  }
+  Delivery delivery = header.index == 0 ? read_delivery(shard, false) : Delivery{};
+  if (delivery.fault != DatagramFault::kNone) {
+    return delivery;
+  }
+  const PacketNumber payload_id = packet.number - header.packet_offset;
+  const ShardLayout layout = ShardLayout::plan(header.payload_size, kMaxShardBytes);
+  const ShardOutcome outcome = reassembler_.add_shard(payload_id, layout, header.index, shard);
+  if (outcome == ShardOutcome::kInvalid) {
+    return {.fault = DatagramFault::kMalformed};
+  }
+  record_shard(payload_id, layout, header.index);
+  return outcome == ShardOutcome::kCompleted ? read_delivery(reassembler_.get_payload(), true)
+                                             : delivery;
+}
+
+void ReplicaPath::record_shard(PacketNumber payload_id, const ShardLayout& layout,
+                               std::size_t index) {
+  // A shard that arrives after the next payload has started counts as lost: it came too late.
+  if (payload_id > payload_id_) {
+    if (data_count_ > 1) {
+      const std::size_t lost_count = data_count_ - std::min(received_data_count_, data_count_);
+      shard_count_ = shard_count_ * kShardLossDecay + static_cast<double>(data_count_);
+      lost_shard_count_ = lost_shard_count_ * kShardLossDecay + static_cast<double>(lost_count);
+    }
+    payload_id_ = payload_id;
+    data_count_ = layout.data_count;
+    received_data_count_ = 0;
+  }
+  if (payload_id == payload_id_ && index < layout.data_count) {
+    ++received_data_count_;
+  }
+}
+
+void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now) {
+  if (report_) {
+    report_->hold_time = static_cast<std::uint8_t>(
+        std::clamp<std::int64_t>((now - report_time_) / kReportTimeUnit, 0, 255));
+    report_->shard_loss_rate =
+        static_cast<std::uint8_t>(256 * lost_shard_count_ / (shard_count_ + kPriorShardCount));
+  }
+  message.report = report_;
+  message.path_response = std::exchange(path_response_, std::nullopt);
+  body_.clear();
+  write_client_message(message, body_);
+  cipher_.send(PacketType::kClientData, body_, replica_.address, sink);
+  last_send_time_ = now;
+  is_send_requested_ = false;
+  unanswered_count_ = std::min(unanswered_count_ + 1, 1000);
+}
+
+void ReplicaPath::handle_challenge(std::uint64_t challenge) {
+  path_response_ = challenge;
+  is_send_requested_ = true;
+}
+
+void ReplicaPath::set_confirmed(bool is_confirmed) {
+  is_send_requested_ = is_send_requested_ || (is_confirmed_ && !is_confirmed);
+  is_confirmed_ = is_confirmed;
+}
+
+}  // namespace tickwire

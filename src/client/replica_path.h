@@ -1,0 +1,70 @@
+// The client's state for one replica: keys, reassembly, and what it reports about the downlink.
+#pragma once
+
+#include <array>
+
+#include "transport/client_message.h"
+#include "transport/server_message.h"
+
+namespace tickwire {
+
+// The outcome of one datagram. The spans are valid until the path's next `receive`.
+struct Delivery {
+  DatagramFault fault = DatagramFault::kNone;
+  std::optional<ServerMessage> message;
+  std::optional<ByteSpan> snapshot;  // Set, with `message`, if the datagram completed one.
+};
+
+class ReplicaPath {
+ public:
+  ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, TimePoint now);
+
+  Delivery receive(ByteSpan datagram, TimePoint now);
+  // Adds the report and the path response to `message`, and sends it.
+  void send(ClientMessage message, DatagramSink& sink, TimePoint now);
+
+  // Makes the next datagram, which answers `challenge`, due at once.
+  void handle_challenge(std::uint64_t challenge);
+  // Records whether the replica is known to have validated the client's current address.
+  void set_confirmed(bool is_confirmed);
+  void request_send() { is_send_requested_ = true; }
+  // Releases the reassembly buffers.
+  void discard_shards() { reassembler_ = Reassembler(); }
+
+  [[nodiscard]] const ReplicaAddress& get_replica() const { return replica_; }
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // Returns when a datagram is due if they are sent every `interval`.
+  [[nodiscard]] TimePoint get_send_time(Duration interval) const {
+    return is_send_requested_ ? last_send_time_ : last_send_time_ + interval;
+  }
+  // Returns the number of datagrams that were sent since the replica's last one arrived.
+  [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
+
+ private:
+  Delivery receive_shard(PacketType type, const OpenedPacket& packet);
+  void record_shard(PacketNumber payload_id, const ShardLayout& layout, std::size_t index);
+
+  ReplicaAddress replica_;
+  PacketCipher cipher_;
+  Reassembler reassembler_;
+  std::array<std::byte, kMaxDatagramBytes> plaintext_{};
+  Bytes body_;
+
+  TimePoint last_send_time_;
+  bool is_send_requested_ = true;
+  bool is_confirmed_ = false;
+  int unanswered_count_ = 0;
+  std::optional<std::uint64_t> path_response_;
+
+  std::optional<LinkReport> report_;
+  TimePoint report_time_;
+  // The newest payload of which a shard has arrived.
+  PacketNumber payload_id_ = 0;
+  std::size_t data_count_ = 0;
+  std::size_t received_data_count_ = 0;
+  // Both decay, and cover the earlier payloads of more than one data shard.
+  double shard_count_ = 0;
+  double lost_shard_count_ = 0;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,44 @@
+// The replicas that a client knows, and the primary among them.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "client/replica_path.h"
+
+namespace tickwire {
+
+class ReplicaSet {
+ public:
+  // Requires that `reply.replicas` includes `reply.sender`, which becomes the primary.
+  ReplicaSet(const SessionKeys& keys, const ConnectReply& reply, TimePoint now);
+
+  // Opens `datagram` on the path whose address is `source`. Sets `path` unless there is a fault.
+  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now, ReplicaPath*& path);
+
+  // Makes `path` the primary if `term` is higher than any before. 
+  void follow_term(ReplicaPath& path, Term term);
+  // Takes the primary's list. The primary itself always stays.
+  void replace_list(const ReplicaList& replicas, TimePoint now);
+  // Takes a standby's list, which may be out of date, and so removes nothing.
+  void extend_list(const ReplicaList& replicas, TimePoint now);
+
+  [[nodiscard]] ReplicaPath& get_primary() const { return *primary_; }
+  [[nodiscard]] Term get_term() const { return term_; }
+  [[nodiscard]] std::span<const std::unique_ptr<ReplicaPath>> get_paths() const { return paths_; }
+  [[nodiscard]] std::uint16_t get_list_hash() const { return list_hash_; }
+
+ private:
+  using Paths = std::vector<std::unique_ptr<ReplicaPath>>;
+
+  SessionKeys keys_;
+  Paths paths_;
+  // A reordered list can bring a removed replica back, and its packet numbers must then continue.
+  Paths removed_paths_;
+  ReplicaPath* primary_ = nullptr;
+  Term term_;
+  std::uint16_t list_hash_ = 0;
+};
+
+}  // namespace tickwire

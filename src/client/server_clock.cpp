@@ -1,0 +1,41 @@
+#include "client/server_clock.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kSamplesPerBucket = 30;
+constexpr Duration kStepThreshold = 250ms;
+// The estimate runs at most 1 / kSlewDivisor faster or slower than the client's clock.
+constexpr int kSlewDivisor = 20;
+
+}  // namespace
+
+void ServerClock::record_arrival(Tick tick, TimePoint now) {
+  const TimePoint sample = now - get_tick_offset(tick, tick_rate_);
+  const TimePoint origin = sample_count_ == 0 ? sample : get_origin(now);
+  TimePoint& minimum = bucket_minima_[sample_count_ / kSamplesPerBucket % bucket_minima_.size()];
+  minimum = sample_count_ % kSamplesPerBucket == 0 ? sample : std::min(minimum, sample);
+  ++sample_count_;
+
+  target_origin_ = std::ranges::min(bucket_minima_);
+  const bool is_step =
+                       std::chrono::abs(target_origin_ - origin) > kStepThreshold;
+  origin_ = is_step ? target_origin_ : origin;
+  update_time_ = now;
+}
+
+std::optional<double> ServerClock::estimate_tick(TimePoint now) const {
+  if (sample_count_ == 0) {
+    return std::nullopt;
+  }
+  return to_seconds(now - get_origin(now)) * tick_rate_;
+}
+
+TimePoint ServerClock::get_origin(TimePoint now) const {
+  const Duration limit = std::max(now - update_time_, Duration{}) / kSlewDivisor;
+  return origin_ + std::clamp(target_origin_ - origin_, -limit, limit);
+}
+
+}  // namespace tickwire

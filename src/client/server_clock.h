@@ -1,0 +1,34 @@
+// Maps the client's clock to the match's ticks, as seen through the downlink.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/time.h"
+
+namespace tickwire {
+
+// Follows the earliest recent arrivals, because jitter, queueing and loss only ever add delay.
+class ServerClock {
+ public:
+  explicit ServerClock(int tick_rate) : tick_rate_(tick_rate) { bucket_minima_.fill(kNever); }
+
+  void record_arrival(Tick tick, TimePoint now);
+  // See ClientConnection::estimate_arriving_tick.
+  [[nodiscard]] std::optional<double> estimate_tick(TimePoint now) const;
+
+ private:
+  // Returns the estimate, at `now`, of when tick 0 arrived.
+  [[nodiscard]] TimePoint get_origin(TimePoint now) const;
+
+  int tick_rate_;
+  // Buckets hold a number of samples and not a time, so that a blackout does not empty them.
+  std::array<TimePoint, 4> bucket_minima_{};
+  std::size_t sample_count_ = 0;
+  // From `update_time_` on, the origin slews from `origin_` to `target_origin_`.
+  TimePoint update_time_;
+  TimePoint origin_;
+  TimePoint target_origin_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,47 @@
+// The body of a client's datagram within a session.
+#pragma once
+
+#include <optional>
+
+#include "common/time.h"
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+// The unit of the times in a LinkReport.
+inline constexpr Duration kReportTimeUnit = 250us;
+inline constexpr std::size_t kMaxClientMessageHeaderBytes = 32;
+
+constexpr std::uint16_t to_report_time(TimePoint time) {
+  return static_cast<std::uint16_t>(time.time_since_epoch() / kReportTimeUnit);
+}
+
+// What the client has received from the replica that it is writing to. All fields wrap, except
+// the last two, which saturate.
+struct LinkReport {
+  std::uint16_t packet_number = 0;   // The highest.
+  std::uint16_t receive_time = 0;    // Of that datagram, on the client's clock.
+  std::uint8_t received_count = 0;   // Of all datagrams.
+  std::uint8_t hold_time = 0;        // From `receive_time` to the sending of this report.
+  std::uint8_t shard_loss_rate = 0;  // In 1/256, within snapshots of which something arrived.
+
+  bool operator==(const LinkReport&) const = default;
+};
+
+struct ClientMessage {
+  bool requests_reply = false;  // Asks a standby to confirm the path.
+  bool is_stalled = false;      // The client has had no new tick for a long time.
+  bool is_closing = false;      // The client leaves, or confirms the server's disconnect.
+  std::uint16_t replica_list_hash = 0;
+  EventSequence next_event = 0;  // The client has every event of its audience below this.
+  std::optional<Tick> baseline_tick;
+  std::optional<LinkReport> report;
+  std::optional<std::uint64_t> path_response;
+  ByteSpan input_block;  // Empty if there is none. It is the rest of the body.
+};
+
+void write_client_message(const ClientMessage& message, Bytes& output);
+// Returns nullopt if `body` is malformed. The result points into `body`.
+[[nodiscard]] std::optional<ClientMessage> parse_client_message(ByteSpan body);
+
+}  // namespace tickwire

@@ -1,0 +1,168 @@
+#include "transport/input_block.h"
+
+#include <algorithm>
+
+#include "common/bit_stream.h"
+#include "transport/admission.h"
+
+namespace tickwire {
+namespace {
+
+constexpr unsigned kCounterOrder = 12;
+constexpr unsigned kCountOrder = 3;
+constexpr unsigned kCommandSizeOrder = 5;
+constexpr unsigned kFractionBits = 8;
+
+// Codes one field as a difference modulo its range, so that an angle that wraps stays cheap. The
+// Golomb order follows the size of the field's previous difference.
+class FieldCoder {
+ public:
+  FieldCoder() = default;
+  explicit FieldCoder(const InputFieldInfo& field)
+      : min_(field.min),
+        range_(std::int64_t{field.max} - field.min + 1),
+        offset_(std::clamp(0, field.min, field.max) - min_),
+        order_(static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(range_ - 1) / 2))) {}
+
+  void write(BitWriter& writer, std::int32_t value) {
+    std::int64_t difference = value - min_ - offset_;
+    if (2 * difference >= range_) {
+      difference -= range_;
+    } else if (2 * difference < -range_) {
+      difference += range_;
+    }
+    writer.write_bool(difference != 0);
+    if (difference != 0) {
+      const std::uint64_t code = encode_zigzag(difference) - 1;
+      writer.write_golomb(code, order_);
+      adapt_order(code);
+    }
+    offset_ = value - min_;
+  }
+
+  // The result is always within the field's range.
+  std::int32_t read(BitReader& reader) {
+    if (reader.read_bool()) {
+      const std::uint64_t code = reader.read_golomb(order_);
+      if (code >= static_cast<std::uint64_t>(range_)) {
+        reader.fail();
+        return 0;
+      }
+      offset_ += decode_zigzag(code + 1);
+      offset_ += offset_ < 0 ? range_ : offset_ >= range_ ? -range_ : 0;
+      adapt_order(code);
+    }
+    return static_cast<std::int32_t>(min_ + offset_);
+  }
+
+ private:
+  void adapt_order(std::uint64_t code) {
+    // The first change is from the default value, and says nothing about the size of a step.
+    order_ = has_changed_ ? static_cast<unsigned>(std::bit_width(code)) : order_ * 2 / 3;
+    has_changed_ = true;
+  }
+
+  std::int64_t min_ = 0;
+  std::int64_t range_ = 1;
+  std::int64_t offset_ = 0;
+  unsigned order_ = 0;
+  bool has_changed_ = false;
+};
+
+// Holds the previous input of a block.
+class EntryCoder {
+ public:
+  explicit EntryCoder(std::span<const InputFieldInfo> fields) : field_count_(fields.size()) {
+    std::ranges::transform(fields, fields_.begin(),
+                           [](const InputFieldInfo& field) { return FieldCoder(field); });
+  }
+
+  void write(BitWriter& writer, const InputEntry& entry) {
+    writer.write_bool(entry.command.has_value());
+    if (entry.command) {
+      writer.write_golomb(entry.command->size(), kCommandSizeOrder);
+      for (const std::byte byte : *entry.command) {
+        writer.write_bits(std::to_integer<std::uint64_t>(byte), 8);
+      }
+      return;
+    }
+    for (std::size_t index = 0; index < field_count_; ++index) {
+      fields_[index].write(writer, entry.input.values[index]);
+    }
+    const auto to_tick = static_cast<std::int64_t>(entry.view_time.to_tick);
+    writer.write_signed_golomb(to_tick - expected_tick_, get_tick_order());
+    writer.write_signed_golomb(to_tick - 1 - static_cast<std::int64_t>(entry.view_time.from_tick));
+    writer.write_bits(entry.view_time.fraction, kFractionBits);
+    expected_tick_ = to_tick - 1;
+  }
+
+  void read(BitReader& reader, InputEntry& entry) {
+    if (reader.read_bool()) {
+      read_command(reader, entry.command.emplace());
+      return;
+    }
+    for (std::size_t index = 0; index < field_count_; ++index) {
+      entry.input.values[index] = fields_[index].read(reader);
+    }
+    const std::int64_t to_tick = expected_tick_ + reader.read_signed_golomb(get_tick_order());
+    const std::int64_t from_tick = to_tick - 1 - reader.read_signed_golomb();
+    entry.view_time = {static_cast<Tick>(from_tick), static_cast<Tick>(to_tick),
+                       static_cast<std::uint8_t>(reader.read_bits(kFractionBits))};
+    if (std::max(entry.view_time.from_tick, entry.view_time.to_tick) >= kMaxWireCounter) {
+      reader.fail();
+    }
+    expected_tick_ = to_tick - 1;
+  }
+
+ private:
+  static void read_command(BitReader& reader, Bytes& command) {
+    const std::uint64_t size = reader.read_golomb(kCommandSizeOrder);
+    if (size > kMaxPlayerCommandBytes) {
+      reader.fail();
+      return;
+    }
+    command.resize(size);
+    std::ranges::generate(command, [&] { return static_cast<std::byte>(reader.read_bits(8)); });
+  }
+
+  [[nodiscard]] unsigned get_tick_order() const { return expected_tick_ == 0 ? kCounterOrder : 0; }
+
+  std::array<FieldCoder, kMaxInputFieldCount> fields_;
+  std::size_t field_count_;
+  std::int64_t expected_tick_ = 0;
+};
+
+}  // namespace
+
+void write_input_block(std::span<const InputFieldInfo> fields, InputSequence first_sequence,
+                       std::span<const InputEntry> entries, Bytes& output) {
+  BitWriter writer(output);
+  writer.write_golomb(first_sequence, kCounterOrder);
+  writer.write_golomb(entries.size() - 1, kCountOrder);
+  EntryCoder coder(fields);
+  std::for_each(entries.rbegin(), entries.rend(),
+                [&](const InputEntry& entry) { coder.write(writer, entry); });
+  writer.finish();
+}
+
+bool read_input_block(std::span<const InputFieldInfo> fields, InputSequence next_sequence,
+                      ByteSpan block, std::vector<InputEntry>& entries) {
+  entries.clear();
+  BitReader reader(block);
+  const InputSequence first_sequence = reader.read_golomb(kCounterOrder);
+  const std::uint64_t count = reader.read_golomb(kCountOrder) + 1;
+  if (!reader.is_ok() || count > kMaxPendingInputCount) {
+    return false;
+  }
+  if (first_sequence > next_sequence || first_sequence + count <= next_sequence) {
+    return true;
+  }
+  entries.resize(first_sequence + count - next_sequence);
+  EntryCoder coder(fields);
+  for (auto entry = entries.rbegin(); entry != entries.rend() && reader.is_ok(); ++entry) {
+    coder.read(reader, *entry);
+  }
+  return reader.is_ok();
+}
+
+}  // namespace tickwire

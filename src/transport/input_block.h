@@ -1,0 +1,33 @@
+// The wire form of a run of consecutive inputs and commands. The newest comes first and each input
+// is a delta from the one before it, so a server stops reading at the first that it already has.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "tickwire/input.h"
+
+namespace tickwire {
+
+// A command if `command` is set, and otherwise an input.
+struct InputEntry {
+  Input input;
+  ViewTime view_time;
+  std::optional<Bytes> command;
+
+  bool operator==(const InputEntry&) const = default;
+};
+
+// Appends `entries`, which are oldest first and start at `first_sequence`. Requires at least one
+// entry, values within the ranges of `fields`, and ticks below kMaxWireCounter.
+void write_input_block(std::span<const InputFieldInfo> fields, InputSequence first_sequence,
+                       std::span<const InputEntry> entries, Bytes& output);
+
+// Replaces `entries` with those of `block` from `next_sequence` on, oldest first: none if the block
+// ends before `next_sequence` or starts after it. Returns false if `block` is malformed.
+[[nodiscard]] bool read_input_block(std::span<const InputFieldInfo> fields,
+                                    InputSequence next_sequence, ByteSpan block,
+                                    std::vector<InputEntry>& entries);
+
+}  // namespace tickwire

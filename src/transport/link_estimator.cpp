@@ -1,0 +1,105 @@
+#include "transport/link_estimator.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kSampleDuration = 100ms;
+constexpr Duration kInitialRoundTripTime = 250ms;
+// Per sample. Follows clock drift of up to 0.5%.
+constexpr Duration kBaseDelayRise = 500us;
+
+// Returns the time from `earlier` to `later`, which are in kReportTimeUnit and wrap after 16 s.
+Duration get_elapsed(std::uint16_t earlier, std::uint16_t later) {
+  return static_cast<std::uint16_t>(later - earlier) * kReportTimeUnit;
+}
+
+}  // namespace
+
+void LinkEstimator::record_send(PacketNumber number, std::size_t size, TimePoint now) {
+  newest_sent_ = number;
+  sent_byte_count_ += size;
+  sent_[number % kSentPacketCount] = {to_report_time(now),
+                                      static_cast<std::uint16_t>(sent_byte_count_ / kByteUnit)};
+  unreported_since_ = std::min(unreported_since_, now);
+}
+
+std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
+                                                       TimePoint receive_time) {
+  shard_loss_rate_ = report.shard_loss_rate / 256.0;
+  const auto age = static_cast<std::uint16_t>(newest_sent_ - report.packet_number);
+  if (age >= newest_sent_ - newest_reported_ || age >= kSentPacketCount) {
+    return std::nullopt;
+  }
+  const PacketNumber number = newest_sent_ - age;
+  const std::uint16_t report_time = to_report_time(receive_time);
+  const Duration elapsed = get_elapsed(get_sent(number).time, report_time);
+  unreported_since_ = kNever;
+  if (age > 0) {
+    const Duration gap = get_elapsed(get_sent(number).time, get_sent(number + 1).time);
+    unreported_since_ = receive_time - elapsed + gap;
+  }
+  if (report.hold_time < 255) {
+    update_round_trip_time(std::max(elapsed - report.hold_time * kReportTimeUnit, Duration(1)));
+  }
+  if (previous_report_) {
+    add_to_interval(report, number);
+  }
+  previous_report_ = report;
+  previous_sent_ = get_sent(number);
+  newest_reported_ = number;
+  return interval_.duration >= kSampleDuration ? std::optional(finish_interval()) : std::nullopt;
+}
+
+void LinkEstimator::restart() {
+  newest_reported_ = newest_sent_;
+  unreported_since_ = kNever;
+  previous_report_.reset();
+  interval_ = {};
+  base_delay_ = Duration::max();
+}
+
+Duration LinkEstimator::get_silence(TimePoint now) const {
+  if (unreported_since_ == kNever) {
+    return {};
+  }
+  const Duration expected = round_trip_time_ > 0s ? round_trip_time_ : kInitialRoundTripTime;
+  return std::max(now - unreported_since_ - expected, Duration{});
+}
+
+void LinkEstimator::update_round_trip_time(Duration sample) {
+  // Rises slowly, so that one stall of the link does not hide the next from `get_silence`.
+  const Duration error = sample - round_trip_time_;
+  round_trip_time_ += round_trip_time_ == 0s ? error : std::min<Duration>(error, 30ms) / 8;
+}
+
+void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber number) {
+  const SentPacket& sent = get_sent(number);
+  const Duration receive_gap = get_elapsed(previous_report_->receive_time, report.receive_time);
+  const Duration delay_change = receive_gap - get_elapsed(previous_sent_.time, sent.time);
+  delay_ += delay_change;
+  jitter_ += (std::min<Duration>(std::chrono::abs(delay_change), 30ms) - jitter_) / 32;
+
+  interval_.duration += receive_gap;
+  interval_.min_delay = std::min(interval_.min_delay, delay_);
+  interval_.sent_bytes +=
+      static_cast<std::uint16_t>(sent.byte_count - previous_sent_.byte_count) * kByteUnit;
+  interval_.sent_count += number - newest_reported_;
+  interval_.received_count +=
+      static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
+}
+
+LinkSample LinkEstimator::finish_interval() {
+  const double received_share =
+      static_cast<double>(interval_.received_count) / static_cast<double>(interval_.sent_count);
+  loss_rate_ = std::clamp(loss_rate_ + (1 - received_share - loss_rate_) / 16, 0.0, 1.0);
+  base_delay_ = std::min(base_delay_, interval_.min_delay - kBaseDelayRise) + kBaseDelayRise;
+  const LinkSample sample{
+      .queue_delay = interval_.min_delay - base_delay_,
+      .delivery_rate = static_cast<double>(interval_.sent_bytes) / to_seconds(interval_.duration)};
+  interval_ = {};
+  return sample;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,79 @@
+// Measures one client's downlink from the reports in its datagrams.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "transport/client_message.h"
+#include "transport/packet_cipher.h"
+
+namespace tickwire {
+
+// What the link did during about 100 ms of the client's time.
+struct LinkSample {
+  // The least delay above the link's base delay: jitter and reordering do not raise it.
+  Duration queue_delay{};
+  // Bytes per second that left the bottleneck. It is the capacity only if there was a queue.
+  double delivery_rate = 0;
+};
+
+// A false report can distort only the estimates of the client that sent it.
+class LinkEstimator {
+ public:
+  // Call for every packet number in turn. `size` includes the IP and UDP headers.
+  void record_send(PacketNumber number, std::size_t size, TimePoint now);
+  // Returns a sample if `report` completes one. Ignores a report of a datagram that was not sent.
+  std::optional<LinkSample> handle_report(const LinkReport& report, TimePoint receive_time);
+  // Forgets the datagrams in flight and the base delay, for a new path or a new term.
+  void restart();
+
+  // Returns for how long a report has been overdue, or 0.
+  [[nodiscard]] Duration get_silence(TimePoint now) const;
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
+  // The mean difference between the delays of consecutive reports.
+  [[nodiscard]] Duration get_jitter() const { return jitter_; }
+  [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
+  [[nodiscard]] double get_shard_loss_rate() const { return shard_loss_rate_; }
+
+ private:
+  // Both wrap. Small, because a worker cycles through thousands of these rings in each tick.
+  struct SentPacket {
+    std::uint16_t time = 0;        // In kReportTimeUnit.
+    std::uint16_t byte_count = 0;  // Of all datagrams up to this one, in kByteUnit.
+  };
+  // Accumulates the reports of one LinkSample.
+  struct Interval {
+    Duration duration{};
+    Duration min_delay = Duration::max();
+    std::size_t sent_bytes = 0;
+    std::size_t sent_count = 0;
+    std::size_t received_count = 0;
+  };
+  static constexpr std::size_t kSentPacketCount = 512;
+  static constexpr std::size_t kByteUnit = 16;
+
+  [[nodiscard]] const SentPacket& get_sent(PacketNumber number) const {
+    return sent_[number % kSentPacketCount];
+  }
+  void update_round_trip_time(Duration sample);
+  void add_to_interval(const LinkReport& report, PacketNumber number);
+  LinkSample finish_interval();
+
+  PacketNumber newest_sent_ = 0;
+  PacketNumber newest_reported_ = 0;
+  std::uint64_t sent_byte_count_ = 0;
+  TimePoint unreported_since_ = kNever;  // When the oldest datagram without a report was sent.
+
+  std::optional<LinkReport> previous_report_;
+  SentPacket previous_sent_;
+  Interval interval_;
+  Duration delay_{};  // One way, plus an unknown constant.
+  Duration base_delay_ = Duration::max();
+  Duration round_trip_time_{};
+  Duration jitter_{};
+  double loss_rate_ = 0;
+  double shard_loss_rate_ = 0;
+  std::array<SentPacket, kSentPacketCount> sent_{};
+};
+
+}  // namespace tickwire

@@ -1,0 +1,109 @@
+#include "transport/packet_cipher.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace tickwire {
+namespace {
+
+using Side = PacketCipher::Side;
+
+// The packet number ends the header.
+struct HeaderFormat {
+  std::size_t size;
+  std::size_t number_size;
+};
+
+constexpr HeaderFormat get_header_format(Side sender) {
+  return sender == Side::kClient ? HeaderFormat{kClientHeaderBytes, 3}
+                                 : HeaderFormat{kServerHeaderBytes, 2};
+}
+
+constexpr Side get_peer(Side side) { return side == Side::kClient ? Side::kServer : Side::kClient; }
+
+Secret derive_traffic_key(const SessionKeys& keys, ReplicaId replica, Side sender) {
+  const std::array context{keys.nonce, replica};
+  return derive_secret(keys.session_secret,
+                       sender == Side::kClient ? "tickwire 1 client" : "tickwire 1 server",
+                       std::as_bytes(std::span(context)));
+}
+
+}  // namespace
+
+std::uint64_t expand_truncated(std::uint64_t truncated, unsigned bit_count,
+                               std::uint64_t expected) {
+  const std::uint64_t range = std::uint64_t{1} << bit_count;
+  const std::uint64_t lowest = expected > range / 2 ? expected - range / 2 : 0;
+  return lowest + ((truncated - lowest) & (range - 1));
+}
+
+ConnectionId make_connection_id(const TokenId& token_id, ReplicaId replica) {
+  return ByteReader(token_id).read_fixed<std::uint64_t>() ^ replica;
+}
+
+std::optional<ConnectionId> peek_connection_id(ByteSpan datagram) {
+  if (datagram.size() < kClientHeaderBytes + kAeadTagBytes) {
+    return std::nullopt;
+  }
+  return ByteReader(datagram.subspan(1)).read_fixed<ConnectionId>();
+}
+
+PacketCipher::PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side)
+    : send_cipher_(derive_traffic_key(keys, replica, side)),
+      receive_cipher_(derive_traffic_key(keys, replica, get_peer(side))),
+      connection_id_(make_connection_id(keys.token_id, replica)),
+      side_(side) {}
+
+std::size_t PacketCipher::get_datagram_size(std::size_t body_size) const {
+  return get_header_format(side_).size + body_size + kAeadTagBytes;
+}
+
+std::span<std::byte> PacketCipher::get_body(std::span<std::byte> datagram) const {
+  return datagram.first(datagram.size() - kAeadTagBytes).subspan(get_header_format(side_).size);
+}
+
+void PacketCipher::seal(PacketType type, std::span<std::byte> datagram) {
+  const HeaderFormat header = get_header_format(side_);
+  datagram[0] = static_cast<std::byte>(type);
+  if (side_ == Side::kClient) {
+    std::memcpy(&datagram[1], &connection_id_, sizeof connection_id_);
+  }
+  std::memcpy(&datagram[header.size - header.number_size], &next_number_, header.number_size);
+  send_cipher_.seal(next_number_++, datagram, header.size);
+}
+
+std::size_t PacketCipher::send(PacketType type, ByteSpan body, const Address& destination,
+                               DatagramSink& sink) {
+  const std::span<std::byte> datagram =
+      sink.add_datagram(destination, get_datagram_size(body.size()));
+  std::ranges::copy(body, get_body(datagram).begin());
+  seal(type, datagram);
+  return datagram.size();
+}
+
+OpenedPacket PacketCipher::open(ByteSpan datagram, std::span<std::byte> output) {
+  const HeaderFormat header = get_header_format(get_peer(side_));
+  if (datagram.size() < header.size + kAeadTagBytes || datagram.size() > kMaxDatagramBytes) {
+    return {.fault = DatagramFault::kMalformed};
+  }
+  std::uint64_t truncated = 0;
+  std::memcpy(&truncated, &datagram[header.size - header.number_size], header.number_size);
+  const PacketNumber number = expand_truncated(truncated, header.number_size * 8,
+                                               replay_window_.get_highest_sequence() + 1);
+  // Decrypting first costs a replay one AEAD call, and keeps forgeries out of the replay count.
+  const std::optional<ByteSpan> body = receive_cipher_.open(number, datagram, header.size, output);
+  if (!body) {
+    return {.fault = DatagramFault::kForged};
+  }
+  if (!replay_window_.is_fresh(number)) {
+    return {.fault = DatagramFault::kReplayed};
+  }
+  return {.number = number, .body = *body};
+}
+
+bool PacketCipher::accept(PacketNumber number) {
+  replay_window_.record(number);
+  return number == replay_window_.get_highest_sequence();
+}
+
+}  // namespace tickwire

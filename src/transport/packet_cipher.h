@@ -1,0 +1,80 @@
+// Protects the datagrams between one session and one replica.
+//
+//   from the client:  type (1) | connection id (8) | packet number (3) | ciphertext | tag (16)
+//   from the server:  type (1) | packet number (2) | ciphertext | tag (16)
+#pragma once
+
+#include "transport/datagram_fault.h"
+#include "transport/handshake.h"
+#include "transport/packet_type.h"
+#include "transport/replay_window.h"
+
+namespace tickwire {
+
+// Finds a session on a worker, whatever the client's address is.
+using ConnectionId = std::uint64_t;
+// Counts the datagrams of one session, replica and direction. It is the AEAD nonce.
+using PacketNumber = std::uint64_t;
+
+inline constexpr std::size_t kClientHeaderBytes = 12;
+inline constexpr std::size_t kServerHeaderBytes = 3;
+inline constexpr std::size_t kMaxClientBodyBytes =
+    kMaxDatagramBytes - kClientHeaderBytes - kAeadTagBytes;
+inline constexpr std::size_t kMaxServerBodyBytes =
+    kMaxDatagramBytes - kServerHeaderBytes - kAeadTagBytes;
+
+// Returns the number nearest to `expected` whose low `bit_count` bits are `truncated`.
+[[nodiscard]] std::uint64_t expand_truncated(std::uint64_t truncated, unsigned bit_count,
+                                             std::uint64_t expected);
+
+[[nodiscard]] ConnectionId make_connection_id(const TokenId& token_id, ReplicaId replica);
+// Returns nullopt if `datagram` is too short to be a client's.
+[[nodiscard]] std::optional<ConnectionId> peek_connection_id(ByteSpan datagram);
+
+struct SessionKeys {
+  Secret session_secret{};
+  TokenId token_id{};
+  SessionNonce nonce = 0;
+};
+
+struct OpenedPacket {
+  DatagramFault fault = DatagramFault::kNone;
+  PacketNumber number = 0;
+  ByteSpan body;
+};
+
+// At most one PacketCipher may ever exist for a (`keys`, `replica`, `side`): a second would repeat
+// its nonces.
+class PacketCipher {
+ public:
+  enum class Side : std::uint8_t { kClient, kServer };
+
+  PacketCipher(const SessionKeys& keys, ReplicaId replica, Side side);
+
+  // Returns the size of the datagram that carries `body_size` bytes.
+  [[nodiscard]] std::size_t get_datagram_size(std::size_t body_size) const;
+  // Returns the part of `datagram` for the caller to fill before `seal`.
+  [[nodiscard]] std::span<std::byte> get_body(std::span<std::byte> datagram) const;
+  // Writes the header with the next packet number, and encrypts the body.
+  void seal(PacketType type, std::span<std::byte> datagram);
+  // Seals a copy of `body` into `sink`, and returns the size of the datagram.
+  std::size_t send(PacketType type, ByteSpan body, const Address& destination, DatagramSink& sink);
+
+  // Decrypts into `output`, under the rules of Aead::open. Changes no state: call `accept` once the
+  // body has proved valid.
+  [[nodiscard]] OpenedPacket open(ByteSpan datagram, std::span<std::byte> output);
+  // Refuses `number` from now on. Returns true if it is the highest so far.
+  bool accept(PacketNumber number);
+
+  [[nodiscard]] PacketNumber get_next_number() const { return next_number_; }
+
+ private:
+  Aead send_cipher_;
+  Aead receive_cipher_;
+  ConnectionId connection_id_;
+  Side side_;
+  PacketNumber next_number_ = 1;
+  ReplayWindow replay_window_{1};
+};
+
+}  // namespace tickwire

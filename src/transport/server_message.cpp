@@ -1,0 +1,76 @@
+#include "transport/server_message.h"
+
+#include "transport/wire_fields.h"
+
+namespace tickwire {
+
+std::uint16_t hash_replica_list(const ReplicaList& replicas) {
+  std::uint64_t sum = 0;
+  for (const ReplicaAddress& replica : replicas) {
+    sum += Random(replica.id).draw_bits();
+  }
+  return static_cast<std::uint16_t>(sum % 0xffff + 1);
+}
+
+void write_server_message(const ServerMessage& message, Bytes& output) {
+  ByteWriter writer(output);
+  const bool has_disconnect = message.disconnect_reason != DisconnectReason::kNone;
+  write_flags(writer, message.link_status.has_value(), message.replicas.has_value(),
+              message.path_challenge.has_value(), has_disconnect, !message.event_block.empty());
+  writer.write_varint(message.term);
+  if (message.term != 0) {
+    writer.write_varint(message.tick);
+    writer.write_fixed(message.applied_input);
+    writer.write_fixed(message.input_lead_ms);
+    writer.write_varint(message.baseline_age);
+  }
+  if (message.link_status) {
+    write_values(writer, *message.link_status);
+  }
+  if (message.replicas) {
+    write_values(writer, *message.replicas);
+  }
+  if (message.path_challenge) {
+    writer.write_fixed(*message.path_challenge);
+  }
+  if (has_disconnect) {
+    write_values(writer, message.disconnect_reason);
+  }
+  if (!message.event_block.empty()) {
+    writer.write_sized_bytes(message.event_block);
+  }
+}
+
+ServerMessage read_server_message(ByteReader& reader) {
+  const auto [has_link_status, has_replicas, has_path_challenge, has_disconnect, has_events] =
+      read_flags<5>(reader);
+  ServerMessage message{.term = read_counter(reader)};
+  if (message.term != 0) {
+    message.tick = read_counter(reader);
+    message.applied_input = reader.read_fixed<std::uint16_t>();
+    message.input_lead_ms = reader.read_fixed<std::int8_t>();
+    message.baseline_age = reader.read_varint();
+  }
+  if (has_link_status) {
+    read_values(reader, message.link_status.emplace());
+  }
+  if (has_replicas) {
+    read_values(reader, message.replicas.emplace());
+  }
+  if (has_path_challenge) {
+    message.path_challenge = reader.read_fixed<std::uint64_t>();
+  }
+  if (has_disconnect) {
+    read_values(reader, message.disconnect_reason);
+  }
+  if (has_events) {
+    message.event_block = reader.read_sized_bytes();
+  }
+  if (message.baseline_age > message.tick || message.disconnect_reason > kLastDisconnectReason ||
+      (message.replicas && message.replicas->size() > kMaxReplicaCount)) {
+    reader.fail();
+  }
+  return message;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,63 @@
+// What a server sends within a session. A message is the body of a kServerData datagram, or the
+// start of a sharded payload whose rest is a snapshot; it then fits in the first shard.
+#pragma once
+
+#include <optional>
+
+#include "snapshot/fragments.h"
+#include "transport/packet_cipher.h"
+
+namespace tickwire {
+
+struct LinkStatus {
+  std::uint16_t round_trip_ms = 0;
+  std::uint8_t loss_rate = 0;  // In 1/256.
+  bool is_too_slow = false;
+
+  TICKWIRE_FIELDS(round_trip_ms, loss_rate, is_too_slow)
+  bool operator==(const LinkStatus&) const = default;
+};
+
+struct ServerMessage {
+  Term term = 0;  // 0 from a standby, and in a path challenge. The next four are then absent.
+  Tick tick = 0;  // Of the snapshot, and otherwise the newest released tick.
+  // The low bits of the last input or command that `tick` includes.
+  std::uint16_t applied_input = 0;
+  // How much earlier than necessary the client's inputs arrive.
+  std::int8_t input_lead_ms = 0;
+  Tick baseline_age = 0;  // 0 without a snapshot or without a baseline.
+
+  std::optional<LinkStatus> link_status;
+  std::optional<ReplicaList> replicas;
+  std::optional<std::uint64_t> path_challenge;
+  DisconnectReason disconnect_reason = DisconnectReason::kNone;
+  ByteSpan event_block;  // Empty if there is none.
+};
+
+// The size limit of a message apart from its events, with and without a replica list.
+inline constexpr std::size_t kMaxShortMessageBytes = 40;
+inline constexpr std::size_t kMaxLongMessageBytes = kMaxShortMessageBytes + 1 + kMaxReplicaCount * 29;
+
+// Lets a client name the list that it has in two bytes. Independent of the order, and never 0.
+[[nodiscard]] std::uint16_t hash_replica_list(const ReplicaList& replicas);
+
+void write_server_message(const ServerMessage& message, Bytes& output);
+// Fails `reader` if the message is malformed. The result points into the reader's input.
+[[nodiscard]] ServerMessage read_server_message(ByteReader& reader);
+
+// Precedes the shard in the body of a kFirstShard or kLaterShard datagram.
+struct ShardHeader {
+  // This datagram's packet number minus that of shard 0, which identifies the payload.
+  std::uint16_t packet_offset = 0;
+  std::uint16_t index = 0;
+  std::uint32_t payload_size = 0;
+
+  TICKWIRE_FIELDS(packet_offset, index, payload_size)
+};
+
+inline constexpr std::size_t kMaxShardHeaderBytes = 8;
+inline constexpr std::size_t kMaxShardBytes = kMaxServerBodyBytes - kMaxShardHeaderBytes;
+// Shards are equal, so the first of several has at least this size.
+inline constexpr std::size_t kMinFirstShardBytes = kMaxShardBytes / 2;
+
+}  // namespace tickwire
