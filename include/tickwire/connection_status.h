@@ -43,8 +43,10 @@ enum class DisconnectReason : std::uint8_t {
   kConnectTimedOut,
   kClosedByClient,
   kProtocolError,
+  // Reported by the server.
+  kViewTooLarge,
 };
-inline constexpr DisconnectReason kLastDisconnectReason = DisconnectReason::kProtocolError;
+inline constexpr DisconnectReason kLastDisconnectReason = DisconnectReason::kViewTooLarge;
 
 // These return the name in snake case, such as "match_full".
 [[nodiscard]] std::string_view to_string(ConnectionState state);

@@ -112,7 +112,9 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
 }
 
 void ClientSession::record_snapshot(Tick tick, TimePoint now) {
-  snapshot_gap_ += (std::min<Duration>(now - snapshot_time_, 2 * snapshot_gap_ + tick_period_) - snapshot_gap_) / 8;
+  snapshot_gap_ +=
+      (std::min<Duration>(now - snapshot_time_, 2 * snapshot_gap_ + tick_period_) - snapshot_gap_) /
+      8;
   newest_tick_ = tick;
   snapshot_time_ = now;
   is_stalled_ = false;
@@ -203,9 +205,9 @@ TimePoint ClientSession::get_send_time(const ReplicaPath& path) const {
     return path.get_send_time(std::max(interval, get_min_input_interval()));
   }
   const TimePoint keep_alive_time = path.get_send_time(
-      path.is_confirmed()
-          ? kKeepAliveInterval
-          : std::min(kConfirmationInterval * (1 + path.get_unanswered_count()), kKeepAliveInterval));
+      path.is_confirmed() ? kKeepAliveInterval
+                          : std::min(kConfirmationInterval * (1 + path.get_unanswered_count()),
+                                     kKeepAliveInterval));
   const TimePoint probe_start_time = get_probe_start_time();
   const bool is_fast = path.get_send_time(0s) < probe_start_time + kFastProbeDuration;
   const TimePoint probe_time = path.get_send_time(

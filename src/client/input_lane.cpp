@@ -11,10 +11,10 @@ namespace {
 // After a longer hitch, the missed inputs are not made up.
 constexpr Duration kMaxCatchUpTime = 100ms;
 constexpr Duration kLeadLifetime = 250ms;
-constexpr Duration kCommandInterval = Duration(1s) / kMaxCommandsPerSecond;
 
 // A small lead decays with a time constant of 1 s, which is stable at any supported round trip. A
-// large one means that the server has lost ticks, and is worked off at up to two thirds of the pace.
+// large one means that the server has lost ticks, and is worked off at up to two thirds of the
+// pace.
 double compute_dilation(Duration lead) {
   constexpr double kSmallLeadSeconds = 0.05;
   const double seconds = to_seconds(lead);
@@ -30,7 +30,6 @@ InputLane::InputLane(std::span<const InputFieldInfo> fields, const Admission& ad
       tick_period_(get_tick_offset(1, admission.tick_rate)),
       acknowledged_(admission.first_input - 1),
       next_input_time_(now),
-      command_paid_time_(now),
       lead_time_(now) {}
 
 Status InputLane::check_capacity() const {
@@ -74,13 +73,11 @@ Result<InputSequence> InputLane::submit_command(ByteSpan command, TimePoint now)
   TICKWIRE_RETURN_IF_ERROR(check_capacity());
   const auto pending_count = static_cast<std::size_t>(std::ranges::count_if(
       pending_, [](const InputEntry& entry) { return entry.command.has_value(); }));
-  if (pending_count >= kMaxPendingCommandCount ||
-      command_paid_time_ - now >= kCommandInterval * kMaxPendingCommandCount) {
+  if (pending_count >= kMaxPendingCommandCount || !command_limiter_.try_acquire(now)) {
     return make_error(StatusCode::kResourceExhausted,
                       "commands are limited to {} per second, and to {} unacknowledged",
                       kMaxCommandsPerSecond, kMaxPendingCommandCount);
   }
-  command_paid_time_ = std::max(command_paid_time_, now) + kCommandInterval;
   pending_.push_back({.command = Bytes(command.begin(), command.end())});
   return get_submitted();
 }

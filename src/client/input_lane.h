@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "common/rate_limiter.h"
 #include "transport/admission.h"
 #include "transport/input_block.h"
 
@@ -41,8 +42,8 @@ class InputLane {
   InputSequence acknowledged_;
   std::vector<InputEntry> pending_;
   TimePoint next_input_time_;
-  TimePoint command_paid_time_;  // A token bucket: when the commands so far are paid for.
-  double dilation_ = 0;          // The share by which the next input period is lengthened.
+  RateLimiter<kMaxCommandsPerSecond, kMaxPendingCommandCount> command_limiter_;
+  double dilation_ = 0;  // The share by which the next input period is lengthened.
   TimePoint lead_time_;
 };
 

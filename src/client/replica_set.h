@@ -17,7 +17,7 @@ class ReplicaSet {
   // Opens `datagram` on the path whose address is `source`. Sets `path` unless there is a fault.
   Delivery receive(const Address& source, ByteSpan datagram, TimePoint now, ReplicaPath*& path);
 
-  // Makes `path` the primary if `term` is higher than any before. 
+  // Makes `path` the primary if `term` is higher than any before.
   void follow_term(ReplicaPath& path, Term term);
   // Takes the primary's list. The primary itself always stays.
   void replace_list(const ReplicaList& replicas, TimePoint now);

@@ -20,8 +20,7 @@ void ServerClock::record_arrival(Tick tick, TimePoint now) {
   ++sample_count_;
 
   target_origin_ = std::ranges::min(bucket_minima_);
-  const bool is_step =
-                       std::chrono::abs(target_origin_ - origin) > kStepThreshold;
+  const bool is_step = std::chrono::abs(target_origin_ - origin) > kStepThreshold;
   origin_ = is_step ? target_origin_ : origin;
   update_time_ = now;
 }

@@ -42,7 +42,7 @@ Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
 
 void MatchRunner::finish_tick() {
   tick_ = frame_.tick;
-  sessions_.record_tick(frame_, context_.get_now());
+  sessions_.record_tick(context_.get_now());
   context_.io.record_work(WorkKind::kMatchTick, 1);
 }
 

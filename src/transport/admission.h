@@ -10,6 +10,8 @@ namespace tickwire {
 
 // The silence after which either end gives up a session.
 inline constexpr Duration kSessionTimeout = 10s;
+// Neither overload nor the budget takes a client below this, if its link can carry it.
+inline constexpr int kMinSnapshotRate = 20;
 // Inputs and commands that a client has submitted and the server has not acknowledged.
 inline constexpr std::size_t kMaxPendingInputCount = 128;
 // Commands among them. With the next limit, it keeps commands from delaying movement.

@@ -33,6 +33,7 @@ constexpr auto kReasonTexts = std::to_array<ReasonText>({
     {"connect_timed_out", "No server admitted the client within the connect timeout."},
     {"closed_by_client", "The client closed the connection."},
     {"protocol_error", "The server sent data that the client cannot decode."},
+    {"view_too_large", "A snapshot of this client's view exceeds the limit of 1,024 datagrams."},
 });
 static_assert(kReasonTexts.size() == static_cast<std::size_t>(kLastDisconnectReason) + 1);
 

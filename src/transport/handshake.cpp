@@ -149,7 +149,8 @@ std::optional<ConnectReply> open_connect_reply(ByteSpan datagram, Aead& handshak
   const auto plaintext = handshake_cipher.open(aead_nonce, datagram, kReplyHeaderBytes, buffer);
   ConnectReply reply;
   if (!plaintext || !deserialize(*plaintext, reply) || reply.refusal > kLastDisconnectReason ||
-      reply.replicas.size() > kMaxReplicaCount || (reply.admission && !is_valid(*reply.admission))) {
+      reply.replicas.size() > kMaxReplicaCount ||
+      (reply.admission && !is_valid(*reply.admission))) {
     return std::nullopt;
   }
   return reply;

@@ -19,8 +19,10 @@ constexpr Duration kBurstTime = 20ms;
 
 void SendBudget::handle_sample(const LinkSample& sample, Duration jitter, double minimum_demand) {
   if (sample.queue_delay > kMinQueueThreshold + 2 * jitter) {
-    const double share = std::max(0.95 - to_seconds(sample.queue_delay) / to_seconds(kDrainTime), 0.4);
-    rate_ = std::max(sample.delivery_rate * share, std::min(sample.delivery_rate * 0.9, minimum_demand));
+    const double share =
+        std::max(0.95 - to_seconds(sample.queue_delay) / to_seconds(kDrainTime), 0.4);
+    rate_ = std::max(sample.delivery_rate * share,
+                     std::min(sample.delivery_rate * 0.9, minimum_demand));
     growth_ = kMinGrowth;
   } else if (was_limited_) {
     rate_ = std::max(rate_ * (1 + growth_), sample.delivery_rate * 0.9);

@@ -36,7 +36,8 @@ struct ServerMessage {
 
 // The size limit of a message apart from its events, with and without a replica list.
 inline constexpr std::size_t kMaxShortMessageBytes = 40;
-inline constexpr std::size_t kMaxLongMessageBytes = kMaxShortMessageBytes + 1 + kMaxReplicaCount * 29;
+inline constexpr std::size_t kMaxLongMessageBytes =
+    kMaxShortMessageBytes + 1 + kMaxReplicaCount * 29;
 
 // Lets a client name the list that it has in two bytes. Independent of the order, and never 0.
 [[nodiscard]] std::uint16_t hash_replica_list(const ReplicaList& replicas);

@@ -20,6 +20,10 @@ struct GatewayStats {
   std::uint64_t empty_baseline_count = 0;  // After the client's first acknowledgement.
 };
 
+// Called once for each new seat, just before it is reserved; kNone admits the client. A player that
+// has a seat can always return to it.
+using JoinFilter = std::function<DisconnectReason(bool is_spectator)>;
+
 struct GatewayState;
 
 // One per worker. Needs no timer. Uses the client sink, entropy, wall time and `report_event` (for
@@ -35,9 +39,7 @@ class ClientGateway {
                        TimePoint now);
 
   void set_keyring(std::shared_ptr<const Keyring> keyring);
-  // `filter` is called once for each new seat, just before the join is queued. It returns kNone to
-  // admit, or the reason to refuse. A player that has a seat can always return to it.
-  void set_join_filter(std::function<DisconnectReason(bool is_spectator)> filter);
+  void set_join_filter(JoinFilter filter);
 
   // Includes the counters of every MatchSessions, past and present.
   [[nodiscard]] const GatewayStats& get_stats() const;

@@ -41,8 +41,8 @@ class MatchSessions {
   // Primary: adds the seat changes and the players' inputs and commands to `frame`, whose `tick` is
   // set to the match's next tick. The match must simulate that frame next.
   void fill_frame(Frame& frame, TimePoint now);
-  // Call after every simulated tick, on every replica, with the frame of that tick.
-  void record_tick(const Frame& frame, TimePoint now);
+  // Call after every simulated tick, on every replica.
+  void record_tick(TimePoint now);
   // Primary: encodes the newest recorded tick for each client that is due, and returns their count.
   std::size_t encode_snapshots(TimePoint now);
   // Primary: sends the snapshots, input acknowledgements, admissions and disconnects of ticks up to

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <algorithm>
+
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+// A token bucket for one operation per `1 s / RatePerSecond`, in bursts of up to `BurstCount`.
+template <int RatePerSecond, int BurstCount>
+class RateLimiter {
+ public:
+  // Returns false, and changes nothing, if the operation would exceed the limit.
+  bool try_acquire(TimePoint now) {
+    const TimePoint paid_time = std::max(paid_time_, now) + kInterval;
+    if (paid_time - now > kInterval * BurstCount) {
+      return false;
+    }
+    paid_time_ = paid_time;
+    return true;
+  }
+
+ private:
+  static constexpr Duration kInterval = Duration(std::chrono::seconds(1)) / RatePerSecond;
+
+  TimePoint paid_time_ = TimePoint::min();  // When the operations so far are paid for.
+};
+
+}  // namespace tickwire

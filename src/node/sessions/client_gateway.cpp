@@ -1,0 +1,145 @@
+#include "node/sessions/client_gateway.h"
+
+#include <xxhash.h>
+
+#include "node/sessions/gateway_state.h"
+#include "node/sessions/session_table.h"
+
+namespace tickwire {
+namespace {
+
+void send_new_challenge(GatewayState& state, const Address& source, SessionNonce nonce,
+                        TimePoint now) {
+  send_challenge({nonce, state.cookie_signer.issue_cookie(source, nonce, now)}, source,
+                 state.io.get_client_sink());
+}
+
+DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan datagram,
+                           TimePoint now) {
+  const std::optional<Hello> hello = parse_hello(datagram);
+  if (!hello) {
+    return DatagramFault::kMalformed;
+  }
+  if (hello->version == kProtocolVersion) {
+    send_new_challenge(state, source, hello->nonce, now);
+  } else {
+    send_rejection({hello->nonce, DisconnectReason::kProtocolMismatch}, source,
+                   state.io.get_client_sink());
+  }
+  return DatagramFault::kNone;
+}
+
+bool check_connect_rate(GatewayState& state, const Address& source, TimePoint now) {
+  const std::uint64_t hash = XXH3_64bits_withSeed(source.ip.data(), source.ip.size(), source.port);
+  return state.address_limiters[hash % state.address_limiters.size()].try_acquire(now) &&
+         state.connect_limiter.try_acquire(now);
+}
+
+void route_join_request(GatewayState& state, JoinRequest request, TimePoint now) {
+  // A worker has two replicas of a match only while the older one is being discarded.
+  const auto [first, last] = state.matches.equal_range(request.claims.match_id);
+  if (first != last) {
+    std::prev(last)->second->handle_join_request(std::move(request), now);
+    return;
+  }
+  send_connect_reply({.refusal = DisconnectReason::kMatchNotFound}, request.handshake_cipher,
+                     state.io.get_entropy(), request.address, state.io.get_client_sink());
+}
+
+DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpan datagram,
+                             TimePoint now) {
+  const std::optional<ConnectRequest> request = parse_connect_request(datagram);
+  if (!request) {
+    return DatagramFault::kMalformed;
+  }
+  if (!state.cookie_signer.verify_cookie(request->cookie, source, request->nonce, now)) {
+    // An honest client gets here if its address changes, or this worker restarts.
+    send_new_challenge(state, source, request->nonce, now);
+    return DatagramFault::kForged;
+  }
+  if (!check_connect_rate(state, source, now)) {
+    ++state.stats.rate_limited_datagram_count;
+    return DatagramFault::kNone;
+  }
+  Result<OpenedToken> token = open_connect_token(*state.keyring, request->sealed_token);
+  std::optional<Aead> cipher;
+  if (token.is_ok()) {
+    cipher.emplace(derive_handshake_key(token->session_secret, request->nonce));
+  }
+  if (!cipher || !verify_connect_request(*request, datagram, *cipher)) {
+    send_rejection({request->nonce, DisconnectReason::kInvalidToken}, source,
+                   state.io.get_client_sink());
+    return DatagramFault::kForged;
+  }
+  const SessionIdentity identity{token->key_id, token->token_id, token->claims.expiry_time,
+                                 request->nonce};
+  route_join_request(state,
+                     {source, identity, std::move(token->claims), request->schema_hash,
+                      request->build_hash, std::move(*cipher)},
+                     now);
+  return DatagramFault::kNone;
+}
+
+DatagramFault handle_client_data(GatewayState& state, const Address& source,
+                                 std::span<std::byte> datagram, TimePoint receive_time,
+                                 TimePoint now) {
+  const std::optional<ConnectionId> id = peek_connection_id(datagram);
+  if (!id) {
+    return DatagramFault::kMalformed;
+  }
+  const auto entry = state.sessions.find(*id);
+  return entry == state.sessions.end()
+             ? DatagramFault::kForged
+             : entry->second->handle_datagram(source, datagram, receive_time, now);
+}
+
+}  // namespace
+
+GatewayState::GatewayState(const GameDefinition& game_definition,
+                           std::shared_ptr<const Keyring> cluster_keys, WorkerIo& worker_io)
+    : game(game_definition),
+      schema_hash(game.schema->compute_hash()),
+      keyring(std::move(cluster_keys)),
+      io(worker_io),
+      cookie_signer(io.get_entropy()) {}
+
+void GatewayState::count_fault(DatagramFault fault) {
+  stats.malformed_datagram_count += fault == DatagramFault::kMalformed ? 1 : 0;
+  stats.forged_datagram_count += fault == DatagramFault::kForged ? 1 : 0;
+  stats.replayed_datagram_count += fault == DatagramFault::kReplayed ? 1 : 0;
+}
+
+GatewayState::Refusal& GatewayState::locate_refusal(const SessionIdentity& identity) {
+  return refusals[make_connection_id(identity.token_id, 0) % refusals.size()];
+}
+
+ClientGateway::ClientGateway(const GameDefinition& game, std::shared_ptr<const Keyring> keyring,
+                             WorkerIo& io)
+    : state_(std::make_unique<GatewayState>(game, std::move(keyring), io)) {}
+
+ClientGateway::~ClientGateway() = default;
+
+void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> datagram,
+                                    TimePoint receive_time, TimePoint now) {
+  const PacketType type =
+      datagram.size() <= kMaxDatagramBytes ? get_packet_type(datagram) : PacketType::kInvalid;
+  DatagramFault fault = DatagramFault::kMalformed;
+  if (type == PacketType::kClientData) {
+    fault = handle_client_data(*state_, source, datagram, receive_time, now);
+  } else if (type == PacketType::kHello) {
+    fault = handle_hello(*state_, source, datagram, now);
+  } else if (type == PacketType::kConnect) {
+    fault = handle_connect(*state_, source, datagram, now);
+  }
+  state_->count_fault(fault);
+}
+
+void ClientGateway::set_keyring(std::shared_ptr<const Keyring> keyring) {
+  state_->keyring = std::move(keyring);
+}
+
+void ClientGateway::set_join_filter(JoinFilter filter) { state_->join_filter = std::move(filter); }
+
+const GatewayStats& ClientGateway::get_stats() const { return state_->stats; }
+
+}  // namespace tickwire

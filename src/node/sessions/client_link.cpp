@@ -1,0 +1,165 @@
+#include "node/sessions/client_link.h"
+
+#include <algorithm>
+
+#include "transport/parity_policy.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kIpv4OverheadBytes = 28;
+constexpr std::size_t kIpv6OverheadBytes = 48;
+// A snapshot is sent in one burst if at all possible, because each burst can meet an outage.
+constexpr std::size_t kMinBurstShardCount = 24;
+constexpr Duration kBurstTime = 20ms;
+// A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
+constexpr double kMinRecoveryLossRate = 0.04;
+
+}  // namespace
+
+ClientLink::ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica)
+    : gateway_(gateway), cipher_(keys, replica, PacketCipher::Side::kServer) {}
+
+OpenedPacket ClientLink::open(std::span<std::byte> datagram) {
+  return cipher_.open(datagram, datagram.subspan(kClientHeaderBytes));
+}
+
+bool ClientLink::accept(const OpenedPacket& packet, const ClientMessage& message,
+                        const Address& source, TimePoint receive_time) {
+  const bool is_newest = cipher_.accept(packet.number);
+  if (source != address_) {
+    validate_path(message, source, is_newest, receive_time);
+  } else if (is_newest && message.report) {
+    if (const auto sample = estimator_.handle_report(*message.report, receive_time)) {
+      budget_.handle_sample(*sample, estimator_.get_jitter(), get_minimum_demand());
+    }
+  }
+  return is_newest;
+}
+
+// Until the new address answers, it gets one challenge per datagram, and no challenge is larger
+// than the datagram that caused it.
+void ClientLink::validate_path(const ClientMessage& message, const Address& source, bool is_newest,
+                               TimePoint now) {
+  const bool is_candidate = candidate_ && candidate_->address == source;
+  if (is_candidate && message.path_response == candidate_->challenge) {
+    set_address(source);
+    return;
+  }
+  if (!is_newest) {
+    return;
+  }
+  if (!is_candidate) {
+    candidate_ = {source, gateway_.io.get_entropy().draw_id()};
+  }
+  Bytes& body = gateway_.scratch.message;
+  body.clear();
+  write_server_message({.path_challenge = candidate_->challenge}, body);
+  const std::size_t size =
+      cipher_.send(PacketType::kServerData, body, source, gateway_.io.get_client_sink());
+  estimator_.record_send(cipher_.get_next_number() - 1, size, now);
+}
+
+void ClientLink::set_address(const Address& address) {
+  if (address != address_) {
+    address_ = address;
+    candidate_.reset();
+    restart();
+  }
+}
+
+void ClientLink::restart() {
+  estimator_.restart();
+  transfer_ = {};
+}
+
+void ClientLink::send_message(const ServerMessage& message, TimePoint now) {
+  Bytes& body = gateway_.scratch.message;
+  body.clear();
+  write_server_message(message, body);
+  record_send(cipher_.send(PacketType::kServerData, body, *address_, gateway_.io.get_client_sink()),
+              now);
+}
+
+bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
+                               TimePoint now) {
+  Bytes& payload = gateway_.scratch.message;
+  payload.clear();
+  write_server_message(message, payload);
+  payload.insert(payload.end(), snapshot.begin(), snapshot.end());
+  const ShardLayout layout = ShardLayout::plan(payload.size(), kMaxShardBytes);
+  if (!layout.is_valid()) {
+    return false;
+  }
+  double loss_rate = estimator_.get_shard_loss_rate();
+  if (is_recovery) {
+    loss_rate = std::max(loss_rate, kMinRecoveryLossRate);
+  }
+  transfer_ = {
+      .layout = layout,
+      .first_number = cipher_.get_next_number(),
+      .shard_count = layout.data_count + choose_parity_count(layout.data_count, loss_rate)};
+  if (!is_recovery) {
+    const auto size = static_cast<double>(transfer_.shard_count * layout.get_shard_size());
+    mean_snapshot_bytes_ += (size - mean_snapshot_bytes_) / 8;
+  }
+  send_burst(payload, now);
+  if (has_unsent_shards()) {
+    unsent_payload_ = payload;
+  }
+  return true;
+}
+
+void ClientLink::send_unsent_shards(TimePoint now) {
+  if (budget_.check_credit(now)) {
+    send_burst(unsent_payload_, now);
+  }
+  if (!has_unsent_shards()) {
+    unsent_payload_ = Bytes();
+  }
+}
+
+void ClientLink::send_burst(ByteSpan payload, TimePoint now) {
+  const auto affordable_count =
+      static_cast<std::size_t>(budget_.get_rate() * to_seconds(kBurstTime) / kMaxDatagramBytes);
+  const std::size_t end_index =
+      std::min(transfer_.shard_count,
+               transfer_.next_index + std::max(affordable_count, kMinBurstShardCount));
+  DatagramSink& sink = gateway_.io.get_client_sink();
+  Bytes& header = gateway_.scratch.shard_header;
+  for (std::size_t& index = transfer_.next_index; index < end_index; ++index) {
+    header.clear();
+    ByteWriter writer(header);
+    write_values(
+        writer,
+        ShardHeader{static_cast<std::uint16_t>(cipher_.get_next_number() - transfer_.first_number),
+                    static_cast<std::uint16_t>(index), static_cast<std::uint32_t>(payload.size())});
+    const std::span<std::byte> datagram = sink.add_datagram(
+        *address_, cipher_.get_datagram_size(header.size() + transfer_.layout.get_shard_size()));
+    const std::span<std::byte> body = cipher_.get_body(datagram);
+    std::ranges::copy(header, body.begin());
+    write_shard(payload, transfer_.layout, index, body.subspan(header.size()));
+    cipher_.seal(index == 0 ? PacketType::kFirstShard : PacketType::kLaterShard, datagram);
+    record_send(datagram.size(), now);
+  }
+}
+
+void ClientLink::record_send(std::size_t size, TimePoint now) {
+  size += address_->is_ipv4() ? kIpv4OverheadBytes : kIpv6OverheadBytes;
+  estimator_.record_send(cipher_.get_next_number() - 1, size, now);
+  budget_.charge(size, now);
+  send_time_ = now;
+}
+
+double ClientLink::get_minimum_demand() const {
+  constexpr double kHeaderFactor = 1.1;
+  return mean_snapshot_bytes_ * kHeaderFactor * kMinSnapshotRate;
+}
+
+LinkStatus ClientLink::get_status() const {
+  return {.round_trip_ms = static_cast<std::uint16_t>(estimator_.get_round_trip_time() / 1ms),
+          .loss_rate = static_cast<std::uint8_t>(estimator_.get_loss_rate() * 255),
+          .is_too_slow = budget_.get_rate() < get_minimum_demand()};
+}
+
+}  // namespace tickwire

@@ -1,0 +1,74 @@
+// The path from one replica to one client: its keys, its validated address, and its budget.
+#pragma once
+
+#include "node/sessions/gateway_state.h"
+#include "transport/send_budget.h"
+#include "transport/server_message.h"
+
+namespace tickwire {
+
+class ClientLink {
+ public:
+  ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica);
+
+  // Decrypts in place, and changes no state.
+  [[nodiscard]] OpenedPacket open(std::span<std::byte> datagram);
+  // Records a packet that has proved valid, and validates `source` if it is new. Returns true if
+  // the packet is the client's newest.
+  bool accept(const OpenedPacket& packet, const ClientMessage& message, const Address& source,
+              TimePoint receive_time);
+  // Requires that the client has shown that it receives at `address`.
+  void set_address(const Address& address);
+  // Forgets what is in flight, at the start of a term.
+  void restart();
+
+  // The next three require an address.
+  void send_message(const ServerMessage& message, TimePoint now);
+  // Sends the first burst of a snapshot's shards. Requires `!has_unsent_shards()`, and a `message`
+  // that fits in kMinFirstShardBytes. Returns false if the snapshot exceeds kMaxDataShardCount.
+  bool send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
+                     TimePoint now);
+  // Sends the next burst of a snapshot, if the budget allows.
+  void send_unsent_shards(TimePoint now);
+
+  [[nodiscard]] bool has_unsent_shards() const {
+    return transfer_.next_index < transfer_.shard_count;
+  }
+  [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
+  [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
+  [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
+  [[nodiscard]] SendBudget& get_budget() { return budget_; }
+  [[nodiscard]] LinkStatus get_status() const;
+
+ private:
+  struct Transfer {
+    ShardLayout layout;
+    PacketNumber first_number = 0;
+    std::size_t next_index = 0;
+    std::size_t shard_count = 0;  // With parity.
+  };
+  struct Candidate {
+    Address address;
+    std::uint64_t challenge = 0;
+  };
+
+  void validate_path(const ClientMessage& message, const Address& source, bool is_newest,
+                     TimePoint now);
+  void send_burst(ByteSpan payload, TimePoint now);
+  // Accounts for the datagram that was sealed last.
+  void record_send(std::size_t size, TimePoint now);
+  [[nodiscard]] double get_minimum_demand() const;
+
+  GatewayState& gateway_;
+  std::optional<Address> address_;
+  TimePoint send_time_;
+  double mean_snapshot_bytes_ = 0;  // Of deltas against recent baselines, as sent.
+  Transfer transfer_;
+  SendBudget budget_;
+  PacketCipher cipher_;
+  LinkEstimator estimator_;
+  std::optional<Candidate> candidate_;
+  Bytes unsent_payload_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,73 @@
+// What a ClientGateway shares with the sessions of its worker.
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "common/rate_limiter.h"
+#include "match/frame.h"
+#include "node/sessions/client_gateway.h"
+#include "node/sessions/cookie_signer.h"
+#include "transport/input_block.h"
+#include "transport/packet_cipher.h"
+
+namespace tickwire {
+
+class Session;
+class SessionTable;
+
+// A connect request from a validated address, by the holder of an authentic token.
+struct JoinRequest {
+  Address address;
+  SessionIdentity identity;
+  TokenClaims claims;
+  std::uint64_t client_schema_hash = 0;
+  std::uint64_t client_build_hash = 0;
+  Aead handshake_cipher;
+};
+
+// Reused by all sessions of a worker, so that they stay in the cache and do not allocate.
+struct ScratchBuffers {
+  std::vector<InputEntry> inputs;
+  Bytes event_block;
+  Bytes message;
+  Bytes shard_header;
+};
+
+struct GatewayState {
+  struct Refusal {
+    SessionNonce nonce = 0;
+    TokenId token_id{};
+    DisconnectReason reason = DisconnectReason::kNone;
+  };
+  static constexpr std::size_t kHashTableSize = 1024;
+
+  GatewayState(const GameDefinition& game_definition, std::shared_ptr<const Keyring> cluster_keys,
+               WorkerIo& worker_io);
+
+  void count_fault(DatagramFault fault);
+  // Returns the entry that holds the last refusal of `identity`, unless another has replaced it.
+  Refusal& locate_refusal(const SessionIdentity& identity);
+
+  const GameDefinition& game;
+  std::uint64_t schema_hash;
+  std::shared_ptr<const Keyring> keyring;
+  WorkerIo& io;
+  JoinFilter join_filter;
+  GatewayStats stats;
+  ScratchBuffers scratch;
+
+  // Both are only searched, so their order has no effect.
+  std::unordered_map<ConnectionId, Session*> sessions;
+  std::multimap<std::string, SessionTable*, std::less<>> matches;
+
+  CookieSigner cookie_signer;
+  // A connect request costs about 10 us. The first limit, by a hash of the address, keeps one
+  // sender from using up the second.
+  std::array<RateLimiter<50, 16>, kHashTableSize> address_limiters;
+  RateLimiter<5000, 256> connect_limiter;
+  // Requests are repeated before the answer arrives, and each repeat must get the same answer.
+  std::array<Refusal, kHashTableSize> refusals;
+};
+
+}  // namespace tickwire

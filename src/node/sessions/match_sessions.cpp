@@ -1,0 +1,207 @@
+#include "node/sessions/match_sessions.h"
+
+#include <algorithm>
+
+#include "node/sessions/session_hints.h"
+#include "node/sessions/update_queue.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kRecentTime = 300ms;
+constexpr Duration kClosingInterval = 50ms;
+// No later snapshot makes up for the loss of a match's last, so it is sent this many more times.
+constexpr int kFinalSnapshotRepeatCount = 3;
+
+}  // namespace
+
+class MatchSessions::Implementation {
+ public:
+  Implementation(GatewayState& gateway, const Match& match, ReplicaId replica_id, TimePoint now)
+      : context{.gateway = gateway,
+                .match = match,
+                .seats = match.get_seat_table(),
+                .event_log = match.get_event_log(),
+                .replica_id = replica_id,
+                .tick_rate = match.get_spec().tick_rate,
+                .snapshot_rate_limit = match.get_spec().tick_rate,
+                .replica_list_hash = hash_replica_list({})},
+        history(match.get_world().share_layout(), match.get_relevance_rule()),
+        table(context, now),
+        updates(context, table, history) {
+    history.record(match.get_world());
+  }
+
+  template <class Predicate>
+  [[nodiscard]] double get_share(Predicate predicate) const {
+    std::size_t count = 0;
+    std::size_t matching_count = 0;
+    const auto sessions = table.get_sessions();
+    for (std::size_t player = 0; player < sessions.size(); ++player) {
+      if (sessions[player] && context.seats.get_seats()[player].state == SeatState::kConnected) {
+        ++count;
+        matching_count += predicate(*sessions[player]) ? 1 : 0;
+      }
+    }
+    return static_cast<double>(matching_count) /
+           static_cast<double>(std::max<std::size_t>(count, 1));
+  }
+
+  void continue_closing(TimePoint now) {
+    closing_time = now + kClosingInterval;
+    const bool is_replicated = context.match.get_tick() <= context.replicated_tick;
+    const bool is_complete = closing_reason == DisconnectReason::kMatchEnded && is_replicated;
+    if (is_complete && context.is_primary() && final_snapshot_count++ < kFinalSnapshotRepeatCount) {
+      for (const std::unique_ptr<Session>& session : table.get_sessions()) {
+        if (session) {
+          session->allow_repeated_snapshot();
+        }
+      }
+      updates.encode_tick(now);
+      updates.release_ticks(now);
+      return;
+    }
+    table.end_sessions(closing_reason, !is_complete, now);
+    table.serve_ended_sessions(now);
+    if (!table.has_ended_sessions()) {
+      closing_time = kNever;
+    }
+  }
+
+  SessionContext context;
+  TickHistory history;
+  SessionTable table;
+  UpdateQueue updates;
+  Tick saved_tick = 0;
+  Bytes hints;  // A standby reads them only when it is promoted.
+  DisconnectReason closing_reason = DisconnectReason::kNone;
+  TimePoint closing_time = kNever;
+  int final_snapshot_count = 0;
+};
+
+MatchSessions::MatchSessions(ClientGateway& gateway, const Match& match, ReplicaId replica_id,
+                             TimePoint now)
+    : implementation_(std::make_unique<Implementation>(*gateway.state_, match, replica_id, now)) {}
+
+MatchSessions::~MatchSessions() = default;
+
+void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint now) {
+  check(term != 0, "a primary's term must be at least 1");
+  Implementation& self = *implementation_;
+  if (!self.context.is_primary()) {
+    self.table.start_leading(now);
+    apply_session_hints(self.hints, self.table);
+    self.hints.clear();
+  }
+  self.context.term = term;
+  self.context.start_time = start_time;
+}
+
+void MatchSessions::become_standby() {
+  implementation_->context.term = 0;
+  implementation_->updates.clear();
+}
+
+void MatchSessions::set_replicas(std::span<const ReplicaEndpoint> replicas) {
+  SessionContext& context = implementation_->context;
+  context.replicas.clear();
+  for (const ReplicaEndpoint& replica :
+       replicas.first(std::min(replicas.size(), kMaxReplicaCount))) {
+    context.replicas.push_back({replica.id, replica.worker.client_address});
+  }
+  context.replica_list_hash = hash_replica_list(context.replicas);
+}
+
+void MatchSessions::fill_frame(Frame& frame, TimePoint now) {
+  implementation_->table.fill_frame(frame, now);
+}
+
+void MatchSessions::record_tick(TimePoint now) {
+  Implementation& self = *implementation_;
+  self.history.record(self.context.match.get_world());
+  self.table.follow_seats(now);
+  self.table.serve_ended_sessions(now);
+}
+
+std::size_t MatchSessions::encode_snapshots(TimePoint now) {
+  return implementation_->updates.encode_tick(now);
+}
+
+void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now) {
+  Implementation& self = *implementation_;
+  SessionContext& context = self.context;
+  context.replicated_tick = std::max(context.replicated_tick, replicated_tick);
+  const EventSequence previous_end = context.saved_event_end;
+  saved_tick = std::min(saved_tick, context.match.get_tick());
+  if (saved_tick > self.saved_tick) {
+    self.saved_tick = saved_tick;
+    context.saved_event_end = context.event_log.count_events_through(saved_tick) + 1;
+  }
+  if (!context.is_primary() || self.updates.release_ticks(now) ||
+      context.saved_event_end == previous_end) {
+    return;
+  }
+  for (const std::unique_ptr<Session>& session : self.table.get_sessions()) {
+    if (session) {
+      session->send_new_events(now);
+    }
+  }
+}
+
+void MatchSessions::write_hints(Bytes& output) const {
+  write_session_hints(implementation_->context, implementation_->table, output);
+}
+
+void MatchSessions::apply_hints(ByteSpan hints) {
+  if (!hints.empty()) {
+    implementation_->hints.assign(hints.begin(), hints.end());
+  }
+}
+
+TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
+
+void MatchSessions::handle_timeout(TimePoint now) {
+  if (now >= implementation_->closing_time) {
+    implementation_->continue_closing(now);
+  }
+}
+
+void MatchSessions::set_snapshot_rate_limit(int snapshots_per_second) {
+  SessionContext& context = implementation_->context;
+  context.snapshot_rate_limit =
+      std::clamp(snapshots_per_second, kMinSnapshotRate, context.tick_rate);
+}
+
+void MatchSessions::close(DisconnectReason reason, TimePoint now) {
+  Implementation& self = *implementation_;
+  if (self.closing_reason == DisconnectReason::kNone) {
+    self.closing_reason = reason;
+    self.closing_time = now + kClosingInterval;
+    self.table.refuse_joins(reason);
+    self.updates.clear();
+  }
+}
+
+bool MatchSessions::is_closed() const {
+  return implementation_->closing_reason != DisconnectReason::kNone &&
+         implementation_->closing_time == kNever;
+}
+
+double MatchSessions::get_probing_share(TimePoint now) const {
+  return implementation_->get_share([&](const Session& session) {
+    return session.is_client_stalled() && now - session.get_receive_time() < kRecentTime;
+  });
+}
+
+double MatchSessions::get_reachable_share(TimePoint now) const {
+  return implementation_->get_share(
+      [&](const Session& session) { return now - session.get_receive_time() < kRecentTime; });
+}
+
+std::size_t MatchSessions::get_session_count() const {
+  const auto sessions = implementation_->table.get_sessions();
+  return sessions.size() -
+         static_cast<std::size_t>(std::count(sessions.begin(), sessions.end(), nullptr));
+}
+
+}  // namespace tickwire

@@ -1,0 +1,342 @@
+#include "node/sessions/session.h"
+
+#include <algorithm>
+
+#include "transport/event_block.h"
+
+namespace tickwire {
+namespace {
+
+// The longest time without a datagram to a client, whatever its snapshot rate is.
+constexpr Duration kProbeInterval = 60ms;
+constexpr Duration kEndingInterval = 40ms;
+constexpr Duration kLinkStatusInterval = 250ms;
+constexpr Duration kReplicaListInterval = 50ms;
+constexpr std::size_t kMaxEventBlockBytes = kMaxServerBodyBytes - kMaxShortMessageBytes;
+constexpr std::size_t kMaxInlineEventBytes = kMinFirstShardBytes - kMaxLongMessageBytes;
+// The share of the budget that a backlog of events may take in each tick.
+constexpr double kEventBudgetShare = 0.7;
+constexpr std::size_t kMaxEventDatagramCount = 16;
+// A client whose oldest event is this old is not reading them, and gets one datagram at a time.
+constexpr Duration kStuckBacklogAge = 3s;
+static_assert(kMaxEventBlockBytes >= kMaxEventBytes + 2 * kMaxEventOverheadBytes);
+
+// Without the token's key, the keys are random: the session is unreachable and times out.
+SessionKeys derive_keys(GatewayState& gateway, const SessionIdentity& identity) {
+  SessionKeys keys{.token_id = identity.token_id, .nonce = identity.nonce};
+  if (const auto secret =
+          derive_session_secret(*gateway.keyring, identity.key_id, identity.token_id)) {
+    keys.session_secret = *secret;
+  } else {
+    gateway.io.get_entropy().fill_bytes(keys.session_secret);
+  }
+  return keys;
+}
+
+std::int64_t get_input_offset(const SessionContext& context, PlayerIndex player) {
+  return static_cast<std::int64_t>(context.match.get_tick() -
+                                   context.seats.get_seat(player).next_input_sequence);
+}
+
+}  // namespace
+
+Session::Session(SessionContext& context, PlayerIndex player, TimePoint now)
+    : context_(context),
+      player_(player),
+      receive_time_(now),
+      join_tick_(context.seats.get_seat(player).session_tick),
+      released_input_(context.seats.get_seat(player).first_input_sequence - 1),
+      initial_input_offset_(get_input_offset(context, player)),
+      inputs_(context.seats.get_seat(player).next_input_sequence, 0, context.tick_rate),
+      events_(context.event_log, player, context.seats.get_seat(player).first_event),
+      pacer_(player, join_tick_),
+      identity_(context.seats.get_seat(player).session),
+      link_(context.gateway, derive_keys(context.gateway, identity_), context.replica_id) {
+  context_.gateway.sessions[make_connection_id(identity_.token_id, context_.replica_id)] = this;
+}
+
+Session::~Session() {
+  context_.gateway.sessions.erase(make_connection_id(identity_.token_id, context_.replica_id));
+}
+
+DatagramFault Session::handle_datagram(const Address& source, std::span<std::byte> datagram,
+                                       TimePoint receive_time, TimePoint now) {
+  const OpenedPacket packet = link_.open(datagram);
+  if (packet.fault != DatagramFault::kNone) {
+    return packet.fault;
+  }
+  const std::optional<ClientMessage> message = parse_client_message(packet.body);
+  if (!message || !is_plausible(*message)) {
+    return DatagramFault::kMalformed;
+  }
+  std::vector<InputEntry>& entries = context_.gateway.scratch.inputs;
+  const bool takes_inputs = context_.is_primary() && !ending_ && !message->input_block.empty();
+  if (takes_inputs &&
+      !read_input_block(context_.gateway.game.schema->get_input_fields(),
+                        inputs_.get_next_sequence(), message->input_block, entries)) {
+    return DatagramFault::kMalformed;
+  }
+
+  has_spoken_ = true;
+  handshake_cipher_.reset();
+  receive_time_ = now;
+  if (takes_inputs) {
+    const Duration offset = get_tick_offset(context_.match.get_tick() + 1, context_.tick_rate);
+    inputs_.add_entries(entries, context_.start_time + offset - receive_time);
+  }
+  if (link_.accept(packet, *message, source, receive_time)) {
+    handle_progress(*message);
+  }
+  if (!context_.is_primary() && link_.get_address() == source) {
+    answer_on_standby(*message, now);
+  }
+  return DatagramFault::kNone;
+}
+
+// A standby can be behind its clients, so only a primary knows what they cannot have received.
+bool Session::is_plausible(const ClientMessage& message) const {
+  if (!message.input_block.empty() && context_.seats.is_spectator(player_)) {
+    return false;
+  }
+  return !context_.is_primary() || (message.next_event <= context_.event_log.get_next_sequence() &&
+                                    message.baseline_tick <= context_.match.get_tick());
+}
+
+void Session::handle_progress(const ClientMessage& message) {
+  has_client_closed_ = has_client_closed_ || message.is_closing;
+  is_client_stalled_ = message.is_stalled;
+  client_list_hash_ = message.replica_list_hash;
+  events_.acknowledge(message.next_event);
+  pacer_.set_baseline(message.baseline_tick);
+}
+
+void Session::answer_on_standby(const ClientMessage& message, TimePoint now) {
+  if (ending_) {
+    // While the client hears a primary, the primary ends the session.
+    if (message.is_stalled) {
+      send_ending_messages(now);
+    }
+  } else if (message.requests_reply) {
+    ServerMessage reply;
+    if (message.is_stalled && client_list_hash_ != context_.replica_list_hash) {
+      reply.replicas = context_.replicas;
+    }
+    link_.send_message(reply, now);
+  }
+}
+
+void Session::handle_join_request(JoinRequest request, TimePoint now) {
+  if (has_spoken_) {
+    return;
+  }
+  receive_time_ = now;
+  link_.set_address(request.address);
+  handshake_cipher_ = std::move(request.handshake_cipher);
+  if (context_.is_primary() && join_tick_ <= context_.replicated_tick) {
+    send_admission();
+  }
+}
+
+void Session::send_admission() {
+  const Seat& seat = context_.seats.get_seat(player_);
+  const WorldLayout& layout = context_.match.get_world().get_layout();
+  ConnectReply reply = context_.make_connect_reply();
+  reply.token_id = identity_.token_id;
+  reply.admission = {.player = player_,
+                     .is_spectator = context_.seats.is_spectator(player_),
+                     .tick_rate = context_.tick_rate,
+                     .player_capacity = context_.match.get_spec().player_capacity,
+                     .viewer_capacity = layout.viewer_capacity,
+                     .first_input = seat.first_input_sequence,
+                     .first_event = seat.first_event};
+  for (const TypeRange& range : layout.ranges) {
+    reply.admission->object_capacities.push_back(range.capacity);
+  }
+  WorkerIo& io = context_.gateway.io;
+  send_connect_reply(reply, *handshake_cipher_, io.get_entropy(), *link_.get_address(),
+                     io.get_client_sink());
+}
+
+void Session::start_leading(TimePoint now) {
+  link_.restart();
+  is_client_stalled_ = false;
+  if (ending_) {
+    return;
+  }
+  const Seat& seat = context_.seats.get_seat(player_);
+  const std::int64_t credit = get_input_offset(context_, player_) - initial_input_offset_;
+  inputs_ =
+      InputBuffer(seat.next_input_sequence, std::max<std::int64_t>(credit, 0), context_.tick_rate);
+  if (seat.state == SeatState::kConnected) {
+    receive_time_ = now;
+  }
+}
+
+void Session::assume_progress(std::optional<Tick> baseline, EventSequence next_event) {
+  pacer_.set_baseline(std::max(baseline, pacer_.get_baseline()));
+  events_.assume_acknowledged(next_event);
+}
+
+void Session::take_inputs(std::vector<FrameInput>& output) { inputs_.take_inputs(player_, output); }
+
+bool Session::can_send() const {
+  return link_.get_address() && !has_client_closed_ &&
+         (ending_ || context_.seats.get_seat(player_).state == SeatState::kConnected);
+}
+
+std::optional<SnapshotPlan> Session::plan_snapshot(const TickHistory& history, TimePoint now) {
+  if (!can_send()) {
+    return std::nullopt;
+  }
+  const std::optional<SnapshotPlan> plan = pacer_.plan_snapshot(context_, history, link_, now);
+  if (plan && !plan->baseline && pacer_.has_had_baseline()) {
+    ++context_.gateway.stats.empty_baseline_count;
+  }
+  return plan;
+}
+
+ServerMessage Session::make_message() const {
+  const auto lead_ms = std::clamp<std::int64_t>(inputs_.get_excess_lead() / 1ms, -127, 127);
+  return {.term = context_.term,
+          .tick = released_tick_,
+          .applied_input = static_cast<std::uint16_t>(released_input_),
+          .input_lead_ms = static_cast<std::int8_t>(lead_ms)};
+}
+
+void Session::send_update(const TickUpdate& update, TimePoint now) {
+  released_tick_ = update.tick;
+  released_input_ = update.applied_input;
+  const bool has_snapshot = update.plan && !link_.has_unsent_shards();
+  if (!can_send()) {
+    return;
+  }
+  if (handshake_cipher_ && has_snapshot) {
+    send_admission();
+  }
+  const bool must_send = has_snapshot || now - link_.get_send_time() >= kProbeInterval;
+  // A datagram costs the worker nearly as much as a snapshot, and a silent link may be full.
+  if (must_send || (context_.snapshot_rate_limit >= context_.tick_rate &&
+                    link_.get_estimator().get_silence(now) <= kBackoffSilence)) {
+    events_.start_repeat_round(get_event_end());
+  } else {
+    events_.start_first_round(get_event_end());
+  }
+  ServerMessage message = make_message();
+  message.event_block = send_event_blocks(must_send, now);
+  if (link_.has_unsent_shards()) {
+    link_.send_unsent_shards(now);
+  }
+  if (!must_send) {
+    return;
+  }
+  if (update.tick >= status_tick_ + context_.count_ticks(kLinkStatusInterval)) {
+    status_tick_ = update.tick;
+    message.link_status = link_.get_status();
+  }
+  if (client_list_hash_ != context_.replica_list_hash &&
+      update.tick >= list_tick_ + context_.count_ticks(kReplicaListInterval)) {
+    list_tick_ = update.tick;
+    message.replicas = context_.replicas;
+  }
+  if (has_snapshot) {
+    message.baseline_age = update.tick - update.plan->baseline.value_or(update.tick);
+    if (link_.send_snapshot(message, update.snapshot, update.plan->is_recovery, now)) {
+      ++context_.gateway.stats.snapshot_count;
+    } else {
+      end(DisconnectReason::kViewTooLarge, true, now);
+    }
+  } else {
+    link_.send_message(message, now);
+  }
+}
+
+void Session::send_new_events(TimePoint now) {
+  if (can_send() && link_.get_estimator().get_silence(now) <= kBackoffSilence) {
+    events_.start_first_round(get_event_end());
+    send_event_blocks(false, now);
+  }
+}
+
+EventSequence Session::get_event_end() const {
+  return ending_ ? std::min(ending_->event_end, context_.saved_event_end)
+                 : context_.saved_event_end;
+}
+
+Tick Session::measure_event_backlog() {
+  const Tick tick = context_.match.get_tick();
+  return tick - events_.find_oldest_tick(get_event_end()).value_or(tick);
+}
+
+ByteSpan Session::send_event_blocks(bool keeps_small_block, TimePoint now) {
+  Bytes& block = context_.gateway.scratch.event_block;
+  for (std::size_t count = 1; !events_.is_round_finished(); ++count) {
+    events_.write_block(kMaxEventBlockBytes, block);
+    if (keeps_small_block && events_.is_round_finished() && block.size() <= kMaxInlineEventBytes) {
+      return block;
+    }
+    ServerMessage message = make_message();
+    message.event_block = block;
+    link_.send_message(message, now);
+
+    const double budget_bytes =
+        link_.get_budget().get_rate() * kEventBudgetShare / context_.tick_rate;
+    if (count == kMaxEventDatagramCount ||
+        (static_cast<double>(count) + 0.5) * kMaxDatagramBytes > budget_bytes ||
+        link_.get_estimator().get_silence(now) > kBackoffSilence ||
+        measure_event_backlog() > context_.count_ticks(kStuckBacklogAge)) {
+      break;
+    }
+  }
+  return {};
+}
+
+void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
+  if (ending_) {
+    return;
+  }
+  const Seat& seat = context_.seats.get_seat(player_);
+  Ending ending{reason, released_tick_, released_input_, context_.saved_event_end, now};
+  if (!is_abandoned) {
+    ending.tick = context_.match.get_tick();
+    ending.event_end = context_.event_log.get_next_sequence();
+    if (seat.session == identity_) {
+      ending.applied_input = seat.next_input_sequence - 1;
+    } else {
+      // The seat has a new holder, whose events and inputs are not this client's.
+      ending.event_end = seat.first_event;
+    }
+  }
+  if (reason == DisconnectReason::kTooFarBehind) {
+    ending.event_end = 0;
+  }
+  ending_ = ending;
+}
+
+void Session::send_ending(TimePoint now) {
+  if (context_.is_primary() && now - link_.get_send_time() >= kEndingInterval) {
+    send_ending_messages(now);
+  }
+}
+
+void Session::send_ending_messages(TimePoint now) {
+  if (!can_send() || ending_->tick > context_.replicated_tick) {
+    return;
+  }
+  released_tick_ = ending_->tick;
+  released_input_ = ending_->applied_input;
+  if (events_.find_oldest_tick(ending_->event_end)) {
+    events_.start_repeat_round(get_event_end());
+    send_event_blocks(false, now);
+    return;
+  }
+  ServerMessage message = make_message();
+  message.disconnect_reason = ending_->reason;
+  link_.send_message(message, now);
+}
+
+bool Session::is_finished(TimePoint now) const {
+  return ending_ && (has_client_closed_ || !link_.get_address() ||
+                     now - std::min(ending_->time, receive_time_) >= kSessionTimeout);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,107 @@
+// One client on one replica.
+#pragma once
+
+#include "node/sessions/event_sender.h"
+#include "node/sessions/input_buffer.h"
+#include "node/sessions/snapshot_pacer.h"
+
+namespace tickwire {
+
+// One client's share of a replicated tick.
+struct TickUpdate {
+  Tick tick = 0;
+  InputSequence applied_input = 0;
+  std::optional<SnapshotPlan> plan;  // Nullopt if the client gets no snapshot of this tick.
+  ByteSpan snapshot;
+};
+
+class Session {
+ public:
+  // Starts the session that the seat of `player` names, and registers it with the gateway.
+  Session(SessionContext& context, PlayerIndex player, TimePoint now);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  DatagramFault handle_datagram(const Address& source, std::span<std::byte> datagram,
+                                TimePoint receive_time, TimePoint now);
+  // Takes the first or a repeated connect request of this session.
+  void handle_join_request(JoinRequest request, TimePoint now);
+
+  // Call when the replica becomes the primary.
+  void start_leading(TimePoint now);
+  void assume_progress(std::optional<Tick> baseline, EventSequence next_event);
+
+  // The next five are for the primary, and a session that has not ended.
+  void take_inputs(std::vector<FrameInput>& output);
+  std::optional<SnapshotPlan> plan_snapshot(const TickHistory& history, TimePoint now);
+  void allow_repeated_snapshot() { pacer_.forget_sent_tick(); }
+  void send_update(const TickUpdate& update, TimePoint now);
+  void send_new_events(TimePoint now);
+
+  // Ends the session with the match's current tick. The client is told once that tick is replicated
+  // and it has all its events up to there, or just the saved ones if the tick `is_abandoned`.
+  void end(DisconnectReason reason, bool is_abandoned, TimePoint now);
+  // Repeats the remaining events or the disconnect, if that is due.
+  void send_ending(TimePoint now);
+  // True if an ended session can be deleted.
+  [[nodiscard]] bool is_finished(TimePoint now) const;
+
+  [[nodiscard]] const SessionIdentity& get_identity() const { return identity_; }
+  [[nodiscard]] Tick get_join_tick() const { return join_tick_; }
+  [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
+  [[nodiscard]] bool has_spoken() const { return has_spoken_; }
+  [[nodiscard]] bool has_ended() const { return ending_.has_value(); }
+  [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
+  [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }
+  [[nodiscard]] std::optional<Tick> get_baseline() const { return pacer_.get_baseline(); }
+  [[nodiscard]] EventSequence get_acknowledged_event() const { return events_.get_acknowledged(); }
+  // Returns how many ticks old the oldest unacknowledged saved event is, or 0.
+  Tick measure_event_backlog();
+
+ private:
+  struct Ending {
+    DisconnectReason reason = DisconnectReason::kNone;
+    Tick tick = 0;
+    InputSequence applied_input = 0;
+    EventSequence event_end = 0;
+    TimePoint time;
+  };
+
+  [[nodiscard]] bool is_plausible(const ClientMessage& message) const;
+  void handle_progress(const ClientMessage& message);
+  void answer_on_standby(const ClientMessage& message, TimePoint now);
+  void send_admission();
+  [[nodiscard]] bool can_send() const;
+  [[nodiscard]] ServerMessage make_message() const;
+  [[nodiscard]] EventSequence get_event_end() const;
+  // Sends the blocks of the current round. If `keeps_small_block`, a last small one is returned for
+  // the caller to send.
+  ByteSpan send_event_blocks(bool keeps_small_block, TimePoint now);
+  void send_ending_messages(TimePoint now);
+
+  SessionContext& context_;
+  PlayerIndex player_;
+  bool has_spoken_ = false;  // A datagram under the session's keys has arrived.
+  bool has_client_closed_ = false;
+  bool is_client_stalled_ = false;
+  std::uint16_t client_list_hash_ = 0;
+  TimePoint receive_time_;
+  Tick join_tick_;
+  Tick released_tick_ = 0;
+  InputSequence released_input_;
+  Tick status_tick_ = 0;  // Of the last LinkStatus.
+  Tick list_tick_ = 0;    // Of the last replica list.
+  // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
+  // number of ticks that had no input.
+  std::int64_t initial_input_offset_;
+  InputBuffer inputs_;
+  EventSender events_;
+  SnapshotPacer pacer_;
+  std::optional<Ending> ending_;
+  std::optional<Aead> handshake_cipher_;  // Until the client has spoken.
+  SessionIdentity identity_;
+  ClientLink link_;
+};
+
+}  // namespace tickwire

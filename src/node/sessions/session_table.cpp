@@ -1,0 +1,289 @@
+#include "node/sessions/session_table.h"
+
+#include <algorithm>
+
+#include "node/sessions/match_sessions.h"
+
+namespace tickwire {
+namespace {
+
+using Kind = SeatChange::Kind;
+
+constexpr Duration kMaxEventBacklogAge = 30s;
+constexpr std::size_t kMaxEndedSessionCount = 2 * (kMaxPlayerCount + kMaxSpectatorCount);
+
+DisconnectReason get_end_reason(const Seat& seat) {
+  if (seat.state != SeatState::kFree) {
+    return DisconnectReason::kReplaced;
+  }
+  switch (seat.leave_reason) {
+    case LeaveReason::kQuit:
+      return DisconnectReason::kClosedByClient;
+    case LeaveReason::kTimedOut:
+      return DisconnectReason::kTimedOut;
+    case LeaveReason::kCrashedGame:
+      return DisconnectReason::kCrashedGame;
+    case LeaveReason::kKicked:
+      break;
+  }
+  return DisconnectReason::kKicked;
+}
+
+bool has_seat_change(const Frame& frame, PlayerIndex player) {
+  return std::ranges::find(frame.seat_changes, player, &SeatChange::player) !=
+         frame.seat_changes.end();
+}
+
+// Returns a seat of the given role that is free and that `frame` does not change.
+std::optional<PlayerIndex> find_free_seat(const SeatTable& seats, const Frame& frame,
+                                          bool is_spectator) {
+  for (std::size_t index = 0; index < seats.get_seats().size(); ++index) {
+    const auto player = static_cast<PlayerIndex>(index);
+    if (seats.is_spectator(player) == is_spectator && !seats.is_occupied(player) &&
+        !has_seat_change(frame, player)) {
+      return player;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+SessionTable::SessionTable(SessionContext& context, TimePoint now)
+    : context_(context), join_ticks_(context.seats.get_seats().size()) {
+  context_.gateway.matches.emplace(context_.match.get_spec().match_id, this);
+  create_sessions(now);
+}
+
+SessionTable::~SessionTable() {
+  std::erase_if(context_.gateway.matches, [&](const auto& entry) { return entry.second == this; });
+}
+
+void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
+  const std::optional<PlayerIndex> seat = context_.seats.find_player(request.claims.player_id);
+  Session* const session = seat && *seat < sessions_.size() ? sessions_[*seat].get() : nullptr;
+  const bool is_repeat = session != nullptr && session->get_identity() == request.identity;
+  if (!context_.is_primary()) {
+    // The primary decides. A standby only says where the replicas are.
+    send_reply(request, closed_reason_);
+  }
+  if (is_repeat) {
+    session->handle_join_request(std::move(request), now);
+    return;
+  }
+  // A second token of a player whose join is pending waits for its next repeat.
+  if (!context_.is_primary() || std::ranges::any_of(pending_joins_, [&](const PendingJoin& join) {
+        return join.request.claims.player_id == request.claims.player_id;
+      })) {
+    return;
+  }
+  GatewayState::Refusal& refusal = context_.gateway.locate_refusal(request.identity);
+  if (refusal.token_id != request.identity.token_id || refusal.nonce != request.identity.nonce) {
+    DisconnectReason reason = check_token(request);
+    if (reason == DisconnectReason::kNone) {
+      reason = check_seat(request);
+    }
+    if (reason == DisconnectReason::kNone) {
+      pending_joins_.push_back({std::move(request), seat.has_value()});
+      return;
+    }
+    refusal = {request.identity.nonce, request.identity.token_id, reason};
+    context_.gateway.io.report_event({NodeEventKind::kJoinRefused, now, request.claims.match_id,
+                                      context_.term, context_.match.get_tick(),
+                                      std::string(to_string(reason))});
+  }
+  send_reply(request, refusal.reason);
+}
+
+DisconnectReason SessionTable::check_token(const JoinRequest& request) const {
+  const GatewayState& gateway = context_.gateway;
+  if (request.client_schema_hash != gateway.schema_hash ||
+      request.claims.schema_hash != gateway.schema_hash) {
+    return DisconnectReason::kSchemaMismatch;
+  }
+  if (request.claims.build != gateway.game.build ||
+      (request.client_build_hash != 0 &&
+       request.client_build_hash != hash_build(gateway.game.build))) {
+    return DisconnectReason::kBuildMismatch;
+  }
+  switch (check_token_times(request.claims, gateway.io.get_wall_time())) {
+    case TokenTimeliness::kExpired:
+      return DisconnectReason::kTokenExpired;
+    case TokenTimeliness::kIssuedInFuture:
+      return DisconnectReason::kTokenIssuedInFuture;
+    case TokenTimeliness::kValid:
+      break;
+  }
+  return context_.seats.is_token_used(request.identity.token_id)
+             ? DisconnectReason::kTokenAlreadyUsed
+             : DisconnectReason::kNone;
+}
+
+DisconnectReason SessionTable::check_seat(const JoinRequest& request) const {
+  if (closed_reason_ != DisconnectReason::kNone) {
+    return closed_reason_;
+  }
+  const SeatTable& seats = context_.seats;
+  const bool is_spectator = request.claims.is_spectator;
+  if (const std::optional<PlayerIndex> seat = seats.find_player(request.claims.player_id)) {
+    return seats.is_spectator(*seat) == is_spectator ? DisconnectReason::kNone
+                                                     : DisconnectReason::kRoleMismatch;
+  }
+  const auto reserved_count = std::ranges::count_if(pending_joins_, [&](const PendingJoin& join) {
+    return !join.is_rejoin && join.request.claims.is_spectator == is_spectator;
+  });
+  const MatchSpec& spec = context_.match.get_spec();
+  const std::size_t free_count = is_spectator ? spec.spectator_capacity - seats.count_spectators()
+                                              : spec.player_capacity - seats.count_players();
+  if (static_cast<std::size_t>(reserved_count) >= free_count) {
+    return DisconnectReason::kMatchFull;
+  }
+  const JoinFilter& filter = context_.gateway.join_filter;
+  return filter ? filter(is_spectator) : DisconnectReason::kNone;
+}
+
+void SessionTable::send_reply(JoinRequest& request, DisconnectReason refusal) {
+  ConnectReply reply = context_.make_connect_reply();
+  reply.refusal = refusal;
+  WorkerIo& io = context_.gateway.io;
+  send_connect_reply(reply, request.handshake_cipher, io.get_entropy(), request.address,
+                     io.get_client_sink());
+}
+
+void SessionTable::fill_frame(Frame& frame, TimePoint now) {
+  add_joins(frame);
+  for (std::size_t index = 0; index < sessions_.size(); ++index) {
+    const auto player = static_cast<PlayerIndex>(index);
+    if (!context_.seats.is_occupied(player) || has_seat_change(frame, player)) {
+      continue;
+    }
+    if (std::optional<SeatChange> change = plan_seat_change(player, now)) {
+      change->player = player;
+      frame.seat_changes.push_back(std::move(*change));
+    } else if (sessions_[player] &&
+               context_.seats.get_seat(player).state == SeatState::kConnected) {
+      sessions_[player]->take_inputs(frame.inputs);
+    }
+  }
+}
+
+// A join that finds its seat changed in the meantime is dropped, and its next repeat is judged
+// anew.
+void SessionTable::add_joins(Frame& frame) {
+  for (const auto& [request, is_rejoin] : pending_joins_) {
+    const std::optional<PlayerIndex> player =
+        is_rejoin ? context_.seats.find_player(request.claims.player_id)
+                  : find_free_seat(context_.seats, frame, request.claims.is_spectator);
+    if (!player || has_seat_change(frame, *player)) {
+      continue;
+    }
+    SeatChange& change = frame.seat_changes.emplace_back(
+        SeatChange{.kind = is_rejoin ? Kind::kRejoin : Kind::kJoin,
+                   .player = *player,
+                   .session = request.identity,
+                   .wall_time = context_.gateway.io.get_wall_time()});
+    if (!is_rejoin) {
+      change.player_id = request.claims.player_id;
+      change.player_data = request.claims.player_data;
+    }
+  }
+}
+
+std::optional<SeatChange> SessionTable::plan_seat_change(PlayerIndex player, TimePoint now) {
+  const Seat& seat = context_.seats.get_seat(player);
+  Session* const session = sessions_[player].get();
+  if (session != nullptr && session->has_client_closed()) {
+    return SeatChange{.kind = Kind::kLeave, .leave_reason = LeaveReason::kQuit};
+  }
+  const bool is_alive = session != nullptr && !session->has_ended() &&
+                        now - session->get_receive_time() < kSessionTimeout;
+  if (seat.state == SeatState::kDisconnected) {
+    if (is_alive && session->has_spoken()) {
+      return SeatChange{.kind = Kind::kReconnect};
+    }
+    if (context_.match.get_tick() - seat.state_tick >= context_.count_ticks(kSeatGracePeriod)) {
+      return SeatChange{.kind = Kind::kLeave, .leave_reason = LeaveReason::kTimedOut};
+    }
+    return std::nullopt;
+  }
+  if (is_alive && session->measure_event_backlog() > context_.count_ticks(kMaxEventBacklogAge)) {
+    session->end(DisconnectReason::kTooFarBehind, true, now);
+  }
+  if (session != nullptr && session->has_ended()) {
+    retire_session(player);
+  } else if (is_alive) {
+    return std::nullopt;
+  }
+  return SeatChange{.kind = Kind::kDisconnect};
+}
+
+void SessionTable::follow_seats(TimePoint now) {
+  if (context_.seats.get_change_count() != seat_change_count_) {
+    create_sessions(now);
+  }
+  for (PendingJoin& join : pending_joins_) {
+    const auto player = context_.seats.find_player(join.request.claims.player_id);
+    if (player && sessions_[*player] &&
+        sessions_[*player]->get_identity() == join.request.identity) {
+      sessions_[*player]->handle_join_request(std::move(join.request), now);
+    }
+  }
+  pending_joins_.clear();
+}
+
+void SessionTable::create_sessions(TimePoint now) {
+  seat_change_count_ = context_.seats.get_change_count();
+  for (std::size_t index = 0; index < join_ticks_.size(); ++index) {
+    const auto player = static_cast<PlayerIndex>(index);
+    const Seat& seat = context_.seats.get_seat(player);
+    const bool is_occupied = seat.state != SeatState::kFree;
+    if (is_occupied && join_ticks_[player] == seat.session_tick) {
+      continue;
+    }
+    if (player < sessions_.size() && sessions_[player]) {
+      sessions_[player]->end(get_end_reason(seat), false, now);
+      retire_session(player);
+    }
+    if (is_occupied) {
+      sessions_.resize(std::max(sessions_.size(), index + 1));
+      sessions_[player] = std::make_unique<Session>(context_, player, now);
+      join_ticks_[player] = seat.session_tick;
+    }
+  }
+}
+
+void SessionTable::retire_session(PlayerIndex player) {
+  if (ended_sessions_.size() == kMaxEndedSessionCount) {
+    ended_sessions_.erase(ended_sessions_.begin());
+  }
+  ended_sessions_.push_back(std::move(sessions_[player]));
+}
+
+void SessionTable::start_leading(TimePoint now) {
+  pending_joins_.clear();
+  for (const auto* list : {&sessions_, &ended_sessions_}) {
+    for (const std::unique_ptr<Session>& session : *list) {
+      if (session) {
+        session->start_leading(now);
+      }
+    }
+  }
+}
+
+void SessionTable::end_sessions(DisconnectReason reason, bool is_abandoned, TimePoint now) {
+  for (std::size_t player = 0; player < sessions_.size(); ++player) {
+    if (sessions_[player]) {
+      sessions_[player]->end(reason, is_abandoned, now);
+      retire_session(static_cast<PlayerIndex>(player));
+    }
+  }
+}
+
+void SessionTable::serve_ended_sessions(TimePoint now) {
+  std::erase_if(ended_sessions_, [&](const auto& session) { return session->is_finished(now); });
+  for (const std::unique_ptr<Session>& session : ended_sessions_) {
+    session->send_ending(now);
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,62 @@
+// Keeps the sessions of one replica in step with the match's seats, and on a primary proposes the
+// seat changes: joins, rejoins, disconnects, reconnects and leaves.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "node/sessions/session.h"
+
+namespace tickwire {
+
+class SessionTable {
+ public:
+  // Registers with the gateway of `context`, which must outlive the table.
+  SessionTable(SessionContext& context, TimePoint now);
+  SessionTable(const SessionTable&) = delete;
+  SessionTable& operator=(const SessionTable&) = delete;
+  ~SessionTable();
+
+  void handle_join_request(JoinRequest request, TimePoint now);
+  // See MatchSessions.
+  void fill_frame(Frame& frame, TimePoint now);
+  // Call after every tick.
+  void follow_seats(TimePoint now);
+  void start_leading(TimePoint now);
+
+  // Refuses further joins with `reason`.
+  void refuse_joins(DisconnectReason reason) { closed_reason_ = reason; }
+  // Ends every session that has a seat.
+  void end_sessions(DisconnectReason reason, bool is_abandoned, TimePoint now);
+  // Lets the ended sessions tell their clients, and deletes those that are finished.
+  void serve_ended_sessions(TimePoint now);
+
+  // By PlayerIndex, up to the last seat that has had a session. Null where there is none.
+  [[nodiscard]] std::span<const std::unique_ptr<Session>> get_sessions() const { return sessions_; }
+  [[nodiscard]] bool has_ended_sessions() const { return !ended_sessions_.empty(); }
+
+ private:
+  struct PendingJoin {
+    JoinRequest request;
+    bool is_rejoin = false;
+  };
+
+  void create_sessions(TimePoint now);
+  [[nodiscard]] DisconnectReason check_token(const JoinRequest& request) const;
+  [[nodiscard]] DisconnectReason check_seat(const JoinRequest& request) const;
+  void send_reply(JoinRequest& request, DisconnectReason refusal);
+  void add_joins(Frame& frame);
+  [[nodiscard]] std::optional<SeatChange> plan_seat_change(PlayerIndex player, TimePoint now);
+  void retire_session(PlayerIndex player);
+
+  SessionContext& context_;
+  std::vector<std::unique_ptr<Session>> sessions_;
+  std::vector<std::unique_ptr<Session>> ended_sessions_;
+  std::vector<PendingJoin> pending_joins_;  // Until the next tick.
+  // By PlayerIndex: the join tick of the seat's last session. None is ever created twice.
+  std::vector<std::optional<Tick>> join_ticks_;
+  std::uint64_t seat_change_count_ = 0;
+  DisconnectReason closed_reason_ = DisconnectReason::kNone;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,82 @@
+#include "node/sessions/update_queue.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// When replication stalls for longer, each new tick replaces the newest that is waiting.
+constexpr std::size_t kMaxBatchCount = 12;
+
+}  // namespace
+
+UpdateQueue::UpdateQueue(const SessionContext& context, const SessionTable& table,
+                         TickHistory& history)
+    : context_(context), table_(table), history_(history), encoder_(history) {}
+
+std::size_t UpdateQueue::encode_tick(TimePoint now) {
+  batch_count_ = std::min(batch_count_ + 1, kMaxBatchCount);
+  batches_.resize(std::max(batches_.size(), batch_count_));
+  Batch& batch = batches_[batch_count_ - 1];
+  const auto sessions = table_.get_sessions();
+  batch.tick = context_.match.get_tick();
+  batch.entries.assign(sessions.size(), {});
+  batch.payloads.clear();
+  std::size_t snapshot_count = 0;
+  for (std::size_t index = 0; index < sessions.size(); ++index) {
+    if (!sessions[index]) {
+      continue;
+    }
+    const auto player = static_cast<PlayerIndex>(index);
+    Entry& entry = batch.entries[player];
+    entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
+    entry.plan = sessions[player]->plan_snapshot(history_, now);
+    if (entry.plan) {
+      entry.offset = batch.payloads.size();
+      encoder_.encode(player, entry.plan->baseline, batch.payloads);
+      entry.size = batch.payloads.size() - entry.offset;
+      ++snapshot_count;
+    }
+  }
+  return snapshot_count;
+}
+
+std::optional<TickUpdate> UpdateQueue::select_update(std::size_t player, Tick join_tick,
+                                                     std::size_t batch_count) const {
+  std::optional<TickUpdate> update;
+  for (const Batch& batch : std::span(batches_).first(batch_count)) {
+    if (batch.tick < join_tick) {
+      continue;
+    }
+    const Entry& entry = batch.entries[player];
+    if (entry.plan || !update || !update->plan) {
+      update = {batch.tick, entry.applied_input, entry.plan,
+                std::span(batch.payloads).subspan(entry.offset, entry.size)};
+    }
+  }
+  return update;
+}
+
+bool UpdateQueue::release_ticks(TimePoint now) {
+  std::size_t count = 0;
+  while (count < batch_count_ && batches_[count].tick <= context_.replicated_tick) {
+    ++count;
+  }
+  if (count == 0) {
+    return false;
+  }
+  const auto sessions = table_.get_sessions();
+  for (std::size_t player = 0; player < sessions.size(); ++player) {
+    if (Session* const session = sessions[player].get()) {
+      if (const auto update = select_update(player, session->get_join_tick(), count)) {
+        session->send_update(*update, now);
+      }
+    }
+  }
+  const auto waiting = std::span(batches_).first(batch_count_);
+  std::ranges::rotate(waiting, waiting.begin() + static_cast<std::ptrdiff_t>(count));
+  batch_count_ -= count;
+  return true;
+}
+
+}  // namespace tickwire

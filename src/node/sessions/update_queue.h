@@ -1,0 +1,47 @@
+// Holds the encoded snapshots and the input acknowledgements of ticks that are not yet replicated.
+#pragma once
+
+#include "node/sessions/session_table.h"
+#include "snapshot/encoder.h"
+
+namespace tickwire {
+
+class UpdateQueue {
+ public:
+  // All arguments must outlive the queue.
+  UpdateQueue(const SessionContext& context, const SessionTable& table, TickHistory& history);
+
+  // Queues the match's current tick, and returns the number of snapshots that it encoded.
+  std::size_t encode_tick(TimePoint now);
+  // Sends each client its newest replicated update. Returns false if no tick was waiting.
+  bool release_ticks(TimePoint now);
+  void clear() { batch_count_ = 0; }
+
+ private:
+  struct Entry {
+    InputSequence applied_input = 0;
+    std::optional<SnapshotPlan> plan;
+    std::size_t offset = 0;  // In Batch::payloads.
+    std::size_t size = 0;
+  };
+  struct Batch {
+    Tick tick = 0;
+    std::vector<Entry> entries;  // By PlayerIndex.
+    Bytes payloads;
+  };
+
+  // Returns the update of `player` from the newest of the first `batch_count` batches that has a
+  // snapshot for it, and otherwise from the newest. Nullopt if all precede its session.
+  [[nodiscard]] std::optional<TickUpdate> select_update(std::size_t player, Tick join_tick,
+                                                        std::size_t batch_count) const;
+
+  const SessionContext& context_;
+  const SessionTable& table_;
+  const TickHistory& history_;
+  SnapshotEncoder encoder_;
+  // The first `batch_count_` are waiting, oldest first. The others keep their capacity.
+  std::vector<Batch> batches_;
+  std::size_t batch_count_ = 0;
+};
+
+}  // namespace tickwire
