@@ -38,6 +38,12 @@ Status validate_fields(const ListMatchesRequest& request) {
   return validate_range("limit", request.limit, 1, kMaxPageSize);
 }
 
+Status validate_fields(const ListWorkersRequest& request) {
+  TICKWIRE_RETURN_IF_ERROR(
+      validate_range("the size of the cursor", request.cursor.size(), 0, kMaxIdentifierBytes));
+  return validate_range("limit", request.limit, 1, kMaxPageSize);
+}
+
 Status validate_fields(const SendCommandRequest& request) {
   return validate_range("the size of command in bytes", request.command.size(), 0,
                         kMaxBackendCommandBytes);
@@ -60,7 +66,8 @@ Status validate_fields(const auto& /*request*/) { return {}; }
 }  // namespace
 
 Status validate_control_request(const ControlRequest& request) {
-  if (!std::holds_alternative<ListMatchesRequest>(request)) {
+  if (!std::holds_alternative<ListMatchesRequest>(request) &&
+      !std::holds_alternative<ListWorkersRequest>(request)) {
     TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", get_match_id(request)));
   }
   return std::visit([](const auto& fields) { return validate_fields(fields); }, request);
@@ -71,6 +78,7 @@ const std::string& get_match_id(const ControlRequest& request) {
   return *std::visit(
       Overloaded{[](const CreateMatchRequest& create) { return &create.spec.match_id; },
                  [](const ListMatchesRequest&) { return &no_match_id; },
+                 [](const ListWorkersRequest&) { return &no_match_id; },
                  [](const auto& other) { return &other.match_id; }},
       request);
 }

@@ -10,6 +10,7 @@
 #include "common/serialization.h"
 #include "common/time.h"
 #include "match/match_spec.h"
+#include "node/worker_stats.h"
 #include "replication/match_config.h"
 #include "tickwire/event.h"
 
@@ -82,10 +83,17 @@ struct AcknowledgeResultRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
+// Returns WorkerPage.
+struct ListWorkersRequest {
+  std::string cursor;  // WorkerPage::next_cursor, or empty for the first page.
+  std::size_t limit = 100;
+  TICKWIRE_FIELDS(cursor, limit)
+};
+
 using ControlRequest =
     std::variant<CreateMatchRequest, IssueTokenRequest, GetMatchRequest, ListMatchesRequest,
                  SendCommandRequest, KickPlayerRequest, EndMatchRequest, ReadEventsRequest,
-                 GetResultRequest, AcknowledgeResultRequest>;
+                 GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest>;
 
 // What the configuration store knows of a match.
 struct MatchSummary {
@@ -157,11 +165,31 @@ struct MatchResult {
   TICKWIRE_FIELDS(phase, end_reason, result, last_tick)
 };
 
+// What a worker says about itself.
+struct WorkerHealth {
+  bool is_ready = false;
+  WorkerStats stats;
+  TICKWIRE_FIELDS(is_ready, stats)
+};
+
+struct WorkerStatus {
+  WorkerEndpoint endpoint;
+  std::string build;
+  std::optional<WorkerHealth> health;  // Absent if the worker did not answer.
+  TICKWIRE_FIELDS(endpoint, build, health)
+};
+
+struct WorkerPage {
+  std::vector<WorkerStatus> workers;
+  std::string next_cursor;  // Empty after the last page.
+  TICKWIRE_FIELDS(workers, next_cursor)
+};
+
 // kResourceExhausted means overload, and kUnavailable that the outcome is unknown; retry both.
 struct ControlResponse {
   Status status;
   std::variant<std::monostate, MatchStatus, MatchPage, IssuedToken, AppliedTick, EventPage,
-               MatchResult>
+               MatchResult, WorkerPage>
       body;
   TICKWIRE_FIELDS(status, body)
 };
@@ -169,7 +197,7 @@ struct ControlResponse {
 // Checks the limits that do not depend on the game or on the state of the match.
 Status validate_control_request(const ControlRequest& request);
 
-// Returns the empty string for a ListMatchesRequest.
+// Returns the empty string for a request that concerns no single match.
 [[nodiscard]] const std::string& get_match_id(const ControlRequest& request);
 [[nodiscard]] MatchSummary summarize_match(std::string match_id, const MatchConfig& config);
 // Returns the primary and then the standbys.

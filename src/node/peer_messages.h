@@ -30,6 +30,7 @@ enum class RpcMethod : std::uint8_t {
   kServeRequest,
   kFindReplica,
   kProbeMembers,
+  kGetHealth,
 };
 
 struct RpcRequestMessage {

@@ -1,5 +1,6 @@
 #include "node/worker.h"
 
+#include "node/control/listing.h"
 #include "node/control/primary_service.h"
 #include "node/control/request_router.h"
 
@@ -110,7 +111,12 @@ class Worker::Implementation final : private PeerReceiver {
 };
 
 Worker::Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
-    : implementation_(std::make_unique<Implementation>(std::move(options), game, io, now)) {}
+    : implementation_(std::make_unique<Implementation>(std::move(options), game, io, now)) {
+  implementation_->context.rpc.serve<GetHealthRequest>(
+      [this](const GetHealthRequest&, const Callback<WorkerHealth>& respond) {
+        respond({is_ready(), get_stats()});
+      });
+}
 
 Worker::~Worker() = default;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/control/listing.h"
+
 namespace tickwire {
 namespace {
 
@@ -38,13 +40,6 @@ MemberState to_member_state(const Result<bool>& is_found) {
 }
 
 }  // namespace
-
-StoreRequest make_match_list_request(std::string_view after_match_id, std::size_t limit) {
-  return {.kind = StoreRequest::Kind::kList,
-          .key = get_match_key(after_match_id) + '\0',
-          .range_end = std::string(kMatchKeyRangeEnd),
-          .limit = limit};
-}
 
 MatchSweeper::MatchSweeper(WorkerContext& context, WorkerDirectory& directory,
                            const MatchTable& matches)

@@ -9,10 +9,6 @@
 
 namespace tickwire {
 
-// Returns the request for up to `limit` match records after `after_match_id`, which may be empty.
-[[nodiscard]] StoreRequest make_match_list_request(std::string_view after_match_id,
-                                                   std::size_t limit);
-
 // From best to worst for the match.
 enum class MemberState : std::uint8_t {
   kAlive,

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "node/control/listing.h"
 #include "node/control/placement.h"
 #include "node/control/primary_service.h"
 
@@ -72,8 +73,17 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
   const std::string& match_id = get_match_id(operation->request);
   const StoredConfig* const cached = configs_.find_config(match_id);
   const bool is_first_attempt = operation->attempt_count++ == 0;
-  if (std::holds_alternative<ListMatchesRequest>(operation->request)) {
-    list_matches(operation);
+  const auto finish_listing = [this, operation](ControlResponse response) {
+    if (response.status.get_code() == StatusCode::kUnavailable) {
+      retry(operation, response.status);
+    } else {
+      finish(operation, std::move(response));
+    }
+  };
+  if (const auto* const matches = std::get_if<ListMatchesRequest>(&operation->request)) {
+    list_matches(context_, *matches, finish_listing);
+  } else if (const auto* const workers = std::get_if<ListWorkersRequest>(&operation->request)) {
+    list_workers(context_, *workers, finish_listing);
   } else if (std::holds_alternative<CreateMatchRequest>(operation->request)) {
     configs_.read_config(match_id, [this, operation](const Result<StoredConfig>& existing) {
       create_match(operation, existing);
@@ -98,31 +108,6 @@ void RequestRouter::finish(const OperationPointer& operation, ControlResponse re
     --operation_count_;
     context_.io.complete_control_request(operation->request_id, std::move(response));
   }
-}
-
-void RequestRouter::list_matches(const OperationPointer& operation) {
-  const auto& request = std::get<ListMatchesRequest>(operation->request);
-  context_.store.submit(
-      make_match_list_request(request.after_match_id, request.limit + 1),
-      [this, operation, limit = request.limit](const StoreResponse& response, TimePoint) {
-        if (!response.is_answered) {
-          retry(operation, {StatusCode::kUnavailable, "the configuration store did not answer"});
-          return;
-        }
-        MatchPage page{.has_more = response.entries.size() > limit};
-        for (const StoreEntry& entry :
-             std::span(response.entries).first(std::min(limit, response.entries.size()))) {
-          const Result<MatchConfig> config = parse_match_config(entry.value);
-          if (!config.is_ok()) {
-            finish(operation, {make_error(StatusCode::kDataLoss, R"(record "{}": {})", entry.key,
-                                          config.get_status().get_message())});
-            return;
-          }
-          page.matches.push_back(
-              summarize_match(entry.key.substr(kMatchKeyPrefix.size()), *config));
-        }
-        finish(operation, {.body = std::move(page)});
-      });
 }
 
 void RequestRouter::create_match(const OperationPointer& operation,

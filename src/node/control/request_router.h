@@ -25,7 +25,6 @@ class RequestRouter {
   void retry(const OperationPointer& operation, const Status& error);
   void finish(const OperationPointer& operation, ControlResponse response);
 
-  void list_matches(const OperationPointer& operation);
   void create_match(const OperationPointer& operation, const Result<StoredConfig>& existing);
   void place_primary(const OperationPointer& operation);
   void route_request(const OperationPointer& operation, const Result<StoredConfig>& stored);

@@ -21,15 +21,15 @@ std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(),
 
 // Within a build, keys are ordered by a hash, so a range from a random position is a random sample.
 std::string make_key(std::string_view build, std::uint64_t position) {
-  return fmt::format("{}{:016x}/{:016x}", kWorkerKeyPrefix, hash_text(build), position);
+  return fmt::format("{}{:016x}-{:016x}", kWorkerKeyPrefix, hash_text(build), position);
 }
 
 std::uint64_t get_position(const std::string& key) {
-  return std::strtoull(key.substr(key.rfind('/') + 1).c_str(), nullptr, 16);
+  return std::strtoull(key.substr(key.rfind('-') + 1).c_str(), nullptr, 16);
 }
 
 std::string make_end_key(std::string_view build) {
-  return fmt::format("{}{:016x}0", kWorkerKeyPrefix, hash_text(build));
+  return fmt::format("{}{:016x}.", kWorkerKeyPrefix, hash_text(build));
 }
 
 }  // namespace

@@ -1,0 +1,23 @@
+// Pages through the matches and the workers of the cluster.
+#pragma once
+
+#include "node/worker_context.h"
+
+namespace tickwire {
+
+struct GetHealthRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kGetHealth;
+  using Response = WorkerHealth;
+};
+
+// Returns the request for up to `limit` match records after `after_match_id`, which may be empty.
+[[nodiscard]] StoreRequest make_match_list_request(std::string_view after_match_id,
+                                                   std::size_t limit);
+
+// Each makes one attempt and calls `callback` once, after returning.
+void list_matches(WorkerContext& context, const ListMatchesRequest& request,
+                  const Callback<ControlResponse>& callback);
+void list_workers(WorkerContext& context, const ListWorkersRequest& request,
+                  const Callback<ControlResponse>& callback);
+
+}  // namespace tickwire

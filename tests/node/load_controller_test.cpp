@@ -1,0 +1,108 @@
+#include "node/load_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+Demand make_matches(int match_count) {
+  Demand demand;
+  for (int index = 0; index < match_count; ++index) {
+    demand.add_replica(60, 64);
+  }
+  return demand;
+}
+
+// A worker on which a match costs 3.0% of the time at 20 snapshots/s and 5.6% at 60.
+class LoadControllerTest : public testing::Test {
+ protected:
+  static constexpr double kTickSeconds = 200e-6;
+  static constexpr double kSnapshotSeconds = 10e-6;
+  static constexpr double kSessionTickSeconds = 1.4e-6;
+
+  // Returns how often the rate limit changed.
+  int run_matches(int match_count, Duration duration) {
+    const Demand demand = make_matches(match_count);
+    const double interval = to_seconds(LoadController::kUpdateInterval);
+    int change_count = 0;
+    for (const TimePoint end = now + duration; now < end;) {
+      const int rate = controller.get_snapshot_rate_limit();
+      const int tick_count = match_count * 6;
+      const int snapshot_count = 64 * std::min(rate, 60) / 60;
+      for (int tick = 0; tick < tick_count; ++tick) {
+        record(LoadController::Activity::kSimulation, kTickSeconds, 1);
+        record(LoadController::Activity::kSnapshots, kSnapshotSeconds, snapshot_count);
+      }
+      controller.record_busy_time(
+          from_seconds(demand.session_ticks * interval * kSessionTickSeconds));
+      now += LoadController::kUpdateInterval;
+      controller.update(demand, demand, now);
+      change_count += controller.get_snapshot_rate_limit() != rate ? 1 : 0;
+    }
+    return change_count;
+  }
+
+  void record(LoadController::Activity activity, double unit_seconds, int unit_count) {
+    const Duration duration = from_seconds(unit_seconds * unit_count);
+    controller.record_activity(activity, duration, unit_count);
+    controller.record_busy_time(duration);
+  }
+
+  TimePoint now;
+  LoadController controller{now};
+};
+
+TEST_F(LoadControllerTest, KeepsTheFullRateWhileTheWorkFits) {
+  EXPECT_EQ(run_matches(15, 10s), 0);
+  EXPECT_NEAR(controller.get_measured_load(), 15 * 0.0558, 0.01);
+  EXPECT_NEAR(controller.get_promised_load(), 15 * 0.0558, 0.01);
+}
+
+TEST_F(LoadControllerTest, LowersTheRateOnlyAsFarAsNeededAndDoesNotOscillate) {
+  run_matches(19, 3s);
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), 40);
+  EXPECT_EQ(run_matches(19, 30s), 0);
+  run_matches(27, 3s);
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), 20);
+}
+
+TEST_F(LoadControllerTest, RestoresTheFullRateAfterTheLoadHasFallen) {
+  run_matches(27, 3s);
+  run_matches(10, 1s);
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), 20);
+  run_matches(10, 2s);
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), kMaxTickRate);
+}
+
+TEST_F(LoadControllerTest, BurstIsAdmittedUpToWhatFitsAtTheLowestRate) {
+  run_matches(4, 3s);
+  int match_count = 4;
+  while (controller.admit(make_matches(1), WorkPriority::kNewWork, now)) {
+    ++match_count;
+  }
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), 20);
+  run_matches(match_count, 5s);
+  EXPECT_NEAR(controller.get_measured_load(), 0.78, 0.03);
+}
+
+TEST_F(LoadControllerTest, RunningMatchesMayUseTheSlackThatNewMatchesMayNot) {
+  run_matches(27, 5s);
+  EXPECT_FALSE(controller.admit(make_matches(1), WorkPriority::kNewWork, now));
+  EXPECT_TRUE(controller.admit(make_matches(1), WorkPriority::kPromisedWork, now));
+  EXPECT_TRUE(controller.admit_player(60, now));
+  run_matches(31, 5s);
+  EXPECT_FALSE(controller.admit_player(60, now));
+}
+
+TEST_F(LoadControllerTest, PauseOfTheProcessIsNotLoad) {
+  run_matches(12, 3s);
+  controller.record_activity(LoadController::Activity::kSimulation, 2s, 1);
+  controller.record_busy_time(2s);
+  now += 2s;
+  EXPECT_EQ(run_matches(12, 3s), 0);
+}
+
+}  // namespace
+}  // namespace tickwire
