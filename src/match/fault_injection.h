@@ -16,7 +16,7 @@ inline constexpr EventType kInjectedEventType{0xffff};
 inline constexpr std::size_t kInjectedEventBytes = 16;
 
 // Returns a backend command that emits `event_count` events to everyone in one tick. Events past
-// kMaxEventsPerTick are left out.
+// three quarters of kMaxEventsPerTick are left out.
 [[nodiscard]] std::string make_event_storm_command(std::size_t event_count);
 // Returns the event count, or nullopt for any other command.
 [[nodiscard]] std::optional<std::size_t> parse_event_storm_command(std::string_view command);

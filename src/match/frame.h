@@ -69,6 +69,11 @@ struct EventView {
   }
 };
 
+// Encodes the type, audience and payload; the container implies the sequence and the tick.
+void write_event_content(ByteWriter& writer, const EventView& event);
+// The payload points into the reader's input.
+[[nodiscard]] EventView read_event_content(ByteReader& reader);
+
 struct FrameEvent {
   EventType type;
   Audience audience;
@@ -101,6 +106,8 @@ struct Frame {
   void reset(Tick new_tick, Term new_term);
   // The payload points into this frame.
   [[nodiscard]] EventView get_event(std::size_t index) const;
+  // Copies the type, audience and payload.
+  void add_event(const EventView& event);
   bool operator==(const Frame&) const = default;
 };
 

@@ -1,6 +1,7 @@
 // The deterministic state machine of one match replica.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "match/event_log.h"
@@ -10,6 +11,8 @@
 #include "match/seat_table.h"
 
 namespace tickwire {
+
+class Simulation;
 
 // Performs no I/O and reads no clock. Not thread-safe. After any error from a step, the state is
 // incomplete: further steps return that error, and only the seats and earlier events may be read.
@@ -59,9 +62,15 @@ class Match {
   void set_crash_hook(CrashHook hook);
 
  private:
-  class Implementation;
-  explicit Match(std::unique_ptr<Implementation> implementation);
-  std::unique_ptr<Implementation> implementation_;
+  explicit Match(std::unique_ptr<Simulation> simulation);
+
+  // Runs `step` unless an earlier one failed, and keeps its error.
+  template <class Step>
+  Status run_step(Step step);
+
+  std::unique_ptr<Simulation> simulation_;
+  Status error_;
+  std::atomic<bool> is_executing_ = false;
 };
 
 }  // namespace tickwire

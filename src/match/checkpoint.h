@@ -1,0 +1,45 @@
+// The container of a checkpoint. Its header and its events can be read without the game.
+#pragma once
+
+#include <string>
+
+#include "match/event_log.h"
+#include "match/match_spec.h"
+
+namespace tickwire {
+
+inline constexpr std::uint8_t kCheckpointFormatVersion = 1;
+
+struct CheckpointHeader {
+  MatchSpec spec;
+  std::uint64_t schema_hash = 0;
+  // Of the last frame.
+  Tick tick = 0;
+  Term term = 0;
+  std::uint64_t state_hash = 0;
+  bool is_over = false;
+  std::string result;
+
+  TICKWIRE_FIELDS(spec, schema_hash, tick, term, state_hash, is_over, result)
+  bool operator==(const CheckpointHeader&) const = default;
+};
+
+// The spans point into the encoded checkpoint.
+struct Checkpoint {
+  CheckpointHeader header;
+  ByteSpan compressed_events;  // EventLog::save.
+  ByteSpan compressed_state;   // Everything else.
+
+  TICKWIRE_FIELDS(header, compressed_events, compressed_state)
+};
+
+[[nodiscard]] Bytes encode_checkpoint(const CheckpointHeader& header, const EventLog& events,
+                                      ByteSpan state);
+
+// Verifies the version and the checksum, and decompresses nothing.
+Result<Checkpoint> decode_checkpoint(ByteSpan bytes);
+// Requires an empty `events`.
+Status read_checkpoint_events(const Checkpoint& checkpoint, EventLog& events);
+Result<Bytes> read_checkpoint_state(const Checkpoint& checkpoint);
+
+}  // namespace tickwire

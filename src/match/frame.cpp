@@ -1,0 +1,214 @@
+#include "match/frame.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::uint8_t kCatchingUpFlag = 1;
+constexpr std::uint8_t kEndRequestFlag = 2;
+constexpr std::uint8_t kEventsFlag = 4;
+constexpr std::uint8_t kLastFlag = 8;
+constexpr std::size_t kMaxViewerCount = kMaxPlayerCount + kMaxSpectatorCount;
+
+// Returns the flags.
+std::uint8_t read_header(ByteReader& reader, FrameHeader& header) {
+  if (reader.read_fixed<std::uint8_t>() != kFrameFormatVersion) {
+    reader.fail();
+  }
+  const auto flags = reader.read_fixed<std::uint8_t>();
+  read_values(reader, header.tick, header.term);
+  header.state_hash = reader.read_fixed<std::uint64_t>();
+  header.has_events = (flags & kEventsFlag) != 0;
+  header.is_last = (flags & kLastFlag) != 0;
+  return flags;
+}
+
+// Returns the number of leading input fields that are nonzero in any input.
+std::size_t count_used_fields(std::span<const FrameInput> inputs) {
+  Input combined;
+  for (const FrameInput& entry : inputs) {
+    for (std::size_t field = 0; field < kMaxInputFieldCount; ++field) {
+      combined.values[field] |= entry.input.values[field];
+    }
+  }
+  std::size_t count = kMaxInputFieldCount;
+  while (count > 0 && combined.values[count - 1] == 0) {
+    --count;
+  }
+  return count;
+}
+
+void write_inputs(ByteWriter& writer, const Frame& frame) {
+  const std::size_t field_count = count_used_fields(frame.inputs);
+  write_values(writer, frame.inputs.size(), field_count);
+  PlayerIndex previous_player = 0;
+  for (const FrameInput& entry : frame.inputs) {
+    const auto player_step = static_cast<PlayerIndex>(entry.player - previous_player);
+    write_values(writer, player_step * 2U + (entry.command ? 1U : 0U), entry.sequence);
+    previous_player = entry.player;
+    if (entry.command) {
+      writer.write_sized_bytes(*entry.command);
+      continue;
+    }
+    const ViewTime& time = entry.view_time;
+    write_values(writer, frame.tick - time.to_tick, time.to_tick - time.from_tick);
+    writer.write_fixed(time.fraction);
+    for (std::size_t field = 0; field < field_count; ++field) {
+      write_values(writer, entry.input.values[field]);
+    }
+  }
+}
+
+void read_inputs(ByteReader& reader, Frame& frame) {
+  std::size_t count = read_element_count(reader);
+  const std::uint64_t field_count = reader.read_varint();
+  if (field_count > kMaxInputFieldCount) {
+    reader.fail();
+  }
+  std::uint64_t player = 0;
+  for (; count > 0 && reader.is_ok(); --count) {
+    FrameInput& entry = frame.inputs.emplace_back();
+    const std::uint64_t tag = reader.read_varint();
+    player += tag / 2;
+    entry.player = static_cast<PlayerIndex>(player);
+    entry.sequence = reader.read_varint();
+    if (tag % 2 != 0) {
+      read_values(reader, entry.command.emplace());
+    } else {
+      entry.view_time.to_tick = frame.tick - reader.read_varint();
+      entry.view_time.from_tick = entry.view_time.to_tick - reader.read_varint();
+      entry.view_time.fraction = reader.read_fixed<std::uint8_t>();
+      for (std::size_t field = 0; field < field_count; ++field) {
+        read_values(reader, entry.input.values[field]);
+      }
+    }
+    if (player >= kMaxViewerCount ||
+        (entry.command && entry.command->size() > kMaxPlayerCommandBytes)) {
+      reader.fail();
+    }
+  }
+}
+
+void write_events(ByteWriter& writer, const Frame& frame) {
+  writer.write_varint(frame.events.size());
+  for (std::size_t index = 0; index < frame.events.size(); ++index) {
+    write_event_content(writer, frame.get_event(index));
+  }
+}
+
+void read_events(ByteReader& reader, Frame& frame) {
+  std::size_t count = read_element_count(reader);
+  if (count == 0 || count > kMaxEventsPerTick) {
+    reader.fail();
+  }
+  for (; count > 0 && reader.is_ok(); --count) {
+    frame.add_event(read_event_content(reader));
+  }
+}
+
+bool is_valid_seat_change(const SeatChange& change) {
+  return change.kind <= SeatChange::Kind::kLeave &&
+         change.leave_reason <= LeaveReason::kCrashedGame &&
+         change.player_id.size() <= kMaxIdentifierBytes &&
+         change.player_data.size() <= kMaxPlayerDataBytes;
+}
+
+}  // namespace
+
+void write_event_content(ByteWriter& writer, const EventView& event) {
+  write_values(writer, event.type.index, event.audience.kind, event.audience.target, event.payload);
+}
+
+EventView read_event_content(ByteReader& reader) {
+  EventView event;
+  read_values(reader, event.type.index, event.audience.kind, event.audience.target, event.payload);
+  if (event.audience.kind > Audience::Kind::kPlayer || event.payload.size() > kMaxEventBytes) {
+    reader.fail();
+    return {};
+  }
+  return event;
+}
+
+void Frame::reset(Tick new_tick, Term new_term) {
+  tick = new_tick;
+  term = new_term;
+  is_catching_up = false;
+  seat_changes.clear();
+  backend_commands.clear();
+  has_end_request = false;
+  inputs.clear();
+  first_event = 0;
+  events.clear();
+  event_payloads.clear();
+  is_last = false;
+  result.clear();
+  state_hash = 0;
+}
+
+EventView Frame::get_event(std::size_t index) const {
+  const FrameEvent& event = events[index];
+  return {first_event + index, tick, event.type, event.audience,
+          ByteSpan(event_payloads).subspan(event.payload_offset, event.payload_size)};
+}
+
+void Frame::add_event(const EventView& event) {
+  events.push_back({event.type, event.audience, static_cast<std::uint32_t>(event_payloads.size()),
+                    static_cast<std::uint32_t>(event.payload.size())});
+  ByteWriter(event_payloads).write_bytes(event.payload);
+}
+
+void encode_frame(const Frame& frame, Bytes& output) {
+  ByteWriter writer(output);
+  writer.write_fixed(kFrameFormatVersion);
+  writer.write_fixed(static_cast<std::uint8_t>(
+      (frame.is_catching_up ? kCatchingUpFlag : 0) | (frame.has_end_request ? kEndRequestFlag : 0) |
+      (frame.events.empty() ? 0 : kEventsFlag) | (frame.is_last ? kLastFlag : 0)));
+  write_values(writer, frame.tick, frame.term);
+  writer.write_fixed(frame.state_hash);
+  write_values(writer, frame.first_event, frame.seat_changes, frame.backend_commands);
+  write_inputs(writer, frame);
+  if (!frame.events.empty()) {
+    write_events(writer, frame);
+  }
+  if (frame.is_last) {
+    write_values(writer, frame.result);
+  }
+}
+
+Status decode_frame(ByteSpan bytes, Frame& frame) {
+  ByteReader reader(bytes);
+  FrameHeader header;
+  const std::uint8_t flags = read_header(reader, header);
+  frame.reset(header.tick, header.term);
+  frame.state_hash = header.state_hash;
+  frame.is_catching_up = (flags & kCatchingUpFlag) != 0;
+  frame.has_end_request = (flags & kEndRequestFlag) != 0;
+  frame.is_last = header.is_last;
+  read_values(reader, frame.first_event, frame.seat_changes, frame.backend_commands);
+  read_inputs(reader, frame);
+  if (header.has_events) {
+    read_events(reader, frame);
+  }
+  if (header.is_last) {
+    read_values(reader, frame.result);
+  }
+  if (!reader.is_complete() || frame.result.size() > kMaxResultBytes ||
+      !std::ranges::all_of(frame.seat_changes, is_valid_seat_change)) {
+    return make_error(StatusCode::kDataLoss,
+                      "the frame ({} bytes) is malformed, or not of format version {}",
+                      bytes.size(), kFrameFormatVersion);
+  }
+  return {};
+}
+
+std::optional<FrameHeader> peek_frame(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  FrameHeader header;
+  read_header(reader, header);
+  return reader.is_ok() ? std::optional(header) : std::nullopt;
+}
+
+}  // namespace tickwire

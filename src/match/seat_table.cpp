@@ -1,0 +1,123 @@
+#include "match/seat_table.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// A record must outlive its token on every replica, also one whose wall clock is an hour behind.
+constexpr Duration kUsedTokenRetention = 2h;
+// Expired records are removed each time the table has grown to a multiple of this size.
+constexpr std::size_t kUsedTokenSweepInterval = 64;
+
+std::size_t count_occupied(std::span<const Seat> seats) {
+  return seats.size() -
+         static_cast<std::size_t>(std::ranges::count(seats, SeatState::kFree, &Seat::state));
+}
+
+// Returns the state after a change, or nullopt if the change is not possible in `state`.
+std::optional<SeatState> find_next_state(SeatState state, SeatChange::Kind kind) {
+  const auto require = [](bool condition, SeatState next) {
+    return condition ? std::optional(next) : std::nullopt;
+  };
+  switch (kind) {
+    case SeatChange::Kind::kJoin:
+      return require(state == SeatState::kFree, SeatState::kConnected);
+    case SeatChange::Kind::kRejoin:
+      return require(state != SeatState::kFree, SeatState::kConnected);
+    case SeatChange::Kind::kDisconnect:
+      return require(state == SeatState::kConnected, SeatState::kDisconnected);
+    case SeatChange::Kind::kReconnect:
+      return require(state == SeatState::kDisconnected, SeatState::kConnected);
+    case SeatChange::Kind::kLeave:
+      break;
+  }
+  return require(state != SeatState::kFree, SeatState::kFree);
+}
+
+}  // namespace
+
+SeatTable::SeatTable(std::size_t player_capacity, std::size_t spectator_capacity)
+    : player_capacity_(player_capacity), seats_(player_capacity + spectator_capacity) {}
+
+std::optional<PlayerIndex> SeatTable::find_player(std::string_view player_id) const {
+  const auto seat = std::ranges::find_if(seats_, [&](const Seat& candidate) {
+    return candidate.state != SeatState::kFree && candidate.player_id == player_id;
+  });
+  if (seat == seats_.end()) {
+    return std::nullopt;
+  }
+  return static_cast<PlayerIndex>(seat - seats_.begin());
+}
+
+std::size_t SeatTable::count_players() const {
+  return count_occupied(get_seats().first(player_capacity_));
+}
+
+std::size_t SeatTable::count_spectators() const {
+  return count_occupied(get_seats().subspan(player_capacity_));
+}
+
+bool SeatTable::is_token_used(const TokenId& token_id) const {
+  return used_token_expiries_.contains(token_id);
+}
+
+bool SeatTable::apply_change(const SeatChange& change, Tick tick, EventSequence next_event) {
+  if (change.player >= seats_.size()) {
+    return false;
+  }
+  Seat& seat = seats_[change.player];
+  const std::optional<SeatState> next_state = find_next_state(seat.state, change.kind);
+  if (!next_state) {
+    return false;
+  }
+  if (change.kind == SeatChange::Kind::kJoin) {
+    if (find_player(change.player_id)) {
+      return false;
+    }
+    seat = Seat{.player_id = change.player_id};
+  }
+  if (change.kind == SeatChange::Kind::kJoin || change.kind == SeatChange::Kind::kRejoin) {
+    start_session(seat, change, tick, next_event);
+  }
+  if (change.kind == SeatChange::Kind::kLeave) {
+    seat.leave_reason = change.leave_reason;
+  }
+  seat.state = *next_state;
+  seat.state_tick = tick;
+  ++change_count_;
+  return true;
+}
+
+void SeatTable::start_session(Seat& seat, const SeatChange& change, Tick tick,
+                              EventSequence next_event) {
+  seat.session = change.session;
+  seat.session_tick = tick;
+  seat.first_input_sequence = seat.next_input_sequence;
+  seat.first_event = next_event;
+  if (used_token_expiries_.size() % kUsedTokenSweepInterval == 0 &&
+      change.wall_time > WallTime(kUsedTokenRetention)) {
+    const WallTime oldest_expiry = change.wall_time - kUsedTokenRetention;
+    std::erase_if(used_token_expiries_,
+                  [&](const auto& record) { return record.second < oldest_expiry; });
+  }
+  used_token_expiries_[change.session.token_id] = change.session.token_expiry;
+}
+
+void SeatTable::save(ByteWriter& writer) const {
+  write_values(writer, seats_, used_token_expiries_, change_count_);
+}
+
+void SeatTable::load(ByteReader& reader) {
+  const std::size_t seat_count = seats_.size();
+  read_values(reader, seats_, used_token_expiries_, change_count_);
+  const bool has_valid_states = std::ranges::all_of(seats_, [](const Seat& seat) {
+    return seat.state <= SeatState::kDisconnected && seat.leave_reason <= LeaveReason::kCrashedGame;
+  });
+  if (seats_.size() != seat_count || !has_valid_states) {
+    seats_.assign(seat_count, {});
+    reader.fail();
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,79 @@
+#include "match/frame.h"
+
+#include <gtest/gtest.h>
+
+#include "support/scripted_match.h"
+
+namespace tickwire {
+namespace {
+
+Frame make_full_frame() {
+  Frame frame{.tick = 70000,
+              .term = 3,
+              .is_catching_up = true,
+              .seat_changes = {test::make_join(5, "five")},
+              .backend_commands = {"first", ""},
+              .has_end_request = true,
+              .first_event = 12,
+              .is_last = true,
+              .result = "red wins",
+              .state_hash = 0xfedcba9876543210};
+  frame.inputs.push_back({0, 1, Input{{1, -2, 0, 1 << 30}}, ViewTime{69990, 69993, 255}});
+  frame.inputs.push_back({.player = 0, .sequence = 2, .command = Bytes(3, std::byte{7})});
+  frame.inputs.push_back({191, 1ULL << 40, Input{}, ViewTime{69999, 69999, 0}});
+  frame.add_event({.type = {2}, .audience = Audience::of_group(4), .payload = to_byte_span("ab")});
+  frame.add_event({.type = kInjectedEventType});
+  return frame;
+}
+
+Bytes encode(const Frame& frame) {
+  Bytes bytes;
+  encode_frame(frame, bytes);
+  return bytes;
+}
+
+TEST(FrameTest, DecodingRestoresEveryField) {
+  Frame decoded = make_full_frame();
+  for (const Frame& frame : {Frame{.tick = 1, .term = 1}, make_full_frame()}) {
+    ASSERT_TRUE(decode_frame(encode(frame), decoded).is_ok());
+    EXPECT_EQ(decoded, frame);
+  }
+}
+
+TEST(FrameTest, PeekReadsTheHeader) {
+  const std::optional<FrameHeader> header = peek_frame(encode(make_full_frame()));
+  ASSERT_TRUE(header);
+  EXPECT_EQ(header->tick, 70000U);
+  EXPECT_EQ(header->term, 3U);
+  EXPECT_TRUE(header->has_events);
+  EXPECT_TRUE(header->is_last);
+  EXPECT_EQ(header->state_hash, 0xfedcba9876543210);
+}
+
+TEST(FrameTest, EveryTruncationIsRejected) {
+  const Bytes bytes = encode(make_full_frame());
+  Frame decoded;
+  for (std::size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_EQ(decode_frame(ByteSpan(bytes).first(size), decoded).get_code(), StatusCode::kDataLoss);
+  }
+}
+
+TEST(FrameTest, OtherFormatVersionIsRejected) {
+  Bytes bytes = encode(make_full_frame());
+  bytes[0] = std::byte{kFrameFormatVersion + 1};
+  Frame decoded;
+  EXPECT_FALSE(decode_frame(bytes, decoded).is_ok());
+  EXPECT_FALSE(peek_frame(bytes));
+}
+
+TEST(FrameTest, InputsOf64PlayersFitOneDatagram) {
+  Frame frame{.tick = 36000, .term = 1, .first_event = 12000};
+  for (PlayerIndex player = 0; player < 64; ++player) {
+    frame.inputs.push_back(
+        {player, 35000, Input{{1, -1, 65535, 30000, 3}}, ViewTime{35990, 35991, 17}});
+  }
+  EXPECT_LE(encode(frame).size(), 1100U);
+}
+
+}  // namespace
+}  // namespace tickwire
