@@ -89,6 +89,8 @@ class LinkModel {
   // nullopt if it would be lost. It meets the same outages, blackouts and trace as the downlink,
   // but none of its traffic. `send_time` must not decrease between calls.
   [[nodiscard]] std::optional<TimePoint> probe_ideal_downlink(TimePoint send_time);
+  // Returns how many bytes the downlink's bottleneck can pass in [start_time, end_time).
+  [[nodiscard]] double get_downlink_capacity(TimePoint start_time, TimePoint end_time) const;
 
  private:
   struct State;

@@ -9,12 +9,31 @@
 
 namespace tickwire {
 
+struct DirectorOptions {
+  std::string match_id_prefix = "match";
+  // This director plays the matches whose number modulo `shard_count` is `shard_index`.
+  std::size_t shard_index = 0;
+  std::size_t shard_count = 1;
+  // The content of views is checked for one match in this many.
+  std::size_t view_check_stride = 1;
+  // The nodes have clocks of their own and report no events, so the director polls the matches.
+  bool is_cluster_external = false;
+  Duration path_delay{};  // Half the round trip of the real network.
+};
+
+struct DirectorProgress {
+  std::size_t running_match_count = 0;
+  std::size_t playing_client_count = 0;
+  std::uint64_t primary_change_count = 0;
+};
+
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
 class Director {
  public:
   // Construct it once every node is ready: the warm-up begins at `start_time`. `scenario` and
   // `host` must outlive the director.
-  Director(const Scenario& scenario, ScenarioHost& host, TimePoint start_time);
+  Director(const Scenario& scenario, ScenarioHost& host, TimePoint start_time,
+           DirectorOptions options = {});
   ~Director();
 
   void handle_control_response(std::uint64_t request_id, const ControlResponse& response,
@@ -25,6 +44,9 @@ class Director {
   void handle_player_notice(const PlayerNotice& notice, TimePoint now);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] DirectorProgress get_progress() const;
+  // Returns the faults that have started so far.
+  [[nodiscard]] std::span<const FaultMark> get_fault_marks() const;
 
   // True once the run has drained, or the drain has timed out. The host then lets the journals
   // reach the disks, stops everything, and calls `finish`.

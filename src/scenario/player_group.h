@@ -35,18 +35,25 @@ class PlayerHost {
   virtual void send_notice(PlayerNotice notice) = 0;
 };
 
+struct PlayerOptions {
+  // Someone other than the director injects faults. Every primary change then counts as a fault
+  // that began after the client's last view from the old primary.
+  bool has_external_faults = false;
+};
+
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
 class PlayerGroup {
  public:
   // `start_time` is the director's. The references must outlive the group.
   PlayerGroup(const Scenario& scenario, const Application& application, PlayerHost& host,
-              TimePoint start_time);
+              TimePoint start_time, PlayerOptions options = {});
   ~PlayerGroup();
 
   void handle_command(const PlayerCommand& command, TimePoint now);
   // Runs one client frame or sends one client's due datagrams. Returns false if nothing was due.
   bool run_next_task(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] const std::vector<TimelineBin>& get_timeline() const;
 
   // Stops the remaining clients, and adds what all clients recorded to `record`.
   void finish(TimePoint now, PlayerRecord& record);

@@ -19,6 +19,8 @@ struct StartClient {
   std::size_t link_index = 0;
   std::uint64_t link_seed = 0;  // The same after a restart, so that the round trip stays the same.
   TimePoint match_start_time;   // The scheduled time of tick 0.
+  Duration path_delay{};        // Half the round trip of the real network, outside the link model.
+  bool hashes_views = true;     // If false, the checker sees only the order of the views.
 };
 // Leaves the match once every input is acknowledged.
 struct LeaveMatch {};

@@ -11,6 +11,8 @@ namespace tickwire {
 
 using Report = nlohmann::ordered_json;
 
+inline constexpr int kReportFormatVersion = 1;
+
 enum class RunMode : std::uint8_t {
   kReal,
   kSimulated,  // Ignores the bounds on keys that only real processes report.

@@ -98,6 +98,7 @@ struct DirectorRecord {
   std::uint64_t primary_change_count = 0;
   std::uint64_t schedule_reset_count = 0;
   Histogram standby_rebuild_ms;
+  Histogram clock_error_ms;  // Across machines: the uncertainty of each match's start time.
   ReasonCounts matches_refused;
   ReasonCounts joins_refused;
   ReasonCounts matches_aborted;
@@ -105,8 +106,8 @@ struct DirectorRecord {
 
   void merge(const DirectorRecord& other);
   TICKWIRE_FIELDS(failures, faults, aborted_match_ids, primary_change_count, schedule_reset_count,
-                  standby_rebuild_ms, matches_refused, joins_refused, matches_aborted,
-                  clients_disconnected)
+                  standby_rebuild_ms, clock_error_ms, matches_refused, joins_refused,
+                  matches_aborted, clients_disconnected)
 };
 
 // Filled by the host.
@@ -124,8 +125,7 @@ struct RunRecord {
   DirectorRecord director;
   PlayerRecord players;
   std::optional<ServerFigures> servers;  // Absent for a cluster that someone else runs.
-  Histogram clock_error_ms;  // Across machines: the uncertainty of each match's start time.
-  TICKWIRE_FIELDS(director, players, servers, clock_error_ms)
+  TICKWIRE_FIELDS(director, players, servers)
 };
 
 }  // namespace tickwire

@@ -8,6 +8,9 @@
 
 namespace tickwire {
 
+// Clients must resume within this time of a fault of their primary, and are excluded until then.
+inline constexpr Duration kPrimaryFaultTimeout = 2s;
+
 // Returns the part of a run that the lag figures cover. The drain follows it.
 inline TimeInterval get_measured_interval(const Scenario& scenario, TimePoint start_time) {
   const TimePoint warm_time = start_time + from_seconds(scenario.warmup_s);

@@ -2,6 +2,7 @@
 // docs/scenarios.md describes.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <optional>
 #include <span>
@@ -150,6 +151,13 @@ struct Scenario {
   std::vector<Fault> faults;
   std::vector<Bound> bounds;
 };
+
+// True if a fault needs MatchSpec::allows_fault_injection, which a production node refuses.
+[[nodiscard]] inline bool needs_match_fault_injection(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+    return fault.action == FaultAction::kGameCrash || fault.action == FaultAction::kEventStorm;
+  });
+}
 
 // `overrides` have the form "dotted.key=value". `path` names the file in errors and anchors
 // relative paths. An error names the file, the line, the key and the allowed values.

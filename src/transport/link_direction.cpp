@@ -105,6 +105,15 @@ std::optional<TimePoint> Bottleneck::enqueue(std::size_t packet_size, TimePoint 
                            : enqueue_on_trace(packet_size, time);
 }
 
+double Bottleneck::get_capacity(TimePoint start_time, TimePoint end_time) const {
+  if (trace_ == nullptr) {
+    return to_seconds(end_time - start_time) * bytes_per_second_;
+  }
+  return static_cast<double>(
+      (count_opportunities_before(end_time) - count_opportunities_before(start_time)) *
+      kTraceOpportunityBytes);
+}
+
 // In both modes an empty queue takes a packet of any size.
 std::optional<TimePoint> Bottleneck::enqueue_at_fixed_rate(std::size_t packet_size,
                                                            TimePoint time) {

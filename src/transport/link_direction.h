@@ -43,6 +43,8 @@ class Bottleneck {
   // Returns when the last byte of the packet leaves, or nullopt if the queue is full. `time` must
   // not decrease between calls.
   std::optional<TimePoint> enqueue(std::size_t packet_size, TimePoint time);
+  // Returns how many bytes can leave in [start_time, end_time).
+  [[nodiscard]] double get_capacity(TimePoint start_time, TimePoint end_time) const;
 
  private:
   std::optional<TimePoint> enqueue_at_fixed_rate(std::size_t packet_size, TimePoint time);
@@ -71,6 +73,7 @@ class LinkDirection {
   // A `send_time` before the previous one counts as the previous one.
   ArrivalTimes transmit(std::size_t packet_size, TimePoint send_time);
   void add_blackout(TimePoint start_time, TimePoint end_time);
+  [[nodiscard]] const Bottleneck& get_bottleneck() const { return bottleneck_; }
 
  private:
   bool is_lost(TimePoint time);

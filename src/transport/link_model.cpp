@@ -211,4 +211,8 @@ std::optional<TimePoint> LinkModel::probe_ideal_downlink(TimePoint send_time) {
   return arrival_time == kNever ? std::nullopt : std::optional(arrival_time);
 }
 
+double LinkModel::get_downlink_capacity(TimePoint start_time, TimePoint end_time) const {
+  return state_->downlink.get_bottleneck().get_capacity(start_time, end_time);
+}
+
 }  // namespace tickwire

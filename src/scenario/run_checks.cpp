@@ -1,0 +1,189 @@
+#include "scenario/run_checks.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <ranges>
+
+namespace tickwire {
+namespace {
+
+// The director learns of a new configuration, and a cluster of the end of a fault, within this.
+constexpr Duration kObservationDelay = 500ms;
+// A match aborts once its replicas have been unreachable for 10 s.
+constexpr Duration kMaxAbortDelay = 15s;
+constexpr Duration kSessionTimeout = 10s;
+// A machine or store that has come back may need this long until it serves again.
+constexpr Duration kRecoveryTime = 3s;
+
+using ActionFilter = bool (*)(FaultAction);
+
+// Such a replica survives, but cannot take over or acknowledge in time.
+bool disables_replicas(FaultAction action) {
+  return takes_replicas(action) || action == FaultAction::kIsolateFromClients ||
+         action == FaultAction::kCpuOverload;
+}
+
+// A killed replica stays lost when its node restarts.
+std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& replica,
+                                    ActionFilter filter) {
+  std::vector<TimeInterval> hits;
+  for (const auto& [fault, interval] : state.faults.get_faults(replica.node_index)) {
+    if (!filter(fault.action)) {
+      continue;
+    }
+    if (!is_kill(fault.action)) {
+      hits.push_back(interval.extend_end(kObservationDelay));
+    } else if (replica.first_seen_time <
+               std::max(interval.end, interval.start + kObservationDelay)) {
+      hits.push_back({interval.start, kNever});
+    }
+  }
+  return hits;
+}
+
+bool has_two_hits(const RunState& state, const ObservedConfiguration& configuration,
+                  const TimeInterval& interval, ActionFilter filter) {
+  std::vector<TimeInterval> earlier_hits;
+  for (const PlacedReplica& replica : configuration.replicas) {
+    const std::vector<TimeInterval> hits = list_hits(state, replica, filter);
+    for (const TimeInterval& hit : hits) {
+      const TimeInterval part = hit.intersect(interval);
+      if (configuration.replicas.size() == 1 ? !part.is_empty() : part.overlaps_any(earlier_hits)) {
+        return true;
+      }
+    }
+    earlier_hits.insert(earlier_hits.end(), hits.begin(), hits.end());
+  }
+  return false;
+}
+
+bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
+                  ActionFilter filter) {
+  TimePoint end_time = kNever;
+  for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
+    const TimeInterval validity{configuration.time - kObservationDelay, end_time};
+    if (has_two_hits(state, configuration, validity.intersect(interval), filter)) {
+      return true;
+    }
+    end_time = configuration.time;
+  }
+  return false;
+}
+
+TimeInterval extend_start(const TimeInterval& interval, Duration duration) {
+  return {interval.start - duration, interval.end};
+}
+
+bool was_cluster_up(const RunState& state, const TimeInterval& interval, int machine_count) {
+  const TimeInterval extended = extend_start(interval, kRecoveryTime);
+  return state.faults.had_store_majority(extended) &&
+         state.faults.count_healthy_machines(extended) >= machine_count;
+}
+
+// True if no design could have kept the match playing during `interval`. Without the store's
+// majority, that takes only one disabled replica: the primary, or the only standby.
+bool was_match_disabled(const RunState& state, const TrackedMatch& match,
+                        const TimeInterval& interval) {
+  if (match.state == TrackedMatch::State::kAborted &&
+      interval.end > match.end_time - kMaxAbortDelay) {
+    return true;
+  }
+  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
+  const int machine_count = state.scenario.cluster.get_machine_count();
+  const int healthy_count = state.faults.count_healthy_machines(extended);
+  return has_two_hits(state, match, extended, disables_replicas) ||
+         (healthy_count < machine_count &&
+          (healthy_count < 2 || !state.faults.had_store_majority(extended)));
+}
+
+bool had_lowest_rate(const RunState& state, const TimeInterval& interval) {
+  const TimeInterval extended = extend_start(interval, kRecoveryTime).extend_end(kObservationDelay);
+  return state.scenario.match.tick_rate == kMinTickRate ||
+         std::ranges::any_of(state.lowest_rate_intervals, [&](const auto& entry) {
+           return extended.overlaps_any(entry.second);
+         });
+}
+
+// A later fault of the primary has its own deadline.
+bool has_later_primary_fault(const TrackedMatch& match, const TimeInterval& interval) {
+  return std::ranges::any_of(match.primary_fault_times, [&](TimePoint time) {
+    return interval.start < time && time < interval.end;
+  });
+}
+
+bool is_excused(const RunState& state, const Incident& incident) {
+  const TrackedMatch& match = *incident.match;
+  const TimeInterval& interval = incident.interval;
+  const int replica_count = state.scenario.cluster.standby_count + 1;
+  switch (incident.kind) {
+    case Incident::Kind::kOverloadRefusal:
+      return state.options.is_cluster_external || had_lowest_rate(state, interval) ||
+             !was_cluster_up(state, interval, replica_count);
+    case Incident::Kind::kOtherRefusal:
+    case Incident::Kind::kUnanswered:
+      return match.state == TrackedMatch::State::kAborted || match.has_ended_early ||
+             !was_cluster_up(state, interval, replica_count) ||
+             was_match_disabled(state, match, interval);
+    case Incident::Kind::kDisconnect:
+      return match.state == TrackedMatch::State::kAborted ||
+             (was_match_disabled(state, match, TimeInterval::of_instant(interval.start)) &&
+              was_match_disabled(state, match,
+                                 TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
+    case Incident::Kind::kResumeMissed:
+      return has_later_primary_fault(match, interval) || was_match_disabled(state, match, interval);
+    case Incident::Kind::kRateMissed:
+    case Incident::Kind::kNotDrained:
+      return was_match_disabled(state, match, interval);
+  }
+  return false;
+}
+
+std::string_view describe_check(Incident::Kind kind) {
+  constexpr auto kDescriptions = std::to_array<std::string_view>(
+      {"refusals for overload while no node had lowered its snapshot rate to 20/s",
+       "refusals for a reason other than overload", "clients with a working link were disconnected",
+       "clients with a working link did not resume in time",
+       "seconds with fewer than 20 snapshots on a link that carries them",
+       "requests or joins had no outcome", "clients or matches did not drain"});
+  return kDescriptions.at(static_cast<std::size_t>(kind));
+}
+
+bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
+  return (state.has_crashed_game && &match == &state.matches.front()) ||
+         has_lost_two_replicas(
+             state, match, extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
+}
+
+}  // namespace
+
+bool has_lost_two_replicas(const RunState& state, const TrackedMatch& match,
+                           const TimeInterval& interval) {
+  return has_two_hits(state, match, interval, takes_replicas);
+}
+
+std::vector<std::string> list_run_failures(const RunState& state) {
+  std::vector<std::string> failures;
+  for (const TrackedMatch& match : state.matches) {
+    if (match.state == TrackedMatch::State::kAborted && !is_abort_excused(state, match)) {
+      failures.push_back(fmt::format(
+          "{} aborted {:.3f} s after the start, though no faults took two of its replicas: {}",
+          match.id, to_seconds(match.end_time - state.start_time), match.abort_reason));
+    }
+  }
+  std::map<Incident::Kind, std::vector<const Incident*>> incidents_by_kind;
+  for (const Incident& incident : state.incidents) {
+    if (!is_excused(state, incident)) {
+      incidents_by_kind[incident.kind].push_back(&incident);
+    }
+  }
+  for (const auto& [kind, incidents] : incidents_by_kind) {
+    const Incident& first = *incidents.front();
+    failures.push_back(fmt::format(
+        "{} {}; the first, {:.3f} s after the start: {} {}", incidents.size(), describe_check(kind),
+        to_seconds(first.interval.start - state.start_time), first.match->id, first.description));
+  }
+  return failures;
+}
+
+}  // namespace tickwire

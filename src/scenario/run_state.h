@@ -1,0 +1,124 @@
+// What the director knows of a run. Its parts share it.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "scenario/control_caller.h"
+#include "scenario/director.h"
+#include "scenario/run_schedule.h"
+
+namespace tickwire {
+
+struct PlacedReplica {
+  ReplicaId id = 0;
+  int node_index = 0;
+  TimePoint first_seen_time;
+};
+
+struct ObservedConfiguration {
+  TimePoint time;
+  std::vector<PlacedReplica> replicas;
+};
+
+struct TrackedMatch {
+  enum class State : std::uint8_t { kRequested, kRunning, kRefused, kEnded, kAborted };
+
+  std::string id;
+  std::size_t number = 0;  // Over all shards of the run.
+  State state = State::kRequested;
+  TimePoint start_time;
+  TimePoint end_time = kNever;
+  std::string abort_reason{};
+  Term term = 0;
+  std::optional<int> primary_node{};
+  std::vector<ObservedConfiguration> configurations{};
+  bool is_status_requested = false;
+  bool is_status_stale = false;  // The configuration changed while a request was pending.
+  bool is_end_requested = false;
+  bool has_ended_early = false;  // By the rules of the game.
+  std::vector<TimePoint> primary_fault_times{};
+  std::optional<TimePoint> replica_loss_time{};
+  std::optional<TimeInterval> start_time_bounds{};  // With a foreign clock.
+  std::vector<TimeInterval> exclusions{};
+  std::vector<ClientIndex> clients{};
+  std::size_t player_count = 0;  // Including those who have left.
+  std::size_t spectator_count = 0;
+};
+
+struct TrackedClient {
+  enum class State : std::uint8_t { kAwaitingToken, kConnecting, kPlaying, kDrained, kGone };
+
+  TrackedMatch* match = nullptr;
+  StartClient start;
+  State state = State::kAwaitingToken;
+  std::vector<PlayerCommand> queued_commands{};  // Sent once the client has started.
+  std::vector<TimeInterval> blackouts{};
+  bool is_leaving = false;
+  bool crashes_game = false;
+
+  [[nodiscard]] bool is_blacked_out(TimePoint time) const {
+    return TimeInterval::of_instant(time).overlaps_any(blackouts);
+  }
+};
+
+// Something that fails the run unless the faults or the load excuse it.
+struct Incident {
+  enum class Kind : std::uint8_t {
+    kOverloadRefusal,
+    kOtherRefusal,
+    kDisconnect,
+    kResumeMissed,
+    kRateMissed,
+    kUnanswered,  // A request or a join had no outcome by the end of the drain.
+    kNotDrained,
+  };
+
+  Kind kind = Kind::kOverloadRefusal;
+  const TrackedMatch* match = nullptr;
+  TimeInterval interval;
+  std::string description;
+};
+
+struct RunState {
+  RunState(const Scenario& run_scenario, ScenarioHost& run_host, TimePoint run_start_time,
+           DirectorOptions run_options)
+      : scenario(run_scenario),
+        options(std::move(run_options)),
+        host(run_host),
+        start_time(run_start_time),
+        measured_interval(get_measured_interval(scenario, start_time)),
+        random(Random(scenario.seed + options.shard_index).draw_bits()),
+        timers(start_time),
+        faults(scenario.cluster, host, timers),
+        control(scenario.cluster.node_count, host, timers, faults) {}
+
+  [[nodiscard]] TimePoint get_now() const { return timers.get_now(); }
+  [[nodiscard]] bool is_draining() const { return get_now() >= measured_interval.end; }
+
+  void add_incident(Incident::Kind kind, const TrackedMatch& match, std::string description) {
+    incidents.push_back(
+        {kind, &match, TimeInterval::of_instant(get_now()), std::move(description)});
+  }
+
+  const Scenario& scenario;
+  DirectorOptions options;
+  ScenarioHost& host;
+  TimePoint start_time;
+  TimeInterval measured_interval;
+  Random random;
+  TimerQueue timers;
+  ClusterFaults faults;
+  ControlCaller control;
+
+  // Deques, so that references stay valid.
+  std::deque<TrackedMatch> matches;
+  std::deque<TrackedClient> clients;  // By ClientIndex.
+  std::vector<Incident> incidents;
+  // When a worker of the node limited its clients to 20 snapshots per second.
+  std::map<int, std::vector<TimeInterval>> lowest_rate_intervals;
+  bool has_crashed_game = false;  // Of the first match.
+  DirectorRecord record;
+};
+
+}  // namespace tickwire
