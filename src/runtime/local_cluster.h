@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "runtime/api_client.h"
 #include "runtime/node_faults.h"
 #include "runtime/process_usage.h"
 #include "runtime/worker_report.h"
@@ -54,7 +55,7 @@ class LocalCluster {
   [[nodiscard]] const std::vector<LocalNode>& get_nodes() const;
   [[nodiscard]] const std::filesystem::path& get_directory() const;
   [[nodiscard]] std::filesystem::path get_key_directory() const;
-  [[nodiscard]] const std::string& get_admin_credential() const;
+  [[nodiscard]] ApiClientOptions get_api_client_options() const;
   [[nodiscard]] std::vector<std::string> get_etcd_endpoints() const;
   // The cores of the caller's affinity mask to which no node is pinned.
   [[nodiscard]] const std::vector<int>& get_spare_cores() const;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 
 #include "tickwire/types.h"
@@ -16,5 +18,8 @@ struct ProcessUsage {
     return *this;
   }
 };
+
+// Returns zeros if there is no such process.
+ProcessUsage read_process_usage(pid_t pid);
 
 }  // namespace tickwire

@@ -32,6 +32,8 @@ Status make_system_error(std::string_view operation) {
   StatusCode code = StatusCode::kInternal;
   if (error_number == ENOENT) {
     code = StatusCode::kNotFound;
+  } else if (error_number == EEXIST) {
+    code = StatusCode::kAlreadyExists;
   } else if (error_number == ENOSPC || error_number == EDQUOT) {
     code = StatusCode::kResourceExhausted;
   }
@@ -100,11 +102,11 @@ FileDescriptor::~FileDescriptor() {
   }
 }
 
-Status write_all(const FileDescriptor& file, ByteSpan bytes, const std::filesystem::path& path) {
+Status write_all(const FileDescriptor& file, ByteSpan bytes, const std::string& path) {
   while (!bytes.empty()) {
     const ssize_t size = write(file.get(), bytes.data(), bytes.size());
     if (size < 0 && errno != EINTR) {
-      return make_system_error("cannot write " + path.string());
+      return make_system_error("cannot write " + path);
     }
     bytes = bytes.subspan(std::max<ssize_t>(size, 0));
   }

@@ -51,13 +51,15 @@ class FileDescriptor {
 
   [[nodiscard]] int get() const { return value_; }
   [[nodiscard]] bool is_open() const { return value_ >= 0; }
+  // Passes the duty to close it to the caller.
+  [[nodiscard]] int release() { return std::exchange(value_, -1); }
 
  private:
   int value_ = -1;
 };
 
 // Writes all of `bytes`, continuing after a partial write. `path` names the file in the error.
-Status write_all(const FileDescriptor& file, ByteSpan bytes, const std::filesystem::path& path);
+Status write_all(const FileDescriptor& file, ByteSpan bytes, const std::string& path);
 // Makes the creation, renaming and removal of the files in `directory` durable.
 Status sync_directory(const std::filesystem::path& directory);
 

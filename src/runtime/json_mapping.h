@@ -1,0 +1,174 @@
+// JSON encoding of structs from one list of fields, so that reading and writing cannot disagree.
+//
+//   void map_fields(JsonMapper& mapper, Point& point) {
+//     mapper.map_required("x", point.x);
+//     mapper.map("label", point.label);
+//   }
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/error.h"
+#include "common/time.h"
+#include "tickwire/address.h"
+#include "tickwire/parameters.h"
+
+namespace tickwire {
+
+using Json = nlohmann::ordered_json;
+
+// Parses untrusted text. Refuses a repeated key, nesting deeper than 16, and over 2,048 elements.
+Result<Json> parse_json(std::string_view text);
+// Replaces invalid UTF-8. A negative `indent` gives one line.
+std::string format_json(const Json& json, int indent = -1);
+
+// Writes the fields of one struct to a JSON object, or reads them from one.
+class JsonMapper {
+ public:
+  // A strict reader refuses unknown fields.
+  enum class Mode : std::uint8_t { kWrite, kRead, kReadStrictly };
+
+  template <class Value>
+  static Json write(Value value) {
+    JsonMapper mapper(Mode::kWrite, Json::object(), "");
+    map_fields(mapper, value);
+    return std::move(mapper.object_);
+  }
+
+  // An absent field keeps its value. The error names the first bad field.
+  template <class Value>
+  static Status read(const Json& json, Value& value, Mode mode) {
+    JsonMapper mapper(mode, Json::object(), "");
+    mapper.read_value("the body", json, value, "");
+    return mapper.status_;
+  }
+
+  [[nodiscard]] bool is_writing() const { return mode_ == Mode::kWrite; }
+
+  template <class Value>
+  void map(const std::string& name, Value& value) {
+    known_names_.insert(name);
+    if (is_writing()) {
+      object_[name] = write_value(value);
+    } else if (object_.contains(name)) {
+      read_value(path_ + name, object_[name], value);
+    }
+  }
+
+  template <class Value>
+  void map_required(const std::string& name, Value& value) {
+    map(name, value);
+    require_field(name);
+  }
+
+  // Bytes appear as `name` if they are UTF-8, and otherwise as "`name`_base64".
+  void map_bytes(const std::string& name, std::string& bytes, bool is_required = false);
+  void map_base64(const std::string& name, std::string& bytes);
+  // A string of 16 hexadecimal digits, since JSON numbers lose precision in many languages.
+  void map_id(const std::string& name, std::uint64_t& id);
+  // A number of seconds.
+  void map_seconds(const std::string& name, Duration& duration);
+  template <class Clock>
+  void map_seconds(const std::string& name, std::chrono::time_point<Clock, Duration>& time) {
+    Duration duration = time.time_since_epoch();
+    map_seconds(name, duration);
+    time = std::chrono::time_point<Clock, Duration>(duration);
+  }
+
+  // `names` holds the name of each enumerator, in order.
+  template <class Enum>
+  void map_enum(const std::string& name, Enum& value, const std::vector<std::string>& names) {
+    auto index = static_cast<std::size_t>(value);
+    map_choice(name, index, names);
+    value = static_cast<Enum>(index);
+  }
+
+ private:
+  JsonMapper(Mode mode, Json object, std::string path)
+      : mode_(mode), object_(std::move(object)), path_(std::move(path)) {}
+
+  template <class Value>
+  static Json write_value(Value& value) {
+    if constexpr (std::is_arithmetic_v<Value> || std::is_same_v<Value, std::string>) {
+      return value;
+    } else {
+      return write(value);
+    }
+  }
+  template <class Element>
+  static Json write_value(std::vector<Element>& elements) {
+    Json array = Json::array();
+    for (Element& element : elements) {
+      array.push_back(write_value(element));
+    }
+    return array;
+  }
+  template <class Element>
+  static Json write_value(std::optional<Element>& value) {
+    return value ? write_value(*value) : Json();
+  }
+  static Json write_value(Address& address) { return to_string(address); }
+  static Json write_value(ParameterValues& values);
+
+  template <class Value>
+  void read_value(const std::string& label, const Json& json, Value& value,
+                  std::optional<std::string> path = std::nullopt) {
+    if (!json.is_object()) {
+      fail(label, "an object", json);
+      return;
+    }
+    JsonMapper mapper(mode_, json, path.value_or(label + "."));
+    map_fields(mapper, value);
+    const Status status = mapper.finish_object();
+    status_ = status_.is_ok() ? status : status_;
+  }
+  template <std::integral Integer>
+  void read_value(const std::string& label, const Json& json, Integer& value) {
+    constexpr std::uint64_t kMax = std::numeric_limits<Integer>::max();
+    if (json.is_number_unsigned() && json.get<std::uint64_t>() <= kMax) {
+      value = json.get<Integer>();
+    } else {
+      fail(label, fmt::format("an integer from 0 to {}", kMax), json);
+    }
+  }
+  template <class Element>
+  void read_value(const std::string& label, const Json& json, std::vector<Element>& elements) {
+    if (!json.is_array()) {
+      fail(label, "an array", json);
+      return;
+    }
+    for (const Json& element : json) {
+      read_value(label + "[]", element, elements.emplace_back());
+    }
+  }
+  template <class Element>
+  void read_value(const std::string& label, const Json& json, std::optional<Element>& value) {
+    if (!json.is_null()) {
+      read_value(label, json, value.emplace());
+    }
+  }
+  void read_value(const std::string& label, const Json& json, bool& value);
+  void read_value(const std::string& label, const Json& json, double& value);
+  void read_value(const std::string& label, const Json& json, std::string& value);
+  void read_value(const std::string& label, const Json& json, Address& value);
+  void read_value(const std::string& label, const Json& json, ParameterValues& values);
+
+  void map_choice(const std::string& name, std::size_t& index,
+                  const std::vector<std::string>& names);
+  void require_field(const std::string& name);
+  [[nodiscard]] Status finish_object() const;
+  void fail(const std::string& label, std::string_view expected, const Json& actual);
+  void fail(std::string message);
+
+  Mode mode_;
+  Json object_;
+  std::string path_;
+  std::set<std::string> known_names_;
+  Status status_;
+};
+
+}  // namespace tickwire
