@@ -1,7 +1,7 @@
 // The JSON fields of the HTTP API's messages. The path carries a request's `match_id`.
 #pragma once
 
-#include "node/control.h"
+#include "node/worker.h"
 #include "runtime/json_mapping.h"
 
 namespace tickwire {
@@ -62,6 +62,16 @@ inline void map_fields(JsonMapper& mapper, WorkerEndpoint& worker) {
   mapper.map("zone", worker.zone);
   mapper.map("client_address", worker.client_address);
   mapper.map("peer_address", worker.peer_address);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerStats& stats) {
+  mapper.map("primary_count", stats.primary_count);
+  mapper.map("standby_count", stats.standby_count);
+  mapper.map("session_count", stats.session_count);
+  mapper.map("unprotected_match_count", stats.unprotected_match_count);
+  mapper.map("load", stats.load);
+  mapper.map("spare_capacity", stats.spare_capacity);
+  mapper.map("snapshot_rate_limit", stats.snapshot_rate_limit);
 }
 
 inline void map_fields(JsonMapper& mapper, ReplicaEndpoint& replica) {

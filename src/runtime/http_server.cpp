@@ -1,5 +1,6 @@
 #include "runtime/http_server.h"
 
+#include <fcntl.h>
 #include <microhttpd.h>
 
 #include <algorithm>
@@ -56,28 +57,13 @@ MHD_Result queue_response(MHD_Connection* connection, HttpResponse& response) {
   return result;
 }
 
-Result<FileDescriptor> open_listening_socket(const Address& bind_address) {
-  const int family = get_address_family(bind_address);
-  FileDescriptor listener(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
-  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-  const SocketAddress address = SocketAddress::from_address(bind_address, family);
-  if (!listener.is_open() || bind(listener.get(), &address.generic, address.get_size()) != 0 ||
-      listen(listener.get(), SOMAXCONN) != 0) {
-    return make_system_error("cannot listen on the TCP address " + to_string(bind_address));
-  }
-  return listener;
-}
-
 }  // namespace
 
 // Collects each request, suspends its connection while the handler works, and resumes it.
 class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
  public:
-  Dispatcher(HttpServerOptions options, HttpHandler handler)
-      : options_(std::move(options)), handler_(std::move(handler)) {}
-
-  [[nodiscard]] const HttpServerOptions& get_options() const { return options_; }
+  Dispatcher(HttpResponse shutdown_response, HttpHandler handler)
+      : shutdown_response_(std::move(shutdown_response)), handler_(std::move(handler)) {}
 
   // The library calls this for the head, for each part of the body, at the end of the body, and
   // again after the connection is resumed. `*context` starts as null.
@@ -115,7 +101,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     std::unique_lock lock(mutex_);
     is_stopping_ = true;
     for (auto& [id, exchange] : exchanges_) {
-      set_response(exchange, options_.shutdown_response);
+      set_response(exchange, shutdown_response_);
     }
     exchange_completed_.wait_for(lock, 200ms, [&] { return exchanges_.empty(); });
   }
@@ -158,7 +144,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
              });
     const std::scoped_lock lock(mutex_);
     if (is_stopping_) {
-      set_response(exchange, options_.shutdown_response);
+      set_response(exchange, shutdown_response_);
     }
     if (exchange.response) {
       return queue_response(exchange.connection, *exchange.response);
@@ -177,7 +163,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     }
   }
 
-  HttpServerOptions options_;
+  HttpResponse shutdown_response_;
   HttpHandler handler_;
   std::mutex mutex_;
   std::condition_variable exchange_completed_;
@@ -186,46 +172,75 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
   bool is_stopping_ = false;
 };
 
-Result<std::unique_ptr<HttpServer>> HttpServer::start(HttpServerOptions options,
-                                                      HttpHandler handler) {
-  Result<FileDescriptor> listener = open_listening_socket(options.bind_address);
-  TICKWIRE_RETURN_IF_ERROR(listener);
-  std::unique_ptr<HttpServer> server(new HttpServer);
-  server->dispatcher_ = std::make_shared<Dispatcher>(std::move(options), std::move(handler));
-  const HttpServerOptions& kept = server->dispatcher_->get_options();
-  const bool uses_tls = !kept.tls_certificate.empty();
-  // Without TLS, the option list ends before the certificate.
-  server->daemon_ = MHD_start_daemon(
-      MHD_USE_EPOLL_INTERNAL_THREAD | MHD_ALLOW_SUSPEND_RESUME | (uses_tls ? MHD_USE_TLS : 0), 0,
-      nullptr, nullptr, Dispatcher::handle_access, server->dispatcher_.get(),
-      MHD_OPTION_LISTEN_SOCKET, listener->release(), MHD_OPTION_NOTIFY_COMPLETED,
-      Dispatcher::handle_completion, server->dispatcher_.get(), MHD_OPTION_UNESCAPE_CALLBACK,
-      unescape_url, nullptr, MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,
-      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,
-      uses_tls ? MHD_OPTION_HTTPS_MEM_CERT : MHD_OPTION_END, kept.tls_certificate.c_str(),
-      MHD_OPTION_HTTPS_MEM_KEY, kept.tls_key.c_str(), MHD_OPTION_HTTPS_PRIORITIES,
-      "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2", MHD_OPTION_END);
-  if (server->daemon_ == nullptr) {
-    return uses_tls ? Status(StatusCode::kInvalidArgument,
-                             "the TLS certificate and key are not a matching pair in PEM format")
-                    : make_system_error("cannot start the HTTP server");
+Result<std::unique_ptr<HttpServer>> HttpServer::bind(HttpServerOptions options) {
+  const int family = get_address_family(options.bind_address);
+  FileDescriptor listener(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  SocketAddress address = SocketAddress::from_address(options.bind_address, family);
+  socklen_t size = address.get_size();
+  if (!listener.is_open() || ::bind(listener.get(), &address.generic, size) != 0 ||
+      listen(listener.get(), SOMAXCONN) != 0 ||
+      getsockname(listener.get(), &address.generic, &size) != 0) {
+    return make_system_error("cannot listen on the TCP address " + to_string(options.bind_address));
   }
+  std::unique_ptr<HttpServer> server(new HttpServer);
+  server->options_ = std::move(options);
+  server->options_.bind_address = address.to_address();
+  server->listener_ = std::move(listener);
   return server;
 }
 
-HttpServer::~HttpServer() {
-  if (daemon_ != nullptr) {
-    dispatcher_->answer_pending_requests();
-    MHD_stop_daemon(daemon_);
-  }
+HttpServer::~HttpServer() { stop_daemon(); }
+
+Status HttpServer::start(HttpHandler handler) {
+  handler_ = std::move(handler);
+  return start_daemon();
 }
 
-std::uint16_t HttpServer::get_port() const {
-  SocketAddress address;
-  socklen_t size = sizeof address;
-  getsockname(MHD_get_daemon_info(daemon_, MHD_DAEMON_INFO_LISTEN_FD)->listen_fd, &address.generic,
-              &size);
-  return address.to_address().port;
+Status HttpServer::replace_certificate(const TlsIdentity& tls) {
+  if (tls == options_.tls) {
+    return {};
+  }
+  stop_daemon();
+  const TlsIdentity previous = std::exchange(options_.tls, tls);
+  Status status = start_daemon();
+  if (!status.is_ok()) {
+    options_.tls = previous;
+    TICKWIRE_RETURN_IF_ERROR(start_daemon());
+  }
+  return status;
+}
+
+Status HttpServer::start_daemon() {
+  dispatcher_ = std::make_shared<Dispatcher>(options_.shutdown_response, handler_);
+  const TlsIdentity& tls = options_.tls;
+  const bool uses_tls = tls != TlsIdentity();
+  // The library closes the descriptor that it gets. Without TLS, the option list ends early.
+  daemon_ = MHD_start_daemon(
+      MHD_USE_EPOLL_INTERNAL_THREAD | MHD_ALLOW_SUSPEND_RESUME | (uses_tls ? MHD_USE_TLS : 0), 0,
+      nullptr, nullptr, Dispatcher::handle_access, dispatcher_.get(),                  //
+      MHD_OPTION_LISTEN_SOCKET, fcntl(listener_.get(), F_DUPFD_CLOEXEC, 0),            //
+      MHD_OPTION_NOTIFY_COMPLETED, Dispatcher::handle_completion, dispatcher_.get(),   //
+      MHD_OPTION_UNESCAPE_CALLBACK, unescape_url, nullptr,                             //
+      MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                                //
+      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,                              //
+      uses_tls ? MHD_OPTION_HTTPS_MEM_CERT : MHD_OPTION_END, tls.certificate.c_str(),  //
+      MHD_OPTION_HTTPS_MEM_KEY, tls.key.c_str(),                                       //
+      MHD_OPTION_HTTPS_PRIORITIES, "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2", MHD_OPTION_END);
+  if (daemon_ != nullptr) {
+    return {};
+  }
+  return uses_tls ? Status(StatusCode::kInvalidArgument,
+                           "the API's certificate and key are not a matching pair in PEM format")
+                  : make_system_error("cannot start the HTTP server");
+}
+
+void HttpServer::stop_daemon() {
+  if (daemon_ != nullptr) {
+    dispatcher_->answer_pending_requests();
+    MHD_stop_daemon(std::exchange(daemon_, nullptr));
+  }
 }
 
 }  // namespace tickwire

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/system.h"
 #include "tickwire/address.h"
 #include "tickwire/status.h"
 
@@ -36,25 +37,40 @@ using HttpResponder = std::function<void(HttpResponse)>;
 // Runs on the server's thread, and must not block.
 using HttpHandler = std::function<void(const HttpRequest&, HttpResponder)>;
 
+// The contents of PEM files. If empty, the server speaks plain HTTP.
+struct TlsIdentity {
+  std::string certificate;
+  std::string key;
+  bool operator==(const TlsIdentity&) const = default;
+};
+
 struct HttpServerOptions {
   Address bind_address;
-  // The contents of PEM files. If empty, the server speaks plain HTTP.
-  std::string tls_certificate;
-  std::string tls_key;
+  TlsIdentity tls;
   HttpResponse shutdown_response;  // For the requests that are pending when the server ends.
 };
 
 class HttpServer {
  public:
-  static Result<std::unique_ptr<HttpServer>> start(HttpServerOptions options, HttpHandler handler);
+  // Connections wait in the kernel until `start`.
+  static Result<std::unique_ptr<HttpServer>> bind(HttpServerOptions options);
   ~HttpServer();
 
-  [[nodiscard]] std::uint16_t get_port() const;
+  Status start(HttpHandler handler);
+  // If `tls` is new, closes the open connections and serves later ones with it. After an error, the
+  // old certificate stays.
+  Status replace_certificate(const TlsIdentity& tls);
+  [[nodiscard]] const Address& get_address() const { return options_.bind_address; }
 
  private:
   class Dispatcher;
   HttpServer() = default;
+  Status start_daemon();
+  void stop_daemon();
 
+  HttpServerOptions options_;
+  HttpHandler handler_;
+  FileDescriptor listener_;
   std::shared_ptr<Dispatcher> dispatcher_;
   MHD_Daemon* daemon_ = nullptr;
 };

@@ -43,7 +43,7 @@ class JsonMapper {
   template <class Value>
   static Status read(const Json& json, Value& value, Mode mode) {
     JsonMapper mapper(mode, Json::object(), "");
-    mapper.read_value("the body", json, value, "");
+    mapper.read_object("the body", json, value, "");
     return mapper.status_;
   }
 
@@ -115,13 +115,16 @@ class JsonMapper {
   static Json write_value(ParameterValues& values);
 
   template <class Value>
-  void read_value(const std::string& label, const Json& json, Value& value,
-                  std::optional<std::string> path = std::nullopt) {
+  void read_value(const std::string& label, const Json& json, Value& value) {
+    read_object(label, json, value, label + ".");
+  }
+  template <class Value>
+  void read_object(const std::string& label, const Json& json, Value& value, std::string path) {
     if (!json.is_object()) {
       fail(label, "an object", json);
       return;
     }
-    JsonMapper mapper(mode_, json, path.value_or(label + "."));
+    JsonMapper mapper(mode_, json, std::move(path));
     map_fields(mapper, value);
     const Status status = mapper.finish_object();
     status_ = status_.is_ok() ? status : status_;

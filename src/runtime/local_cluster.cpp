@@ -217,6 +217,10 @@ void LocalCluster::signal_node(std::size_t node_index, int signal_number) {
   state_->processes.at(node_index).send_signal(signal_number);
 }
 
+pid_t LocalCluster::get_node_pid(std::size_t node_index) const {
+  return state_->processes.at(node_index).get_pid();
+}
+
 bool LocalCluster::is_node_running(std::size_t node_index) const {
   return state_->processes.at(node_index).is_running();
 }

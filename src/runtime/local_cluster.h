@@ -63,6 +63,7 @@ class LocalCluster {
   // SIGKILL (returns when the process is gone), SIGSTOP, SIGCONT, or SIGTERM to drain. Does nothing
   // if the node is not running.
   void signal_node(std::size_t node_index, int signal_number);
+  [[nodiscard]] pid_t get_node_pid(std::size_t node_index) const;
   [[nodiscard]] bool is_node_running(std::size_t node_index) const;
   // Kills the node if it is still running, and starts it again. Does not wait until it is ready.
   Status restart_node(std::size_t node_index);

@@ -19,6 +19,8 @@ class RestartableProcess {
   void request_stop();
   // Kills the process if it has not exited by `deadline`.
   void finish_stop(TimePoint deadline);
+  // Of the latest run.
+  [[nodiscard]] pid_t get_pid() const { return process_ ? process_->get_pid() : 0; }
   [[nodiscard]] bool is_running() const { return process_ && process_->is_running(); }
   // The CPU time includes earlier runs.
   [[nodiscard]] ProcessUsage get_usage() const;

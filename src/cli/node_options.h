@@ -1,0 +1,20 @@
+// The flags of the commands that read a node's configuration.
+#pragma once
+
+#include "cli/command_line.h"
+#include "runtime/node_config.h"
+
+namespace tickwire {
+
+class NodeOptions {
+ public:
+  // Adds --config, and one flag for each NodeSetting.
+  void add_to_command(CLI::App& command);
+  [[nodiscard]] Result<NodeConfig> load_config() const;
+
+ private:
+  std::string config_file_;
+  std::map<std::string, std::string> flag_values_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <string>
+
+namespace spdlog {
+class logger;
+namespace details {
+class thread_pool;
+}
+}  // namespace spdlog
+
+namespace tickwire {
+
+enum class LogLevel : std::uint8_t { kInfo, kWarning, kError };
+
+// Writes one JSON object per line to standard error, on a thread of its own. If standard error
+// blocks, the oldest lines are dropped, and no caller waits. Thread-safe.
+class Logger {
+ public:
+  explicit Logger(std::string node_name);
+
+  // `event` is a fixed name in snake case, and `fields` an object.
+  void log(LogLevel level, std::string_view event,
+           const nlohmann::ordered_json& fields = nlohmann::ordered_json::object()) const;
+
+ private:
+  std::string node_name_;
+  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
+  std::shared_ptr<spdlog::logger> logger_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,42 @@
+// Turns what the threads of a node observe into its log, its metrics and its report file.
+#pragma once
+
+#include "runtime/logger.h"
+#include "runtime/node_config.h"
+#include "runtime/node_metrics.h"
+
+namespace tickwire {
+
+// Each `handle_` function is called by one thread.
+class NodeMonitor {
+ public:
+  NodeMonitor(const NodeConfig& config, const GameDefinition& game);
+
+  Status open_report_file(const std::string& path);
+
+  // `reports` comes from WorkerThread::take_reports.
+  void handle_worker_reports(std::size_t worker_index, ByteSpan reports);
+  // These two log only the changes between success and failure.
+  void handle_journal_commit(const JournalCommit& commit);
+  void handle_etcd_request(const Status& status, Duration latency);
+
+  // Thread-safe.
+  [[nodiscard]] std::vector<WorkerReport> get_latest_reports() const;
+  // Fails if a worker has not reported for 5 s, as when the game is in an endless loop.
+  Status check_worker_liveness(TimePoint now) const;
+  NodeMetrics& get_metrics() { return metrics_; }
+  [[nodiscard]] const Logger& get_logger() const { return logger_; }
+
+ private:
+  void log_event(std::size_t worker_index, const NodeEvent& event) const;
+
+  Logger logger_;
+  NodeMetrics metrics_;
+  FileDescriptor report_file_;
+  bool is_journal_healthy_ = true;
+  bool is_etcd_answering_ = true;
+  mutable std::mutex mutex_;
+  std::vector<WorkerReport> latest_reports_;
+};
+
+}  // namespace tickwire
