@@ -1,7 +1,7 @@
 // The JSON fields of the HTTP API's messages. The path carries a request's `match_id`.
 #pragma once
 
-#include "node/worker.h"
+#include "node/control.h"
 #include "runtime/json_mapping.h"
 
 namespace tickwire {
@@ -50,6 +50,11 @@ inline void map_fields(JsonMapper& mapper, ReadEventsRequest& request) {
   mapper.map("limit", request.limit);
 }
 
+inline void map_fields(JsonMapper& mapper, ListWorkersRequest& request) {
+  mapper.map("cursor", request.cursor);
+  mapper.map("limit", request.limit);
+}
+
 inline const std::vector<std::string>& get_phase_names() {
   static const std::vector<std::string> names{"running", "ended", "aborted"};
   return names;
@@ -72,6 +77,22 @@ inline void map_fields(JsonMapper& mapper, WorkerStats& stats) {
   mapper.map("load", stats.load);
   mapper.map("spare_capacity", stats.spare_capacity);
   mapper.map("snapshot_rate_limit", stats.snapshot_rate_limit);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerHealth& health) {
+  mapper.map("is_ready", health.is_ready);
+  map_fields(mapper, health.stats);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerStatus& status) {
+  map_fields(mapper, status.endpoint);
+  mapper.map("build", status.build);
+  mapper.map("health", status.health);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerPage& page) {
+  mapper.map_required("workers", page.workers);
+  mapper.map("next_cursor", page.next_cursor);
 }
 
 inline void map_fields(JsonMapper& mapper, ReplicaEndpoint& replica) {

@@ -377,9 +377,9 @@ Json NodeProcess::describe_node() const {
   Json workers = Json::array();
   const std::vector<WorkerReport> reports = monitor_.get_latest_reports();
   for (std::size_t index = 0; index < endpoints_.size(); ++index) {
-    Json worker = JsonMapper::write(endpoints_[index]);
-    worker["stats"] = JsonMapper::write(reports[index].stats);
-    workers.push_back(std::move(worker));
+    const WorkerHealth health{workers_[index]->get_state() == WorkerState::kReady,
+                              reports[index].stats};
+    workers.push_back(JsonMapper::write(WorkerStatus{endpoints_[index], game_.build, health}));
   }
   const std::scoped_lock lock(keyring_mutex_);
   return {{"node", config_.name},

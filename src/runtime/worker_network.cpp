@@ -23,7 +23,7 @@ std::span<const ReceivedDatagram> WorkerNetwork::apply_link_faults(
   delayed_.erase(delayed_.begin(), delayed_.begin() + std::ssize(released_));
   released_.clear();
   for (const ReceivedDatagram& datagram : datagrams) {
-    if (!random_.draw_chance(faults_.peer_input_loss)) {
+    if (!random_.draw_bool(faults_.peer_input_loss)) {
       delayed_.push_back({datagram.receive_time + faults_.peer_input_delay, datagram.source,
                           Bytes(datagram.bytes.begin(), datagram.bytes.end())});
     }
