@@ -27,8 +27,7 @@ class MatchSessions::Implementation {
                 .snapshot_rate_limit = match.get_spec().tick_rate,
                 .replica_list_hash = hash_replica_list({})},
         history(match.get_world().share_layout(), match.get_relevance_rule()),
-        table(context, now),
-        updates(context, table, history) {
+        table(context, now) {
     history.record(match.get_world());
   }
 
@@ -57,8 +56,8 @@ class MatchSessions::Implementation {
           session->allow_repeated_snapshot();
         }
       }
-      updates.encode_tick(now);
-      updates.release_ticks(now);
+      updates->encode_tick(now);
+      updates->release_ticks(now);
       return;
     }
     table.end_sessions(closing_reason, !is_complete, now);
@@ -71,7 +70,7 @@ class MatchSessions::Implementation {
   SessionContext context;
   TickHistory history;
   SessionTable table;
-  UpdateQueue updates;
+  std::optional<UpdateQueue> updates;  // On a primary.
   Tick saved_tick = 0;
   Bytes hints;  // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
@@ -92,6 +91,7 @@ void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint no
     self.table.start_leading(now);
     apply_session_hints(self.hints, self.table);
     self.hints.clear();
+    self.updates.emplace(self.context, self.table, self.history);
   }
   self.context.term = term;
   self.context.start_time = start_time;
@@ -99,7 +99,7 @@ void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint no
 
 void MatchSessions::become_standby() {
   implementation_->context.term = 0;
-  implementation_->updates.clear();
+  implementation_->updates.reset();
 }
 
 void MatchSessions::set_replicas(std::span<const ReplicaEndpoint> replicas) {
@@ -124,7 +124,8 @@ void MatchSessions::record_tick(TimePoint now) {
 }
 
 std::size_t MatchSessions::encode_snapshots(TimePoint now) {
-  return implementation_->updates.encode_tick(now);
+  std::optional<UpdateQueue>& updates = implementation_->updates;
+  return updates ? updates->encode_tick(now) : 0;
 }
 
 void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now) {
@@ -137,7 +138,7 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
     self.saved_tick = saved_tick;
     context.saved_event_end = context.event_log.count_events_through(saved_tick) + 1;
   }
-  if (!context.is_primary() || self.updates.release_ticks(now) ||
+  if (!context.is_primary() || self.updates->release_ticks(now) ||
       context.saved_event_end == previous_end) {
     return;
   }
@@ -178,7 +179,6 @@ void MatchSessions::close(DisconnectReason reason, TimePoint now) {
     self.closing_reason = reason;
     self.closing_time = now + kClosingInterval;
     self.table.refuse_joins(reason);
-    self.updates.clear();
   }
 }
 

@@ -22,7 +22,7 @@ std::size_t UpdateQueue::encode_tick(TimePoint now) {
   batch.tick = context_.match.get_tick();
   batch.entries.assign(sessions.size(), {});
   batch.payloads.clear();
-  std::size_t snapshot_count = 0;
+  encode_order_.clear();
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     if (!sessions[index]) {
       continue;
@@ -32,13 +32,20 @@ std::size_t UpdateQueue::encode_tick(TimePoint now) {
     entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
     entry.plan = sessions[player]->plan_snapshot(history_, now);
     if (entry.plan) {
-      entry.offset = batch.payloads.size();
-      encoder_.encode(player, entry.plan->baseline, batch.payloads);
-      entry.size = batch.payloads.size() - entry.offset;
-      ++snapshot_count;
+      encode_order_.push_back(player);
     }
   }
-  return snapshot_count;
+  // The encoder is fastest with the newest baseline first.
+  std::ranges::sort(encode_order_, std::greater(), [&](PlayerIndex player) {
+    return std::pair(batch.entries[player].plan->baseline.value_or(0), player);
+  });
+  for (const PlayerIndex player : encode_order_) {
+    Entry& entry = batch.entries[player];
+    entry.offset = batch.payloads.size();
+    encoder_.encode(player, entry.plan->baseline, batch.payloads);
+    entry.size = batch.payloads.size() - entry.offset;
+  }
+  return encode_order_.size();
 }
 
 std::optional<TickUpdate> UpdateQueue::select_update(std::size_t player, Tick join_tick,

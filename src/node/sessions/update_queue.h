@@ -1,4 +1,5 @@
 // Holds the encoded snapshots and the input acknowledgements of ticks that are not yet replicated.
+// It exists only on a primary, and each promotion needs a new one, because its encoder adapts.
 #pragma once
 
 #include "node/sessions/session_table.h"
@@ -15,7 +16,6 @@ class UpdateQueue {
   std::size_t encode_tick(TimePoint now);
   // Sends each client its newest replicated update. Returns false if no tick was waiting.
   bool release_ticks(TimePoint now);
-  void clear() { batch_count_ = 0; }
 
  private:
   struct Entry {
@@ -39,6 +39,7 @@ class UpdateQueue {
   const SessionTable& table_;
   const TickHistory& history_;
   SnapshotEncoder encoder_;
+  std::vector<PlayerIndex> encode_order_;
   // The first `batch_count_` are waiting, oldest first. The others keep their capacity.
   std::vector<Batch> batches_;
   std::size_t batch_count_ = 0;
