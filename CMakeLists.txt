@@ -6,6 +6,11 @@ option(TICKWIRE_BUILD_SERVER "Build tickwire::server beside tickwire::client" ON
 option(TICKWIRE_BUILD_ARENA "Build the arena game and the tickwire command" ${PROJECT_IS_TOP_LEVEL})
 option(TICKWIRE_BUILD_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL})
 option(TICKWIRE_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
+# Saves a server about 0.5 us per datagram (journal/cipher-and-keys.md). The library exists only for
+# x86-64, and a client alone gains too little from it to justify the dependency.
+include(CMakeDependentOption)
+cmake_dependent_option(TICKWIRE_USE_IPSEC_MB "Use intel-ipsec-mb instead of OpenSSL for AES-GCM" ON
+  "TICKWIRE_BUILD_SERVER;CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64" OFF)
 
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)

@@ -17,7 +17,7 @@ void seal_datagram(benchmark::State& state) {
     aead.seal(nonce, packet, kHeaderSize);
   }
 }
-BENCHMARK(seal_datagram)->Arg(64)->Arg(700)->Arg(kMaxDatagramBytes);
+BENCHMARK(seal_datagram)->Arg(64)->Arg(700)->Arg(kMaxDatagramBytes)->Threads(1)->Threads(4);
 
 void open_datagram(benchmark::State& state) {
   Aead aead(Secret{});

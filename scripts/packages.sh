@@ -9,6 +9,7 @@ BUILD_PACKAGES=(
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev
   libasio-dev libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev
 )
+[[ $(uname -m) != x86_64 ]] || BUILD_PACKAGES+=(libipsec-mb-dev)
 
 # shellcheck disable=SC2034
 TEST_PACKAGES=(

@@ -18,6 +18,15 @@ inline std::string_view to_string_view(ByteSpan bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
+// For C libraries.
+inline const unsigned char* to_unsigned(const std::byte* bytes) {
+  return reinterpret_cast<const unsigned char*>(bytes);
+}
+
+inline unsigned char* to_unsigned(std::byte* bytes) {
+  return reinterpret_cast<unsigned char*>(bytes);
+}
+
 // Maps signed values of small magnitude to small unsigned values.
 constexpr std::uint64_t encode_zigzag(std::int64_t value) {
   return (static_cast<std::uint64_t>(value) << 1) ^ static_cast<std::uint64_t>(value >> 63);

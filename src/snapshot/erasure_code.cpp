@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "common/byte_stream.h"
 #include "tickwire/status.h"
 
 namespace tickwire {
@@ -21,8 +22,8 @@ void multiply_and_add(unsigned char coefficient, ByteSpan input, std::span<std::
   std::array<unsigned char, 32> table;
   ec_init_tables(1, 1, &coefficient, table.data());
   // ISA-L does not write to the input, but does not declare it const.
-  auto* source = const_cast<unsigned char*>(reinterpret_cast<const unsigned char*>(input.data()));
-  auto* destination = reinterpret_cast<unsigned char*>(output.data());
+  auto* source = const_cast<unsigned char*>(to_unsigned(input.data()));
+  auto* destination = to_unsigned(output.data());
   ec_encode_data_update(static_cast<int>(input.size()), 1, 1, 0, table.data(), source,
                         &destination);
 }

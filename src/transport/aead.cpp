@@ -1,6 +1,5 @@
 #include "transport/aead.h"
 
-#include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
@@ -12,37 +11,10 @@
 namespace tickwire {
 namespace {
 
-const unsigned char* to_unsigned(const std::byte* bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes);
-}
-
-unsigned char* to_unsigned(std::byte* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
-
-// Sets the nonce and the direction, and processes the header and the text of one packet.
-bool transform_packet(EVP_CIPHER_CTX* context, bool encrypts, std::uint64_t nonce, ByteSpan header,
-                      ByteSpan text, std::byte* output) {
-  std::array<unsigned char, 12> initialization_vector{};
-  std::memcpy(initialization_vector.data(), &nonce, sizeof nonce);
-  int size = 0;
-  const auto update = [&](std::byte* destination, ByteSpan source) {
-    return source.empty() ||
-           EVP_CipherUpdate(context, to_unsigned(destination), &size, to_unsigned(source.data()),
-                            static_cast<int>(source.size())) == 1;
-  };
-  return EVP_CipherInit_ex2(context, nullptr, nullptr, initialization_vector.data(),
-                            encrypts ? 1 : 0, nullptr) == 1 &&
-         update(nullptr, header) && update(output, text);
-}
-
-bool finish_packet(EVP_CIPHER_CTX* context) {
-  unsigned char unused_output = 0;
-  int size = 0;
-  return EVP_CipherFinal_ex(context, &unused_output, &size) == 1;
-}
-
-std::array<OSSL_PARAM, 2> make_tag_parameters(std::byte* tag) {
-  return {
-      {OSSL_PARAM_octet_string(OSSL_CIPHER_PARAM_AEAD_TAG, tag, kAeadTagBytes), OSSL_PARAM_END}};
+GcmNonce make_nonce(std::uint64_t counter) {
+  GcmNonce nonce{};
+  std::memcpy(nonce.data(), &counter, sizeof counter);
+  return nonce;
 }
 
 }  // namespace
@@ -66,25 +38,10 @@ bool compare_in_constant_time(ByteSpan left, ByteSpan right) {
   return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
-void Aead::ContextDeleter::operator()(EVP_CIPHER_CTX* context) const {
-  EVP_CIPHER_CTX_free(context);
-}
-
-Aead::Aead(const Secret& key) : context_(EVP_CIPHER_CTX_new()) {
-  check(context_ && EVP_EncryptInit_ex2(context_.get(), EVP_aes_128_gcm(), to_unsigned(key.data()),
-                                        nullptr, nullptr) == 1,
-        "OpenSSL failed to create an AES-128-GCM context");
-}
-
 void Aead::seal(std::uint64_t nonce, std::span<std::byte> packet, std::size_t header_size) {
   check(packet.size() >= header_size + kAeadTagBytes, "packet has no space for the tag");
   const auto text = packet.subspan(header_size, packet.size() - header_size - kAeadTagBytes);
-  auto tag_parameters = make_tag_parameters(packet.last(kAeadTagBytes).data());
-  check(
-      transform_packet(context_.get(), true, nonce, packet.first(header_size), text, text.data()) &&
-          finish_packet(context_.get()) &&
-          EVP_CIPHER_CTX_get_params(context_.get(), tag_parameters.data()) == 1,
-      "OpenSSL failed to encrypt a packet");
+  cipher_.encrypt(make_nonce(nonce), packet.first(header_size), text, packet.last<kAeadTagBytes>());
 }
 
 std::optional<ByteSpan> Aead::open(std::uint64_t nonce, ByteSpan packet, std::size_t header_size,
@@ -94,12 +51,8 @@ std::optional<ByteSpan> Aead::open(std::uint64_t nonce, ByteSpan packet, std::si
     return std::nullopt;
   }
   const ByteSpan text = packet.subspan(header_size, packet.size() - header_size - kAeadTagBytes);
-  std::array<std::byte, kAeadTagBytes> tag;
-  std::ranges::copy(packet.last(kAeadTagBytes), tag.begin());
-  if (!transform_packet(context_.get(), false, nonce, packet.first(header_size), text,
-                        output.data()) ||
-      EVP_CIPHER_CTX_set_params(context_.get(), make_tag_parameters(tag.data()).data()) != 1 ||
-      !finish_packet(context_.get())) {
+  if (!cipher_.decrypt(make_nonce(nonce), packet.first(header_size), text,
+                       packet.last<kAeadTagBytes>(), output.data())) {
     return std::nullopt;
   }
   return output.first(text.size());

@@ -2,18 +2,14 @@
 #pragma once
 
 #include <array>
-#include <memory>
 #include <optional>
 #include <string_view>
 
 #include "common/entropy.h"
 #include "tickwire/types.h"
-
-struct evp_cipher_ctx_st;
+#include "transport/gcm_cipher.h"
 
 namespace tickwire {
-
-inline constexpr std::size_t kAeadTagBytes = 16;
 
 // A cluster key, a session secret, or a key derived from one.
 using Secret = std::array<std::byte, 32>;
@@ -30,7 +26,7 @@ using Secret = std::array<std::byte, 32>;
 class Aead {
  public:
   // Uses the first 16 bytes of `key`.
-  explicit Aead(const Secret& key);
+  explicit Aead(const Secret& key) : cipher_(std::span(key).first<16>()) {}
 
   // `packet` is a header of `header_size` bytes, the plaintext, and kAeadTagBytes of space.
   // Authenticates the header, encrypts the plaintext in place and writes the tag.
@@ -46,11 +42,7 @@ class Aead {
                                                       std::size_t header_size);
 
  private:
-  struct ContextDeleter {
-    void operator()(evp_cipher_ctx_st* context) const;
-  };
-
-  std::unique_ptr<evp_cipher_ctx_st, ContextDeleter> context_;
+  GcmCipher cipher_;
 };
 
 // The cryptographic generator of the process. Thread-safe.

@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
+#include "common/byte_stream.h"
+
 namespace tickwire {
 
 std::string encode_base64(ByteSpan bytes) {
   std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()),
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), to_unsigned(bytes.data()),
                   static_cast<int>(bytes.size()));
   text.resize((bytes.size() * 4 + 2) / 3);
   std::ranges::replace(text, '+', '-');
@@ -23,7 +24,7 @@ std::optional<Bytes> decode_base64(std::string_view text) {
   std::ranges::replace(padded, '_', '/');
   padded.resize((text.size() + 3) / 4 * 4, '=');
   Bytes bytes(padded.size() / 4 * 3);
-  if (EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
+  if (EVP_DecodeBlock(to_unsigned(bytes.data()),
                       reinterpret_cast<const unsigned char*>(padded.data()),
                       static_cast<int>(padded.size())) < 0) {
     return std::nullopt;

@@ -27,6 +27,18 @@ TEST(AeadTest, MatchesThePublishedTestVector) {
   EXPECT_EQ(to_hex(packet), "0388dace60b6a392f328c2b971b2fe78ab6e47d42cec13bdf53a67b21257bddf");
 }
 
+// Clients and servers may be built with different libraries, which must agree on every size.
+TEST(AeadTest, SealsToTheSameBytesWithEitherLibrary) {
+  Aead aead(Secret{std::byte{1}});
+  Secret digest{};
+  for (std::size_t size = 0; size <= kMaxDatagramBytes; ++size) {
+    Bytes packet = make_packet(size);
+    aead.seal(size << 50 | size, packet, kHeaderSize);
+    digest = derive_secret(digest, "", packet);
+  }
+  EXPECT_EQ(to_hex(digest), "a4f9b08e108bf9b3d37a6084a48a82577be7d5030e2c2c66da292800f1a8d6a4");
+}
+
 TEST(AeadTest, OpensWhatItSealedAtEverySize) {
   Aead sender(Secret{std::byte{1}});
   Aead receiver(Secret{std::byte{1}});

@@ -1,0 +1,35 @@
+// AES-128-GCM from a library. TICKWIRE_USE_IPSEC_MB selects one of two implementations.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+inline constexpr std::size_t kAeadTagBytes = 16;
+
+using GcmNonce = std::array<std::uint8_t, 12>;
+
+class GcmCipher {
+ public:
+  explicit GcmCipher(std::span<const std::byte, 16> key);
+
+  void encrypt(const GcmNonce& nonce, ByteSpan header, std::span<std::byte> text,
+               std::span<std::byte, kAeadTagBytes> tag);
+  // Writes `text.size()` bytes to `output`, which may be `text.data()`. Returns false if `tag` is
+  // wrong.
+  [[nodiscard]] bool decrypt(const GcmNonce& nonce, ByteSpan header, ByteSpan text,
+                             std::span<const std::byte, kAeadTagBytes> tag, std::byte* output);
+
+ private:
+  struct KeySchedule;
+  struct KeyScheduleDeleter {
+    void operator()(KeySchedule* schedule) const;
+  };
+
+  std::unique_ptr<KeySchedule, KeyScheduleDeleter> schedule_;
+};
+
+}  // namespace tickwire

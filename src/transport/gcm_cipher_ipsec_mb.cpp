@@ -1,0 +1,59 @@
+#include <intel-ipsec-mb.h>
+
+#include "common/byte_stream.h"
+#include "tickwire/status.h"
+#include "transport/aead.h"
+
+namespace tickwire {
+namespace {
+
+// Only the table of functions for this processor is read, so all threads can share the manager.
+const IMB_MGR* get_manager() {
+  static const IMB_MGR* const shared_manager = [] {
+    IMB_MGR* const manager = alloc_mb_mgr(0);
+    check(manager != nullptr, "intel-ipsec-mb failed to allocate its manager");
+    init_mb_mgr_auto(manager, nullptr);
+    check(imb_get_errno(manager) == 0,
+          "intel-ipsec-mb does not support this processor; build with TICKWIRE_USE_IPSEC_MB=OFF");
+    return manager;
+  }();
+  return shared_manager;
+}
+
+}  // namespace
+
+struct GcmCipher::KeySchedule {
+  alignas(64) gcm_key_data key_data;
+};
+
+void GcmCipher::KeyScheduleDeleter::operator()(KeySchedule* schedule) const {
+  imb_clear_mem(schedule, sizeof *schedule);
+  delete schedule;
+}
+
+GcmCipher::GcmCipher(std::span<const std::byte, 16> key) : schedule_(new KeySchedule) {
+  IMB_AES128_GCM_PRE(get_manager(), key.data(), &schedule_->key_data);
+}
+
+void GcmCipher::encrypt(const GcmNonce& nonce, ByteSpan header, std::span<std::byte> text,
+                        std::span<std::byte, kAeadTagBytes> tag) {
+  gcm_context_data context;
+  IMB_AES128_GCM_ENC(get_manager(), &schedule_->key_data, &context, to_unsigned(text.data()),
+                     to_unsigned(text.data()), text.size(), nonce.data(),
+                     to_unsigned(header.data()), header.size(), to_unsigned(tag.data()),
+                     tag.size());
+}
+
+bool GcmCipher::decrypt(const GcmNonce& nonce, ByteSpan header, ByteSpan text,
+                        std::span<const std::byte, kAeadTagBytes> tag, std::byte* output) {
+  gcm_context_data context;
+  // The library returns without a tag if it refuses a parameter; that must not match.
+  std::array<std::byte, kAeadTagBytes> expected_tag{~tag[0]};
+  IMB_AES128_GCM_DEC(get_manager(), &schedule_->key_data, &context, to_unsigned(output),
+                     to_unsigned(text.data()), text.size(), nonce.data(),
+                     to_unsigned(header.data()), header.size(), to_unsigned(expected_tag.data()),
+                     expected_tag.size());
+  return compare_in_constant_time(expected_tag, tag);
+}
+
+}  // namespace tickwire
