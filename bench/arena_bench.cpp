@@ -29,5 +29,3 @@ void apply_arena_frames(benchmark::State& state) {
 BENCHMARK(apply_arena_frames)->ArgName("float_physics")->Arg(0)->Arg(1);
 
 }  // namespace
-
-BENCHMARK_MAIN();

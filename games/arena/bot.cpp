@@ -35,7 +35,9 @@ bool has_target_in_sight(const World& world, ObjectId avatar, Vector2 position, 
 }  // namespace
 
 ArenaBot::ArenaBot(const tickwire::MatchParameters& parameters, std::uint64_t seed)
-    : settings_(read_settings(parameters)), random_(seed), yaw_(random_.draw_int(0, kFullTurn - 1)) {}
+    : settings_(read_settings(parameters)),
+      random_(seed),
+      yaw_(random_.draw_int(0, kFullTurn - 1)) {}
 
 tickwire::Input ArenaBot::choose_input(const tickwire::Client& client) {
   const tickwire::SessionInfo& session = client.get_session();
@@ -44,8 +46,7 @@ tickwire::Input ArenaBot::choose_input(const tickwire::Client& client) {
 
 void ArenaBot::predict_input(tickwire::InputContext& context) { apply_player_input(context); }
 
-tickwire::Input ArenaBot::plan_input(const World& world, PlayerIndex player,
-                                     int tick_rate) {
+tickwire::Input ArenaBot::plan_input(const World& world, PlayerIndex player, int tick_rate) {
   const ArenaSchema& schema = get_schema();
   tickwire::Input input;
   const ObjectId avatar = world.get_viewer(player).avatar;

@@ -18,8 +18,7 @@ class ArenaBot final : public tickwire::Bot {
   void predict_input(tickwire::InputContext& context) override;
 
   // `choose_input` without a client: `world` is the predicted world.
-  tickwire::Input plan_input(const World& world, PlayerIndex player,
-                             int tick_rate);
+  tickwire::Input plan_input(const World& world, PlayerIndex player, int tick_rate);
 
  private:
   void choose_goal(const World& world, PlayerIndex player);

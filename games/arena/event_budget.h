@@ -17,7 +17,8 @@ class EventBudget {
   // Call once per tick.
   void refill() const {
     const auto rate = static_cast<float>(tick_.settings.event_rate_hz);
-    set_credit(std::min(get_credit() + rate / static_cast<float>(tick_.tick_rate), kReserve + rate));
+    set_credit(
+        std::min(get_credit() + rate / static_cast<float>(tick_.tick_rate), kReserve + rate));
   }
 
   // Returns false if the budget has no event left.

@@ -7,7 +7,7 @@ namespace {
 
 // Homes outside the hotspot fill a central square with this share of the arena's side. Players who
 // run to uniformly random goals also thin out towards the walls.
-constexpr double kHomeAreaShare = 0.72;
+constexpr double kHomeAreaShare = 0.61;
 // Leaves room inside the hotspot for the movement around a home.
 constexpr double kHotspotHomeShare = 0.8;
 

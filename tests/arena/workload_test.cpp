@@ -18,8 +18,8 @@ std::size_t count_moving_objects(const World& world) {
   for (const BodyType* type : std::array<const BodyType*, 5>{
            &schema.player, &schema.rocket, &schema.grenade, &schema.ball, &schema.drone}) {
     world.for_each(type->type, [&](ObjectId id) {
-      count += type->velocity.get(world, id) != Vector2{} ||
-               world.get(id, type->vertical_velocity) != 0;
+      count +=
+          type->velocity.get(world, id) != Vector2{} || world.get(id, type->vertical_velocity) != 0;
     });
   }
   return count;
