@@ -35,6 +35,14 @@ struct ClusterSection {
   [[nodiscard]] int get_machine_count() const { return get_machine_index(node_count - 1) + 1; }
 };
 
+// Conditions that only `sim` creates.
+struct SimulationSection {
+  double link_jitter_ms = 0;        // Between nodes. Drawn per datagram, so it reorders.
+  double clock_drift_ppm = 0;       // Of each server machine, at most.
+  double etcd_timeout_percent = 0;  // Requests that time out, and may commit at once or later.
+  double failure_timeout_ms = 100;  // WorkerOptions::failure_timeout.
+};
+
 struct MatchSection {
   int count = 1;
   int player_count = 64;
@@ -143,6 +151,7 @@ struct Scenario {
   double warmup_s = 3;
   double duration_s = 20;
   ClusterSection cluster;
+  SimulationSection simulation;
   MatchSection match;
   // For the game: [world], match.relevance and match.relevance_radius_m, where the file sets them.
   ParameterValues parameters;

@@ -50,6 +50,13 @@ void visit_keys(auto& visitor, ClusterSection& cluster) {
   visitor.visit_number("link_loss_percent", cluster.link_loss_percent, 0, 100);
 }
 
+void visit_keys(auto& visitor, SimulationSection& simulation) {
+  visitor.visit_number("link_jitter_ms", simulation.link_jitter_ms, 0, kMaxLinkRttMs);
+  visitor.visit_number("clock_drift_ppm", simulation.clock_drift_ppm, 0, 100'000);
+  visitor.visit_number("etcd_timeout_percent", simulation.etcd_timeout_percent, 0, 50);
+  visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);
+}
+
 void visit_keys(auto& visitor, MatchSection& match) {
   visitor.visit_number("count", match.count, 1, kMaxScenarioMatchCount);
   visitor.visit_number("player_count", match.player_count, 1, kMaxPlayerCount);

@@ -24,10 +24,10 @@ class ErrorSink {
       return;
     }
     const auto line = node.source().begin.line;
-    status_ = line == 0 ? make_error(StatusCode::kInvalidArgument, "{}: --set: {}", file_name_,
-                                     message)
-                        : make_error(StatusCode::kInvalidArgument, "{}:{}: {}", file_name_, line,
-                                     message);
+    status_ =
+        line == 0
+            ? make_error(StatusCode::kInvalidArgument, "{}: --set: {}", file_name_, message)
+            : make_error(StatusCode::kInvalidArgument, "{}:{}: {}", file_name_, line, message);
   }
 
   void reject_value(const toml::node& node, std::string_view key, std::string_view allowed) {
@@ -113,9 +113,9 @@ class TableReader {
     if (number && *number >= min && *number <= max) {
       value = *number;
     } else {
-      reject_value(key, fmt::format("{} from {} to {}",
-                                    std::is_integral_v<Number> ? "an integer" : "a number", min,
-                                    max));
+      reject_value(key,
+                   fmt::format("{} from {} to {}",
+                               std::is_integral_v<Number> ? "an integer" : "a number", min, max));
     }
   }
 
@@ -215,6 +215,8 @@ class ScenarioReader {
       read_parameters(table, true);
     });
     read_section("world", [&](TableReader& table) { read_parameters(table, false); });
+    read_section("simulation",
+                 [&](TableReader& table) { visit_keys(table, scenario_.simulation); });
     read_section("players", [&](TableReader& table) { visit_keys(table, scenario_.players); });
     read_links();
     read_entries("fault", [&](TableReader& table) { read_fault(table); });

@@ -119,6 +119,7 @@ std::string format_scenario(const Scenario& scenario) {
   text += format_section(
       "match", format_changed_keys(scenario.match) + format_parameters(scenario.parameters, true));
   text += format_section("world", format_parameters(scenario.parameters, false));
+  text += format_section("simulation", format_changed_keys(scenario.simulation));
   text += format_section("players", format_changed_keys(scenario.players));
   for (const LinkSection& link : scenario.links) {
     text += "\n[[link]]\n" + format_changed_keys(link);

@@ -1,0 +1,52 @@
+// What the nodes of one simulated cluster share.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "node/node_event.h"
+#include "scenario/scenario.h"
+#include "scenario/simulation/cpu_costs.h"
+#include "scenario/simulation/simulated_network.h"
+#include "scenario/simulation/simulated_store.h"
+#include "tickwire/game.h"
+#include "transport/keyring.h"
+
+namespace tickwire {
+
+struct SimulatedClusterOptions {
+  std::uint64_t seed = 1;
+  ClusterSection cluster{};
+  SimulationSection simulation{};
+  Duration extra_tick_cost{};
+  CpuCosts costs{};
+};
+
+// Callbacks run from the event queue, never from within a worker, so they may call the cluster.
+// Times are the simulation's, not a machine's.
+struct ClusterObserver {
+  std::function<void(int node_index, const NodeEvent& event)> handle_event{};
+  // The game has crashed the node's process.
+  std::function<void(int node_index)> handle_crash{};
+  // The exception: it is called from within a worker.
+  std::function<void(Duration delay)> record_tick_start_delay{};
+};
+
+struct SimulationEnvironment {
+  SimulationEnvironment(const GameDefinition& game_definition,
+                        const SimulatedClusterOptions& cluster_options);
+
+  const GameDefinition& game;
+  SimulatedClusterOptions options;
+  ClusterObserver observer;
+  Random random;
+  EventQueue queue;
+  SimulatedNetwork network;
+  SimulatedStore store;
+  std::shared_ptr<const Keyring> keyring;
+  PathOptions peer_path;
+  // Between a node and a player's link model: loopback, as in `scenario run`.
+  PathOptions client_path{.delay = 10us};
+};
+
+}  // namespace tickwire

@@ -1,0 +1,214 @@
+#include "scenario/simulation/random_scenario.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <initializer_list>
+
+#include "tickwire/random.h"
+
+namespace tickwire {
+namespace {
+
+using enum FaultAction;
+using enum FaultTarget;
+
+template <class Value>
+struct Weighted {
+  Value value;
+  int weight = 1;
+};
+
+class ScenarioGenerator {
+ public:
+  explicit ScenarioGenerator(std::uint64_t seed) : random_(Random(seed ^ 0x5eed).draw_bits()) {
+    scenario_.name = fmt::format("sweep-{}", seed);
+    scenario_.seed = seed;
+  }
+
+  Scenario generate() {
+    draw_cluster();
+    draw_players();
+    scenario_.warmup_s = 0.5;
+    double time_s = draw_number(0, 0.4);
+    for (int count = choose<int>({{1, 3}, {2, 3}, {3, 2}, {5, 1}}); count > 0; --count) {
+      add_episode(time_s);
+      time_s = round_number(time_s + draw_number(0.15, 1));
+    }
+    // Long enough to notice a client that does not resume within 2 s.
+    scenario_.duration_s = round_number(time_s + choose<double>({{0.3, 2}, {2.2, 1}}));
+    return std::move(scenario_);
+  }
+
+ private:
+  template <class Value>
+  Value choose(std::initializer_list<Weighted<Value>> choices) {
+    int total_weight = 0;
+    for (const Weighted<Value>& choice : choices) {
+      total_weight += choice.weight;
+    }
+    int remaining = random_.draw_int(1, total_weight);
+    return std::ranges::find_if(
+               choices,
+               [&](const Weighted<Value>& choice) { return (remaining -= choice.weight) <= 0; })
+        ->value;
+  }
+
+  // Three decimals keep the printed file readable.
+  static double round_number(double value) { return std::round(value * 1000) / 1000; }
+  double draw_number(double low, double high) { return round_number(random_.draw_real(low, high)); }
+  double draw_or_zero(double probability, double high) {
+    return random_.draw_bool(probability) ? draw_number(0, high) : 0;
+  }
+
+  void draw_cluster() {
+    ClusterSection& cluster = scenario_.cluster;
+    cluster.standby_count = choose<int>({{2, 7}, {1, 3}});
+    cluster.nodes_per_machine = choose<int>({{1, 9}, {2, 1}});
+    const int machine_count = cluster.standby_count + choose<int>({{1, 1}, {2, 4}, {3, 4}, {4, 1}});
+    cluster.node_count = machine_count * cluster.nodes_per_machine;
+    cluster.threads_per_node = choose<int>({{1, 9}, {2, 1}});
+    cluster.zone_count = choose<int>({{1, 1}, {3, 1}});
+    cluster.etcd_member_count = choose<int>({{1, 1}, {3, 2}});
+    cluster.link_rtt_ms = draw_or_zero(0.7, choose<double>({{2, 1}, {30, 1}}));
+    cluster.link_loss_percent = draw_or_zero(0.6, choose<double>({{2, 1}, {15, 1}}));
+    SimulationSection& simulation = scenario_.simulation;
+    simulation.link_jitter_ms = draw_or_zero(0.5, choose<double>({{1, 1}, {20, 1}}));
+    simulation.clock_drift_ppm = draw_or_zero(0.5, 1000);
+    simulation.etcd_timeout_percent = draw_or_zero(0.4, 15);
+  }
+
+  void draw_players() {
+    scenario_.match.count = choose<int>({{1, 8}, {2, 1}, {3, 1}});
+    scenario_.match.player_count = choose<int>({{1, 2}, {2, 5}, {4, 1}});
+    scenario_.match.tick_rate = choose<int>({{20, 1}, {30, 2}, {60, 6}, {128, 1}});
+    scenario_.players.frame_rate = choose<double>({{30, 1}, {60, 4}, {144, 1}});
+    scenario_.players.churn_per_minute = draw_or_zero(0.3, 120);
+    LinkSection& link = scenario_.links.front();
+    // A short round trip gets a client's acknowledgements back within a change of configuration.
+    link.rtt_low_ms = choose<double>({{2, 1}, {40, 1}});
+    link.rtt_high_ms = link.rtt_low_ms * 5;
+    link.options.loss_model = choose<LossModel>(
+        {{LossModel::kUniform, 1}, {LossModel::kGilbert, 1}, {LossModel::kOutage, 2}});
+    link.options.loss_percent = draw_or_zero(0.7, 10);
+  }
+
+  // One fault, and further ones that hit while the cluster is reacting to it.
+  void add_episode(double time_s) {
+    if (random_.draw_bool(0.3)) {
+      add_client_fault(round_number(std::max(0.0, time_s + draw_number(-0.05, 0.15))));
+    }
+    const Fault first = add_node_fault(time_s);
+    for (int count = choose<int>({{0, 2}, {1, 4}, {2, 3}, {3, 1}}); count > 0; --count) {
+      if (random_.draw_bool(0.5)) {
+        add_node_fault(time_s).on = choose_trigger(first);
+      } else {
+        add_node_fault(round_number(time_s + draw_number(0, 0.3)));
+      }
+    }
+  }
+
+  FaultTrigger choose_trigger(const Fault& cause) {
+    using enum FaultTrigger;
+    if (cause.targets.front() != kPrimary) {
+      return kReconfiguration;
+    }
+    const bool causes_handover =
+        cause.action == kDrain || cause.action == kDiskFull || cause.action == kIsolateFromClients;
+    return choose<FaultTrigger>(
+        {{causes_handover ? kHandover : kTakeover, 2}, {kReconfiguration, 1}});
+  }
+
+  Fault& add_node_fault(double time_s) {
+    Fault fault{.at_s = time_s};
+    fault.action = choose<FaultAction>({{kKill, 6},
+                                        {kKillWipe, 1},
+                                        {kKillStale, 1},
+                                        {kPowerLoss, 3},
+                                        {kPause, 10},
+                                        {kIsolate, 3},
+                                        {kIsolateFromCluster, 7},
+                                        {kIsolateOutbound, 4},
+                                        {kIsolateInbound, 7},
+                                        {kIsolateFromClients, 2},
+                                        {kDrain, 5},
+                                        {kSlowDisk, 3},
+                                        {kDiskFull, 2},
+                                        {kCpuOverload, 1},
+                                        {kClockJump, 1}});
+    fault.targets = {choose_target(fault.action)};
+    if (random_.draw_bool(0.1)) {
+      const FaultTarget second = choose_target(fault.action);
+      fault.targets.insert(fault.targets.end(), second == fault.targets.front() ? 0 : 1, second);
+    }
+    fault.duration_s = draw_fault_duration_s(fault);
+    if (fault.action == kSlowDisk) {
+      fault.delay_ms = draw_number(5, 800);
+    } else if (fault.action == kCpuOverload) {
+      fault.delay_ms = draw_number(0.1, 600.0 / scenario_.match.tick_rate / scenario_.match.count);
+    } else if (fault.action == kClockJump) {
+      fault.offset_ms = draw_number(-1, 1) * choose<double>({{1e3, 1}, {2e4, 1}, {4e6, 1}});
+    }
+    return scenario_.faults.emplace_back(fault);
+  }
+
+  FaultTarget choose_target(FaultAction action) {
+    const int store_weight = get_store_member_state(action).has_value() ? 1 : 0;
+    return choose<FaultTarget>({{kPrimary, 40},
+                                {kStandby, 36},
+                                {kRandomNode, 10},
+                                {kRandomZone, 1},
+                                {kAllNodes, action == kPowerLoss ? 8 : 1},
+                                {kEtcdLeader, 10 * store_weight},
+                                {kEtcdAll, 3 * store_weight}});
+  }
+
+  // Most faults end close to a timeout of the protocol, so that the target returns while the others
+  // are replacing it.
+  double draw_fault_duration_s(const Fault& fault) {
+    const bool may_last = fault.action <= kPause && fault.targets.size() == 1 &&
+                          fault.targets.front() <= kRandomNode && !has_lasting_fault_;
+    if (may_last && random_.draw_bool(0.1)) {
+      has_lasting_fault_ = true;
+      return 0;
+    }
+    const auto [low, high] = choose<std::pair<double, double>>(
+        {{{0.005, 0.09}, 2}, {{0.09, 0.16}, 4}, {{0.16, 0.5}, 3}, {{0.5, 1.5}, 2}});
+    return draw_number(low, high);
+  }
+
+  void add_client_fault(double time_s) {
+    Fault fault{.at_s = time_s};
+    fault.action = choose<FaultAction>({{kEventStorm, 8},
+                                        {kBlackout, 3},
+                                        {kRebind, 3},
+                                        {kClientRestart, 4},
+                                        {kGameCrash, 1},
+                                        {kJoinStorm, 1}});
+    if (fault.action == kEventStorm) {
+      fault.count = random_.draw_int(1, 150);
+    } else if (fault.action == kBlackout) {
+      fault.duration_s = draw_number(0.05, 1);
+    }
+    scenario_.faults.push_back(fault);
+  }
+
+  Random random_;
+  Scenario scenario_;
+  bool has_lasting_fault_ = false;
+};
+
+}  // namespace
+
+Scenario generate_scenario(std::uint64_t seed, std::span<const ParameterSpec> parameter_specs) {
+  Scenario scenario = ScenarioGenerator(seed).generate();
+  for (const ParameterSpec& spec : parameter_specs) {
+    if (spec.sweep_value) {
+      scenario.parameters[spec.name] = *spec.sweep_value;
+    }
+  }
+  return scenario;
+}
+
+}  // namespace tickwire

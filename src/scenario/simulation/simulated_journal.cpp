@@ -1,0 +1,114 @@
+#include "scenario/simulation/simulated_journal.h"
+
+#include <algorithm>
+
+#include "scenario/simulation/random_duration.h"
+
+namespace tickwire {
+namespace {
+
+// The longest wait of a record that is not urgent, and the interval of retries after a failure.
+constexpr Duration kCommitInterval = 100ms;
+constexpr Duration kMinSyncTime = 250us;
+constexpr Duration kMaxSyncTime = 600us;
+
+}  // namespace
+
+SimulatedJournal::SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk,
+                                   const NodeConditions& conditions, std::size_t worker_count,
+                                   std::uint64_t seed, ProgressCallback callback)
+    : queue_(queue),
+      disk_(disk),
+      conditions_(conditions),
+      random_(seed),
+      callback_(std::move(callback)),
+      timer_(queue, [this] { run(); }),
+      appended_counts_(worker_count),
+      submitted_counts_(worker_count),
+      progress_(worker_count) {
+  SeededEntropy entropy(random_.draw_bits());
+  disk_.set_time(queue_.get_time());
+  disk_.set_full(conditions_.is_disk_full);
+  writer_ = *JournalWriter::open(disk_, {}, entropy);
+  if (!writer_->is_healthy()) {
+    commit_start_time_ = queue_.get_time();
+    timer_.schedule(commit_start_time_);
+  }
+}
+
+void SimulatedJournal::append_record(std::size_t worker_index, ByteSpan record, bool is_urgent,
+                                     TimePoint time) {
+  queued_records_.emplace_back(record.begin(), record.end());
+  ++appended_counts_[worker_index];
+  const bool starts_now = is_urgent && writer_->is_healthy();
+  commit_start_time_ = std::min(commit_start_time_, starts_now ? time : time + kCommitInterval);
+  if (commit_end_time_ == kNever) {
+    timer_.schedule(commit_start_time_);
+  }
+}
+
+void SimulatedJournal::flush() {
+  start_commit();
+  std::ignore = write_to_disk();  // A full disk loses the records, as it would in production.
+}
+
+void SimulatedJournal::interrupt() {
+  const int outcome = random_.draw_int(0, 2);
+  if (commit_end_time_ != kNever && outcome > 0) {
+    // A full disk takes half of a write and does not sync it, which leaves a torn tail.
+    disk_.set_time(queue_.get_time());
+    disk_.set_full(conditions_.is_disk_full || outcome == 1);
+    std::ignore = writer_->commit();
+  }
+}
+
+void SimulatedJournal::run() {
+  if (conditions_.is_paused) {
+    return;
+  }
+  const TimePoint now = queue_.get_time();
+  if (commit_end_time_ <= now) {
+    finish_commit();
+  }
+  if (commit_end_time_ == kNever && commit_start_time_ <= now) {
+    start_commit();
+  }
+  timer_.schedule(commit_end_time_ == kNever ? commit_start_time_ : commit_end_time_);
+}
+
+void SimulatedJournal::start_commit() {
+  for (const Bytes& record : queued_records_) {
+    writer_->append(record);
+  }
+  queued_records_.clear();
+  submitted_counts_ = appended_counts_;
+  commit_start_time_ = kNever;
+  commit_end_time_ = queue_.get_time() + conditions_.fsync_delay +
+                     draw_duration(random_, kMinSyncTime, kMaxSyncTime);
+}
+
+void SimulatedJournal::finish_commit() {
+  commit_end_time_ = kNever;
+  const bool is_durable = write_to_disk().is_ok();
+  const bool is_healthy = writer_->is_healthy();
+  if (!is_healthy) {
+    commit_start_time_ = queue_.get_time() + kCommitInterval;
+  }
+  for (std::size_t index = 0; index < progress_.size(); ++index) {
+    JournalProgress& progress = progress_[index];
+    const std::uint64_t count =
+        is_durable ? submitted_counts_[index] : progress.durable_record_count;
+    if (count != progress.durable_record_count || is_healthy != progress.is_healthy) {
+      progress = {.durable_record_count = count, .is_healthy = is_healthy};
+      callback_(index, progress);
+    }
+  }
+}
+
+Status SimulatedJournal::write_to_disk() {
+  disk_.set_time(queue_.get_time());
+  disk_.set_full(conditions_.is_disk_full);
+  return writer_->commit();
+}
+
+}  // namespace tickwire

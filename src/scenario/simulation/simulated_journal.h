@@ -1,0 +1,57 @@
+// A node's journal thread on virtual time: group commits that take time, and can be cut short.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "journal/journal_writer.h"
+#include "journal/memory_file_system.h"
+#include "node/worker.h"
+#include "scenario/scenario_host.h"
+#include "scenario/simulation/event_queue.h"
+
+namespace tickwire {
+
+// Lives as long as one run of the node's process.
+class SimulatedJournal {
+ public:
+  using ProgressCallback = std::function<void(std::size_t worker_index, const JournalProgress&)>;
+
+  // The references must outlive the journal.
+  SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk, const NodeConditions& conditions,
+                   std::size_t worker_count, std::uint64_t seed, ProgressCallback callback);
+
+  void append_record(std::size_t worker_index, ByteSpan record, bool is_urgent, TimePoint time);
+  // Call after a change of the conditions.
+  void resume() { timer_.schedule(queue_.get_time()); }
+
+  // One of these ends the journal's use. `flush` commits every record at once, as a clean exit
+  // does. `interrupt` leaves nothing, half or all of a commit in progress.
+  void flush();
+  void interrupt();
+
+ private:
+  void run();
+  void start_commit();
+  void finish_commit();
+  Status write_to_disk();
+
+  EventQueue& queue_;
+  MemoryFileSystem& disk_;
+  const NodeConditions& conditions_;
+  Random random_;
+  ProgressCallback callback_;
+  std::unique_ptr<JournalWriter> writer_;
+  Timer timer_;
+
+  std::vector<Bytes> queued_records_;
+  // By worker: the records that it has appended, and those that the writer has.
+  std::vector<std::uint64_t> appended_counts_;
+  std::vector<std::uint64_t> submitted_counts_;
+  std::vector<JournalProgress> progress_;
+  TimePoint commit_start_time_ = kNever;
+  TimePoint commit_end_time_ = kNever;  // kNever unless a commit is in progress.
+};
+
+}  // namespace tickwire

@@ -1,0 +1,216 @@
+#include "scenario/simulation/simulated_node.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr std::uint32_t kFirstNodeIp = 0x0a000001;  // 10.0.0.1.
+constexpr int kFirstClientPort = 7000;
+constexpr int kFirstPeerPort = 7100;
+
+// Copies the first `byte_count` bytes of the journal in `source`: a backup that was taken while the
+// node was running.
+void copy_journal_prefix(const FileSystem& source, std::uint64_t byte_count, FileSystem& target) {
+  Bytes content;
+  const std::vector<FileInfo> files = *source.list_files();
+  for (const FileInfo& file : files) {
+    if (byte_count == 0) {
+      break;
+    }
+    const auto copy = *target.create_file(file.name);
+    check(source.read_file(file.name, 0, std::min(byte_count, file.size), content).is_ok() &&
+              copy->append(content).is_ok() && copy->sync().is_ok(),
+          "copying a simulated disk has failed");
+    byte_count -= content.size();
+  }
+  check(target.sync_directory().is_ok(), "syncing a simulated disk has failed");
+}
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(SimulationEnvironment& environment, int node_index, MachineClock clock)
+    : environment_(environment),
+      endpoint_{
+          .node = make_name(node_index),
+          .machine =
+              fmt::format("machine-{}", environment.options.cluster.get_machine_index(node_index)),
+          .zone = fmt::format("zone-{}", environment.options.cluster.get_zone_index(node_index))},
+      disk_(std::make_unique<MemoryFileSystem>(endpoint_.node)),
+      process_{.node_index = node_index,
+               .clock = clock,
+               .request_exit = [this] { exit_timer_.schedule(environment_.queue.get_time()); }},
+      exit_timer_(environment.queue, [this] { handle_exit_request(); }) {
+  start_process();
+}
+
+std::string SimulatedNode::make_name(int node_index) { return fmt::format("node-{}", node_index); }
+
+bool SimulatedNode::is_ready() const {
+  return is_running() && std::ranges::all_of(workers_, [](const auto& worker) {
+           return worker->get_worker().is_ready();
+         });
+}
+
+WorkerStats SimulatedNode::get_worker_stats(std::size_t worker_index) const {
+  return workers_.at(worker_index)->get_worker().get_stats();
+}
+
+std::uint64_t SimulatedNode::get_empty_baseline_count() const {
+  std::uint64_t count = earlier_empty_baseline_count_;
+  for (const auto& worker : workers_) {
+    count += worker->get_worker().get_stats().empty_baseline_count;
+  }
+  return count;
+}
+
+void SimulatedNode::collect_journals(std::vector<JournalSource>& sources) const {
+  const auto add_disk = [&](const MemoryFileSystem& disk, bool is_lost) {
+    sources.push_back({.files = &disk,
+                       .machine = endpoint_.machine,
+                       .is_lost = is_lost,
+                       .simulated_disk = &disk});
+  };
+  add_disk(*disk_, false);
+  for (const auto& disk : lost_disks_) {
+    add_disk(*disk, true);
+  }
+}
+
+void SimulatedNode::submit_control_request(ControlRequest request, ControlCallback callback) {
+  if (is_running()) {
+    workers_[request_count_++ % workers_.size()]->submit_control_request(std::move(request),
+                                                                         std::move(callback));
+    return;
+  }
+  environment_.queue.post(environment_.queue.get_time() + 100us, [callback = std::move(callback)] {
+    callback({.status = {StatusCode::kUnavailable, "the node has refused the connection"}});
+  });
+}
+
+void SimulatedNode::post_to_workers(const SimulatedWorker::Message& message) {
+  for (const auto& worker : workers_) {
+    worker->post_message(message);
+  }
+}
+
+void SimulatedNode::set_conditions(const NodeConditions& conditions) {
+  process_.conditions = conditions;
+  for (const auto& worker : workers_) {
+    worker->resume();
+  }
+  if (is_running()) {
+    process_.journal->resume();
+  }
+}
+
+void SimulatedNode::kill() {
+  is_restart_pending_ = false;
+  if (is_running()) {
+    process_.journal->interrupt();
+    end_process();
+  }
+}
+
+void SimulatedNode::start_drain() {
+  is_restart_pending_ = false;
+  post_to_workers([](Worker& worker, TimePoint now) { worker.start_drain(now); });
+}
+
+void SimulatedNode::shut_down() {
+  if (is_running()) {
+    process_.journal->flush();
+    end_process();
+  }
+}
+
+void SimulatedNode::lose_power() {
+  kill();
+  disk_->lose_power(environment_.random);
+}
+
+void SimulatedNode::wipe_disk() {
+  kill();
+  replace_disk();
+}
+
+void SimulatedNode::restore_stale_disk() {
+  kill();
+  replace_disk();
+  const MemoryFileSystem& lost_disk = *lost_disks_.back();
+  double byte_count = 0;
+  const std::vector<FileInfo> files = *lost_disk.list_files();
+  for (const FileInfo& file : files) {
+    byte_count += static_cast<double>(file.size);
+  }
+  copy_journal_prefix(
+      lost_disk, static_cast<std::uint64_t>(environment_.random.draw_real(0, byte_count)), *disk_);
+}
+
+void SimulatedNode::restart() {
+  is_restart_pending_ = is_running();
+  if (!is_running()) {
+    start_process();
+  }
+}
+
+void SimulatedNode::start_process() {
+  const auto worker_count = static_cast<std::size_t>(environment_.options.cluster.threads_per_node);
+  process_.has_crashed = false;
+  process_.journal = std::make_unique<SimulatedJournal>(
+      environment_.queue, *disk_, process_.conditions, worker_count,
+      environment_.random.draw_bits(),
+      [this](std::size_t worker_index, const JournalProgress& progress) {
+        workers_[worker_index]->post_message([progress](Worker& worker, TimePoint now) {
+          worker.handle_journal_progress(progress, now);
+        });
+      });
+  const std::uint32_t ip = kFirstNodeIp + static_cast<std::uint32_t>(process_.node_index);
+  for (std::size_t index = 0; index < worker_count; ++index) {
+    WorkerOptions options{.endpoint = endpoint_,
+                          .worker_index = index,
+                          .keyring = environment_.keyring,
+                          .allows_fault_injection = true};
+    options.failure_timeout = from_milliseconds(environment_.options.simulation.failure_timeout_ms);
+    options.endpoint.client_address = Address::from_ipv4(ip, kFirstClientPort + index);
+    options.endpoint.peer_address = Address::from_ipv4(ip, kFirstPeerPort + index);
+    workers_.push_back(
+        std::make_unique<SimulatedWorker>(environment_, process_, std::move(options)));
+  }
+}
+
+void SimulatedNode::handle_exit_request() {
+  if (!is_running()) {
+    return;
+  }
+  const bool restarts = is_restart_pending_;
+  const bool has_crashed = process_.has_crashed;
+  if (has_crashed) {
+    kill();
+  } else if (std::ranges::all_of(
+                 workers_, [](const auto& worker) { return worker->get_worker().is_stopped(); })) {
+    shut_down();
+  } else {
+    return;
+  }
+  if (restarts) {
+    restart();
+  } else if (has_crashed && environment_.observer.handle_crash) {
+    environment_.observer.handle_crash(process_.node_index);
+  }
+}
+
+void SimulatedNode::end_process() {
+  earlier_empty_baseline_count_ = get_empty_baseline_count();
+  workers_.clear();
+  process_.journal.reset();
+}
+
+void SimulatedNode::replace_disk() {
+  lost_disks_.push_back(std::exchange(disk_, std::make_unique<MemoryFileSystem>(endpoint_.node)));
+  disk_->set_time(environment_.queue.get_time());
+}
+
+}  // namespace tickwire

@@ -1,0 +1,134 @@
+#include "scenario/simulation/simulated_store.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "scenario/simulation/random_duration.h"
+
+namespace tickwire {
+namespace {
+
+// Measured on three etcd 3.4 members with 50 ms heartbeats and a 500 ms election timeout.
+constexpr Duration kServiceTime = 130us;  // Requests queue for this; the rest overlaps.
+constexpr Duration kMinLegTime = 500us;   // From the request to the commit, and from there back.
+constexpr Duration kMaxLegTime = 4ms;
+constexpr Duration kMinElectionTime = 500ms;
+constexpr Duration kMaxElectionTime = 850ms;
+constexpr double kLateCommitProbability = 0.5;
+constexpr Duration kMaxLateCommitDelay = 1s;
+
+}  // namespace
+
+SimulatedStore::SimulatedStore(EventQueue& queue, int member_count, double timeout_share,
+                               std::uint64_t seed)
+    : queue_(queue),
+      random_(seed),
+      timeout_share_(timeout_share),
+      members_(static_cast<std::size_t>(member_count)),
+      election_timer_(queue, [this] { finish_election(); }) {}
+
+void SimulatedStore::submit_request(std::size_t endpoint_index, StoreRequest request,
+                                    TimePoint send_time, Callback callback) {
+  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(request), std::move(callback)});
+  const std::size_t member_index = endpoint_index % members_.size();
+  answer_attempt(attempt, {}, send_time + kRequestTimeout);
+  if (!random_.draw_bool(timeout_share_)) {
+    queue_.post(send_time,
+                [this, member_index, attempt] { receive_attempt(member_index, attempt); });
+    return;
+  }
+  // The caller sees a timeout, whether the request commits before it, after it, or never.
+  const auto unanswered = std::make_shared<Attempt>(Attempt{attempt->request});
+  const std::array<Duration, 2> delays{
+      Duration{}, draw_duration(random_, kRequestTimeout, kMaxLateCommitDelay)};
+  if (const auto outcome = static_cast<std::size_t>(random_.draw_int(0, 2));
+      outcome < delays.size()) {
+    queue_.post(send_time + delays[outcome],
+                [this, member_index, unanswered] { receive_attempt(member_index, unanswered); });
+  }
+}
+
+void SimulatedStore::set_member_state(int member_index, StoreMemberState state) {
+  Member& member = members_[static_cast<std::size_t>(member_index)];
+  member.state = state;
+  update_leadership();
+  if (state == StoreMemberState::kPaused) {
+    return;
+  }
+  for (const AttemptPointer& attempt : std::exchange(member.held_attempts, {})) {
+    if (state == StoreMemberState::kRunning && random_.draw_bool(kLateCommitProbability)) {
+      receive_attempt(static_cast<std::size_t>(member_index), attempt);
+    }
+  }
+}
+
+void SimulatedStore::receive_attempt(std::size_t member_index, const AttemptPointer& attempt) {
+  Member& member = members_[member_index];
+  Member& leader = members_[static_cast<std::size_t>(leader_index_)];
+  const TimePoint now = queue_.get_time();
+  if (member.state == StoreMemberState::kKilled) {
+    answer_attempt(attempt, {}, now + kMinLegTime);  // The connection is refused.
+  } else if (member.state == StoreMemberState::kPaused) {
+    member.held_attempts.push_back(attempt);
+  } else if (leader.state == StoreMemberState::kPaused) {
+    leader.held_attempts.push_back(attempt);
+  } else if (is_available_) {
+    busy_until_ = std::max(busy_until_, now) + kServiceTime;
+    queue_.post(busy_until_ + draw_duration(random_, kMinLegTime, kMaxLegTime),
+                [this, attempt] { execute_attempt(attempt); });
+  }
+}
+
+void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
+  StoreResponse response = data_.execute(attempt->request);
+  // A leader that has failed since it proposed the write leaves it committed and unanswered.
+  if (is_available_) {
+    answer_attempt(attempt, std::move(response),
+                   queue_.get_time() + draw_duration(random_, kMinLegTime, kMaxLegTime));
+  }
+}
+
+void SimulatedStore::answer_attempt(const AttemptPointer& attempt, StoreResponse response,
+                                    TimePoint time) {
+  queue_.post(time, [attempt, response = std::move(response)]() mutable {
+    if (attempt->callback) {
+      std::exchange(attempt->callback, nullptr)(std::move(response));
+    }
+  });
+}
+
+bool SimulatedStore::has_majority() const {
+  const auto running_count =
+      std::ranges::count(members_, StoreMemberState::kRunning, &Member::state);
+  return 2 * static_cast<std::size_t>(running_count) > members_.size();
+}
+
+void SimulatedStore::update_leadership() {
+  const StoreMemberState leader_state = members_[static_cast<std::size_t>(leader_index_)].state;
+  // A paused leader that resumes before the election has ended still leads.
+  has_leader_crashed_ = has_leader_crashed_ || leader_state == StoreMemberState::kKilled;
+  is_available_ =
+      has_majority() && leader_state == StoreMemberState::kRunning && !has_leader_crashed_;
+  if (is_available_ || !has_majority()) {
+    election_end_time_ = kNever;
+  } else if (election_end_time_ == kNever) {
+    election_end_time_ =
+        queue_.get_time() + draw_duration(random_, kMinElectionTime, kMaxElectionTime);
+    election_timer_.schedule(election_end_time_);
+  }
+}
+
+void SimulatedStore::finish_election() {
+  if (queue_.get_time() < election_end_time_) {  // The timer is that of a cancelled election.
+    election_timer_.schedule(election_end_time_);
+    return;
+  }
+  election_end_time_ = kNever;
+  do {
+    leader_index_ = random_.draw_int(0, static_cast<int>(members_.size()) - 1);
+  } while (members_[static_cast<std::size_t>(leader_index_)].state != StoreMemberState::kRunning);
+  has_leader_crashed_ = false;
+  is_available_ = true;
+}
+
+}  // namespace tickwire

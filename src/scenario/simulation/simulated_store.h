@@ -1,0 +1,67 @@
+// etcd as a node's client sees it: latency, elections, timeouts, and writes that commit late.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "replication/memory_store.h"
+#include "scenario/scenario.h"
+#include "scenario/simulation/event_queue.h"
+#include "tickwire/random.h"
+
+namespace tickwire {
+
+class SimulatedStore {
+ public:
+  using Callback = std::function<void(StoreResponse)>;
+
+  // The client's timeout for one attempt, as in the runtime's etcd client.
+  static constexpr Duration kRequestTimeout = 200ms;
+
+  // `timeout_share` of all requests time out on a healthy store, and may still commit.
+  SimulatedStore(EventQueue& queue, int member_count, double timeout_share, std::uint64_t seed);
+
+  // Makes one attempt through member `endpoint_index` modulo the member count. Calls `callback`
+  // exactly once, later.
+  void submit_request(std::size_t endpoint_index, StoreRequest request, TimePoint send_time,
+                      Callback callback);
+
+  void set_member_state(int member_index, StoreMemberState state);
+  // Returns the member that leads, or led last.
+  [[nodiscard]] int get_leader_index() const { return leader_index_; }
+  // The stored data, without any fault or latency.
+  MemoryStore& get_data() { return data_; }
+
+ private:
+  struct Attempt {
+    StoreRequest request;
+    Callback callback;  // Empty once it has been called.
+  };
+  using AttemptPointer = std::shared_ptr<Attempt>;
+  struct Member {
+    StoreMemberState state = StoreMemberState::kRunning;
+    std::vector<AttemptPointer> held_attempts;  // Received while paused.
+  };
+
+  void receive_attempt(std::size_t member_index, const AttemptPointer& attempt);
+  void execute_attempt(const AttemptPointer& attempt);
+  void answer_attempt(const AttemptPointer& attempt, StoreResponse response, TimePoint time);
+  [[nodiscard]] bool has_majority() const;
+  void update_leadership();
+  void finish_election();
+
+  EventQueue& queue_;
+  Random random_;
+  double timeout_share_;
+  MemoryStore data_;
+  std::vector<Member> members_;
+  int leader_index_ = 0;
+  bool is_available_ = true;
+  bool has_leader_crashed_ = false;
+  TimePoint election_end_time_ = kNever;
+  Timer election_timer_;
+  TimePoint busy_until_;
+};
+
+}  // namespace tickwire

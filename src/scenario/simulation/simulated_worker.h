@@ -1,0 +1,100 @@
+// Drives one production Worker as its thread would, and charges it virtual CPU time.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "node/worker.h"
+#include "scenario/simulation/environment.h"
+#include "scenario/simulation/machine_clock.h"
+#include "scenario/simulation/simulated_journal.h"
+
+namespace tickwire {
+
+using ControlCallback = std::function<void(const ControlResponse&)>;
+
+// What the workers of one node process share. It outlives them.
+struct ProcessContext {
+  int node_index = 0;
+  MachineClock clock;
+  NodeConditions conditions;
+  std::unique_ptr<SimulatedJournal> journal;
+  bool has_crashed = false;
+  // Called when the game has crashed or a worker has stopped. It must not destroy the worker.
+  std::function<void()> request_exit;
+};
+
+class SimulatedWorker final : private WorkerIo {
+ public:
+  // `options.endpoint` needs no id.
+  SimulatedWorker(SimulationEnvironment& environment, ProcessContext& process,
+                  WorkerOptions options);
+  SimulatedWorker(const SimulatedWorker&) = delete;
+  SimulatedWorker& operator=(const SimulatedWorker&) = delete;
+  // Answers the open control requests with kUnavailable.
+  ~SimulatedWorker() override;
+
+  using Message = std::function<void(Worker&, TimePoint local_now)>;
+  // Runs `message` as soon as the worker is neither busy nor paused.
+  void post_message(Message message);
+  void submit_control_request(ControlRequest request, ControlCallback callback);
+  // Call after a change of the conditions.
+  void resume() { timer_.schedule(environment_.queue.get_time()); }
+
+  [[nodiscard]] const Worker& get_worker() const { return *worker_; }
+
+ private:
+  class Sink final : public DatagramSink {
+   public:
+    std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override {
+      return datagrams.emplace_back(destination, Bytes(size)).second;
+    }
+    std::vector<std::pair<Address, Bytes>> datagrams;
+  };
+
+  DatagramSink& get_client_sink() override { return client_sink_; }
+  DatagramSink& get_peer_sink() override { return peer_sink_; }
+  EntropySource& get_entropy() override { return entropy_; }
+  WallTime get_wall_time() override;
+  void submit_store_request(std::uint64_t request_id, StoreRequest request) override;
+  void append_journal_record(ByteSpan record, bool is_urgent) override;
+  void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
+  void report_event(const NodeEvent& event) override;
+  void record_tick_start_delay(Duration delay) override;
+  void record_work(WorkKind kind, std::size_t count) override;
+
+  void run();
+  [[nodiscard]] TimePoint get_client_poll_time(TimePoint arrival_time) const;
+  void deliver_arrivals();
+  void send_datagrams();
+  void send_from_sink(Sink& sink, const SimulatedSocket& socket, const PathOptions& path,
+                      bool is_blocked);
+  void handle_store_response(std::uint64_t request_id, std::size_t endpoint_index,
+                             StoreResponse response);
+  void handle_game_crash();
+  [[nodiscard]] TimePoint get_local_time() const { return process_.clock.to_local(cpu_time_); }
+
+  SimulationEnvironment& environment_;
+  ProcessContext& process_;
+  std::size_t worker_index_;
+  SeededEntropy entropy_;
+  Timer timer_;
+  SimulatedSocket client_socket_;
+  SimulatedSocket peer_socket_;
+  Sink client_sink_;
+  Sink peer_sink_;
+  std::deque<Message> messages_;
+  std::map<std::uint64_t, ControlCallback> control_callbacks_;
+  std::uint64_t last_control_request_id_ = 0;
+  std::size_t store_endpoint_index_;
+  // The simulation time up to which the worker is busy. It runs ahead of the event queue by the
+  // cost of the current task.
+  TimePoint cpu_time_;
+  // Lets a callback that outlives the worker notice that it has.
+  std::shared_ptr<SimulatedWorker*> self_ = std::make_shared<SimulatedWorker*>(this);
+  std::unique_ptr<Worker> worker_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,242 @@
+#include "scenario/simulation/simulation.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "scenario/director.h"
+#include "scenario/report.h"
+#include "scenario/run_schedule.h"
+#include "scenario/simulation/random_duration.h"
+#include "scenario/simulation/simulated_cluster.h"
+
+namespace tickwire {
+namespace {
+
+// Far beyond the director's own timeout for the drain.
+constexpr Duration kDrainTimeout = 1h;
+// With two round trips between nodes, about the duration of a change of configuration.
+constexpr Duration kStoreWriteTime = 8ms;
+
+SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
+  return {.seed = scenario.seed,
+          .cluster = scenario.cluster,
+          .simulation = scenario.simulation,
+          .extra_tick_cost = from_milliseconds(scenario.match.extra_tick_cost_us / 1000)};
+}
+
+// Connects the director and the players to a simulated cluster.
+class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
+ public:
+  ScenarioSimulation(const Scenario& scenario, const Application& application, std::ostream* trace)
+      : scenario_(scenario),
+        application_(application),
+        trace_(trace),
+        random_(Random(scenario.seed).draw_bits()),
+        entropy_(random_.draw_bits()),
+        cluster_(application.game, make_cluster_options(scenario)),
+        start_time_(cluster_.get_time()),
+        measured_interval_(get_measured_interval(scenario, start_time_)),
+        director_timer_(cluster_.get_queue(), [this] { run_director(); }),
+        player_timer_(cluster_.get_queue(), [this] { run_players(); }),
+        players_(scenario, application, *this, start_time_),
+        director_(scenario, *this, start_time_) {
+    cluster_.set_observer(
+        {.handle_event = [this](int node, const NodeEvent& event) { forward_event(node, event); },
+         .handle_crash = [this](int node) { forward_crash(node); },
+         .record_tick_start_delay = [this](Duration delay) { record_tick_start_delay(delay); }});
+    director_timer_.schedule(start_time_);
+  }
+
+  SimulationResult run(std::size_t checker_thread_count) {
+    check(cluster_.run_until([this] { return director_.is_finished(); },
+                             measured_interval_.end - start_time_ + kDrainTimeout),
+          "the director has not finished the scenario");
+    SimulationResult result{.record = {.director = director_.finish()}};
+    players_.finish(cluster_.get_time(), result.record.players);
+    std::vector<JournalSource> sources = cluster_.shut_down();
+    for (int index = 0; index < cluster_.get_node_count(); ++index) {
+      server_figures_.empty_baseline_count += cluster_.get_node(index).get_empty_baseline_count();
+    }
+    result.record.servers = std::move(server_figures_);
+    const bool allows_data_loss = count_machines_with_lost_disks(sources) > 1;
+    const Checker checker(
+        application_.game, std::move(sources),
+        {.allows_data_loss = allows_data_loss, .thread_count = checker_thread_count});
+    result.check_result = check_run(scenario_, checker, result.record);
+    return result;
+  }
+
+ private:
+  static std::size_t count_machines_with_lost_disks(const std::vector<JournalSource>& sources) {
+    std::set<std::string> machines;
+    for (const JournalSource& source : sources) {
+      if (source.is_lost) {
+        machines.insert(source.machine);
+      }
+    }
+    return machines.size();
+  }
+
+  [[nodiscard]] std::string get_node_name(int node_index) const override {
+    return SimulatedNode::make_name(node_index);
+  }
+
+  void submit_control_request(std::uint64_t request_id, int node_index,
+                              ControlRequest request) override {
+    cluster_.submit_request(node_index, std::move(request),
+                            [this, request_id](const ControlResponse& response) {
+                              director_.handle_control_response(request_id, response, get_time());
+                              schedule_director();
+                            });
+  }
+
+  void send_player_command(PlayerCommand command) override {
+    players_.handle_command(command, get_time());
+    player_timer_.schedule(players_.get_next_deadline());
+  }
+
+  void set_node_conditions(int node_index, const NodeConditions& conditions) override {
+    write_trace(get_node_name(node_index), format_conditions(conditions));
+    cluster_.get_node(node_index).set_conditions(conditions);
+  }
+
+  void stop_node(int node_index, FaultAction action) override {
+    write_trace(get_node_name(node_index), to_string(action));
+    SimulatedNode& node = cluster_.get_node(node_index);
+    if (action == FaultAction::kDrain) {
+      node.start_drain();
+    } else if (action == FaultAction::kPowerLoss) {
+      node.lose_power();
+    } else if (action == FaultAction::kKillWipe) {
+      node.wipe_disk();
+    } else if (action == FaultAction::kKillStale) {
+      node.restore_stale_disk();
+    } else {
+      node.kill();
+    }
+  }
+
+  void restart_node(int node_index, FaultAction /*action*/) override {
+    write_trace(get_node_name(node_index), "restart");
+    cluster_.get_node(node_index).restart();
+  }
+
+  [[nodiscard]] int find_store_leader() override { return cluster_.get_store().get_leader_index(); }
+
+  void set_store_member_state(int member_index, StoreMemberState state) override {
+    constexpr std::array<std::string_view, 3> kStateNames{"running", "paused", "killed"};
+    write_trace(fmt::format("etcd-{}", member_index),
+                kStateNames.at(static_cast<std::size_t>(state)));
+    cluster_.get_store().set_member_state(member_index, state);
+  }
+
+  Result<std::unique_ptr<PlayerSocket>> open_socket() override { return cluster_.open_socket(); }
+  EntropySource& get_entropy() override { return entropy_; }
+
+  void send_notice(PlayerNotice notice) override {
+    if (!notice.reason.empty()) {
+      write_trace(fmt::format("client-{}", notice.client), notice.reason);
+    }
+    cluster_.get_queue().post(get_time(), [this, notice = std::move(notice)] {
+      director_.handle_player_notice(notice, get_time());
+      schedule_director();
+    });
+  }
+
+  // The random delay spreads the faults that wait for an event over the steps that follow it.
+  void forward_event(int node_index, const NodeEvent& event) {
+    write_trace(get_node_name(node_index),
+                fmt::format("{} {} term={} tick={} {}", to_string(event.kind), event.match_id,
+                            event.term, event.tick, event.detail));
+    const Duration max_delay =
+        kStoreWriteTime + from_milliseconds(2 * scenario_.cluster.link_rtt_ms);
+    last_event_time_ =
+        std::max(last_event_time_, get_time() + draw_duration(random_, {}, max_delay));
+    cluster_.get_queue().post(last_event_time_, [this, node_index, event] {
+      director_.handle_node_event(node_index, event, get_time());
+      schedule_director();
+    });
+  }
+
+  void forward_crash(int node_index) {
+    write_trace(get_node_name(node_index), "segmentation fault");
+    director_.handle_node_exit(node_index, get_time());
+    schedule_director();
+  }
+
+  void record_tick_start_delay(Duration delay) {
+    if (measured_interval_.contains(get_time())) {
+      server_figures_.tick_start_delay_ms.record(to_milliseconds(delay));
+    }
+  }
+
+  void run_director() {
+    director_.handle_timeout(get_time());
+    schedule_director();
+  }
+
+  void schedule_director() { director_timer_.schedule(director_.get_next_deadline()); }
+
+  void run_players() {
+    while (players_.run_next_task(get_time())) {
+    }
+    player_timer_.schedule(players_.get_next_deadline());
+  }
+
+  static std::string format_conditions(const NodeConditions& conditions) {
+    std::string text = "conditions:";
+    const auto add_flag = [&](bool is_set, std::string_view name) {
+      text += is_set ? fmt::format(" {}", name) : "";
+    };
+    const auto add_duration = [&](Duration value, std::string_view name) {
+      add_flag(value != Duration{}, fmt::format("{}_ms={}", name, to_milliseconds(value)));
+    };
+    add_flag(conditions == NodeConditions{}, "none");
+    add_flag(conditions.is_paused, "is_paused");
+    add_flag(conditions.blocks_cluster_input, "blocks_cluster_input");
+    add_flag(conditions.blocks_cluster_output, "blocks_cluster_output");
+    add_flag(conditions.blocks_client_input, "blocks_client_input");
+    add_flag(conditions.blocks_client_output, "blocks_client_output");
+    add_flag(conditions.is_disk_full, "is_disk_full");
+    add_duration(conditions.fsync_delay, "fsync_delay");
+    add_duration(conditions.extra_tick_cost, "extra_tick_cost");
+    add_duration(conditions.wall_clock_offset, "wall_clock_offset");
+    return text;
+  }
+
+  // Times count from the end of the warm-up, as a fault's `at_s` does.
+  void write_trace(std::string_view source, std::string_view text) {
+    if (trace_ != nullptr) {
+      *trace_ << fmt::format("{:9.4f} {:<9} {}\n",
+                             to_seconds(get_time() - measured_interval_.start), source, text);
+    }
+  }
+
+  [[nodiscard]] TimePoint get_time() const { return cluster_.get_time(); }
+
+  const Scenario& scenario_;
+  const Application& application_;
+  std::ostream* trace_;
+  Random random_;
+  SeededEntropy entropy_;
+  SimulatedCluster cluster_;
+  TimePoint start_time_;
+  TimeInterval measured_interval_;
+  TimePoint last_event_time_;
+  ServerFigures server_figures_;
+  Timer director_timer_;
+  Timer player_timer_;
+  PlayerGroup players_;
+  Director director_;
+};
+
+}  // namespace
+
+SimulationResult simulate_scenario(const Scenario& scenario, const Application& application,
+                                   const SimulationOptions& options) {
+  return ScenarioSimulation(scenario, application, options.trace).run(options.checker_thread_count);
+}
+
+}  // namespace tickwire

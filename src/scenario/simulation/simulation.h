@@ -1,0 +1,29 @@
+// Plays a scenario on a simulated cluster.
+#pragma once
+
+#include <ostream>
+
+#include "scenario/checker.h"
+#include "scenario/run_record.h"
+#include "scenario/scenario.h"
+#include "tickwire/server.h"
+
+namespace tickwire {
+
+struct SimulationOptions {
+  std::size_t checker_thread_count = 1;
+  // If set, receives a line for each fault and each event of a node.
+  std::ostream* trace = nullptr;
+};
+
+struct SimulationResult {
+  RunRecord record;
+  CheckResult check_result;
+};
+
+// The result depends only on `scenario` and `application`. Several threads may call it at once.
+[[nodiscard]] SimulationResult simulate_scenario(const Scenario& scenario,
+                                                 const Application& application,
+                                                 const SimulationOptions& options = {});
+
+}  // namespace tickwire
