@@ -1,27 +1,31 @@
 // Appends the records of all replicas of a node to one log, so that one fsync commits them all.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
+#include <vector>
 
+#include "common/endpoints.h"
 #include "common/entropy.h"
-#include "journal/file_system.h"
+#include "journal/segment.h"
 
 namespace tickwire {
 
 struct JournalOptions {
   std::uint64_t segment_bytes = std::uint64_t{64} << 20;
-  // Above this size, the oldest segments that no live replica needs are deleted.
+  // Above this size or with less free space, the oldest segments that no open replica needs are
+  // deleted. If that is not enough, the journal is unhealthy.
   std::uint64_t quota_bytes = std::uint64_t{16} << 30;
-  // With less free space, segments are deleted as above; if that is not enough, the journal is
-  // unhealthy.
   std::uint64_t min_free_bytes = std::uint64_t{256} << 20;
 };
 
 // Blocks in the file system. Not thread-safe. Never changes a file of an earlier run.
 class JournalWriter {
  public:
-  // `files` must outlive the writer. Draws from `entropy` only during this call. Fails only if the
-  // directory cannot be read: on a full disk, the writer opens and is unhealthy.
+  // `files` must outlive the writer. Draws from `entropy` only during this call. Fails only if
+  // `options` is invalid or the directory cannot be read: on a full disk, the writer opens and is
+  // unhealthy.
   static Result<std::unique_ptr<JournalWriter>> open(FileSystem& files, JournalOptions options,
                                                      EntropySource& entropy);
   ~JournalWriter();
@@ -34,17 +38,44 @@ class JournalWriter {
   Status commit();
 
   // The first so many appended records are durable.
-  [[nodiscard]] std::uint64_t get_durable_record_count() const;
-  [[nodiscard]] std::size_t get_buffered_bytes() const;
+  [[nodiscard]] std::uint64_t get_durable_record_count() const { return durable_record_count_; }
+  [[nodiscard]] std::size_t get_buffered_bytes() const { return buffer_.size(); }
   // False after a failed commit, and while the disk is short of space.
-  [[nodiscard]] bool is_healthy() const;
+  [[nodiscard]] bool is_healthy() const { return is_healthy_; }
   // The size of all segments.
   [[nodiscard]] std::uint64_t get_disk_bytes() const;
 
  private:
-  class Implementation;
-  explicit JournalWriter(std::unique_ptr<Implementation> implementation);
-  std::unique_ptr<Implementation> implementation_;
+  JournalWriter(FileSystem& files, JournalOptions options, std::uint64_t salt);
+
+  Status write_buffered_records();
+  Status start_segment();
+  // Writes and syncs the records that fit the segment, and at least one.
+  Status write_batch();
+  Status write_marker();
+  void abandon_segment();
+  void track_replica(ByteSpan record);
+  [[nodiscard]] SegmentIndex find_oldest_open_index() const;
+  // Returns false if the disk is still short of space, or the journal over its quota.
+  bool delete_expired_segments();
+
+  FileSystem& files_;
+  JournalOptions options_;
+  Random salt_source_;
+  std::deque<SegmentFile> segments_;
+  SegmentIndex next_index_ = 1;
+  std::map<ReplicaId, SegmentIndex> open_replica_indices_;  // The segment of each start record.
+
+  // The last segment that this run has written to. `file_` is null after an error.
+  std::unique_ptr<WritableFile> file_;
+  SegmentIndex file_index_ = 0;
+  std::uint64_t file_salt_ = 0;
+  std::uint64_t synced_size_ = 0;
+
+  Bytes buffer_;  // Each record follows room for its header.
+  std::vector<std::size_t> record_sizes_;
+  std::uint64_t durable_record_count_ = 0;
+  bool is_healthy_ = true;
 };
 
 }  // namespace tickwire

@@ -53,6 +53,10 @@ class MemoryFileSystem final : public FileSystem {
   struct File {
     Bytes bytes;
     std::vector<Sync> syncs;
+
+    [[nodiscard]] std::uint64_t get_synced_size() const {
+      return syncs.empty() ? 0 : syncs.back().size;
+    }
   };
   class Writer;
   using Directory = std::map<std::string, std::shared_ptr<File>>;

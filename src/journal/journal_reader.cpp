@@ -1,0 +1,207 @@
+#include "journal/journal_reader.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+// After a failed write or sync, the writer repeats records in a new segment. A repeated record
+// replaces the location of the first, which was never synced.
+class JournalScanner {
+ public:
+  JournalScanner(const FileSystem& files, const ScanOptions& options)
+      : files_(files), options_(options) {}
+
+  void scan_segments(std::span<const SegmentFile> segments) {
+    // Headers first: each says how much of its predecessor was synced.
+    std::map<SegmentIndex, std::uint64_t> salts;
+    std::map<SegmentIndex, std::uint64_t> synced_sizes;
+    for (const SegmentFile& segment : segments) {
+      const Result<SegmentHeader> header = read_segment_header(files_, segment.index);
+      if (header.is_ok()) {
+        salts[segment.index] = header->salt;
+        synced_sizes[header->previous_index] = header->previous_synced_size;
+      } else if (segment.size > kSegmentHeaderBytes) {
+        report_read_error(header.get_status());
+      }
+    }
+    for (const SegmentFile& segment : segments) {
+      segment_index_ = segment.index;
+      if (salts.contains(segment.index)) {
+        scan_segment(segment.size, salts[segment.index], synced_sizes[segment.index]);
+      } else if (segment.size <= kSegmentHeaderBytes &&
+                 synced_sizes[segment.index] > kSegmentHeaderBytes) {
+        report_corruption(segment.size, "the segment is truncated");
+      }
+    }
+  }
+
+  JournalIndex take_index() { return std::move(index_); }
+
+ private:
+  void scan_segment(std::uint64_t listed_size, std::uint64_t salt, std::uint64_t synced_size) {
+    const Status status = files_.read_file(make_segment_name(segment_index_), 0,
+                                           std::max(listed_size, synced_size), bytes_);
+    if (!status.is_ok()) {
+      report_read_error(status);
+      return;
+    }
+    const SegmentContent content = parse_segment(bytes_, salt, synced_size);
+    index_.torn_bytes += content.torn_bytes;
+    for (const std::uint64_t offset : content.corrupt_offsets) {
+      report_corruption(offset, "a synced record is corrupt or missing");
+    }
+    for (const SegmentRecord& record : content.records) {
+      if (!record.payload.empty() && !index_record(record.payload)) {
+        report_corruption(record.payload_offset - kRecordHeaderBytes, "the record is malformed");
+      }
+    }
+  }
+
+  // Returns false if `payload` is malformed.
+  bool index_record(ByteSpan payload) {
+    const std::optional<JournalRecord> record = decode_record(payload);
+    if (!record) {
+      return false;
+    }
+    if (const auto* const start = std::get_if<ReplicaStartRecord>(&record->body)) {
+      return index_start(record->replica_id, *start);
+    }
+    // The start of an unknown replica has expired, or is of another match.
+    const auto entry = log_indices_.find(record->replica_id);
+    if (entry == log_indices_.end()) {
+      return true;
+    }
+    ReplicaLog& log = index_.logs[entry->second];
+    if (const auto* const frame = std::get_if<FrameRecord>(&record->body)) {
+      return index_frame(log, frame->frame);
+    }
+    if (const auto* const saved = std::get_if<SavedTickRecord>(&record->body)) {
+      log.saved_tick = std::max(log.saved_tick, saved->saved_tick);
+    } else {
+      log.close = std::get<ReplicaCloseRecord>(record->body);
+    }
+    return true;
+  }
+
+  bool index_start(ReplicaId replica_id, const ReplicaStartRecord& start) {
+    const Result<Checkpoint> checkpoint = decode_checkpoint(start.checkpoint);
+    if (!checkpoint.is_ok()) {
+      return false;
+    }
+    const CheckpointHeader& seed = checkpoint->header;
+    if (!options_.match_id.empty() && seed.spec.match_id != options_.match_id) {
+      return true;
+    }
+    const auto entry = log_indices_.find(replica_id);
+    if (entry == log_indices_.end() || index_.logs[entry->second].seed != seed) {
+      log_indices_[replica_id] = index_.logs.size();
+      index_.logs.push_back({.files = &files_,
+                             .replica_id = replica_id,
+                             .start_time = start.wall_time,
+                             .seed = seed,
+                             .last_tick = seed.tick,
+                             .last_term = seed.term,
+                             .is_over = seed.is_over});
+    }
+    index_.logs[log_indices_[replica_id]].seed_location = locate_bytes(start.checkpoint);
+    return true;
+  }
+
+  bool index_frame(ReplicaLog& log, ByteSpan bytes) {
+    const std::optional<FrameHeader> header = peek_frame(bytes);
+    if (!header) {
+      return false;
+    }
+    const FrameEntry entry{
+        locate_bytes(bytes), {header->term, header->state_hash}, header->has_events};
+    const bool is_repeated = header->tick > log.seed.tick && header->tick <= log.last_tick;
+    if (header->tick > log.last_tick && header->tick - log.last_tick == 1 && !log.is_over) {
+      log.last_tick = header->tick;
+      log.last_term = header->term;
+      log.is_over = header->is_last;
+      if (options_.indexes_frames) {
+        log.frames.push_back(entry);
+      }
+    } else if (is_repeated && !options_.indexes_frames) {
+      return true;
+    } else if (is_repeated && log.get_version(header->tick) == entry.version) {
+      log.frames[header->tick - log.seed.tick - 1] = entry;
+    } else {
+      report_corruption(entry.location.offset,
+                        fmt::format("frame {} of match \"{}\" does not follow tick {}; the rest of "
+                                    "this replica's log is ignored",
+                                    header->tick, log.seed.spec.match_id, log.last_tick));
+      log_indices_.erase(log.replica_id);
+    }
+    return true;
+  }
+
+  [[nodiscard]] JournalLocation locate_bytes(ByteSpan bytes) const {
+    return {segment_index_, static_cast<std::uint32_t>(bytes.data() - bytes_.data()),
+            static_cast<std::uint32_t>(bytes.size())};
+  }
+
+  void report_corruption(std::uint64_t offset, std::string_view description) {
+    index_.corruptions.push_back(fmt::format("{}, offset {}: {}",
+                                             files_.get_path(make_segment_name(segment_index_)),
+                                             offset, description));
+  }
+
+  void report_read_error(const Status& status) {
+    // A running node may have deleted the segment since it was listed.
+    if (status.get_code() != StatusCode::kNotFound) {
+      index_.corruptions.push_back(status.get_message());
+    }
+  }
+
+  const FileSystem& files_;
+  const ScanOptions& options_;
+  JournalIndex index_;
+  std::map<ReplicaId, std::size_t> log_indices_;
+  SegmentIndex segment_index_ = 0;
+  Bytes bytes_;  // Of that segment.
+};
+
+}  // namespace
+
+TickVersion ReplicaLog::get_version(Tick tick) const {
+  return tick == seed.tick ? TickVersion{seed.term, seed.state_hash}
+                           : frames.at(tick - seed.tick - 1).version;
+}
+
+const JournalLocation& ReplicaLog::get_location(Tick tick) const {
+  return tick == seed.tick ? seed_location : frames.at(tick - seed.tick - 1).location;
+}
+
+Status ReplicaLog::read_bytes(Tick tick, Bytes& bytes) const {
+  const JournalLocation& location = get_location(tick);
+  return files->read_file(make_segment_name(location.segment_index), location.offset, location.size,
+                          bytes);
+}
+
+Status ReplicaLog::read_frame(Tick tick, Frame& frame, Bytes& buffer) const {
+  TICKWIRE_RETURN_IF_ERROR(read_bytes(tick, buffer));
+  if (const Status status = decode_frame(buffer, frame); !status.is_ok()) {
+    const JournalLocation& location = get_location(tick);
+    return make_error(StatusCode::kDataLoss, "{}, offset {}: {}",
+                      files->get_path(make_segment_name(location.segment_index)), location.offset,
+                      status.get_message());
+  }
+  return {};
+}
+
+Result<JournalIndex> scan_journal(const FileSystem& files, const ScanOptions& options) {
+  auto segments = list_segments(files);
+  TICKWIRE_RETURN_IF_ERROR(segments);
+  std::erase_if(*segments,
+                [&](const SegmentFile& segment) { return segment.index < options.first_index; });
+  JournalScanner scanner(files, options);
+  scanner.scan_segments(*segments);
+  return scanner.take_index();
+}
+
+}  // namespace tickwire

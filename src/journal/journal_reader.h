@@ -1,0 +1,75 @@
+// Indexes the replica logs in one node's journal directory.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "journal/record.h"
+#include "journal/segment.h"
+#include "match/checkpoint.h"
+
+namespace tickwire {
+
+// The bytes of an encoded frame or checkpoint, whose checksum the scan has verified.
+struct JournalLocation {
+  SegmentIndex segment_index = 0;
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+};
+
+// Two logs that have the same version at a tick have the same history up to it.
+struct TickVersion {
+  Term term = 0;
+  std::uint64_t state_hash = 0;
+  bool operator==(const TickVersion&) const = default;
+};
+
+struct FrameEntry {
+  JournalLocation location;
+  TickVersion version;
+  bool has_events = false;
+};
+
+// What one replica journaled: a seed, and the frames that follow it without a gap.
+struct ReplicaLog {
+  const FileSystem* files = nullptr;
+  ReplicaId replica_id = 0;
+  WallTime start_time;
+  CheckpointHeader seed;
+  JournalLocation seed_location;
+  std::vector<FrameEntry> frames;  // Empty without ScanOptions::indexes_frames.
+  Tick last_tick = 0;
+  Term last_term = 0;
+  bool is_over = false;  // The log has the match's last frame.
+  Tick saved_tick = 0;   // The highest that the replica recorded.
+  std::optional<ReplicaCloseRecord> close;
+
+  // These require `seed.tick <= tick <= last_tick`; the location of the seed's tick is the seed's.
+  [[nodiscard]] TickVersion get_version(Tick tick) const;
+  [[nodiscard]] const JournalLocation& get_location(Tick tick) const;
+
+  // Replaces `bytes` with the seed or the encoded frame of `tick`.
+  Status read_bytes(Tick tick, Bytes& bytes) const;
+  // Requires `seed.tick < tick <= last_tick`. `buffer` is scratch space.
+  Status read_frame(Tick tick, Frame& frame, Bytes& buffer) const;
+};
+
+struct ScanOptions {
+  std::string match_id;  // Empty: every match.
+  bool indexes_frames = true;
+  SegmentIndex first_index = 0;  // Earlier segments are skipped.
+};
+
+struct JournalIndex {
+  std::vector<ReplicaLog> logs;  // In the order of their starts.
+  // Each names a file and an offset. The logs end before their first affected frame.
+  std::vector<std::string> corruptions;
+  std::uint64_t torn_bytes = 0;  // Of writes that were never synced; they are ignored.
+};
+
+// Reads and verifies every segment. Fails only if the directory cannot be listed. `files` must
+// outlive the result. A node may append to the directory meanwhile.
+Result<JournalIndex> scan_journal(const FileSystem& files, const ScanOptions& options = {});
+
+}  // namespace tickwire

@@ -1,0 +1,183 @@
+#include "journal/journal_writer.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/error.h"
+#include "journal/record.h"
+
+namespace tickwire {
+namespace {
+
+// Offsets in a record header have 32 bits.
+constexpr std::uint64_t kMaxSegmentBytes = std::uint64_t{1} << 30;
+
+}  // namespace
+
+JournalWriter::JournalWriter(FileSystem& files, JournalOptions options, std::uint64_t salt)
+    : files_(files), options_(options), salt_source_(salt) {}
+
+Result<std::unique_ptr<JournalWriter>> JournalWriter::open(FileSystem& files,
+                                                           JournalOptions options,
+                                                           EntropySource& entropy) {
+  if (options.segment_bytes <= kSegmentHeaderBytes || options.segment_bytes > kMaxSegmentBytes) {
+    return make_error(StatusCode::kInvalidArgument, "segment_bytes ({}) must be between {} and {}",
+                      options.segment_bytes, kSegmentHeaderBytes + 1, kMaxSegmentBytes);
+  }
+  const auto segments = list_segments(files);
+  TICKWIRE_RETURN_IF_ERROR(segments);
+  std::unique_ptr<JournalWriter> writer(new JournalWriter(files, options, entropy.draw_id()));
+  writer->segments_.assign(segments->begin(), segments->end());
+  writer->next_index_ = segments->empty() ? 1 : segments->back().index + 1;
+  // An error shows in `is_healthy`, and the next commit tries again.
+  static_cast<void>(writer->commit());
+  return writer;
+}
+
+JournalWriter::~JournalWriter() {
+  if (file_ != nullptr) {
+    // Without the marker, a reader takes later damage to the last batch for a torn tail.
+    static_cast<void>(write_marker());
+  }
+}
+
+void JournalWriter::append(ByteSpan record) {
+  buffer_.resize(buffer_.size() + kRecordHeaderBytes);
+  ByteWriter(buffer_).write_bytes(record);
+  record_sizes_.push_back(kRecordHeaderBytes + record.size());
+}
+
+Status JournalWriter::commit() {
+  Status status = write_buffered_records();
+  if (!status.is_ok()) {
+    abandon_segment();
+  }
+  const bool has_space = delete_expired_segments();
+  is_healthy_ = status.is_ok() && has_space;
+  return status;
+}
+
+std::uint64_t JournalWriter::get_disk_bytes() const {
+  std::uint64_t size = 0;
+  for (const SegmentFile& segment : segments_) {
+    size += segment.size;
+  }
+  return size;
+}
+
+Status JournalWriter::write_buffered_records() {
+  while (file_ == nullptr || !record_sizes_.empty()) {
+    if (file_ == nullptr || synced_size_ >= options_.segment_bytes) {
+      TICKWIRE_RETURN_IF_ERROR(start_segment());
+    } else {
+      TICKWIRE_RETURN_IF_ERROR(write_batch());
+    }
+  }
+  return {};
+}
+
+Status JournalWriter::start_segment() {
+  file_.reset();
+  const SegmentHeader header{salt_source_.draw_bits(), file_index_, synced_size_,
+                             std::min(find_oldest_open_index(), next_index_)};
+  const SegmentIndex index = next_index_++;
+  auto file = files_.create_file(make_segment_name(index));
+  TICKWIRE_RETURN_IF_ERROR(file);
+  segments_.push_back({index, kSegmentHeaderBytes});
+  // The header is synced by itself, so a longer file with an invalid header is corrupt, not torn.
+  TICKWIRE_RETURN_IF_ERROR((*file)->append(encode_segment_header(header)));
+  TICKWIRE_RETURN_IF_ERROR((*file)->sync());
+  TICKWIRE_RETURN_IF_ERROR(files_.sync_directory());
+  file_ = std::move(*file);
+  file_index_ = index;
+  file_salt_ = header.salt;
+  synced_size_ = kSegmentHeaderBytes;
+  return {};
+}
+
+Status JournalWriter::write_batch() {
+  std::size_t record_count = 0;
+  std::size_t batch_size = 0;
+  while (record_count < record_sizes_.size() &&
+         synced_size_ + batch_size < options_.segment_bytes) {
+    const std::size_t size = record_sizes_[record_count++];
+    seal_record(std::span(buffer_).subspan(batch_size, size), file_salt_, synced_size_ + batch_size,
+                synced_size_);
+    batch_size += size;
+  }
+  ByteSpan batch = ByteSpan(buffer_).first(batch_size);
+  segments_.back().size += batch_size;
+  TICKWIRE_RETURN_IF_ERROR(file_->append(batch));
+  TICKWIRE_RETURN_IF_ERROR(file_->sync());
+
+  for (const std::size_t size : std::span(record_sizes_).first(record_count)) {
+    track_replica(batch.first(size).subspan(kRecordHeaderBytes));
+    batch = batch.subspan(size);
+  }
+  synced_size_ += batch_size;
+  durable_record_count_ += record_count;
+  buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(batch_size));
+  record_sizes_.erase(record_sizes_.begin(),
+                      record_sizes_.begin() + static_cast<std::ptrdiff_t>(record_count));
+  return {};
+}
+
+// A marker is a record without a payload. It only states how much of the segment is synced.
+Status JournalWriter::write_marker() {
+  std::array<std::byte, kRecordHeaderBytes> marker{};
+  seal_record(marker, file_salt_, synced_size_, synced_size_);
+  return file_->append(marker);
+}
+
+// After a failed sync the kernel may have dropped the dirty pages and still report the next sync as
+// a success, so the segment is never written again.
+void JournalWriter::abandon_segment() {
+  const bool is_new_file = !segments_.empty() && segments_.back().index + 1 == next_index_ &&
+                           (file_ != nullptr || segments_.back().index > file_index_);
+  const bool has_records = file_ != nullptr && synced_size_ > kSegmentHeaderBytes;
+  file_.reset();
+  // Otherwise every retry would leave a file behind.
+  if (is_new_file && !has_records &&
+      files_.remove_file(make_segment_name(segments_.back().index)).is_ok()) {
+    segments_.pop_back();
+  }
+}
+
+void JournalWriter::track_replica(ByteSpan record) {
+  const std::optional<JournalRecord> decoded = decode_record(record);
+  if (decoded && std::holds_alternative<ReplicaStartRecord>(decoded->body)) {
+    open_replica_indices_.emplace(decoded->replica_id, file_index_);
+  } else if (decoded && std::holds_alternative<ReplicaCloseRecord>(decoded->body)) {
+    open_replica_indices_.erase(decoded->replica_id);
+  }
+}
+
+SegmentIndex JournalWriter::find_oldest_open_index() const {
+  SegmentIndex oldest_index = ~SegmentIndex{0};
+  for (const auto& [replica_id, index] : open_replica_indices_) {
+    oldest_index = std::min(oldest_index, index);
+  }
+  return oldest_index;
+}
+
+bool JournalWriter::delete_expired_segments() {
+  while (true) {
+    const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
+    const bool has_space = free_bytes.is_ok() && *free_bytes >= options_.min_free_bytes;
+    if (!free_bytes.is_ok() || (has_space && get_disk_bytes() <= options_.quota_bytes)) {
+      return has_space;
+    }
+    // Deleting in order keeps each remaining replica's log free of gaps.
+    if (segments_.size() <= 1 || segments_.front().index >= find_oldest_open_index()) {
+      return false;
+    }
+    const Status status = files_.remove_file(make_segment_name(segments_.front().index));
+    if ((!status.is_ok() && status.get_code() != StatusCode::kNotFound) ||
+        !files_.sync_directory().is_ok()) {
+      return false;
+    }
+    segments_.pop_front();
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,66 @@
+// The byte format of a journal segment: a header, and then checksummed records. docs/journals.md
+// describes it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "journal/file_system.h"
+
+namespace tickwire {
+
+inline constexpr std::uint32_t kJournalFormatVersion = 1;
+inline constexpr std::size_t kSegmentHeaderBytes = 48;
+inline constexpr std::size_t kRecordHeaderBytes = 20;
+
+// Increases with each segment of a directory, from 1.
+using SegmentIndex = std::uint64_t;
+
+[[nodiscard]] std::string make_segment_name(SegmentIndex index);
+
+struct SegmentFile {
+  SegmentIndex index = 0;
+  std::uint64_t size = 0;
+};
+
+// Returns the segments in order, and ignores other files.
+Result<std::vector<SegmentFile>> list_segments(const FileSystem& files);
+
+struct SegmentHeader {
+  // Random. It enters each record's checksum, so that no payload can imitate a record.
+  std::uint64_t salt = 0;
+  // The last segment that the same run wrote to, or 0, and how much of it was synced.
+  SegmentIndex previous_index = 0;
+  std::uint64_t previous_synced_size = 0;
+  // No replica that was open at the time has a record in an earlier segment.
+  SegmentIndex oldest_open_index = 0;
+};
+
+[[nodiscard]] Bytes encode_segment_header(const SegmentHeader& header);
+// Returns kDataLoss if the header is incomplete, corrupt or of another format version.
+Result<SegmentHeader> read_segment_header(const FileSystem& files, SegmentIndex index);
+
+// Fills the first kRecordHeaderBytes of `record`; the payload follows them. The record will be at
+// `offset` in a segment whose first `synced_size` bytes are durable when it is written.
+void seal_record(std::span<std::byte> record, std::uint64_t salt, std::uint64_t offset,
+                 std::uint64_t synced_size);
+
+struct SegmentRecord {
+  std::uint64_t payload_offset = 0;
+  ByteSpan payload;
+};
+
+struct SegmentContent {
+  std::vector<SegmentRecord> records;  // Those with valid checksums, before the torn tail.
+  // Where invalid or missing bytes start in the part that is known to have been synced.
+  std::vector<std::uint64_t> corrupt_offsets;
+  std::uint64_t torn_bytes = 0;
+};
+
+// `synced_size` is what a later segment's header says about this one, or 0.
+[[nodiscard]] SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt,
+                                           std::uint64_t synced_size);
+
+}  // namespace tickwire
