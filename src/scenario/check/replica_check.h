@@ -1,0 +1,24 @@
+// Checks the logs of a match's replicas against each other.
+#pragma once
+
+#include "journal/match_journal.h"
+#include "scenario/checker.h"
+
+namespace tickwire {
+
+struct SourcedLog {
+  const ReplicaLog* log = nullptr;
+  const JournalSource* source = nullptr;
+};
+
+// A log may differ from `journal` only in frames of another term that it never recorded as saved.
+void check_log_agreement(const MatchJournal& journal, std::span<const SourcedLog> logs,
+                         CheckResult& result);
+
+// Each event that a client received must be on two machines, or on one without a standby. With
+// simulated disks, it must have been synced there before its first delivery.
+void check_event_copies(const MatchHistory& history, const MatchJournal& journal,
+                        const EventLog& events, std::span<const SourcedLog> logs,
+                        std::size_t missing_disk_count, CheckResult& result);
+
+}  // namespace tickwire
