@@ -6,6 +6,7 @@ int run_command_line(const Application& application, int argc, char** argv) {
   CommandLine command_line(application);
   add_cluster_commands(command_line);
   add_simulation_commands(command_line);
+  add_scenario_run_commands(command_line);
   add_extra_commands(command_line);
   return command_line.parse_and_run(argc, argv);
 }

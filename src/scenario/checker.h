@@ -38,6 +38,7 @@ struct CheckCounts {
   std::uint64_t inputs = 0;
   std::uint64_t events = 0;
   std::uint64_t snapshots = 0;
+  TICKWIRE_FIELDS(inputs, events, snapshots)
 };
 
 struct CheckResult {
@@ -60,6 +61,8 @@ struct CheckResult {
   [[nodiscard]] double get_view_completeness() const;
   void add_violation(ViolationKind kind, std::string_view description);
   void merge(const CheckResult& other);
+  TICKWIRE_FIELDS(violation_counts, failures, checked, unchecked, received_object_count,
+                  relevant_object_count, moving_object_count, visible_object_count)
 };
 
 struct MatchCheckResult {

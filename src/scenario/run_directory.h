@@ -1,17 +1,37 @@
-// Keeps the record of a run on disk, for `--history` and `tickwire check`.
+// Keeps the record of a run on disk, for `--history` and `tickwire check`. A run directory holds
+// run.record, with the scenario and the figures, and one MATCH_ID.history file per match.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
+#include "scenario/checker.h"
 #include "scenario/run_record.h"
 #include "scenario/scenario.h"
 
 namespace tickwire {
 
+inline constexpr std::uint8_t kRunFileFormatVersion = 1;
+
+// The content of run.record, and of the result of a partial check.
+struct RunFile {
+  std::string scenario_text;
+  RunRecord record;  // Without the clients' histories.
+  std::optional<CheckResult> check_result{};
+  TICKWIRE_FIELDS(scenario_text, record, check_result)
+};
+
+[[nodiscard]] Bytes encode_run_file(const RunFile& file);
+Result<RunFile> decode_run_file(ByteSpan bytes);
+Status write_run_file(const std::filesystem::path& path, const RunFile& file);
+// `path` is a run directory, or a file from write_run_file.
+Result<RunFile> read_run_file(const std::filesystem::path& path);
+
 // Creates `directory`. Fails if it cannot be written or already holds a run.
 Status prepare_run_directory(const std::filesystem::path& directory);
-// Writes scenario.toml and run.record.
 Status write_run_directory(const std::filesystem::path& directory, const Scenario& scenario,
                            const RunRecord& record);
+Result<MatchHistory> read_match_history(const std::filesystem::path& directory,
+                                        const std::string& match_id);
 
 }  // namespace tickwire

@@ -17,6 +17,15 @@ inline TimeInterval get_measured_interval(const Scenario& scenario, TimePoint st
   return {warm_time, warm_time + from_seconds(scenario.duration_s)};
 }
 
+// Includes the players of join storms, once each.
+inline std::size_t count_requested_players(const Scenario& scenario) {
+  auto match_count = static_cast<std::size_t>(scenario.match.count);
+  for (const Fault& fault : scenario.faults) {
+    match_count += fault.action == FaultAction::kJoinStorm ? fault.count : 0;
+  }
+  return match_count * scenario.match.player_count;
+}
+
 // Returns the width of a TimelineBin: whole seconds, and so wide that a long run needs few.
 inline Duration get_timeline_step(const Scenario& scenario) {
   constexpr double kMaxBinCount = 240;

@@ -1,0 +1,86 @@
+#include "cli/scenario_options.h"
+
+#include <unistd.h>
+
+#include <fstream>
+
+#include "common/error.h"
+#include "runtime/system.h"
+
+namespace tickwire {
+namespace {
+
+Status validate_output_file(std::string_view flag, const std::filesystem::path& path) {
+  if (path.empty()) {
+    return {};
+  }
+  std::error_code error;
+  const std::filesystem::path existing_path =
+      std::filesystem::exists(path, error) ? path : std::filesystem::absolute(path).parent_path();
+  if (std::filesystem::is_directory(path, error) || access(existing_path.c_str(), W_OK) != 0) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "{} is {}; allowed: a writable file in an existing directory", flag,
+                      path.string());
+  }
+  return {};
+}
+
+Status write_output_file(const std::filesystem::path& path, std::string_view content) {
+  std::ofstream file(path, std::ios::binary);
+  file << content << std::flush;
+  return file ? Status() : make_system_error("writing " + path.string());
+}
+
+}  // namespace
+
+CLI::App& get_scenario_group(CommandLine& command_line) {
+  return command_line.get_group("scenario",
+                                "Play scenario files: matches with bots, lossy links and faults");
+}
+
+void add_input_options(CLI::App& command, ScenarioInput& input) {
+  command.add_option("file", input.file, "The scenario, a TOML file")
+      ->type_name("FILE")
+      ->required();
+  command.add_option("--seed", input.seed, "Overrides the file's seed")->type_name("N");
+  command
+      .add_option("--set", input.overrides,
+                  "Overrides a key, such as match.count=4 or link.rtt_ms=[40,200]; repeatable")
+      ->type_name("KEY=VALUE")
+      ->default_str("")
+      ->allow_extra_args(false);
+}
+
+void add_output_options(CLI::App& command, ReportOutput& output) {
+  command.add_option("--report", output.report_file, "Writes the report as JSON")
+      ->type_name("FILE");
+  command.add_flag("--json", output.prints_json, "Prints the report instead of the summary");
+}
+
+Result<Scenario> load_scenario(const ScenarioInput& input, const Application& application) {
+  std::vector<std::string> overrides = input.overrides;
+  if (input.seed) {
+    overrides.push_back("seed=" + *input.seed);
+  }
+  return read_scenario_file(input.file, application.game.parameters, overrides);
+}
+
+Status validate_output(const ReportOutput& output) {
+  TICKWIRE_RETURN_IF_ERROR(validate_output_file("--report", output.report_file));
+  return validate_output_file("--html", output.html_file);
+}
+
+int publish_report(const ReportOutput& output, const Scenario& scenario, RunMode mode,
+                   const RunRecord& record, const CheckResult& check_result) {
+  const Report report = build_report(scenario, mode, record, check_result);
+  const std::string json = report.dump(2, ' ', false, Report::error_handler_t::replace) + "\n";
+  fmt::print("{}", output.prints_json ? json : format_summary(report));
+  if (!output.report_file.empty()) {
+    if (const Status status = write_output_file(output.report_file, json); !status.is_ok()) {
+      return report_status(status);
+    }
+  }
+  return report["passed"].get<bool>() ? kExitSuccess : kExitFailure;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,70 @@
+#include "cli/commands.h"
+#include "cli/scenario_options.h"
+#include "common/error.h"
+#include "scenario/process_runner.h"
+#include "scenario/run_directory.h"
+
+namespace tickwire {
+namespace {
+
+struct RunArguments {
+  ScenarioInput input;
+  ReportOutput output;
+  std::filesystem::path history_directory;
+  std::vector<std::string> node_arguments;
+  bool is_quiet = false;
+};
+
+Result<int> run_scenario(const RunArguments& arguments, const Application& application) {
+  const Result<Scenario> scenario = load_scenario(arguments.input, application);
+  TICKWIRE_RETURN_IF_ERROR(scenario);
+  TICKWIRE_RETURN_IF_ERROR(validate_output(arguments.output));
+  const SignalReceiver signals({SIGINT, SIGTERM, SIGHUP});
+  ProcessRunOptions options{.node_arguments = arguments.node_arguments,
+                            .observer = {.signals = &signals}};
+  if (!arguments.is_quiet) {
+    options.observer.print_progress = [](std::string_view line) {
+      fmt::print(stderr, "{}\n", line);
+    };
+  }
+  const std::filesystem::path& directory = arguments.history_directory;
+  if (!directory.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(prepare_run_directory(directory));
+    options.cluster_directory = directory / "cluster";
+  }
+  const Result<CheckedRun> run = run_scenario_on_processes(*scenario, application, options);
+  TICKWIRE_RETURN_IF_ERROR(run);
+  const int exit_status =
+      publish_report(arguments.output, *scenario, RunMode::kReal, run->record, run->check_result);
+  if (!directory.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(write_run_directory(directory, *scenario, run->record));
+  }
+  return exit_status;
+}
+
+}  // namespace
+
+void add_scenario_run_commands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<RunArguments>();
+  CLI::App& command = command_line.add_command(
+      get_scenario_group(command_line), "run",
+      "Play a scenario on real processes, sockets, disks and etcd, and check the result",
+      [arguments, &command_line] {
+        const Result<int> exit_status = run_scenario(*arguments, command_line.get_application());
+        return exit_status.is_ok() ? *exit_status : report_status(exit_status.get_status());
+      });
+  add_input_options(command, arguments->input);
+  add_output_options(command, arguments->output);
+  command
+      .add_option("--history", arguments->history_directory,
+                  "Keeps the recorded history there, and the journals and logs in DIR/cluster")
+      ->type_name("DIR");
+  command
+      .add_option("--node-argument", arguments->node_arguments,
+                  "Passes a flag to every node, as in --node-argument=--log-level=debug")
+      ->default_str("")
+      ->allow_extra_args(false);
+  command.add_flag("--quiet", arguments->is_quiet, "Prints no progress");
+}
+
+}  // namespace tickwire
