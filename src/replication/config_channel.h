@@ -1,0 +1,70 @@
+// Reads of a match's key, and proposals to change it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/time.h"
+#include "replication/match_config.h"
+#include "replication/store_client.h"
+
+namespace tickwire {
+
+struct StoredConfig {
+  MatchConfig config;
+  Revision revision = 0;  // 0: the key does not exist.
+};
+
+// A compare-and-swap that timed out may still commit. So there is one proposal per revision, which
+// is resent unchanged until the revision moves.
+class ConfigChannel {
+ public:
+  // Called after every response: with the key's value, or with kUnavailable if the store did not
+  // answer or the value is unreadable, or with kDataLoss if the store has lost a committed
+  // revision.
+  using Listener = std::function<void(const Result<StoredConfig>&, TimePoint now)>;
+
+  ConfigChannel(std::string key, StoreClient& store, Listener listener);
+  ConfigChannel(const ConfigChannel&) = delete;
+  ConfigChannel& operator=(const ConfigChannel&) = delete;
+
+  // Reads the key unless a read was answered within `max_age`, or a retry is not due yet. The
+  // caller repeats the call for as long as it needs the answer.
+  void refresh(Duration max_age, TimePoint now);
+  // Requires that no proposal is pending.
+  void propose(MatchConfig config, TimePoint now);
+  // Records the newest known revision, which decides a pending proposal.
+  void set_revision(Revision revision);
+  void resend_proposal_if_due(TimePoint now);
+
+  // Returns the pending proposal, or nullptr.
+  [[nodiscard]] const MatchConfig* get_proposal() const {
+    return proposal_ ? &*proposal_ : nullptr;
+  }
+  [[nodiscard]] bool has_answered_since(TimePoint time) const {
+    return answer_time_ && *answer_time_ >= time;
+  }
+  [[nodiscard]] TimePoint get_next_deadline() const { return proposal_ ? retry_time_ : kNever; }
+
+ private:
+  void submit_request(TimePoint now);
+  void handle_response(const StoreResponse& response, std::uint64_t request_number,
+                       Revision min_revision, TimePoint now);
+
+  std::string key_;
+  StoreClient& store_;
+  Listener listener_;
+  // Callbacks hold a weak reference, because they may outlive this object.
+  std::shared_ptr<ConfigChannel*> self_ = std::make_shared<ConfigChannel*>(this);
+
+  Revision revision_ = 0;
+  std::optional<MatchConfig> proposal_;
+  std::uint64_t request_count_ = 0;
+  int unanswered_count_ = 0;
+  TimePoint submit_time_;
+  TimePoint retry_time_ = TimePoint::min();
+  std::optional<TimePoint> answer_time_;
+};
+
+}  // namespace tickwire

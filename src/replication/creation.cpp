@@ -1,0 +1,66 @@
+#include "replication/creation.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kSeedingTimeout = 3s;
+
+}  // namespace
+
+Creation::Creation(ReplicaState& state, FollowerSet& spares, const MatchConfig& config,
+                   TimePoint now)
+    : state_(state),
+      spares_(spares),
+      proposal_{.build = config.build,
+                .spec_hash = config.spec_hash,
+                .standby_count = config.standby_count,
+                .term = 1,
+                .primary = state.options.endpoint},
+      timeout_time_(now + kSeedingTimeout),
+      poll_time_(now) {
+  check(validate_match_config(proposal_).is_ok(), "create_match requires a valid standby_count");
+}
+
+Status Creation::update(TimePoint now) {
+  poll_time_ = now + state_.get_heartbeat_interval();
+  for (Follower& spare : spares_) {
+    spare.update(!spare.get_progress().ack_time, now);
+  }
+  return state_.store.get_proposal() == nullptr ? seed_standbys(now) : Status();
+}
+
+Status Creation::seed_standbys(TimePoint now) {
+  if (now >= timeout_time_) {
+    return make_error(StatusCode::kUnavailable, "the standbys were not seeded within {} ms",
+                      to_milliseconds(kSeedingTimeout));
+  }
+  spares_.dismiss_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
+  if (std::ssize(spares_) < proposal_.standby_count) {
+    const Status& status = spares_.get_search_status();
+    if (status.is_ok()) {
+      spares_.search_spare(nullptr, now);
+      return {};
+    }
+    if (status.get_code() == StatusCode::kResourceExhausted) {
+      return status;
+    }
+    if (spares_.size() == 0) {
+      return make_error(StatusCode::kUnavailable, "no other machine takes a standby: {}",
+                        status.get_message());
+    }
+  }
+  if (std::ranges::all_of(spares_,
+                          [&](const Follower& spare) { return spare.is_responsive(now); })) {
+    for (const Follower& spare : spares_) {
+      proposal_.standbys.push_back(spare.get_endpoint());
+    }
+    state_.propose(proposal_, now);
+  }
+  return {};
+}
+
+}  // namespace tickwire

@@ -1,0 +1,45 @@
+#include "replication/detection.h"
+
+namespace tickwire {
+namespace {
+
+// An observer that is always late is overloaded, not paused, and must still detect failures.
+constexpr int kMaxConsecutiveGraceCount = 2;
+constexpr int kStallTimeoutFactor = 3;
+
+}  // namespace
+
+void PauseDetector::observe(TimePoint deadline, TimePoint now) {
+  if (now - failure_timeout_ / 10 <= deadline) {
+    return;
+  }
+  if (deadline > grace_end_ + failure_timeout_) {
+    consecutive_grace_count_ = 0;
+  }
+  if (consecutive_grace_count_ < kMaxConsecutiveGraceCount) {
+    ++consecutive_grace_count_;
+    grace_end_ = now + failure_timeout_ / 2;
+  }
+}
+
+void PrimaryMonitor::record_message(bool has_progress, TimePoint now) {
+  // After a silence, the primary may have lacked only this standby's acknowledgements.
+  if (has_progress || now - message_time_ >= failure_timeout_) {
+    progress_time_ = now;
+  }
+  message_time_ = now;
+}
+
+TimePoint PrimaryMonitor::get_suspicion_time() const {
+  return std::min(message_time_ + failure_timeout_,
+                  progress_time_ + kStallTimeoutFactor * failure_timeout_);
+}
+
+void EventBacklog::update(Tick last_event_tick, Tick watermark, TimePoint now) {
+  if (watermark >= awaited_tick_) {
+    awaited_tick_ = last_event_tick > watermark ? last_event_tick : 0;
+    start_time_ = now;
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,69 @@
+// The timers by which replicas suspect each other. They affect liveness only, never safety.
+#pragma once
+
+#include <algorithm>
+
+#include "common/time.h"
+
+namespace tickwire {
+
+// After this time without an answer, a replica counts as gone for good.
+inline constexpr Duration kUnreachableTimeout = 10s;
+// A replica lags if its simulation, or the fsync of an event, is behind by this time.
+inline constexpr Duration kMaxLag = 1s;
+
+// Notices that this replica did not run on time. Silence that it observes then is no evidence.
+class PauseDetector {
+ public:
+  explicit PauseDetector(Duration failure_timeout) : failure_timeout_(failure_timeout) {}
+
+  // Call whenever the replica runs, with the deadline that it last asked for.
+  void observe(TimePoint deadline, TimePoint now);
+
+  // No new suspicion may start before this time.
+  [[nodiscard]] TimePoint get_grace_end() const { return grace_end_; }
+
+ private:
+  Duration failure_timeout_;
+  TimePoint grace_end_ = TimePoint::min();
+  int consecutive_grace_count_ = 0;
+};
+
+// A standby's view of its primary.
+class PrimaryMonitor {
+ public:
+  PrimaryMonitor(Duration failure_timeout, TimePoint now)
+      : failure_timeout_(failure_timeout), message_time_(now), progress_time_(now) {}
+
+  // `has_progress`: the replicated tick has advanced, or is not expected to.
+  void record_message(bool has_progress, TimePoint now);
+  void set_gone() { is_gone_ = true; }
+
+  [[nodiscard]] bool is_gone() const { return is_gone_; }
+  [[nodiscard]] TimePoint get_message_time() const { return message_time_; }
+  // The time from which the primary is silent or stalled.
+  [[nodiscard]] TimePoint get_suspicion_time() const;
+
+ private:
+  Duration failure_timeout_;
+  TimePoint message_time_;
+  TimePoint progress_time_;
+  bool is_gone_ = false;
+};
+
+// Tracks for how long frames with events have waited for a watermark. With several such frames it
+// may underestimate, but it grows without bound while the watermark is stuck.
+class EventBacklog {
+ public:
+  void update(Tick last_event_tick, Tick watermark, TimePoint now);
+
+  [[nodiscard]] bool is_overdue(TimePoint now) const {
+    return awaited_tick_ != 0 && now - start_time_ >= kMaxLag;
+  }
+
+ private:
+  Tick awaited_tick_ = 0;
+  TimePoint start_time_;
+};
+
+}  // namespace tickwire

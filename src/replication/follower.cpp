@@ -1,0 +1,209 @@
+#include "replication/follower.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kWindowBytes = std::size_t{64} << 10;
+// Covers the other tasks that a standby's worker may run before it reads its socket.
+constexpr Duration kAckDelayAllowance = 3ms;
+constexpr int kMaxBackoffExponent = 4;
+
+}  // namespace
+
+Follower::Follower(ReplicaState& state, ReplicaEndpoint endpoint)
+    : state_(&state), endpoint_(std::move(endpoint)) {}
+
+void Follower::start_seeding() {
+  seed_tick_ = state_->simulated_tick;
+  progress_.held_tick = seed_tick_;  // Keeps the later frames in the log.
+  seed_sender_.emplace(state_->host.create_seed(), state_->log.get_position(seed_tick_));
+}
+
+void Follower::start_term(Term term, TimePoint now) {
+  term_ = term;
+  progress_.acknowledged_tick = 0;
+  progress_.seal_time.reset();
+  acknowledged_offset_.reset();
+  sent_offset_ = state_->log.get_end_offset();
+  send_probe(now);
+}
+
+void Follower::send_new_slices(ByteSpan hints, TimePoint now) {
+  if (seed_sender_ || term_ == 0) {
+    return;
+  }
+  const FrameLog& log = state_->log;
+  while (sent_offset_ - acknowledged_offset_.value_or(sent_offset_) < kWindowBytes) {
+    const ByteSpan slice = log.get_slice(sent_offset_, kMaxSliceBytes);
+    if (slice.empty()) {
+      return;
+    }
+    const bool is_newest = sent_offset_ + slice.size() == log.get_end_offset();
+    send_stream_message(sent_offset_, slice, is_newest ? hints : ByteSpan(), now);
+    sent_offset_ += slice.size();
+  }
+}
+
+void Follower::send_probe(TimePoint now) {
+  if (seed_sender_) {
+    return;
+  }
+  const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
+  const std::size_t size = std::min<std::size_t>(sent_offset_ - offset, kMaxSliceBytes);
+  send_stream_message(offset, state_->log.get_slice(offset, size), {}, now);
+}
+
+void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints,
+                                   TimePoint now) {
+  const StreamMessage message{
+      .term = term_,
+      .sequence = ++sequence_,
+      .offset = offset,
+      .slice = slice,
+      .hints = hints,
+      .replicated_tick = state_->replicated_tick,
+      .saved_tick = state_->saved_tick,
+      .trim_tick = state_->trim_tick,
+      .match_time = now - state_->start_time + min_round_trip_.value_or(0s) / 2,
+      .schedule_version = state_->schedule_version};
+  state_->send(endpoint_, message, known_revision_);
+  if (timed_sequence_ == 0) {
+    timed_sequence_ = sequence_;
+    timed_send_time_ = now;
+  }
+  record_send(now);
+}
+
+// Silence counts from the first unanswered message, so a sender that is late accuses no one.
+void Follower::record_send(TimePoint now) {
+  send_time_ = now;
+  if (!unanswered_since_) {
+    unanswered_since_ = now;
+  }
+}
+
+void Follower::record_answer() {
+  unanswered_since_.reset();
+  unanswered_probe_count_ = 0;
+  is_silent_ = false;
+}
+
+void Follower::update(bool is_awaited, TimePoint now) {
+  is_awaited_ = is_awaited;
+  if (unanswered_since_ && now >= state_->pause_detector.get_grace_end() &&
+      now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
+    is_silent_ = true;
+  }
+  if (seed_sender_) {
+    while (const std::optional<SeedChunkMessage> chunk = seed_sender_->poll_chunk(now)) {
+      state_->send(endpoint_, *chunk, kAnyRevision);
+      record_send(now);
+    }
+  } else if (now >= get_next_deadline()) {
+    unanswered_probe_count_ = std::min(unanswered_probe_count_ + 1, kMaxBackoffExponent);
+    send_probe(now);
+  }
+}
+
+TimePoint Follower::get_next_deadline() const {
+  if (seed_sender_) {
+    return seed_sender_->get_next_deadline();
+  }
+  Duration interval = state_->get_heartbeat_interval();
+  if (is_awaited_ && !progress_.seal_time) {
+    const Duration timeout = smoothed_round_trip_ * 3 / 2 + kAckDelayAllowance;
+    interval = std::min(interval, timeout * (1 << unanswered_probe_count_));
+  }
+  return send_time_ + interval;
+}
+
+void Follower::handle_seed_ack(const SeedAckMessage& ack, TimePoint now) {
+  if (!seed_sender_) {
+    return;
+  }
+  record_answer();
+  seed_sender_->handle_ack(ack.index, now);
+  if (ack.is_loaded) {
+    seed_sender_.reset();
+    start_term(term_, now);
+  }
+}
+
+void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint now) {
+  const FrameLog& log = state_->log;
+  if (seed_sender_ || ack.term != term_ || ack.last_tick > log.get_last_tick() ||
+      ack.end_offset > log.get_end_offset()) {
+    return;
+  }
+  record_answer();
+  record_round_trip(ack.sequence, now);
+  known_revision_ = std::max(known_revision_, revision);
+  progress_.ack_time = now;
+  progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);
+  progress_.simulated_tick = std::max(progress_.simulated_tick, ack.simulated_tick);
+  const bool was_diverged = progress_.health.is_diverged;
+  progress_.health = ack.health;
+  progress_.health.is_diverged |= was_diverged;
+
+  if (ack.is_sealed) {
+    progress_.seal_time = progress_.seal_time.value_or(now);
+  } else if (term_ != 0) {
+    progress_.acknowledged_tick = std::max(progress_.acknowledged_tick, ack.last_tick);
+    progress_.durable_tick = std::max(progress_.durable_tick, ack.durable_tick);
+    advance_stream(ack, now);
+  }
+}
+
+void Follower::advance_stream(const AckMessage& ack, TimePoint now) {
+  acknowledged_offset_ = std::max(acknowledged_offset_.value_or(0), ack.end_offset);
+  const bool has_loss = ack.has_gap || ack.sequence == sequence_;
+  if (has_loss && ack.sequence > rewind_sequence_ && *acknowledged_offset_ < sent_offset_) {
+    rewind_sequence_ = sequence_;
+    sent_offset_ = *acknowledged_offset_;
+  }
+  sent_offset_ = std::max(sent_offset_, *acknowledged_offset_);
+  send_new_slices({}, now);
+}
+
+void Follower::record_round_trip(std::uint64_t sequence, TimePoint now) {
+  if (timed_sequence_ == 0 || sequence < timed_sequence_) {
+    return;
+  }
+  if (sequence == timed_sequence_) {
+    const Duration sample = std::min(now - timed_send_time_, state_->options.failure_timeout);
+    smoothed_round_trip_ = min_round_trip_ ? (7 * smoothed_round_trip_ + sample) / 8 : sample;
+    min_round_trip_ = std::min(min_round_trip_.value_or(sample), sample);
+  }
+  timed_sequence_ = 0;
+}
+
+bool Follower::is_behind_log() const {
+  const LogPosition start = state_->log.get_start();
+  return (seed_sender_ || progress_.ack_time) && progress_.held_tick < start.tick;
+}
+
+bool Follower::is_lost() const { return is_gone_ || is_silent_ || is_behind_log(); }
+
+bool Follower::is_fit() const {
+  return is_promotable() && !progress_.health.is_leaving && !progress_.health.is_lagging;
+}
+
+bool Follower::is_responsive(TimePoint now) const {
+  return !is_lost() && progress_.ack_time &&
+         now - *progress_.ack_time <= state_->options.failure_timeout / 2;
+}
+
+std::string_view Follower::describe_condition() const {
+  if (is_gone_) {
+    return "is gone";
+  }
+  if (is_silent_) {
+    return "is silent";
+  }
+  if (progress_.health.is_diverged) {
+    return "has diverged";
+  }
+  return progress_.health.is_leaving ? "is leaving" : "is lagging";
+}
+
+}  // namespace tickwire

@@ -1,0 +1,95 @@
+// The sender's side of the stream to one other replica.
+#pragma once
+
+#include "replication/replica_state.h"
+#include "replication/seed_transfer.h"
+
+namespace tickwire {
+
+// What a follower has reported.
+struct FollowerProgress {
+  Tick held_tick = 0;          // It holds the frames up to this tick.
+  Tick acknowledged_tick = 0;  // The same, but acknowledged in the sender's term.
+  Tick simulated_tick = 0;
+  Tick durable_tick = 0;
+  StandbyHealth health;
+  std::optional<TimePoint> seal_time;  // When it first refused the sender's term.
+  std::optional<TimePoint> ack_time;
+};
+
+// Seeds a replica, then streams the log to it with go-back-N retransmission. Slices serve as
+// heartbeats. `state` must outlive the follower.
+class Follower {
+ public:
+  // A standby that already holds a prefix of the log.
+  Follower(ReplicaState& state, ReplicaEndpoint endpoint);
+
+  // Starts from a seed at the simulated tick instead.
+  void start_seeding();
+  // Forgets what was acknowledged in the previous term. In term 0, only heartbeats are sent.
+  void start_term(Term term, TimePoint now);
+
+  // Sends what the window allows. `hints` go with the slice that reaches the end of the log.
+  void send_new_slices(ByteSpan hints, TimePoint now);
+  // Asks for an acknowledgement, and repeats the oldest unacknowledged slice.
+  void send_probe(TimePoint now);
+  // Runs the timers. If `is_awaited`, something waits for this follower's next acknowledgement, so
+  // it is probed after a round trip instead of a heartbeat interval.
+  void update(bool is_awaited, TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  void handle_ack(const AckMessage& ack, Revision revision, TimePoint now);
+  void handle_seed_ack(const SeedAckMessage& ack, TimePoint now);
+  void set_gone() { is_gone_ = true; }
+
+  [[nodiscard]] const ReplicaEndpoint& get_endpoint() const { return endpoint_; }
+  [[nodiscard]] ReplicaId get_id() const { return endpoint_.id; }
+  [[nodiscard]] const FollowerProgress& get_progress() const { return progress_; }
+  // The tick of its seed. It cannot serve earlier frames to another standby.
+  [[nodiscard]] Tick get_seed_tick() const { return seed_tick_; }
+  [[nodiscard]] bool is_gone() const { return is_gone_; }
+  // True if it is gone or silent, or needs frames that the log has dropped.
+  [[nodiscard]] bool is_lost() const;
+  [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
+  // True if there is no reason to replace it.
+  [[nodiscard]] bool is_fit() const;
+  // True if it has acknowledged its seed, and is answering now.
+  [[nodiscard]] bool is_responsive(TimePoint now) const;
+  // Says why it is not fit.
+  [[nodiscard]] std::string_view describe_condition() const;
+
+ private:
+  void send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, TimePoint now);
+  void record_send(TimePoint now);
+  void record_answer();
+  void record_round_trip(std::uint64_t sequence, TimePoint now);
+  void advance_stream(const AckMessage& ack, TimePoint now);
+  [[nodiscard]] bool is_behind_log() const;
+
+  ReplicaState* state_;
+  ReplicaEndpoint endpoint_;
+  std::optional<SeedSender> seed_sender_;
+  Tick seed_tick_ = 0;
+  Term term_ = 0;
+  Revision known_revision_ = 0;
+  FollowerProgress progress_;
+
+  LogOffset sent_offset_ = 0;
+  std::optional<LogOffset> acknowledged_offset_;  // Unknown before the term's first answer.
+  std::uint64_t sequence_ = 0;
+  std::uint64_t rewind_sequence_ = 0;  // Gaps reported for messages up to this one are handled.
+
+  std::uint64_t timed_sequence_ = 0;  // The message whose round trip is being measured, or 0.
+  TimePoint timed_send_time_;
+  Duration smoothed_round_trip_{};
+  std::optional<Duration> min_round_trip_;
+
+  TimePoint send_time_;
+  std::optional<TimePoint> unanswered_since_;
+  int unanswered_probe_count_ = 0;
+  bool is_awaited_ = false;
+  bool is_silent_ = false;
+  bool is_gone_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,131 @@
+#include "replication/follower_set.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kMinSearchBackoff = 50ms;
+constexpr Duration kMaxSearchBackoff = 400ms;
+constexpr Duration kExclusionTime = 500ms;
+
+}  // namespace
+
+FollowerSet::FollowerSet(ReplicaState& state, std::function<void(TimePoint)> listener)
+    : state_(state), listener_(std::move(listener)) {}
+
+void FollowerSet::start_term(TimePoint now) {
+  term_ = state_.config.term;
+  for (const ReplicaEndpoint& standby : state_.config.standbys) {
+    if (find(standby.id) == nullptr) {
+      followers_.emplace_back(state_, standby);
+    }
+  }
+  for (Follower& follower : followers_) {
+    follower.start_term(term_, now);
+  }
+}
+
+void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint now) {
+  if (search_ || now < next_search_time_) {
+    return;
+  }
+  StandbyRequest request{.retained_workers = {state_.options.endpoint.worker},
+                         .is_new_match = state_.revision == 0};
+  if (other_member != nullptr) {
+    request.retained_workers.push_back(other_member->worker);
+  }
+  for (const Follower& follower : followers_) {
+    if (follower.is_fit()) {
+      request.retained_workers.push_back(follower.get_endpoint().worker);
+    } else {
+      request.excluded_workers.push_back(follower.get_endpoint().worker.id);
+    }
+  }
+  std::erase_if(exclusions_, [&](const Exclusion& exclusion) { return now >= exclusion.end_time; });
+  for (const Exclusion& exclusion : exclusions_) {
+    request.excluded_workers.push_back(exclusion.worker);
+  }
+
+  search_ = std::make_shared<FollowerSet*>(this);
+  state_.host.find_standby(request, [search = std::weak_ptr(search_)](
+                                        const Result<ReplicaEndpoint>& result, TimePoint time) {
+    if (const auto set = search.lock()) {
+      (*set)->handle_search_result(result, time);
+    }
+  });
+}
+
+void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now) {
+  search_.reset();
+  search_status_ = result.get_status();
+  if (!result.is_ok()) {
+    search_backoff_ = std::clamp(2 * search_backoff_, kMinSearchBackoff, kMaxSearchBackoff);
+    next_search_time_ = now + search_backoff_;
+  } else if (!state_.is_diverged) {
+    search_backoff_ = {};
+    Follower& spare = followers_.emplace_back(state_, *result);
+    spare.start_seeding();
+    spare.start_term(term_, now);
+    if (term_ != 0) {
+      state_.host.report_event(ReplicaEventKind::kReconfigurationStarted,
+                               fmt::format("seeding a standby on node {}", result->worker.node));
+    }
+  }
+  listener_(now);
+}
+
+void FollowerSet::exclude_worker(WorkerId worker, TimePoint now) {
+  std::erase_if(exclusions_,
+                [&](const Exclusion& exclusion) { return exclusion.worker == worker; });
+  exclusions_.push_back({.worker = worker, .end_time = now + kExclusionTime});
+}
+
+void FollowerSet::dismiss_spares(const std::function<bool(const Follower&)>& predicate,
+                                 TimePoint now) {
+  const MatchConfig* const proposal = state_.store.get_proposal();
+  std::erase_if(followers_, [&](const Follower& follower) {
+    if (state_.config.has_member(follower.get_id()) ||
+        (proposal != nullptr && proposal->has_member(follower.get_id())) || !predicate(follower)) {
+      return false;
+    }
+    state_.send(follower.get_endpoint(), ConfigNotice{.is_dismissal = true}, 0);
+    if (!follower.is_fit()) {
+      exclude_worker(follower.get_endpoint().worker.id, now);
+    }
+    return true;
+  });
+}
+
+void FollowerSet::clear(TimePoint now) {
+  dismiss_spares([](const Follower& /*spare*/) { return true; }, now);
+  followers_.clear();
+  term_ = 0;
+  search_.reset();
+  search_status_ = {};
+}
+
+Follower* FollowerSet::find(ReplicaId id) {
+  const auto follower = std::ranges::find(followers_, id, &Follower::get_id);
+  return follower == followers_.end() ? nullptr : &*follower;
+}
+
+const Follower* FollowerSet::find(ReplicaId id) const {
+  return const_cast<FollowerSet*>(this)->find(id);
+}
+
+bool FollowerSet::is_listed(const Follower& follower) const {
+  return state_.config.find_standby(follower.get_id()) != nullptr;
+}
+
+TimePoint FollowerSet::get_next_deadline() const {
+  TimePoint deadline = kNever;
+  for (const Follower& follower : followers_) {
+    deadline = std::min(deadline, follower.get_next_deadline());
+  }
+  return deadline;
+}
+
+}  // namespace tickwire

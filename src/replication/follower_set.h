@@ -1,0 +1,68 @@
+// The replicas that this one streams to: the listed standbys of a primary, and spares, which are
+// being seeded or wait to be listed.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "replication/follower.h"
+
+namespace tickwire {
+
+class FollowerSet {
+ public:
+  // `listener` runs after the host has answered a search. `state` must outlive the set.
+  FollowerSet(ReplicaState& state, std::function<void(TimePoint now)> listener);
+  FollowerSet(const FollowerSet&) = delete;
+  FollowerSet& operator=(const FollowerSet&) = delete;
+
+  // Streams the log to the spares and to the standbys of the configuration, in its term.
+  void start_term(TimePoint now);
+  // Asks the host for one more spare, unless a search is running or the last one has just failed.
+  // The spare will be on another machine than this replica, the fit followers and `other_member`.
+  void search_spare(const ReplicaEndpoint* other_member, TimePoint now);
+  // Keeps searches away from `worker` for a short time.
+  void exclude_worker(WorkerId worker, TimePoint now);
+  // Dismisses the followers that match `predicate`, except members of the configuration and of the
+  // pending proposal.
+  void dismiss_spares(const std::function<bool(const Follower&)>& predicate, TimePoint now);
+  // Dismisses the spares, cancels the search, and stops streaming.
+  void clear(TimePoint now);
+
+  // Returns the follower with `id`, or nullptr.
+  [[nodiscard]] Follower* find(ReplicaId id);
+  [[nodiscard]] const Follower* find(ReplicaId id) const;
+  [[nodiscard]] bool is_listed(const Follower& follower) const;
+  // The error of the last search, if it failed.
+  [[nodiscard]] const Status& get_search_status() const { return search_status_; }
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  auto begin() { return followers_.begin(); }
+  auto end() { return followers_.end(); }
+  [[nodiscard]] auto begin() const { return followers_.begin(); }
+  [[nodiscard]] auto end() const { return followers_.end(); }
+  [[nodiscard]] std::size_t size() const { return followers_.size(); }
+
+ private:
+  struct Exclusion {
+    WorkerId worker = 0;
+    TimePoint end_time;
+  };
+
+  void handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now);
+
+  ReplicaState& state_;
+  std::function<void(TimePoint)> listener_;
+  std::vector<Follower> followers_;
+  Term term_ = 0;
+
+  // Set during a search. Its callback holds a weak reference, so resetting this cancels it.
+  std::shared_ptr<FollowerSet*> search_;
+  Status search_status_;
+  TimePoint next_search_time_ = TimePoint::min();
+  Duration search_backoff_{};
+  std::vector<Exclusion> exclusions_;
+};
+
+}  // namespace tickwire

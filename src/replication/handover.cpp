@@ -1,0 +1,126 @@
+#include "replication/handover.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// Clients also probe the standbys for a moment after an outage of their own, or after a failover.
+constexpr Duration kMinProbingTime = 400ms;
+constexpr Duration kMaxUnreplicatedTimeWhileProbed = 200ms;
+// A proposal stops the match until the store answers, so the store must have just answered a read.
+constexpr Duration kMaxStoreAnswerAge = 50ms;
+constexpr Duration kRetryInterval = 500ms;
+
+bool is_probed(const Follower& follower) {
+  return follower.is_fit() && follower.get_progress().health.is_probed_by_clients;
+}
+
+}  // namespace
+
+bool Handover::is_active() const {
+  const MatchConfig* const proposal = state_.store.get_proposal();
+  return successor_id_ != 0 || (proposal != nullptr && proposal->primary.id != state_.get_id());
+}
+
+void Handover::update(TimePoint now) {
+  const std::string_view reason = update_reason(now);
+  if (state_.store.get_proposal() != nullptr) {
+    return;
+  }
+  if (successor_id_ == 0 && !reason.empty() && now >= next_attempt_time_) {
+    start(reason, now);
+  }
+  if (successor_id_ != 0) {
+    propose_when_caught_up(now);
+  }
+}
+
+std::string_view Handover::update_reason(TimePoint now) {
+  unsaved_events_.update(state_.log.get_last_event_tick(), state_.saved_tick, now);
+  const bool is_releasing = state_.log.get_last_tick() - state_.replicated_tick <=
+                            state_.count_ticks(kMaxUnreplicatedTimeWhileProbed);
+  if (is_releasing && !state_.log.get_last_position().is_final &&
+      std::ranges::any_of(followers_, is_probed)) {
+    probed_since_ = probed_since_.value_or(now);
+  } else {
+    probed_since_.reset();
+  }
+
+  if (state_.is_diverged) {
+    return "the primary has diverged";
+  }
+  if (state_.is_leaving) {
+    return "the primary is leaving";
+  }
+  if (unsaved_events_.is_overdue(now) && state_.unsynced_events.is_overdue(now)) {
+    return "the primary's disk keeps events from being saved";
+  }
+  if (probed_since_ && now - *probed_since_ >= kMinProbingTime) {
+    return "most clients do not hear the primary";
+  }
+  return {};
+}
+
+bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
+  return followers_.is_listed(follower) && follower.is_responsive(now) &&
+         !follower.get_progress().seal_time &&
+         (state_.is_diverged ? follower.is_promotable() : follower.is_fit());
+}
+
+// Prefers a standby that the clients reach, and then the longest-serving one, which they know.
+Follower* Handover::select_successor(TimePoint now) {
+  Follower* successor = nullptr;
+  for (const ReplicaEndpoint& standby : state_.config.standbys) {
+    Follower* const follower = followers_.find(standby.id);
+    if (is_eligible(*follower, now) &&
+        (successor == nullptr || (is_probed(*follower) && !is_probed(*successor)))) {
+      successor = follower;
+    }
+  }
+  return successor;
+}
+
+void Handover::start(std::string_view reason, TimePoint now) {
+  Follower* const successor = select_successor(now);
+  if (successor == nullptr) {
+    return;
+  }
+  if (!state_.store.has_answered_since(now - kMaxStoreAnswerAge)) {
+    state_.store.refresh(kMaxStoreAnswerAge, now);
+    return;
+  }
+  successor_id_ = successor->get_id();
+  timeout_time_ = now + state_.options.failure_timeout;
+  successor->send_probe(now);
+  state_.host.report_event(
+      ReplicaEventKind::kHandoverStarted,
+      fmt::format("to node {}: {}", successor->get_endpoint().worker.node, reason));
+}
+
+void Handover::propose_when_caught_up(TimePoint now) {
+  const Follower* const successor = followers_.find(successor_id_);
+  if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
+    successor_id_ = 0;
+    next_attempt_time_ = now + kRetryInterval;
+    return;
+  }
+  // Its simulated tick shows that it holds the last frame and has not diverged.
+  const Tick last_tick = state_.log.get_last_tick();
+  const FollowerProgress& progress = successor->get_progress();
+  if (std::min(progress.held_tick, progress.simulated_tick) < last_tick) {
+    return;
+  }
+  MatchConfig proposal = state_.config;
+  ++proposal.term;
+  proposal.primary = successor->get_endpoint();
+  std::erase(proposal.standbys, proposal.primary);
+  proposal.standbys.push_back(state_.options.endpoint);
+  proposal.min_tick = last_tick;
+  successor_id_ = 0;
+  state_.propose(std::move(proposal), now);
+}
+
+}  // namespace tickwire

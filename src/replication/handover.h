@@ -1,0 +1,39 @@
+// How a primary that is leaving or unfit makes a standby its successor.
+#pragma once
+
+#include "replication/follower_set.h"
+
+namespace tickwire {
+
+// The old primary stays as a standby, so the match keeps its redundancy; the successor replaces it
+// if it is still leaving or unfit.
+class Handover {
+ public:
+  Handover(ReplicaState& state, FollowerSet& followers) : state_(state), followers_(followers) {}
+
+  void update(TimePoint now);
+
+  // True while this primary must not tick: it waits for its successor, or for the proposal.
+  [[nodiscard]] bool is_active() const;
+  [[nodiscard]] bool is_awaiting(const Follower& follower) const {
+    return follower.get_id() == successor_id_;
+  }
+
+ private:
+  // Returns why this primary should hand over, or an empty string.
+  std::string_view update_reason(TimePoint now);
+  [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
+  Follower* select_successor(TimePoint now);
+  void start(std::string_view reason, TimePoint now);
+  void propose_when_caught_up(TimePoint now);
+
+  ReplicaState& state_;
+  FollowerSet& followers_;
+  EventBacklog unsaved_events_;
+  std::optional<TimePoint> probed_since_;
+  ReplicaId successor_id_ = 0;  // Set while the successor catches up.
+  TimePoint timeout_time_;
+  TimePoint next_attempt_time_ = TimePoint::min();
+};
+
+}  // namespace tickwire

@@ -1,0 +1,130 @@
+// The messages between the replicas of one match.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "replication/frame_log.h"
+#include "replication/match_config.h"
+
+namespace tickwire {
+
+// The peer link delivers a message of several datagrams whole or not at all, so slices are small.
+inline constexpr std::size_t kMaxSliceBytes = 4096;
+inline constexpr std::size_t kSeedChunkBytes = 1024;
+inline constexpr std::size_t kMaxSeedBytes = std::size_t{256} << 20;
+
+// From a primary: a slice of its log, which may be empty, and the heartbeat.
+struct StreamMessage {
+  Term term = 0;               // 0 from a seeder that is not primary yet: only a heartbeat.
+  std::uint64_t sequence = 0;  // From 1, for each receiver.
+  LogOffset offset = 0;
+  ByteSpan slice;
+  ByteSpan hints;  // Of the frame that ends the slice.
+  Tick replicated_tick = 0;
+  Tick saved_tick = 0;
+  Tick trim_tick = 0;                  // No replica needs the frames up to this tick from another.
+  Duration match_time{};               // Since tick 0, at the expected time of arrival.
+  std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
+
+  TICKWIRE_FIELDS(term, sequence, offset, slice, hints, replicated_tick, saved_tick, trim_tick,
+                  match_time, schedule_version)
+};
+
+struct StandbyHealth {
+  bool is_diverged = false;
+  bool is_leaving = false;
+  bool is_lagging = false;  // In simulation or on disk.
+  bool is_probed_by_clients = false;
+
+  TICKWIRE_FIELDS(is_diverged, is_leaving, is_lagging, is_probed_by_clients)
+};
+
+// From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
+struct AckMessage {
+  Term term = 0;
+  std::uint64_t sequence = 0;
+  bool is_sealed = false;  // The standby refuses `term`, and this releases nothing.
+  bool has_gap = false;    // The slice started past `end_offset`.
+  LogOffset end_offset = 0;
+  Tick last_tick = 0;
+  Tick simulated_tick = 0;
+  Tick durable_tick = 0;
+  StandbyHealth health;
+
+  TICKWIRE_FIELDS(term, sequence, is_sealed, has_gap, end_offset, last_tick, simulated_tick,
+                  durable_tick, health)
+};
+
+struct SeedChunkMessage {
+  LogPosition position;
+  std::size_t seed_bytes = 0;
+  std::size_t index = 0;
+  ByteSpan data;
+
+  TICKWIRE_FIELDS(position, seed_bytes, index, data)
+};
+
+struct SeedAckMessage {
+  std::size_t index = 0;
+  bool is_loaded = false;  // The whole seed has arrived and was restored.
+
+  TICKWIRE_FIELDS(index, is_loaded)
+};
+
+// From a standby that has lost the primary, to the other standby.
+struct TakeoverQuery {
+  bool is_seal = false;  // False: only asks whether the receiver has lost the primary too.
+  LogOffset offset = 0;  // Where the sender's frames end.
+
+  TICKWIRE_FIELDS(is_seal, offset)
+};
+
+struct TakeoverReply {
+  bool has_lost_primary = false;
+  bool is_sealed = false;  // The fields below are final for this term only if this is set.
+  bool is_diverged = false;
+  LogOffset start_offset = 0;
+  LogPosition last_position;
+  LogOffset offset = 0;
+  ByteSpan slice;
+  std::optional<ByteSpan> crash_notice;
+
+  TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, start_offset, last_position, offset,
+                  slice, crash_notice)
+};
+
+// Carries the envelope's configuration, and is never answered.
+struct ConfigNotice {
+  bool is_dismissal = false;  // The sender will never propose to list the receiver.
+
+  TICKWIRE_FIELDS(is_dismissal)
+};
+
+struct CrashNotice {
+  ByteSpan notice;
+
+  TICKWIRE_FIELDS(notice)
+};
+
+using MessageBody = std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage,
+                                 TakeoverQuery, TakeoverReply, ConfigNotice, CrashNotice>;
+
+struct ReplicaMessage {
+  ReplicaId sender = 0;
+  Revision revision = 0;  // Of the newest configuration that the sender knows.
+  // That configuration, if the receiver may not know it. It is committed, so whoever receives it
+  // may act as if it had read the store.
+  std::optional<MatchConfig> config;
+  MessageBody body;
+
+  TICKWIRE_FIELDS(sender, revision, config, body)
+};
+
+// Replaces the contents of `output`.
+void encode_message(const ReplicaMessage& message, Bytes& output);
+
+// Returns false if `bytes` is malformed or a value is out of range. Spans point into `bytes`.
+[[nodiscard]] bool decode_message(ByteSpan bytes, ReplicaMessage& message);
+
+}  // namespace tickwire

@@ -1,0 +1,130 @@
+#include "replication/primary.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "replication/watermarks.h"
+
+namespace tickwire {
+
+Primary::Primary(ReplicaState& state, FollowerSet& followers, TimePoint now)
+    : state_(state),
+      followers_(followers),
+      reconfiguration_(state, followers),
+      handover_(state, followers),
+      update_time_(now) {
+  check(state_.log.get_last_tick() >= state_.config.min_tick, "a primary's log lacks min_tick");
+  state_.log.drop_partial_frame();
+  followers_.start_term(now);
+}
+
+void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
+  const MatchConfig& config = state_.config;
+  for (const ReplicaEndpoint& standby : previous.standbys) {
+    if (!config.has_member(standby.id)) {
+      state_.host.report_event(ReplicaEventKind::kStandbyRemoved,
+                               fmt::format("the standby on node {} {}", standby.worker.node,
+                                           followers_.find(standby.id)->describe_condition()));
+    }
+  }
+  // A removed standby discards itself when it learns of this revision, so it is never listed again.
+  followers_.dismiss_spares(
+      [&](const Follower& follower) { return previous.has_member(follower.get_id()); }, now);
+  if (config.term != previous.term) {
+    followers_.start_term(now);
+  }
+}
+
+void Primary::update(TimePoint now) {
+  update_time_ = now;
+  advance_watermarks(state_, followers_, reconfiguration_.get_next_standbys());
+  propose_finish_if_due(now);
+  if (!handover_.is_active()) {
+    reconfiguration_.update(now);
+  }
+  handover_.update(now);
+
+  const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
+  for (Follower& follower : followers_) {
+    const bool is_behind = follower.get_progress().acknowledged_tick < state_.log.get_last_tick();
+    follower.update(
+        (is_unreplicated && is_behind && !follower.is_lost()) || handover_.is_awaiting(follower),
+        now);
+  }
+  check_for_successor(now);
+  report_protection();
+}
+
+// Conditions that change with time alone are evaluated at least once per heartbeat interval.
+TimePoint Primary::get_next_deadline() const {
+  return state_.config.standby_count == 0 ? kNever : update_time_ + state_.get_heartbeat_interval();
+}
+
+bool Primary::can_append_frame() const {
+  const LogPosition last = state_.log.get_last_position();
+  return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
+         !abort_reason_ && !handover_.is_active() && !is_replication_window_full(state_);
+}
+
+void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now) {
+  check(can_append_frame(), "append_frame requires can_append_frame");
+  state_.log.append_frame(frame, flags);
+  ++state_.simulated_tick;
+  for (Follower& follower : followers_) {
+    follower.send_new_slices(hints, now);
+  }
+}
+
+void Primary::request_abort(std::string reason) {
+  if (!abort_reason_) {
+    abort_reason_ = std::move(reason);
+  }
+}
+
+void Primary::propose_finish_if_due(TimePoint now) {
+  const auto may_succeed = [&](const Follower& follower) {
+    return followers_.is_listed(follower) && !follower.is_gone() &&
+           !follower.get_progress().health.is_diverged;
+  };
+  if (state_.is_diverged && std::ranges::none_of(followers_, may_succeed)) {
+    request_abort("no replica can reproduce the match's frames");
+  }
+  if (state_.store.get_proposal() != nullptr) {
+    return;
+  }
+  const LogPosition last = state_.log.get_last_position();
+  if (last.is_final && state_.saved_tick == last.tick) {
+    state_.propose_finish(MatchPhase::kEnded, {}, now);
+  } else if (abort_reason_) {
+    state_.propose_finish(MatchPhase::kAborted, *abort_reason_, now);
+  }
+}
+
+// A primary that no standby follows may have been replaced, which only the store can tell.
+void Primary::check_for_successor(TimePoint now) {
+  const auto is_following = [&](const Follower& follower) {
+    return followers_.is_listed(follower) && !follower.is_lost() &&
+           !follower.get_progress().seal_time;
+  };
+  if (state_.config.standby_count > 0 && std::ranges::none_of(followers_, is_following)) {
+    state_.store.refresh(2 * state_.options.failure_timeout, now);
+  }
+}
+
+bool Primary::has_promotable_standby() const {
+  return std::ranges::any_of(followers_, [&](const Follower& follower) {
+    return followers_.is_listed(follower) && follower.is_promotable();
+  });
+}
+
+void Primary::report_protection() {
+  const bool is_protected = state_.config.standby_count == 0 || has_promotable_standby();
+  if (was_protected_ && !is_protected) {
+    state_.host.report_event(ReplicaEventKind::kNoPromotableStandby,
+                             "every listed standby is lost or has diverged");
+  }
+  was_protected_ = is_protected;
+}
+
+}  // namespace tickwire

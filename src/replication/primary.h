@@ -1,0 +1,38 @@
+// The role of the primary.
+#pragma once
+
+#include "replication/handover.h"
+#include "replication/reconfiguration.h"
+
+namespace tickwire {
+
+class Primary {
+ public:
+  // Starts to lead in the term of `state.config`. Both references must outlive the role.
+  Primary(ReplicaState& state, FollowerSet& followers, TimePoint now);
+
+  // Continues under `state.config`, which names this primary again and follows `previous`.
+  void handle_config(const MatchConfig& previous, TimePoint now);
+  void update(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] bool can_append_frame() const;
+  void append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now);
+  void request_abort(std::string reason);
+  [[nodiscard]] bool has_promotable_standby() const;
+
+ private:
+  void propose_finish_if_due(TimePoint now);
+  void check_for_successor(TimePoint now);
+  void report_protection();
+
+  ReplicaState& state_;
+  FollowerSet& followers_;
+  Reconfiguration reconfiguration_;
+  Handover handover_;
+  std::optional<std::string> abort_reason_;
+  bool was_protected_ = true;
+  TimePoint update_time_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,161 @@
+#include "replication/reconfiguration.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// The time that a live primary leaves a candidate to finish its takeover.
+constexpr Duration kReelectionDelay = 200ms;
+constexpr Duration kMaxSpareLag = 250ms;
+
+bool is_on_same_machine(const ReplicaEndpoint& first, const ReplicaEndpoint& second) {
+  return first.worker.machine == second.worker.machine;
+}
+
+}  // namespace
+
+std::span<const ReplicaEndpoint> Reconfiguration::get_next_standbys() const {
+  const MatchConfig* const proposal = state_.store.get_proposal();
+  return proposal != nullptr ? proposal->standbys : intended_standbys_;
+}
+
+bool Reconfiguration::is_steady() const {
+  const auto is_steady_standby = [&](const Follower& follower) {
+    return followers_.is_listed(follower) && follower.is_fit() &&
+           !follower.get_progress().seal_time;
+  };
+  return std::ssize(followers_) == state_.config.standby_count &&
+         std::ranges::all_of(followers_, is_steady_standby);
+}
+
+void Reconfiguration::update(TimePoint now) {
+  intended_standbys_.clear();
+  if (is_steady()) {
+    return;
+  }
+  update_spares(now);
+
+  const TimePoint seal_time = get_first_seal_time();
+  const bool is_reelection = seal_time != kNever;
+  if (state_.store.get_proposal() != nullptr ||
+      (is_reelection && now - seal_time < kReelectionDelay)) {
+    return;
+  }
+  std::vector<ReplicaEndpoint> standbys = select_standbys(now);
+  if (standbys.empty() || (standbys == state_.config.standbys && !is_reelection)) {
+    return;
+  }
+  const Tick min_tick = std::max(state_.config.min_tick, state_.replicated_tick);
+  if (!has_holder(standbys, min_tick, now)) {
+    // Otherwise a standby that answers faster than all of them could stay ahead forever.
+    intended_standbys_ = std::move(standbys);
+    return;
+  }
+  MatchConfig proposal = state_.config;
+  proposal.term += is_reelection ? 1 : 0;
+  proposal.standbys = std::move(standbys);
+  proposal.min_tick = min_tick;
+  state_.host.report_event(ReplicaEventKind::kReconfigurationStarted,
+                           fmt::format("proposing term {} with {} of {} standbys", proposal.term,
+                                       proposal.standbys.size(), proposal.standby_count));
+  state_.propose(std::move(proposal), now);
+}
+
+void Reconfiguration::update_spares(TimePoint now) {
+  std::vector<ReplicaEndpoint> fit_standbys;
+  for (const Follower& follower : followers_) {
+    if (followers_.is_listed(follower) && follower.is_fit()) {
+      fit_standbys.push_back(follower.get_endpoint());
+    }
+  }
+  const auto is_useless = [&](const Follower& spare) {
+    return !spare.is_fit() || std::ssize(fit_standbys) == state_.config.standby_count ||
+           std::ranges::any_of(fit_standbys, [&](const ReplicaEndpoint& standby) {
+             return is_on_same_machine(standby, spare.get_endpoint());
+           });
+  };
+  followers_.dismiss_spares(is_useless, now);
+  if (!state_.is_diverged &&
+      std::ranges::count_if(followers_, &Follower::is_fit) < state_.config.standby_count) {
+    followers_.search_spare(nullptr, now);
+  }
+}
+
+// A spare must be able to give every fit standby the frames that it lacks, in case of a takeover.
+bool Reconfiguration::is_ready_spare(const Follower& follower, TimePoint now) const {
+  const auto precedes_seed = [&](const Follower& other) {
+    return followers_.is_listed(other) && other.is_fit() &&
+           other.get_progress().held_tick < follower.get_seed_tick();
+  };
+  return !followers_.is_listed(follower) && follower.is_fit() && follower.is_responsive(now) &&
+         follower.get_progress().held_tick + state_.count_ticks(kMaxSpareLag) >=
+             state_.replicated_tick &&
+         std::ranges::none_of(followers_, precedes_seed);
+}
+
+std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) const {
+  std::vector<ReplicaEndpoint> selection;
+  const auto select = [&](const auto& predicate) {
+    for (const Follower& follower : followers_) {
+      const auto has_conflict = [&](const ReplicaEndpoint& selected) {
+        return is_on_same_machine(selected, follower.get_endpoint());
+      };
+      if (std::ssize(selection) < state_.config.standby_count && predicate(follower) &&
+          std::ranges::none_of(selection, has_conflict)) {
+        selection.push_back(follower.get_endpoint());
+      }
+    }
+  };
+  const auto is_promotable_standby = [&](const Follower& follower) {
+    return followers_.is_listed(follower) && follower.is_promotable();
+  };
+
+  select([&](const Follower& follower) {
+    return followers_.is_listed(follower) && follower.is_fit();
+  });
+  // A spare displaces a working standby only once its own disk has proved to work.
+  select([&](const Follower& follower) {
+    return is_ready_spare(follower, now) && follower.get_progress().durable_tick > 0;
+  });
+  // A standby that is leaving waits for its replacement, unless no worker takes one.
+  const bool awaits_replacement = followers_.get_search_status().is_ok();
+  select([&](const Follower& follower) {
+    return is_promotable_standby(follower) &&
+           (!follower.get_progress().health.is_leaving || awaits_replacement || selection.empty());
+  });
+  select([&](const Follower& follower) { return is_ready_spare(follower, now); });
+  select([&](const Follower& follower) {
+    return selection.empty() && followers_.is_listed(follower) && !follower.is_lost();
+  });
+
+  // Listed standbys keep their order, and spares follow.
+  const std::vector<ReplicaEndpoint>& listed = state_.config.standbys;
+  std::ranges::stable_sort(selection, {}, [&](const ReplicaEndpoint& standby) {
+    return std::ranges::find(listed, standby) - listed.begin();
+  });
+  return selection;
+}
+
+// The match must survive this primary's death at any moment after the proposal commits.
+bool Reconfiguration::has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
+                                 TimePoint now) const {
+  return std::ranges::any_of(standbys, [&](const ReplicaEndpoint& standby) {
+    const Follower& follower = *followers_.find(standby.id);
+    return follower.is_responsive(now) && follower.get_progress().held_tick >= tick;
+  });
+}
+
+TimePoint Reconfiguration::get_first_seal_time() const {
+  TimePoint time = kNever;
+  for (const Follower& follower : followers_) {
+    if (followers_.is_listed(follower)) {
+      time = std::min(time, follower.get_progress().seal_time.value_or(kNever));
+    }
+  }
+  return time;
+}
+
+}  // namespace tickwire

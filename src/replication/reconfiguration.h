@@ -1,0 +1,36 @@
+// How a primary replaces standbys, and re-elects itself after a takeover that did not finish.
+#pragma once
+
+#include <span>
+
+#include "replication/follower_set.h"
+
+namespace tickwire {
+
+class Reconfiguration {
+ public:
+  Reconfiguration(ReplicaState& state, FollowerSet& followers)
+      : state_(state), followers_(followers) {}
+
+  // Searches for spares, dismisses useless ones, and proposes a better set of standbys if one
+  // exists and no proposal is pending.
+  void update(TimePoint now);
+
+  // The standbys of the pending proposal, or of the one that waits for one of them to catch up.
+  [[nodiscard]] std::span<const ReplicaEndpoint> get_next_standbys() const;
+
+ private:
+  void update_spares(TimePoint now);
+  [[nodiscard]] std::vector<ReplicaEndpoint> select_standbys(TimePoint now) const;
+  [[nodiscard]] bool is_ready_spare(const Follower& follower, TimePoint now) const;
+  [[nodiscard]] bool has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
+                                TimePoint now) const;
+  [[nodiscard]] TimePoint get_first_seal_time() const;
+  [[nodiscard]] bool is_steady() const;
+
+  ReplicaState& state_;
+  FollowerSet& followers_;
+  std::vector<ReplicaEndpoint> intended_standbys_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,156 @@
+#include "replication/replica.h"
+
+#include "replication/role_machine.h"
+
+namespace tickwire {
+
+class Replica::Implementation : public RoleMachine {
+ public:
+  using RoleMachine::RoleMachine;
+
+  Primary& require_primary() {
+    check(get_primary() != nullptr, "the call requires the role kPrimary");
+    return *get_primary();
+  }
+
+  // Lets the primary act on a change at once, instead of after its next frame.
+  void report_and_update(TimePoint now) {
+    if (Standby* const standby = get_standby()) {
+      standby->send_report(now);
+    }
+    update(now);
+  }
+};
+
+Replica::Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now)
+    : implementation_(std::make_unique<Implementation>(std::move(options), host, store, now)) {}
+
+Replica::~Replica() = default;
+
+void Replica::create_match(const MatchConfig& config, TimePoint now) {
+  implementation_->start_creation(config, now);
+  implementation_->update(now);
+}
+
+bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, TimePoint now) {
+  ReplicaMessage decoded;
+  if (!decode_message(message, decoded)) {
+    return false;
+  }
+  implementation_->handle_message(sender, decoded, now);
+  implementation_->update(now);
+  return true;
+}
+
+void Replica::handle_replica_gone(ReplicaId id, TimePoint now) {
+  implementation_->handle_gone([id](const ReplicaEndpoint& replica) { return replica.id == id; });
+  implementation_->update(now);
+}
+
+void Replica::handle_worker_gone(WorkerId id, TimePoint now) {
+  implementation_->handle_gone(
+      [id](const ReplicaEndpoint& replica) { return replica.worker.id == id; });
+  implementation_->update(now);
+}
+
+void Replica::handle_timeout(TimePoint now) { implementation_->update(now); }
+
+TimePoint Replica::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+bool Replica::can_append_frame() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary != nullptr && primary->can_append_frame();
+}
+
+void Replica::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now) {
+  implementation_->require_primary().append_frame(frame, flags, hints, now);
+  implementation_->update(now);
+}
+
+Tick Replica::get_last_tick() const { return implementation_->get_state().log.get_last_tick(); }
+
+ByteSpan Replica::get_frame(Tick tick) const {
+  return implementation_->get_state().log.get_frame(tick);
+}
+
+void Replica::set_simulated_tick(Tick tick, TimePoint now) {
+  check(tick <= get_last_tick(), "the simulated tick is past the end of the log");
+  implementation_->get_state().simulated_tick = tick;
+  implementation_->update(now);
+}
+
+void Replica::set_durable_tick(Tick tick, TimePoint now) {
+  ReplicaState& state = implementation_->get_state();
+  if (tick <= state.durable_tick) {
+    return;
+  }
+  const bool is_awaited = state.durable_tick < state.get_last_event_tick();
+  state.durable_tick = tick;
+  if (is_awaited) {
+    implementation_->report_and_update(now);
+  } else {
+    implementation_->update(now);
+  }
+}
+
+void Replica::set_diverged(std::string_view detail, TimePoint now) {
+  ReplicaState& state = implementation_->get_state();
+  if (!std::exchange(state.is_diverged, true)) {
+    state.host.report_event(ReplicaEventKind::kStandbyDiverged, detail);
+    implementation_->report_and_update(now);
+  }
+}
+
+void Replica::set_probed_by_clients(bool is_probed) {
+  implementation_->get_state().is_probed_by_clients = is_probed;
+}
+
+void Replica::set_leaving(bool is_leaving, TimePoint now) {
+  if (std::exchange(implementation_->get_state().is_leaving, is_leaving) != is_leaving) {
+    implementation_->report_and_update(now);
+  }
+}
+
+void Replica::abort_match(std::string reason, TimePoint now) {
+  implementation_->require_primary().request_abort(std::move(reason));
+  implementation_->update(now);
+}
+
+void Replica::send_crash_notice(ByteSpan notice) { implementation_->send_crash_notice(notice); }
+
+std::optional<Bytes> Replica::take_crash_notice() {
+  if (get_role() != ReplicaRole::kPrimary) {
+    return std::nullopt;
+  }
+  return std::exchange(implementation_->get_state().crash_notice, std::nullopt);
+}
+
+TimePoint Replica::get_start_time() const { return implementation_->get_state().start_time; }
+
+void Replica::set_start_time(TimePoint start_time) {
+  implementation_->require_primary();
+  ReplicaState& state = implementation_->get_state();
+  state.start_time = start_time;
+  ++state.schedule_version;
+}
+
+Tick Replica::get_replicated_tick() const { return implementation_->get_state().replicated_tick; }
+
+Tick Replica::get_saved_tick() const { return implementation_->get_state().saved_tick; }
+
+ReplicaRole Replica::get_role() const { return implementation_->get_role(); }
+
+Term Replica::get_term() const { return get_config().term; }
+
+const MatchConfig& Replica::get_config() const { return implementation_->get_state().config; }
+
+Revision Replica::get_revision() const { return implementation_->get_state().revision; }
+
+const Status& Replica::get_discard_reason() const { return implementation_->get_discard_reason(); }
+
+bool Replica::has_promotable_standby() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary != nullptr && primary->has_promotable_standby();
+}
+
+}  // namespace tickwire

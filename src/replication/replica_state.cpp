@@ -1,0 +1,53 @@
+#include "replication/replica_state.h"
+
+namespace tickwire {
+
+ReplicaState::ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_host,
+                           StoreClient& store_client, ConfigChannel::Listener store_listener,
+                           TimePoint now)
+    : options(std::move(replica_options)),
+      host(replica_host),
+      store(get_match_key(options.match_id), store_client, std::move(store_listener)),
+      pause_detector(options.failure_timeout),
+      start_time(now) {
+  message_buffer_.reserve(kMaxDatagramBytes);  // For the crash notice, which must not allocate.
+}
+
+void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& body,
+                        Revision known_revision) {
+  ReplicaMessage message{.sender = get_id(), .revision = revision, .body = body};
+  if (known_revision < revision) {
+    message.config = config;
+  }
+  encode_message(message, message_buffer_);
+  host.send_message(destination, message_buffer_);
+}
+
+void ReplicaState::propose(MatchConfig proposal, TimePoint now) {
+  proposal.attempt_id = host.get_entropy().draw_id();
+  store.propose(std::move(proposal), now);
+}
+
+void ReplicaState::propose_finish(MatchPhase phase, std::string reason, TimePoint now) {
+  MatchConfig proposal = config;
+  proposal.phase = phase;
+  proposal.end_reason = std::move(reason);
+  proposal.end_time = host.get_wall_time();
+  if (phase == MatchPhase::kEnded) {
+    proposal.min_tick = log.get_last_tick();
+  }
+  propose(std::move(proposal), now);
+}
+
+void ReplicaState::seal(Term term) {
+  if (term > sealed_term) {
+    sealed_term = term;
+    log.drop_partial_frame();  // A later primary may have another frame for that tick.
+  }
+}
+
+void ReplicaState::trim_log() {
+  log.trim(is_diverged ? trim_tick : std::min(trim_tick, simulated_tick));
+}
+
+}  // namespace tickwire

@@ -1,0 +1,74 @@
+// What a replica keeps across its roles.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "replication/config_channel.h"
+#include "replication/detection.h"
+#include "replication/messages.h"
+
+namespace tickwire {
+
+// As `known_revision`: never attach the configuration.
+inline constexpr Revision kAnyRevision = ~Revision{0};
+
+class ReplicaState {
+ public:
+  ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_host, StoreClient& store_client,
+               ConfigChannel::Listener store_listener, TimePoint now);
+
+  // Attaches the configuration if it is newer than `known_revision`, the destination's.
+  void send(const ReplicaEndpoint& destination, const MessageBody& body, Revision known_revision);
+  // Gives `proposal` an attempt id and submits it.
+  void propose(MatchConfig proposal, TimePoint now);
+  // Proposes the final configuration.
+  void propose_finish(MatchPhase phase, std::string reason, TimePoint now);
+  // Refuses the frames of `term` and of all earlier terms from now on.
+  void seal(Term term);
+  // Drops the frames that neither the host nor, by `trim_tick`, another replica needs.
+  void trim_log();
+
+  [[nodiscard]] ReplicaId get_id() const { return options.endpoint.id; }
+  [[nodiscard]] bool is_sealed() const { return revision != 0 && sealed_term >= config.term; }
+  [[nodiscard]] Duration get_heartbeat_interval() const { return options.failure_timeout / 4; }
+  // The newest tick whose fsync something waits for. The seed holds events too.
+  [[nodiscard]] Tick get_last_event_tick() const {
+    return std::max(log.get_last_event_tick(), seed_tick);
+  }
+  // The ticks in `duration`.
+  [[nodiscard]] Tick count_ticks(Duration duration) const {
+    return duration * options.tick_rate / 1s;
+  }
+
+  const ReplicaOptions options;
+  ReplicaHost& host;
+  ConfigChannel store;
+  PauseDetector pause_detector;
+
+  MatchConfig config;
+  Revision revision = 0;
+  Term sealed_term = 0;
+
+  FrameLog log;
+  Tick simulated_tick = 0;
+  Tick durable_tick = 0;
+  Tick replicated_tick = 0;
+  Tick saved_tick = 0;
+  Tick trim_tick = 0;
+  Tick seed_tick = 0;
+  EventBacklog unsynced_events;  // Against durable_tick.
+
+  TimePoint start_time;
+  std::uint64_t schedule_version = 0;
+
+  bool is_diverged = false;
+  bool is_leaving = false;
+  bool is_probed_by_clients = false;
+  std::optional<Bytes> crash_notice;
+
+ private:
+  Bytes message_buffer_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,317 @@
+#include "replication/role_machine.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/overloaded.h"
+
+namespace tickwire {
+namespace {
+
+// A replica that has not acknowledged its whole seed cannot be listed, so a timeout may discard it.
+constexpr Duration kSeedTimeout = 2s;
+
+}  // namespace
+
+RoleMachine::RoleMachine(ReplicaOptions options, ReplicaHost& host, StoreClient& store,
+                         TimePoint now)
+    : state_(
+          std::move(options), host, store,
+          [this](const Result<StoredConfig>& stored, TimePoint time) {
+            handle_store_result(stored, time);
+            update(time);
+            state_.host.schedule_poll();
+          },
+          now),
+      followers_(state_,
+                 [this](TimePoint time) {
+                   update(time);
+                   state_.host.schedule_poll();
+                 }),
+      role_(Empty{.timeout_time = now + kSeedTimeout}),
+      deadline_(now + kSeedTimeout) {}
+
+void RoleMachine::update(TimePoint now) {
+  state_.pause_detector.observe(deadline_, now);
+  state_.unsynced_events.update(state_.get_last_event_tick(), state_.durable_tick, now);
+  update_role(now);
+  if (is_final()) {
+    deadline_ = kNever;
+    return;
+  }
+  state_.store.resend_proposal_if_due(now);
+  state_.trim_log();
+  const TimePoint role_deadline =
+      std::visit(Overloaded{[](const Empty& empty) { return empty.timeout_time; },
+                            [](const Finished& /*role*/) { return kNever; },
+                            [](const Discarded& /*role*/) { return kNever; },
+                            [](const auto& role) { return role.get_next_deadline(); }},
+                 role_);
+  deadline_ = std::max(now, std::min({role_deadline, followers_.get_next_deadline(),
+                                      state_.store.get_next_deadline()}));
+}
+
+void RoleMachine::update_role(TimePoint now) {
+  if (Primary* const primary = get_primary()) {
+    primary->update(now);
+  } else if (Standby* const standby = get_standby()) {
+    standby->update(now);
+    if (standby->is_abandoned(now)) {
+      discard({StatusCode::kUnavailable, "the seeder went silent before it listed this replica"},
+              now);
+    }
+  } else if (auto* const creation = std::get_if<Creation>(&role_)) {
+    if (Status status = creation->update(now); !status.is_ok()) {
+      discard(std::move(status), now);
+    }
+  } else if (const auto* const empty = std::get_if<Empty>(&role_)) {
+    if (now >= empty->timeout_time) {
+      discard({StatusCode::kUnavailable, "the seed did not arrive"}, now);
+    }
+  }
+}
+
+void RoleMachine::start_creation(const MatchConfig& config, TimePoint now) {
+  check(get_role() == ReplicaRole::kEmpty, "create_match requires the role kEmpty");
+  role_.emplace<Creation>(state_, followers_, config, now);
+}
+
+void RoleMachine::handle_store_result(const Result<StoredConfig>& stored, TimePoint now) {
+  if (stored.is_ok()) {
+    adopt_config(stored->config, stored->revision, now);
+  } else if (stored.get_status().get_code() == StatusCode::kDataLoss && !is_final()) {
+    discard(stored.get_status(), now);
+  }
+}
+
+void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMessage& message,
+                                 TimePoint now) {
+  // Before the message is answered, because a replica that was paused must not vote.
+  state_.pause_detector.observe(std::exchange(deadline_, kNever), now);
+  if (message.config) {
+    adopt_config(*message.config, message.revision, now);
+  }
+  const ReplicaEndpoint sender{.id = message.sender,
+                               .worker = {.id = worker.id, .peer_address = worker.peer_address}};
+  if (const auto* const notice = std::get_if<ConfigNotice>(&message.body)) {
+    if (notice->is_dismissal) {
+      handle_dismissal(sender.id, message.revision, now);
+    }
+  } else if (const auto* const chunk = std::get_if<SeedChunkMessage>(&message.body)) {
+    handle_seed_chunk(sender, message.revision, *chunk, now);
+  } else if (!dispatch_to_role(sender, message, now)) {
+    const bool is_stranger =
+        !state_.config.has_member(sender.id) && followers_.find(sender.id) == nullptr;
+    if (is_stranger || message.revision < state_.revision) {
+      state_.send(sender, ConfigNotice{.is_dismissal = is_stranger}, message.revision);
+    }
+  }
+}
+
+bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaMessage& message,
+                                   TimePoint now) {
+  Standby* const standby = get_standby();
+  Follower* const follower = followers_.find(sender.id);
+  // Sealing is tied to a revision, because the set of standbys is.
+  const bool is_from_peer_standby = standby != nullptr && message.revision == state_.revision &&
+                                    state_.config.find_standby(sender.id) != nullptr;
+  const MessageBody& body = message.body;
+  if (const auto* stream = std::get_if<StreamMessage>(&body); stream && standby) {
+    standby->handle_stream(sender, message.revision, *stream, now);
+  } else if (const auto* ack = std::get_if<AckMessage>(&body); ack && follower) {
+    follower->handle_ack(*ack, message.revision, now);
+  } else if (const auto* seed_ack = std::get_if<SeedAckMessage>(&body); seed_ack && follower) {
+    follower->handle_seed_ack(*seed_ack, now);
+  } else if (const auto* query = std::get_if<TakeoverQuery>(&body); query && is_from_peer_standby) {
+    standby->handle_query(sender, *query, now);
+  } else if (const auto* reply = std::get_if<TakeoverReply>(&body); reply && is_from_peer_standby) {
+    standby->handle_reply(sender.id, *reply, now);
+  } else if (const auto* crash = std::get_if<CrashNotice>(&body); crash && standby) {
+    standby->handle_crash_notice(sender.id, crash->notice);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void RoleMachine::handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
+                                    const SeedChunkMessage& chunk, TimePoint now) {
+  auto* const empty = std::get_if<Empty>(&role_);
+  if (empty == nullptr) {
+    if (get_role() == ReplicaRole::kStandby) {
+      state_.send(sender, SeedAckMessage{.index = chunk.index, .is_loaded = true}, kAnyRevision);
+    }
+    return;
+  }
+  if ((empty->seeder_id != 0 && empty->seeder_id != sender.id) || !empty->seed.add_chunk(chunk)) {
+    return;
+  }
+  empty->seeder_id = sender.id;
+  empty->timeout_time = now + kSeedTimeout;
+  const bool is_complete = empty->seed.is_complete();
+  if (is_complete) {
+    if (Status status = state_.host.load_seed(empty->seed.get_seed(), chunk.position.tick);
+        !status.is_ok()) {
+      discard(std::move(status), now);
+      return;
+    }
+    state_.log = FrameLog(chunk.position);
+    state_.seed_tick = state_.simulated_tick = chunk.position.tick;
+    role_.emplace<Standby>(state_, followers_, Seeder{.endpoint = sender, .revision = revision},
+                           now);
+  }
+  state_.send(sender, SeedAckMessage{.index = chunk.index, .is_loaded = is_complete}, kAnyRevision);
+}
+
+// The seeder sends its configuration along, so a replica that is still a spare here is not listed
+// in it, and no other replica proposes to list a spare.
+void RoleMachine::handle_dismissal(ReplicaId sender, Revision revision, TimePoint now) {
+  const Seeder* const seeder = get_standby() != nullptr ? get_standby()->get_seeder() : nullptr;
+  if (get_role() == ReplicaRole::kEmpty ||
+      (seeder != nullptr && seeder->endpoint.id == sender && revision >= state_.revision)) {
+    discard({StatusCode::kFailedPrecondition, "the seeder does not need this replica"}, now);
+  }
+}
+
+void RoleMachine::handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate) {
+  for (Follower& follower : followers_) {
+    if (predicate(follower.get_endpoint())) {
+      follower.set_gone();
+    }
+  }
+  Standby* const standby = get_standby();
+  if (standby == nullptr) {
+    return;
+  }
+  if (predicate(state_.config.primary)) {
+    standby->handle_replica_gone(state_.config.primary.id);
+  }
+  for (const ReplicaEndpoint& member : state_.config.standbys) {
+    if (predicate(member)) {
+      standby->handle_replica_gone(member.id);
+    }
+  }
+}
+
+void RoleMachine::send_crash_notice(ByteSpan notice) {
+  if (get_role() == ReplicaRole::kPrimary) {
+    for (const Follower& follower : followers_) {
+      state_.send(follower.get_endpoint(), CrashNotice{.notice = notice}, kAnyRevision);
+    }
+  }
+}
+
+void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, TimePoint now) {
+  if (revision <= state_.revision || get_role() == ReplicaRole::kEmpty || is_final()) {
+    return;
+  }
+  const MatchConfig* const proposal = state_.store.get_proposal();
+  const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id;
+  const MatchConfig previous = std::exchange(state_.config, config);
+  state_.revision = revision;
+  state_.store.set_revision(revision);
+  state_.seal(config.term - 1);
+  if (is_own_proposal) {
+    announce_config(previous);
+  }
+
+  if (!config.has_member(state_.get_id()) && !may_be_listed_later()) {
+    discard(
+        get_role() == ReplicaRole::kCreating
+            ? make_error(StatusCode::kAlreadyExists, "match {} already exists",
+                         state_.options.match_id)
+            : make_error(StatusCode::kFailedPrecondition,
+                         "revision {} (term {}) does not list this replica", revision, config.term),
+        now);
+  } else if (config.phase != MatchPhase::kRunning) {
+    finish(is_own_proposal, now);
+  } else if (config.primary.id == state_.get_id()) {
+    lead(previous, is_own_proposal, now);
+  } else {
+    follow(previous, now);
+  }
+}
+
+// Only its seeder proposes a spare, as a primary or at the revision at which it was a candidate.
+bool RoleMachine::may_be_listed_later() {
+  const Seeder* const seeder = get_standby() != nullptr ? get_standby()->get_seeder() : nullptr;
+  return seeder != nullptr && state_.config.phase == MatchPhase::kRunning &&
+         (state_.revision <= seeder->revision || state_.config.primary.id == seeder->endpoint.id);
+}
+
+// Saves the other replicas a timeout and a read. Nothing depends on the delivery.
+void RoleMachine::announce_config(const MatchConfig& previous) {
+  std::vector<ReplicaEndpoint> receivers = state_.config.standbys;
+  const auto add_receiver = [&](const ReplicaEndpoint& member) {
+    if (member.id != 0 && std::ranges::find(receivers, member) == receivers.end()) {
+      receivers.push_back(member);
+    }
+  };
+  add_receiver(previous.primary);
+  std::ranges::for_each(previous.standbys, add_receiver);
+  for (const ReplicaEndpoint& receiver : receivers) {
+    if (receiver.id != state_.get_id()) {
+      state_.send(receiver, ConfigNotice{}, 0);
+    }
+  }
+}
+
+void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePoint now) {
+  const MatchConfig& config = state_.config;
+  if (Primary* const primary = get_primary()) {
+    primary->handle_config(previous, now);
+  } else if (Standby* const standby = get_standby()) {
+    if (is_own_proposal) {
+      standby->append_fetched_frames();
+    } else {
+      followers_.clear(now);
+    }
+    if (!config.has_member(previous.primary.id)) {
+      followers_.exclude_worker(previous.primary.worker.id, now);
+    }
+    role_.emplace<Primary>(state_, followers_, now);
+    state_.host.report_event(
+        ReplicaEventKind::kPrimaryChanged,
+        fmt::format("{} from node {}", is_own_proposal ? "takeover" : "handover",
+                    previous.primary.worker.node));
+  } else {
+    state_.start_time = now;
+    ++state_.schedule_version;
+    role_.emplace<Primary>(state_, followers_, now);
+    return;
+  }
+  if (config.standbys != previous.standbys && std::ssize(config.standbys) == config.standby_count) {
+    state_.host.report_event(ReplicaEventKind::kStandbySetComplete, {});
+  }
+}
+
+void RoleMachine::follow(const MatchConfig& previous, TimePoint now) {
+  if (Standby* const standby = get_standby()) {
+    standby->handle_config(previous, now);
+  } else {
+    followers_.clear(now);
+    role_.emplace<Standby>(state_, followers_, std::nullopt, now);
+  }
+}
+
+void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
+  followers_.clear(now);
+  role_.emplace<Finished>();
+  const bool has_ended = state_.config.phase == MatchPhase::kEnded;
+  if (has_ended) {
+    state_.replicated_tick = state_.saved_tick = state_.log.get_last_tick();
+  }
+  if (is_own_proposal) {
+    state_.host.report_event(
+        has_ended ? ReplicaEventKind::kMatchEnded : ReplicaEventKind::kMatchAborted,
+        state_.config.end_reason);
+  }
+}
+
+void RoleMachine::discard(Status reason, TimePoint now) {
+  followers_.clear(now);
+  role_.emplace<Discarded>();
+  discard_reason_ = std::move(reason);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,71 @@
+// The roles of a replica, and the transitions between them.
+#pragma once
+
+#include <variant>
+
+#include "replication/creation.h"
+#include "replication/primary.h"
+#include "replication/seed_transfer.h"
+#include "replication/standby.h"
+
+namespace tickwire {
+
+// Except for the arrival of the seed and for timeouts of replicas that are not listed, a role
+// changes only when the replica learns of a later revision of the configuration.
+class RoleMachine {
+ public:
+  RoleMachine(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now);
+
+  // Every input ends with a call of `update`, which acts on the changed state.
+  void update(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
+
+  void start_creation(const MatchConfig& config, TimePoint now);
+  void handle_message(const WorkerEndpoint& worker, const ReplicaMessage& message, TimePoint now);
+  // Marks the replicas that match `predicate` as gone.
+  void handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate);
+  void send_crash_notice(ByteSpan notice);
+
+  [[nodiscard]] ReplicaRole get_role() const { return static_cast<ReplicaRole>(role_.index()); }
+  // Both return nullptr in another role.
+  [[nodiscard]] Primary* get_primary() { return std::get_if<Primary>(&role_); }
+  [[nodiscard]] Standby* get_standby() { return std::get_if<Standby>(&role_); }
+  [[nodiscard]] ReplicaState& get_state() { return state_; }
+  [[nodiscard]] const Status& get_discard_reason() const { return discard_reason_; }
+
+ private:
+  struct Empty {
+    SeedReceiver seed;
+    ReplicaId seeder_id = 0;
+    TimePoint timeout_time;
+  };
+  struct Finished {};
+  struct Discarded {};
+
+  void update_role(TimePoint now);
+  void handle_store_result(const Result<StoredConfig>& stored, TimePoint now);
+  void handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
+                         const SeedChunkMessage& chunk, TimePoint now);
+  void handle_dismissal(ReplicaId sender, Revision revision, TimePoint now);
+  // Returns false if no role has a use for `message`.
+  bool dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaMessage& message,
+                        TimePoint now);
+
+  void adopt_config(const MatchConfig& config, Revision revision, TimePoint now);
+  void announce_config(const MatchConfig& previous);
+  void lead(const MatchConfig& previous, bool is_own_proposal, TimePoint now);
+  void follow(const MatchConfig& previous, TimePoint now);
+  void finish(bool is_own_proposal, TimePoint now);
+  void discard(Status reason, TimePoint now);
+  [[nodiscard]] bool may_be_listed_later();
+  [[nodiscard]] bool is_final() const { return get_role() >= ReplicaRole::kFinished; }
+
+  ReplicaState state_;
+  FollowerSet followers_;
+  // In the order of ReplicaRole.
+  std::variant<Empty, Creation, Standby, Primary, Finished, Discarded> role_;
+  Status discard_reason_;
+  TimePoint deadline_;
+};
+
+}  // namespace tickwire

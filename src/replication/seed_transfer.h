@@ -1,0 +1,56 @@
+// The transfer of a seed in chunks of one datagram, each acknowledged by itself.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/time.h"
+#include "replication/messages.h"
+
+namespace tickwire {
+
+// Paces the chunks, so that a seed does not delay the frames of other matches or overrun the
+// receiver's socket buffer.
+class SeedSender {
+ public:
+  SeedSender(Bytes seed, LogPosition position);
+
+  // Returns the next chunk that is due, whose data is valid as long as this object.
+  std::optional<SeedChunkMessage> poll_chunk(TimePoint now);
+  void handle_ack(std::size_t index, TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+ private:
+  struct Transmission {
+    std::size_t index = 0;
+    TimePoint time;
+    bool is_repeated = false;
+  };
+
+  [[nodiscard]] bool can_send_new_chunk() const;
+
+  Bytes seed_;
+  LogPosition position_;
+  std::size_t next_index_ = 0;
+  std::deque<Transmission> unacknowledged_;  // The oldest first.
+  Duration retransmission_timeout_ = 20ms;
+  TimePoint burst_end_ = TimePoint::min();
+  std::size_t burst_chunk_count_ = 0;
+};
+
+class SeedReceiver {
+ public:
+  // Returns false if `chunk` belongs to another seed than the earlier ones.
+  bool add_chunk(const SeedChunkMessage& chunk);
+
+  [[nodiscard]] bool is_complete() const { return !has_chunk_.empty() && missing_count_ == 0; }
+  [[nodiscard]] ByteSpan get_seed() const { return seed_; }
+
+ private:
+  std::size_t seed_bytes_ = 0;
+  Bytes seed_;
+  std::vector<bool> has_chunk_;
+  std::size_t missing_count_ = 0;
+};
+
+}  // namespace tickwire

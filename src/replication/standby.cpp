@@ -1,0 +1,210 @@
+#include "replication/standby.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// A standby that does not simulate stops answering at this size, and is removed as silent.
+constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
+constexpr Duration kSparePollInterval = 200ms;
+
+}  // namespace
+
+Standby::Standby(ReplicaState& state, FollowerSet& spares, std::optional<Seeder> seeder,
+                 TimePoint now)
+    : state_(state),
+      spares_(spares),
+      seeder_(std::move(seeder)),
+      primary_(state.options.failure_timeout, now) {}
+
+void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
+  const MatchConfig& config = state_.config;
+  takeover_.reset();
+  spares_.clear(now);
+  const bool is_newly_listed = seeder_ && config.has_member(state_.get_id());
+  if (is_newly_listed) {
+    seeder_.reset();
+  }
+  if (is_newly_listed || config.term != previous.term) {
+    primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
+    state_.crash_notice.reset();
+  }
+}
+
+void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
+                            const StreamMessage& stream, TimePoint now) {
+  const bool is_from_seeder = stream.term == 0 && seeder_ && sender.id == seeder_->endpoint.id;
+  const bool is_from_primary = state_.revision != 0 && stream.term == state_.config.term &&
+                               sender.id == state_.config.primary.id;
+  if (is_from_primary && state_.log.get_byte_count() > kMaxLogBytes) {
+    return;
+  }
+  AckMessage ack;
+  if (is_from_primary && !state_.is_sealed()) {
+    ack = accept_stream(stream, now);
+  } else {
+    ack = make_ack(stream.term, now);
+    ack.is_sealed = !is_from_seeder;
+    if (is_from_seeder) {
+      follow_schedule(stream, now);
+    }
+    if (is_from_seeder || is_from_primary) {
+      primary_.record_message(is_from_seeder, now);
+    }
+  }
+  ack.sequence = stream.sequence;
+  state_.send(is_from_primary ? state_.config.primary : sender, ack, revision);
+}
+
+AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
+  FrameLog& log = state_.log;
+  const Tick previous_tick = log.get_last_tick();
+  const bool is_contiguous = log.append_slice(stream.offset, stream.slice);
+  const LogPosition last = log.get_last_position();
+  if (!stream.hints.empty() && last.tick > previous_tick) {
+    state_.host.handle_hints(stream.hints, last.tick);
+  }
+  follow_schedule(stream, now);
+
+  const bool is_complete = last.is_final && stream.replicated_tick == last.tick;
+  primary_.record_message(stream.replicated_tick > heard_replicated_tick_ || is_complete || seeder_,
+                          now);
+  heard_replicated_tick_ = std::max(heard_replicated_tick_, stream.replicated_tick);
+  state_.replicated_tick =
+      std::max(state_.replicated_tick, std::min(stream.replicated_tick, last.tick));
+  state_.saved_tick =
+      std::max(state_.saved_tick, std::min(stream.saved_tick, state_.replicated_tick));
+  state_.trim_tick = std::max(state_.trim_tick, std::min(stream.trim_tick, last.tick));
+
+  AckMessage ack = make_ack(stream.term, now);
+  ack.has_gap = !is_contiguous;
+  return ack;
+}
+
+void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
+  const std::pair message(stream.term, stream.sequence);
+  if (message <= newest_message_) {
+    return;
+  }
+  newest_message_ = message;
+  if (stream.schedule_version != state_.schedule_version) {
+    state_.schedule_version = stream.schedule_version;
+    schedule_ = {};
+  }
+  state_.start_time = schedule_.add_sample(stream.match_time, now);
+}
+
+AckMessage Standby::make_ack(Term term, TimePoint now) const {
+  const Tick last_tick = state_.log.get_last_tick();
+  const Tick known_tick = std::max(last_tick, heard_replicated_tick_);
+  const bool is_lagging = known_tick - state_.simulated_tick > state_.count_ticks(kMaxLag) ||
+                          state_.unsynced_events.is_overdue(now);
+  return {.term = term,
+          .end_offset = state_.log.get_end_offset(),
+          .last_tick = last_tick,
+          .simulated_tick = state_.simulated_tick,
+          .durable_tick = state_.durable_tick,
+          .health = {.is_diverged = state_.is_diverged,
+                     .is_leaving = state_.is_leaving,
+                     .is_lagging = is_lagging,
+                     .is_probed_by_clients = state_.is_probed_by_clients}};
+}
+
+// A report acknowledges frames, so it is sent only in a term whose primary this standby has heard.
+void Standby::send_report(TimePoint now) {
+  if (state_.revision != 0 && newest_message_.first == state_.config.term && !state_.is_sealed()) {
+    state_.send(state_.config.primary, make_ack(state_.config.term, now), kAnyRevision);
+  }
+}
+
+void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& query,
+                           TimePoint now) {
+  if (seeder_ || state_.config.find_standby(sender.id) == nullptr) {
+    return;
+  }
+  if (query.is_seal) {
+    state_.seal(state_.config.term);
+  }
+  const FrameLog& log = state_.log;
+  TakeoverReply reply{.has_lost_primary = has_lost_primary(now),
+                      .is_sealed = state_.is_sealed(),
+                      .is_diverged = state_.is_diverged,
+                      .start_offset = log.get_start().offset,
+                      .last_position = log.get_last_position(),
+                      .offset = query.offset,
+                      .crash_notice = state_.crash_notice};
+  if (query.is_seal) {
+    reply.slice = log.get_slice(query.offset, kMaxSliceBytes);
+  }
+  state_.send(sender, reply, kAnyRevision);
+  if (takeover_) {
+    takeover_->handle_query(sender.id, now);
+  }
+}
+
+void Standby::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now) {
+  if (takeover_) {
+    takeover_->handle_reply(sender, reply, now);
+  }
+}
+
+void Standby::handle_crash_notice(ReplicaId sender, ByteSpan notice) {
+  if (sender == state_.config.primary.id) {
+    state_.crash_notice.emplace(notice.begin(), notice.end());
+    primary_.set_gone();
+  }
+}
+
+void Standby::handle_replica_gone(ReplicaId id) {
+  if (!seeder_ && id == state_.config.primary.id) {
+    primary_.set_gone();
+  }
+  if (takeover_) {
+    takeover_->handle_replica_gone(id);
+  }
+}
+
+TimePoint Standby::get_suspicion_time() const {
+  const TimePoint time = primary_.get_suspicion_time();
+  return takeover_ ? time : std::max(time, state_.pause_detector.get_grace_end());
+}
+
+bool Standby::has_lost_primary(TimePoint now) const {
+  return state_.is_sealed() || primary_.is_gone() || now >= get_suspicion_time();
+}
+
+void Standby::update(TimePoint now) {
+  if (seeder_) {
+    // A proposal that lists this spare may have committed, or the seeder may have dropped it.
+    if (now >= get_next_deadline()) {
+      spare_poll_time_ = now + kSparePollInterval;
+      state_.store.refresh(kSparePollInterval / 2, now);
+      state_.send(seeder_->endpoint, TakeoverQuery{}, kAnyRevision);
+    }
+  } else if (has_lost_primary(now)) {
+    if (!takeover_) {
+      takeover_.emplace(state_, spares_, now);
+    }
+    takeover_->update(primary_, now);
+    for (Follower& spare : spares_) {
+      spare.update(!spare.get_progress().ack_time, now);
+    }
+  } else {
+    takeover_.reset();
+  }
+}
+
+TimePoint Standby::get_next_deadline() const {
+  if (seeder_) {
+    return std::max(get_suspicion_time(), spare_poll_time_);
+  }
+  return takeover_ ? takeover_->get_next_deadline() : get_suspicion_time();
+}
+
+bool Standby::is_abandoned(TimePoint now) const {
+  return seeder_ && now - primary_.get_message_time() >= kUnreachableTimeout &&
+         now >= state_.pause_detector.get_grace_end() && state_.store.has_answered_since(now);
+}
+
+}  // namespace tickwire

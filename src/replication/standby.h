@@ -1,0 +1,60 @@
+// The role of a seeded replica that follows a primary.
+#pragma once
+
+#include "replication/schedule_tracker.h"
+#include "replication/takeover.h"
+
+namespace tickwire {
+
+// The replica that seeded this one, and the newest revision that it knew at that time.
+struct Seeder {
+  ReplicaEndpoint endpoint;
+  Revision revision = 0;
+};
+
+class Standby {
+ public:
+  // `seeder` is absent for a former primary. Both references must outlive the role.
+  Standby(ReplicaState& state, FollowerSet& spares, std::optional<Seeder> seeder, TimePoint now);
+
+  // Continues under `state.config`, which follows `previous`.
+  void handle_config(const MatchConfig& previous, TimePoint now);
+  void handle_stream(const ReplicaEndpoint& sender, Revision revision, const StreamMessage& stream,
+                     TimePoint now);
+  // These three require a message of the known revision.
+  void handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& query, TimePoint now);
+  void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
+  void handle_crash_notice(ReplicaId sender, ByteSpan notice);
+  void handle_replica_gone(ReplicaId id);
+  // Sends the primary the current durable tick and health, without waiting for its next message.
+  void send_report(TimePoint now);
+
+  void update(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  // Requires that this replica's takeover has won.
+  void append_fetched_frames() { takeover_->append_fetched_frames(); }
+  // Returns the seeder while this replica is a spare, which no known revision has listed.
+  [[nodiscard]] const Seeder* get_seeder() const { return seeder_ ? &*seeder_ : nullptr; }
+  // True if this is a spare whose seeder has been silent for too long.
+  [[nodiscard]] bool is_abandoned(TimePoint now) const;
+
+ private:
+  AckMessage accept_stream(const StreamMessage& stream, TimePoint now);
+  void follow_schedule(const StreamMessage& stream, TimePoint now);
+  [[nodiscard]] AckMessage make_ack(Term term, TimePoint now) const;
+  [[nodiscard]] bool has_lost_primary(TimePoint now) const;
+  [[nodiscard]] TimePoint get_suspicion_time() const;
+
+  ReplicaState& state_;
+  FollowerSet& spares_;
+  std::optional<Seeder> seeder_;
+  PrimaryMonitor primary_;
+  std::optional<Takeover> takeover_;
+  ScheduleTracker schedule_;
+  std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
+  Tick heard_replicated_tick_ = 0;                 // It may be past the end of this log.
+  TimePoint spare_poll_time_ = TimePoint::min();
+};
+
+}  // namespace tickwire

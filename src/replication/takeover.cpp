@@ -1,0 +1,213 @@
+#include "replication/takeover.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+static_assert(kMaxStandbyCount == 2, "a takeover involves at most one other standby");
+
+constexpr Duration kMinQueryInterval = 5ms;
+constexpr Duration kMaxQueryInterval = 50ms;
+constexpr Duration kStorePollInterval = 200ms;
+constexpr Duration kMaxStoreSilence = 1s;
+// The time that the standby with the longer log leaves to the one with the shorter log.
+constexpr Duration kPreferenceDelay = 100ms;
+// The time in which a candidate tries to give a second replica the longest log.
+constexpr Duration kSpareTimeout = 300ms;
+
+}  // namespace
+
+Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
+    : state_(state), spares_(spares), start_time_(now), query_time_(now), observation_start_(now) {
+  for (const ReplicaEndpoint& standby : state_.config.standbys) {
+    if (standby.id != state_.get_id()) {
+      peer_ = Peer{.endpoint = standby, .message_time = now};
+    }
+  }
+}
+
+void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
+  const bool needs_first_read =
+      !state_.is_sealed() && !state_.store.has_answered_since(start_time_);
+  state_.store.refresh(needs_first_read ? -1ns : kStorePollInterval, now);
+  if (!state_.store.has_answered_since(now - kMaxStoreSilence) ||
+      now < state_.pause_detector.get_grace_end()) {
+    observation_start_ = now;
+  }
+  if (!fetched_frames_ && can_seal(now)) {
+    start_sealing(now);
+  }
+  if (now >= query_time_) {
+    send_queries(now);
+  }
+  if (state_.store.get_proposal() != nullptr) {
+    return;
+  }
+  if (const std::string_view reason = find_abort_reason(primary, now); !reason.empty()) {
+    state_.propose_finish(MatchPhase::kAborted, std::string(reason), now);
+  } else if (has_sealed_all()) {
+    propose_if_ready(now);
+  }
+}
+
+bool Takeover::can_seal(TimePoint now) const {
+  const TimePoint oldest_answer_time = std::max(start_time_, now - 2 * kStorePollInterval);
+  return state_.is_sealed() || (state_.store.has_answered_since(oldest_answer_time) &&
+                                (!peer_ || peer_->has_lost_primary));
+}
+
+void Takeover::start_sealing(TimePoint now) {
+  state_.seal(state_.config.term);
+  fetched_frames_.emplace(state_.log.get_last_position());
+  query_time_ = now;
+  state_.host.report_event(ReplicaEventKind::kTakeoverStarted,
+                           "the standbys have lost the primary");
+}
+
+void Takeover::send_queries(TimePoint now) {
+  query_time_ = now + std::clamp((now - start_time_) / 16, kMinQueryInterval, kMaxQueryInterval);
+  if (peer_) {
+    const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
+                              .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0};
+    state_.send(peer_->endpoint, query, 0);
+  }
+  // This finds out if the primary has restarted or knows a later revision, and tells a new primary
+  // that has not learned of its election.
+  state_.send(state_.config.primary, TakeoverQuery{}, 0);
+}
+
+void Takeover::handle_query(ReplicaId sender, TimePoint now) {
+  if (peer_ && sender == peer_->endpoint.id) {
+    peer_->message_time = now;
+    peer_->has_lost_primary = true;
+  }
+}
+
+void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now) {
+  if (!peer_ || sender != peer_->endpoint.id) {
+    return;
+  }
+  peer_->message_time = now;
+  peer_->has_lost_primary = reply.has_lost_primary;
+  if (!reply.is_sealed || !fetched_frames_) {
+    return;
+  }
+  peer_->log = {.start_offset = reply.start_offset,
+                .last_position = reply.last_position,
+                .is_diverged = reply.is_diverged || (peer_->log && peer_->log->is_diverged)};
+  if (reply.crash_notice) {
+    state_.crash_notice.emplace(reply.crash_notice->begin(), reply.crash_notice->end());
+  }
+  const LogOffset previous_offset = fetched_frames_->get_end_offset();
+  fetched_frames_->append_slice(reply.offset, reply.slice);
+  const LogOffset offset = fetched_frames_->get_end_offset();
+  if (offset > previous_offset && offset < reply.last_position.offset) {
+    query_time_ = now;
+  }
+}
+
+void Takeover::handle_replica_gone(ReplicaId id) {
+  if (peer_ && id == peer_->endpoint.id) {
+    peer_->is_gone = true;
+  }
+}
+
+bool Takeover::has_sealed_all() const { return fetched_frames_ && (!peer_ || peer_->log); }
+
+Tick Takeover::get_longest_tick() const {
+  return std::max(state_.log.get_last_tick(), peer_ ? peer_->log->last_position.tick : 0);
+}
+
+bool Takeover::can_lead() const {
+  const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
+  return !state_.is_diverged && get_longest_tick() >= state_.config.min_tick &&
+         (has_all_frames ||
+          (!peer_->is_gone && peer_->log->start_offset <= fetched_frames_->get_end_offset()));
+}
+
+bool Takeover::can_peer_lead() const {
+  return peer_ && !peer_->is_gone && !peer_->log->is_diverged &&
+         get_longest_tick() >= state_.config.min_tick &&
+         state_.log.get_start().offset <= peer_->log->last_position.offset;
+}
+
+// If the shorter log wins, the standby that it lists already holds every frame.
+bool Takeover::is_peer_preferred() const {
+  if (!can_peer_lead()) {
+    return false;
+  }
+  const Tick own_tick = state_.log.get_last_tick();
+  const Tick peer_tick = peer_->log->last_position.tick;
+  return peer_tick == own_tick ? state_.config.standbys.front().id == peer_->endpoint.id
+                               : peer_tick < own_tick;
+}
+
+void Takeover::propose_if_ready(TimePoint now) {
+  sealed_all_time_ = sealed_all_time_.value_or(now);
+  const Tick longest_tick = get_longest_tick();
+  // Simulating its whole log first shows that this replica has not diverged.
+  if (!can_lead() || fetched_frames_->get_last_tick() < longest_tick ||
+      state_.simulated_tick < state_.log.get_last_tick() ||
+      (is_peer_preferred() && now - *sealed_all_time_ < kPreferenceDelay)) {
+    return;
+  }
+  MatchConfig proposal = state_.config;
+  ++proposal.term;
+  proposal.primary = state_.options.endpoint;
+  proposal.standbys.clear();
+  proposal.min_tick = longest_tick;
+  if (peer_) {
+    proposal.standbys.push_back(peer_->endpoint);
+  }
+  if (!peer_ || peer_->log->last_position.tick < longest_tick) {
+    if (const Follower* const spare = prepare_spare(now)) {
+      proposal.standbys.push_back(spare->get_endpoint());
+    } else if (now < *spare_deadline_) {
+      return;
+    }
+  }
+  state_.propose(std::move(proposal), now);
+}
+
+// Returns a spare that holds this replica's log, or nullptr while there is none.
+const Follower* Takeover::prepare_spare(TimePoint now) {
+  if (!spare_deadline_) {
+    spare_deadline_ = now + kSpareTimeout;
+    spares_.exclude_worker(state_.config.primary.worker.id, now);
+  }
+  spares_.dismiss_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
+  if (spares_.size() == 0) {
+    spares_.search_spare(peer_ ? &peer_->endpoint : nullptr, now);
+    return nullptr;
+  }
+  const Follower& spare = *spares_.begin();
+  return spare.is_responsive(now) ? &spare : nullptr;
+}
+
+void Takeover::append_fetched_frames() {
+  const LogOffset offset = fetched_frames_->get_start().offset;
+  state_.log.append_slice(offset,
+                          fetched_frames_->get_slice(offset, fetched_frames_->get_byte_count()));
+}
+
+// Silence counts only while the store answers: a live primary would have removed this standby.
+std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary, TimePoint now) const {
+  const auto is_unreachable = [&](TimePoint message_time) {
+    return now - std::max(message_time, observation_start_) >= kUnreachableTimeout;
+  };
+  if (!primary.is_gone() && !is_unreachable(primary.get_message_time())) {
+    return {};
+  }
+  const bool is_peer_lost = peer_ && (peer_->is_gone || is_unreachable(peer_->message_time));
+  if (!has_sealed_all()) {
+    return is_peer_lost ? "the primary and a standby are both gone" : "";
+  }
+  const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
+  if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {
+    return {};
+  }
+  return "the primary is gone, and no standby can continue the match";
+}
+
+}  // namespace tickwire

@@ -1,0 +1,72 @@
+// How a standby that has lost the primary replaces it, or aborts a match that cannot be recovered.
+#pragma once
+
+#include "replication/follower_set.h"
+
+namespace tickwire {
+
+// One attempt, at one revision of the configuration:
+//   1. Read the key, and ask the other standby whether it has lost the primary too. Until both have
+//      answered nothing is sealed, so a false suspicion or a store outage costs the match nothing.
+//   2. Seal both standbys, and fetch the frames that this one lacks.
+//   3. Propose this replica, with a standby that holds the longest log.
+// The fetched frames join the log only after the proposal has won.
+class Takeover {
+ public:
+  // Both references must outlive the attempt.
+  Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now);
+
+  void update(const PrimaryMonitor& primary, TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const { return query_time_; }
+
+  // Both require a message of this revision. A query shows that its sender has lost the primary.
+  void handle_query(ReplicaId sender, TimePoint now);
+  void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
+  void handle_replica_gone(ReplicaId id);
+
+  // Requires that this replica's proposal has won.
+  void append_fetched_frames();
+
+ private:
+  // The final state of the other standby's log in this term.
+  struct SealedLog {
+    LogOffset start_offset = 0;
+    LogPosition last_position;
+    bool is_diverged = false;
+  };
+
+  struct Peer {
+    ReplicaEndpoint endpoint;
+    TimePoint message_time;
+    bool has_lost_primary = false;
+    bool is_gone = false;
+    std::optional<SealedLog> log;
+  };
+
+  [[nodiscard]] bool can_seal(TimePoint now) const;
+  void start_sealing(TimePoint now);
+  void send_queries(TimePoint now);
+  void propose_if_ready(TimePoint now);
+  [[nodiscard]] const Follower* prepare_spare(TimePoint now);
+  [[nodiscard]] bool has_sealed_all() const;
+  [[nodiscard]] Tick get_longest_tick() const;
+  [[nodiscard]] bool can_lead() const;
+  [[nodiscard]] bool can_peer_lead() const;
+  [[nodiscard]] bool is_peer_preferred() const;
+  // Returns why the match cannot be recovered, or an empty string.
+  [[nodiscard]] std::string_view find_abort_reason(const PrimaryMonitor& primary,
+                                                   TimePoint now) const;
+
+  ReplicaState& state_;
+  FollowerSet& spares_;
+  std::optional<Peer> peer_;
+  TimePoint start_time_;
+  TimePoint query_time_;
+  // Since this time, this replica has run and has reached the store without interruption.
+  TimePoint observation_start_;
+  std::optional<FrameLog> fetched_frames_;  // Set once sealing has started.
+  std::optional<TimePoint> sealed_all_time_;
+  std::optional<TimePoint> spare_deadline_;
+};
+
+}  // namespace tickwire

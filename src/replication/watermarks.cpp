@@ -1,0 +1,81 @@
+#include "replication/watermarks.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kMaxUnreplicatedTime = 500ms;
+constexpr std::size_t kMaxUnreplicatedBytes = std::size_t{4} << 20;
+// Replicated frames that only a slow or silent follower needs. Past this, it must be seeded again.
+constexpr std::size_t kMaxRetainedBytes = std::size_t{4} << 20;
+constexpr Duration kMaxRetainedTime = 30s;
+
+Tick get_highest_acknowledged_tick(const FollowerSet& followers,
+                                   std::span<const ReplicaEndpoint> standbys) {
+  Tick tick = 0;
+  for (const ReplicaEndpoint& standby : standbys) {
+    if (const Follower* follower = followers.find(standby.id)) {
+      tick = std::max(tick, follower->get_progress().acknowledged_tick);
+    }
+  }
+  return tick;
+}
+
+// Members are on distinct machines, so the second highest durable tick is on two machines.
+Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers) {
+  Tick highest_tick = state.durable_tick;
+  Tick second_highest_tick = 0;
+  for (const Follower& follower : followers) {
+    if (followers.is_listed(follower)) {
+      const Tick tick = follower.get_progress().durable_tick;
+      second_highest_tick = std::max(second_highest_tick, std::min(highest_tick, tick));
+      highest_tick = std::max(highest_tick, tick);
+    }
+  }
+  return second_highest_tick;
+}
+
+Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
+  const FrameLog& log = state.log;
+  const Tick limit = std::max(state.replicated_tick, log.get_start().tick);
+  Tick tick = limit;
+  for (const Follower& follower : followers) {
+    tick = std::min(tick, follower.get_progress().held_tick);
+  }
+  tick = std::max(tick, log.get_start().tick);
+  while (limit - tick > state.count_ticks(kMaxRetainedTime) ||
+         log.get_position(limit).offset - log.get_position(tick).offset > kMaxRetainedBytes) {
+    ++tick;
+  }
+  return tick;
+}
+
+}  // namespace
+
+void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
+                        std::span<const ReplicaEndpoint> next_standbys) {
+  Tick replicated_tick = state.log.get_last_tick();
+  Tick durable_tick = state.durable_tick;
+  if (state.config.standby_count > 0) {
+    replicated_tick = get_highest_acknowledged_tick(followers, state.config.standbys);
+    durable_tick = get_twice_durable_tick(state, followers);
+  }
+  if (!next_standbys.empty()) {
+    replicated_tick =
+        std::min(replicated_tick, get_highest_acknowledged_tick(followers, next_standbys));
+  }
+  state.replicated_tick = std::max(state.replicated_tick, replicated_tick);
+  state.saved_tick = std::max(state.saved_tick, std::min(state.replicated_tick, durable_tick));
+  state.trim_tick = get_trim_tick(state, followers);
+}
+
+bool is_replication_window_full(const ReplicaState& state) {
+  const FrameLog& log = state.log;
+  const LogPosition replicated =
+      log.get_position(std::max(state.replicated_tick, log.get_start().tick));
+  return log.get_last_tick() - replicated.tick >= state.count_ticks(kMaxUnreplicatedTime) ||
+         log.get_end_offset() - replicated.offset >= kMaxUnreplicatedBytes;
+}
+
+}  // namespace tickwire

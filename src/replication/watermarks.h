@@ -1,0 +1,19 @@
+// The rules by which a primary releases output and drops frames.
+#pragma once
+
+#include <span>
+
+#include "replication/follower_set.h"
+
+namespace tickwire {
+
+// Raises the replicated, saved and trim ticks of `state`, a primary's. A tick is replicated once a
+// listed standby has acknowledged it in this term and, unless `next_standbys` is empty, one of
+// those has too: they may become the listed ones at any moment.
+void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
+                        std::span<const ReplicaEndpoint> next_standbys);
+
+// True if the primary must stop ticking until more of its log is replicated.
+[[nodiscard]] bool is_replication_window_full(const ReplicaState& state);
+
+}  // namespace tickwire
