@@ -2,16 +2,21 @@ cmake_minimum_required(VERSION 3.25)
 project(tickwire VERSION 0.1.0 LANGUAGES C CXX
         DESCRIPTION "Authoritative game state server with hot standbys, and its client library")
 
+include(CMakeDependentOption)
 option(TICKWIRE_BUILD_SERVER "Build tickwire::server beside tickwire::client" ON)
-option(TICKWIRE_BUILD_ARENA "Build the arena game and the tickwire command" ${PROJECT_IS_TOP_LEVEL})
-option(TICKWIRE_BUILD_TESTS "Build the tests and benchmarks" ${PROJECT_IS_TOP_LEVEL})
+cmake_dependent_option(TICKWIRE_BUILD_ARENA "Build the arena game and the tickwire command"
+  ${PROJECT_IS_TOP_LEVEL} TICKWIRE_BUILD_SERVER OFF)
+cmake_dependent_option(TICKWIRE_BUILD_TESTS "Build the tests and benchmarks"
+  ${PROJECT_IS_TOP_LEVEL} TICKWIRE_BUILD_ARENA OFF)
 option(TICKWIRE_BUILD_FUZZERS "Build the libFuzzer targets; requires Clang" OFF)
 # Saves a server about 0.5 us per datagram (journal/cipher-and-keys.md). The library exists only for
 # x86-64, and a client alone gains too little from it to justify the dependency.
-include(CMakeDependentOption)
 cmake_dependent_option(TICKWIRE_USE_IPSEC_MB "Use intel-ipsec-mb instead of OpenSSL for AES-GCM" ON
   "TICKWIRE_BUILD_SERVER;CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64" OFF)
 
+if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "The optimization level" FORCE)
+endif()
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_CXX_VISIBILITY_PRESET hidden)
@@ -22,6 +27,11 @@ include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
+tickwire_find_client_dependencies()
+if(TICKWIRE_BUILD_SERVER)
+  tickwire_find_server_dependencies()
+endif()
+
 add_subdirectory(src)
 if(TICKWIRE_BUILD_ARENA)
   add_subdirectory(games/arena)
@@ -30,4 +40,7 @@ if(TICKWIRE_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
   add_subdirectory(bench)
+endif()
+if(PROJECT_IS_TOP_LEVEL)
+  include(cmake/install.cmake)
 endif()

@@ -10,6 +10,7 @@ endfunction()
 function(tickwire_add_module name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${name}/*.cpp)
   add_library(tickwire_${name} STATIC ${sources})
+  set_target_properties(tickwire_${name} PROPERTIES EXPORT_NAME internal_${name})
   target_compile_features(tickwire_${name} PUBLIC cxx_std_20)
   # A fused multiply-add rounds differently, so games must be compiled without contraction too.
   target_compile_options(tickwire_${name} PUBLIC $<$<COMPILE_LANGUAGE:CXX>:-ffp-contract=off>)

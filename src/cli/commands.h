@@ -10,6 +10,7 @@ void add_cluster_commands(CommandLine& command_line);
 // `scenario sim` and `scenario sweep`.
 void add_simulation_commands(CommandLine& command_line);
 void add_scenario_run_commands(CommandLine& command_line);
+void add_schema_commands(CommandLine& command_line);
 // The studio's own commands, from Application::extra_commands.
 void add_extra_commands(CommandLine& command_line);
 

@@ -7,6 +7,7 @@ int run_command_line(const Application& application, int argc, char** argv) {
   add_cluster_commands(command_line);
   add_simulation_commands(command_line);
   add_scenario_run_commands(command_line);
+  add_schema_commands(command_line);
   add_extra_commands(command_line);
   return command_line.parse_and_run(argc, argv);
 }

@@ -1,0 +1,53 @@
+# The rules of `cmake --install`, and the Debian package that `cpack` makes from them.
+include(CMakePackageConfigHelpers)
+
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/tickwire)
+
+# Installs the targets tickwire_<name> for each further argument, as one find_package component.
+function(tickwire_install_component component)
+  list(TRANSFORM ARGN PREPEND tickwire_ OUTPUT_VARIABLE targets)
+  install(TARGETS ${targets} EXPORT tickwire-${component}-targets
+    INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+  install(EXPORT tickwire-${component}-targets NAMESPACE tickwire::
+    DESTINATION ${package_directory})
+endfunction()
+
+tickwire_install_component(c c)
+tickwire_install_component(client common world snapshot transport client)
+if(TICKWIRE_BUILD_SERVER)
+  tickwire_install_component(server match journal replication node runtime scenario cli)
+  install(DIRECTORY deploy scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire)
+endif()
+if(TICKWIRE_BUILD_ARENA)
+  install(TARGETS tickwire)
+endif()
+install(DIRECTORY include/tickwire TYPE INCLUDE)
+install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire PATTERN build EXCLUDE)
+
+# Before 1.0, a minor version may change the API.
+write_basic_package_version_file(tickwireConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES cmake/tickwireConfig.cmake cmake/dependencies.cmake
+  ${PROJECT_BINARY_DIR}/tickwireConfigVersion.cmake DESTINATION ${package_directory})
+
+# The static libraries need the development packages of their dependencies.
+set(development_packages libfmt-dev libhwy-dev libisal-dev libssl-dev libxxhash-dev pkg-config)
+if(TICKWIRE_BUILD_SERVER)
+  list(APPEND development_packages libcivetweb-dev libcli11-dev libcurl4-openssl-dev
+    libmicrohttpd-dev libspdlog-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
+    prometheus-cpp-dev zlib1g-dev)
+  # `scenario run` and `cluster up` start their own etcd. A node needs none on its machine.
+  set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+endif()
+if(TICKWIRE_USE_IPSEC_MB)
+  list(APPEND development_packages libipsec-mb-dev)
+endif()
+list(JOIN development_packages ", " CPACK_DEBIAN_PACKAGE_DEPENDS)
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "Tickwire maintainers")
+set(CPACK_PACKAGE_DESCRIPTION "Static C++ libraries, the C API, the tickwire command and examples.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_COMPRESSION_TYPE zstd)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+include(CPack)

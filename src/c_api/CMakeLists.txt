@@ -1,0 +1,18 @@
+# libtickwire: the client behind the C API. It exports only the tw_* functions.
+add_library(tickwire_c SHARED client_handle.cpp connection_functions.cpp play_functions.cpp
+  schema_functions.cpp world_functions.cpp)
+add_library(tickwire::c ALIAS tickwire_c)
+# SOVERSION is TW_API_VERSION.
+set_target_properties(tickwire_c PROPERTIES OUTPUT_NAME tickwire EXPORT_NAME c SOVERSION 1
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+target_compile_definitions(tickwire_c PRIVATE TW_BUILDING_LIBRARY)
+target_include_directories(tickwire_c
+  PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+  PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(tickwire_c PRIVATE tickwire_client)
+tickwire_set_warnings(tickwire_c)
+if(LINUX)
+  # Hidden visibility alone would still export the instantiations of standard templates.
+  target_link_options(tickwire_c PRIVATE
+    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+endif()
