@@ -174,13 +174,14 @@ std::string FaultSchedule::start_match_fault(const Fault& fault) {
     }
     return fmt::format("{} events per match", fault.count);
   }
+  TrackedMatch* const match = state_.find_first_match();
   const std::optional<ClientIndex> player =
-      state_.matches.empty() ? std::nullopt : roster_.draw_player(state_.matches.front());
+      match == nullptr ? std::nullopt : roster_.draw_player(*match);
   if (!player) {
     return {};
   }
   state_.clients[*player].crashes_game = true;
-  state_.has_crashed_game = true;
+  match->has_crashed_game = true;
   last_game_crash_ = &fault;
   roster_.send_command(*player, CrashGame{});
   return state_.clients[*player].start.player_id;
@@ -204,8 +205,8 @@ void FaultSchedule::add_target(FaultTarget target, std::optional<int> trigger_no
   std::iota(all_nodes.begin(), all_nodes.end(), 0);
   switch (target) {
     case FaultTarget::kPrimary:
-      if (!state_.matches.empty()) {
-        add_machine(state_.matches.front().primary_node, targets);
+      if (const TrackedMatch* const match = state_.find_first_match()) {
+        add_machine(match->primary_node, targets);
       }
       break;
     case FaultTarget::kStandby: {
@@ -260,10 +261,10 @@ std::optional<int> FaultSchedule::draw_node(std::vector<int> candidates, const T
 
 std::vector<int> FaultSchedule::list_standby_nodes() const {
   std::vector<int> nodes;
-  if (!state_.matches.empty() && !state_.matches.front().configurations.empty()) {
-    const TrackedMatch& match = state_.matches.front();
-    for (const PlacedReplica& replica : match.configurations.back().replicas) {
-      if (replica.node_index != match.primary_node) {
+  const TrackedMatch* const match = state_.find_first_match();
+  if (match != nullptr && !match->configurations.empty()) {
+    for (const PlacedReplica& replica : match->configurations.back().replicas) {
+      if (replica.node_index != match->primary_node) {
         nodes.push_back(replica.node_index);
       }
     }

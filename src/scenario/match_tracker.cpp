@@ -23,12 +23,15 @@ MatchTracker::MatchTracker(RunState& state, StartHandler handle_start)
   }
 }
 
-void MatchTracker::create_match(std::size_t number) {
+void MatchTracker::create_match(std::size_t number, int generation) {
   if (number % state_.options.shard_count != state_.options.shard_index) {
     return;
   }
-  TrackedMatch& match = state_.matches.emplace_back(TrackedMatch{
-      .id = fmt::format("{}-{}", state_.options.match_id_prefix, number), .number = number});
+  TrackedMatch& match = state_.matches.emplace_back(
+      TrackedMatch{.id = fmt::format("{}-{}{}", state_.options.match_id_prefix, number,
+                                     generation == 0 ? "" : fmt::format(".{}", generation)),
+                   .number = number,
+                   .generation = generation});
   matches_by_id_[match.id] = &match;
   const Scenario& scenario = state_.scenario;
   MatchSpec spec{.match_id = match.id,
@@ -70,6 +73,9 @@ void MatchTracker::mark_ended(TrackedMatch& match) {
   if (is_open(match)) {
     match.state = State::kEnded;
     match.has_ended_early = !match.is_end_requested;
+    if (!state_.is_draining()) {
+      create_match(match.number, match.generation + 1);
+    }
     match.end_time = state_.get_now();
   }
 }

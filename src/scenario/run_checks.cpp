@@ -150,7 +150,7 @@ std::string_view describe_check(Incident::Kind kind) {
 }
 
 bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
-  return (state.has_crashed_game && &match == &state.matches.front()) ||
+  return match.has_crashed_game ||
          has_lost_two_replicas(
              state, match, extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
 }

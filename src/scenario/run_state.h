@@ -26,6 +26,7 @@ struct TrackedMatch {
 
   std::string id;
   std::size_t number = 0;  // Over all shards of the run.
+  int generation = 0;      // How many matches of this number have ended before.
   State state = State::kRequested;
   TimePoint start_time;
   TimePoint end_time = kNever;
@@ -36,6 +37,7 @@ struct TrackedMatch {
   bool is_status_requested = false;
   bool is_status_stale = false;  // The configuration changed while a request was pending.
   bool is_end_requested = false;
+  bool has_crashed_game = false;
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};
   std::optional<TimePoint> replica_loss_time{};
@@ -96,6 +98,12 @@ struct RunState {
   [[nodiscard]] TimePoint get_now() const { return timers.get_now(); }
   [[nodiscard]] bool is_draining() const { return get_now() >= measured_interval.end; }
 
+  // Returns the oldest match that its game has not ended, which the faults aim at, or null.
+  [[nodiscard]] TrackedMatch* find_first_match() {
+    const auto match = std::ranges::find(matches, false, &TrackedMatch::has_ended_early);
+    return match == matches.end() ? nullptr : &*match;
+  }
+
   void add_incident(Incident::Kind kind, const TrackedMatch& match, std::string description) {
     incidents.push_back(
         {kind, &match, TimeInterval::of_instant(get_now()), std::move(description)});
@@ -117,7 +125,6 @@ struct RunState {
   std::vector<Incident> incidents;
   // When a worker of the node limited its clients to 20 snapshots per second.
   std::map<int, std::vector<TimeInterval>> lowest_rate_intervals;
-  bool has_crashed_game = false;  // Of the first match.
   DirectorRecord record;
 };
 
