@@ -4,6 +4,7 @@ namespace tickwire {
 
 int run_command_line(const Application& application, int argc, char** argv) {
   CommandLine command_line(application);
+  add_node_commands(command_line);
   add_cluster_commands(command_line);
   add_simulation_commands(command_line);
   add_scenario_run_commands(command_line);
