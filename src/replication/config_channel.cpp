@@ -4,7 +4,7 @@
 
 #include "common/error.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 // A paused store member accepts a request and never answers. The next attempt, which goes to
@@ -99,4 +99,4 @@ void ConfigChannel::handle_response(const StoreResponse& response, std::uint64_t
   listener_(stored, now);
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -9,7 +9,7 @@
 #include "replication/match_config.h"
 #include "replication/store_client.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 struct StoredConfig {
   MatchConfig config;
@@ -67,4 +67,4 @@ class ConfigChannel {
   std::optional<TimePoint> answer_time_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

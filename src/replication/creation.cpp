@@ -4,7 +4,7 @@
 
 #include "common/error.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 constexpr Duration kSeedingTimeout = 3s;
@@ -63,4 +63,4 @@ Status Creation::seed_standbys(TimePoint now) {
   return {};
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

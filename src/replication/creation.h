@@ -3,7 +3,7 @@
 
 #include "replication/follower_set.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // Seeds the standbys, and then proposes the first configuration.
 class Creation {
@@ -25,4 +25,4 @@ class Creation {
   TimePoint poll_time_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -1,6 +1,6 @@
 #include "replication/detection.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 // An observer that is always late is overloaded, not paused, and must still detect failures.
@@ -42,4 +42,4 @@ void EventBacklog::update(Tick last_event_tick, Tick watermark, TimePoint now) {
   }
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

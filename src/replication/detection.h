@@ -5,7 +5,7 @@
 
 #include "common/time.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // After this time without an answer, a replica counts as gone for good.
 inline constexpr Duration kUnreachableTimeout = 10s;
@@ -66,4 +66,4 @@ class EventBacklog {
   TimePoint start_time_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

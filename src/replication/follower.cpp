@@ -1,6 +1,6 @@
 #include "replication/follower.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 constexpr std::size_t kWindowBytes = std::size_t{64} << 10;
@@ -206,4 +206,4 @@ std::string_view Follower::describe_condition() const {
   return progress_.health.is_leaving ? "is leaving" : "is lagging";
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -4,7 +4,7 @@
 #include "replication/replica_state.h"
 #include "replication/seed_transfer.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // What a follower has reported.
 struct FollowerProgress {
@@ -92,4 +92,4 @@ class Follower {
   bool is_gone_ = false;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

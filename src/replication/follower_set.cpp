@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 constexpr Duration kMinSearchBackoff = 50ms;
@@ -128,4 +128,4 @@ TimePoint FollowerSet::get_next_deadline() const {
   return deadline;
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

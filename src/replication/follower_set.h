@@ -8,7 +8,7 @@
 
 #include "replication/follower.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 class FollowerSet {
  public:
@@ -65,4 +65,4 @@ class FollowerSet {
   std::vector<Exclusion> exclusions_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

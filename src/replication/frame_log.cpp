@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 using RecordHeader = std::uint32_t;
@@ -98,4 +98,4 @@ LogPosition FrameLog::get_position(Tick tick) const {
   return tick == start_.tick ? start_ : frames_[first_index_ + (tick - start_.tick - 1)];
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -5,7 +5,7 @@
 
 #include "replication/replica.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // A position in the byte stream of a match. Logs that agree on their frames agree on their offsets.
 using LogOffset = std::uint64_t;
@@ -66,4 +66,4 @@ class FrameLog {
   Tick last_event_tick_ = 0;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 // Clients also probe the standbys for a moment after an outage of their own, or after a failover.
@@ -123,4 +123,4 @@ void Handover::propose_when_caught_up(TimePoint now) {
   state_.propose(std::move(proposal), now);
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

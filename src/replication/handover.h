@@ -3,7 +3,7 @@
 
 #include "replication/follower_set.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // The old primary stays as a standby, so the match keeps its redundancy; the successor replaces it
 // if it is still leaving or unfit.
@@ -36,4 +36,4 @@ class Handover {
   TimePoint next_attempt_time_ = TimePoint::min();
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

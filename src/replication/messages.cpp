@@ -4,7 +4,7 @@
 
 #include "common/overloaded.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 constexpr std::uint8_t kProtocolVersion = 1;
@@ -49,4 +49,4 @@ bool decode_message(ByteSpan bytes, ReplicaMessage& message) {
          (!message.config || validate_match_config(*message.config).is_ok());
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -7,7 +7,7 @@
 #include "replication/frame_log.h"
 #include "replication/match_config.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // The peer link delivers a message of several datagrams whole or not at all, so slices are small.
 inline constexpr std::size_t kMaxSliceBytes = 4096;
@@ -127,4 +127,4 @@ void encode_message(const ReplicaMessage& message, Bytes& output);
 // Returns false if `bytes` is malformed or a value is out of range. Spans point into `bytes`.
 [[nodiscard]] bool decode_message(ByteSpan bytes, ReplicaMessage& message);
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

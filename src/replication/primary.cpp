@@ -6,7 +6,7 @@
 
 #include "replication/watermarks.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 Primary::Primary(ReplicaState& state, FollowerSet& followers, TimePoint now)
     : state_(state),
@@ -127,4 +127,4 @@ void Primary::report_protection() {
   was_protected_ = is_protected;
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

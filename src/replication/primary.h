@@ -4,7 +4,7 @@
 #include "replication/handover.h"
 #include "replication/reconfiguration.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 class Primary {
  public:
@@ -35,4 +35,4 @@ class Primary {
   TimePoint update_time_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

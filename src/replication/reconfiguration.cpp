@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 // The time that a live primary leaves a candidate to finish its takeover.
@@ -158,4 +158,4 @@ TimePoint Reconfiguration::get_first_seal_time() const {
   return time;
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

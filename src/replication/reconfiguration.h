@@ -5,7 +5,7 @@
 
 #include "replication/follower_set.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 class Reconfiguration {
  public:
@@ -33,4 +33,4 @@ class Reconfiguration {
   std::vector<ReplicaEndpoint> intended_standbys_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -4,6 +4,11 @@
 
 namespace tickwire {
 
+using replication::Primary;
+using replication::ReplicaState;
+using replication::RoleMachine;
+using replication::Standby;
+
 class Replica::Implementation : public RoleMachine {
  public:
   using RoleMachine::RoleMachine;
@@ -33,7 +38,7 @@ void Replica::create_match(const MatchConfig& config, TimePoint now) {
 }
 
 bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, TimePoint now) {
-  ReplicaMessage decoded;
+  replication::ReplicaMessage decoded;
   if (!decode_message(message, decoded)) {
     return false;
   }

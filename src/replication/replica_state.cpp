@@ -1,6 +1,6 @@
 #include "replication/replica_state.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 ReplicaState::ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_host,
                            StoreClient& store_client, ConfigChannel::Listener store_listener,
@@ -50,4 +50,4 @@ void ReplicaState::trim_log() {
   log.trim(is_diverged ? trim_tick : std::min(trim_tick, simulated_tick));
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -8,7 +8,7 @@
 #include "replication/detection.h"
 #include "replication/messages.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // As `known_revision`: never attach the configuration.
 inline constexpr Revision kAnyRevision = ~Revision{0};
@@ -71,4 +71,4 @@ class ReplicaState {
   Bytes message_buffer_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -5,7 +5,7 @@
 #include "common/error.h"
 #include "common/overloaded.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 // A replica that has not acknowledged its whole seed cannot be listed, so a timeout may discard it.
@@ -314,4 +314,4 @@ void RoleMachine::discard(Status reason, TimePoint now) {
   discard_reason_ = std::move(reason);
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -8,7 +8,7 @@
 #include "replication/seed_transfer.h"
 #include "replication/standby.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // Except for the arrival of the seed and for timeouts of replicas that are not listed, a role
 // changes only when the replica learns of a later revision of the configuration.
@@ -68,4 +68,4 @@ class RoleMachine {
   TimePoint deadline_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -5,7 +5,7 @@
 
 #include "common/time.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // Estimates the time of tick 0 on a standby's clock from the match time in its primary's messages.
 // A delay can only make a sample late, so the estimate is the earliest sample; samples expire after
@@ -30,4 +30,4 @@ class ScheduleTracker {
   TimePoint window_end_ = TimePoint::min();
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 constexpr std::size_t kMaxUnacknowledgedChunkCount = 96;
@@ -91,4 +91,4 @@ bool SeedReceiver::add_chunk(const SeedChunkMessage& chunk) {
   return true;
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

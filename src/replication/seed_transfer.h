@@ -7,7 +7,7 @@
 #include "common/time.h"
 #include "replication/messages.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // Paces the chunks, so that a seed does not delay the frames of other matches or overrun the
 // receiver's socket buffer.
@@ -53,4 +53,4 @@ class SeedReceiver {
   std::size_t missing_count_ = 0;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 // A standby that does not simulate stops answering at this size, and is removed as silent.
@@ -207,4 +207,4 @@ bool Standby::is_abandoned(TimePoint now) const {
          now >= state_.pause_detector.get_grace_end() && state_.store.has_answered_since(now);
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -4,7 +4,7 @@
 #include "replication/schedule_tracker.h"
 #include "replication/takeover.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // The replica that seeded this one, and the newest revision that it knew at that time.
 struct Seeder {
@@ -57,4 +57,4 @@ class Standby {
   TimePoint spare_poll_time_ = TimePoint::min();
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

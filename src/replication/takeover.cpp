@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 static_assert(kMaxStandbyCount == 2, "a takeover involves at most one other standby");
@@ -210,4 +210,4 @@ std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary, Time
   return "the primary is gone, and no standby can continue the match";
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -3,7 +3,7 @@
 
 #include "replication/follower_set.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // One attempt, at one revision of the configuration:
 //   1. Read the key, and ask the other standby whether it has lost the primary too. Until both have
@@ -69,4 +69,4 @@ class Takeover {
   std::optional<TimePoint> spare_deadline_;
 };
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace tickwire {
+namespace tickwire::replication {
 namespace {
 
 constexpr Duration kMaxUnreplicatedTime = 500ms;
@@ -78,4 +78,4 @@ bool is_replication_window_full(const ReplicaState& state) {
          log.get_end_offset() - replicated.offset >= kMaxUnreplicatedBytes;
 }
 
-}  // namespace tickwire
+}  // namespace tickwire::replication

@@ -5,7 +5,7 @@
 
 #include "replication/follower_set.h"
 
-namespace tickwire {
+namespace tickwire::replication {
 
 // Raises the replicated, saved and trim ticks of `state`, a primary's. A tick is replicated once a
 // listed standby has acknowledged it in this term and, unless `next_standbys` is empty, one of
@@ -16,4 +16,4 @@ void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
 // True if the primary must stop ticking until more of its log is replicated.
 [[nodiscard]] bool is_replication_window_full(const ReplicaState& state);
 
-}  // namespace tickwire
+}  // namespace tickwire::replication
