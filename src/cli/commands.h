@@ -11,6 +11,10 @@ void add_cluster_commands(CommandLine& command_line);
 void add_simulation_commands(CommandLine& command_line);
 void add_scenario_run_commands(CommandLine& command_line);
 void add_schema_commands(CommandLine& command_line);
+void add_fleet_commands(CommandLine& command_line);
+void add_match_api_commands(CommandLine& command_line);
+void add_key_commands(CommandLine& command_line);
+void add_doctor_commands(CommandLine& command_line);
 // The studio's own commands, from Application::extra_commands.
 void add_extra_commands(CommandLine& command_line);
 

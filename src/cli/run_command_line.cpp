@@ -9,6 +9,10 @@ int run_command_line(const Application& application, int argc, char** argv) {
   add_simulation_commands(command_line);
   add_scenario_run_commands(command_line);
   add_schema_commands(command_line);
+  add_fleet_commands(command_line);
+  add_match_api_commands(command_line);
+  add_key_commands(command_line);
+  add_doctor_commands(command_line);
   add_extra_commands(command_line);
   return command_line.parse_and_run(argc, argv);
 }

@@ -72,6 +72,9 @@ void NodeMetrics::record_traffic(const prometheus::Labels& labels, const Traffic
               traffic.sent.byte_count);
   set_counter("tickwire_send_errors_total", "Datagrams that the kernel refused",
               traffic.sent.dropped_datagram_count);
+  set_value(get_gauge("tickwire_gso_enabled", "0 once the kernel or the device has refused UDP GSO",
+                      labels),
+            traffic.is_gso_enabled);
 }
 
 void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& stats) {

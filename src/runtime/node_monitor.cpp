@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "common/error.h"
+#include "runtime/diagnostics.h"
 #include "runtime/report_file.h"
 
 namespace tickwire {
@@ -93,6 +94,14 @@ void NodeMonitor::handle_etcd_request(const Status& status, Duration latency) {
     logger_.log(LogLevel::kInfo, "etcd_recovered");
   } else {
     logger_.log(LogLevel::kWarning, "etcd_request_failed", {{"detail", status.get_message()}});
+  }
+}
+
+void NodeMonitor::log_etcd_findings(const EtcdOptions& options) const {
+  for (const Finding& finding : diagnose_etcd(options)) {
+    if (finding.severity != Severity::kOk) {
+      logger_.log(LogLevel::kWarning, finding.check, {{"detail", finding.message}});
+    }
   }
 }
 

@@ -20,6 +20,9 @@ class NodeMonitor {
   void handle_journal_commit(const JournalCommit& commit);
   void handle_etcd_request(const Status& status, Duration latency);
 
+  // Logs what `doctor` would find wrong with etcd. Blocks.
+  void log_etcd_findings(const EtcdOptions& options) const;
+
   // Thread-safe.
   [[nodiscard]] std::vector<WorkerReport> get_latest_reports() const;
   // Fails if a worker has not reported for 5 s, as when the game is in an endless loop.

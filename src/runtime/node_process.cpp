@@ -115,6 +115,7 @@ class NodeProcess {
   std::vector<WorkerEndpoint> endpoints_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
   std::unique_ptr<StoreService> store_;
+  std::jthread etcd_check_thread_;
   std::size_t control_request_count_ = 0;  // Used on the HTTP server's thread.
   std::unique_ptr<ApiRouter> router_;
   std::unique_ptr<HttpServer> server_;
@@ -215,6 +216,7 @@ void NodeProcess::start_store() {
     monitor_.handle_etcd_request(status, latency);
   };
   store_ = std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get());
+  etcd_check_thread_ = std::jthread([this] { monitor_.log_etcd_findings(config_.etcd); });
 }
 
 Status NodeProcess::start_workers() {

@@ -50,7 +50,7 @@ class WorkerNetwork {
 
     void flush(bool is_dropped) { is_dropped ? output.clear() : output.flush(socket); }
     [[nodiscard]] TrafficCounters get_traffic() const {
-      return {received_count, output.get_counters()};
+      return {received_count, output.get_counters(), output.is_gso_enabled()};
     }
   };
   struct DelayedDatagram {

@@ -1,0 +1,32 @@
+// The flags of the commands that call a node's HTTP API.
+#pragma once
+
+#include "cli/command_line.h"
+#include "runtime/api_client.h"
+
+namespace tickwire {
+
+// One node's API, with the credentials for it.
+class ApiConnection {
+ public:
+  ApiConnection(std::string url, ApiClientOptions options)
+      : url_(std::move(url)), client_(std::move(options)) {}
+
+  ControlResponse call(const ControlRequest& request) { return client_.call(url_, request); }
+  HttpReply call_node(const std::string& method, const std::string& path) {
+    return client_.call_node(url_, method, path);
+  }
+
+ private:
+  std::string url_;
+  ApiClient client_;
+};
+
+// Runs with a connection and the value of --json.
+using ApiAction = std::function<Status(ApiConnection& api, bool prints_json)>;
+
+// Adds a subcommand with the flags --api-url, --key-directory, --ca-file and --json.
+CLI::App& add_api_command(CommandLine& command_line, CLI::App& parent, const std::string& name,
+                          const std::string& description, ApiAction action);
+
+}  // namespace tickwire

@@ -1,0 +1,50 @@
+#include "cli/commands.h"
+#include "cli/node_options.h"
+#include "cli/response_text.h"
+#include "runtime/diagnostics.h"
+
+namespace tickwire {
+namespace {
+
+struct DoctorArguments {
+  NodeOptions options;
+  bool prints_json = false;
+};
+
+int run_doctor(const DoctorArguments& arguments) {
+  const Result<NodeConfig> config = arguments.options.load_config();
+  if (!config.is_ok()) {
+    return report_status(config.get_status());
+  }
+  bool has_passed = true;
+  Json checks = Json::array();
+  std::vector<std::vector<std::string>> rows;
+  for (const Finding& finding : diagnose_node(*config)) {
+    const std::string severity(to_string(finding.severity));
+    has_passed = has_passed && finding.severity != Severity::kError;
+    checks.push_back(
+        {{"check", finding.check}, {"severity", severity}, {"message", finding.message}});
+    rows.push_back({severity, finding.check, finding.message});
+  }
+  fmt::print("{}", arguments.prints_json
+                       ? format_json({{"passed", has_passed}, {"checks", checks}}, 2) + "\n"
+                       : format_table(rows));
+  return has_passed ? kExitSuccess : kExitFailure;
+}
+
+}  // namespace
+
+void add_doctor_commands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<DoctorArguments>();
+  CLI::App& command = command_line.add_command(command_line.get_root(), "doctor",
+                                               "Check this machine and etcd for a node's settings",
+                                               [arguments] { return run_doctor(*arguments); });
+  command.footer(
+      "Takes the settings of `node`, and may run beside it. Exits with 1 if a check finds an\n"
+      "error; warnings do not count.\n\n"
+      "Example: tickwire doctor --config /etc/tickwire/node.toml");
+  arguments->options.add_to_command(command);
+  command.add_flag("--json", arguments->prints_json, "Print the findings as JSON");
+}
+
+}  // namespace tickwire

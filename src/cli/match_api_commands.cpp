@@ -1,0 +1,133 @@
+// The `match` subcommands that call the HTTP API.
+#include "cli/api_paging.h"
+#include "cli/commands.h"
+#include "cli/response_text.h"
+#include "runtime/text_encoding.h"
+
+namespace tickwire {
+namespace {
+
+template <class Request>
+struct RequestCommand {
+  CLI::App& command;
+  Request& request;
+};
+
+// Adds a subcommand that sends a Request, to whose fields the caller binds options.
+template <class Request>
+RequestCommand<Request> add_request_command(CommandLine& command_line, const std::string& name,
+                                            const std::string& description) {
+  const auto request = std::make_shared<Request>();
+  const auto send = [request](ApiConnection& api, bool prints_json) {
+    if constexpr (requires { fetch_all_pages(api, *request); }) {
+      return print_response(fetch_all_pages(api, *request), prints_json);
+    } else {
+      return print_response(api.call(*request), prints_json);
+    }
+  };
+  CLI::App& group = command_line.get_group("match", "Create, control and read matches");
+  CLI::App& command = add_api_command(command_line, group, name, description, send);
+  if constexpr (requires { request->match_id; }) {
+    command.add_option("match_id", request->match_id, "The match")->required();
+  }
+  return {command, *request};
+}
+
+// The game's ParameterSpec decides whether "1" is a number or a string.
+void add_parameter(const GameDefinition& game, const std::string& assignment, MatchSpec& spec) {
+  const std::size_t separator = assignment.find('=');
+  if (separator == std::string::npos) {
+    throw CLI::ValidationError("--set", "must be NAME=VALUE, but is " + quote_text(assignment));
+  }
+  const std::string name = assignment.substr(0, separator);
+  const std::string text = assignment.substr(separator + 1);
+  const auto declared = std::ranges::find(game.parameters, name, &ParameterSpec::name);
+  const bool is_string = declared != game.parameters.end() &&
+                         std::holds_alternative<std::string>(declared->default_value);
+  const Json value = is_string ? Json(text) : Json::parse(text, nullptr, false);
+  if (value.is_boolean()) {
+    spec.parameters[name] = value.get<bool>();
+  } else if (value.is_number()) {
+    spec.parameters[name] = value.get<double>();
+  } else {
+    spec.parameters[name] = text;
+  }
+}
+
+std::string describe_parameters(const GameDefinition& game) {
+  std::string text = "The game's parameters and their defaults:";
+  for (const ParameterSpec& parameter : game.parameters) {
+    std::visit([&](const auto& value) { text += fmt::format("\n  {}={}", parameter.name, value); },
+               parameter.default_value);
+  }
+  return text;
+}
+
+void add_create_command(CommandLine& command_line) {
+  const auto [command, request] = add_request_command<CreateMatchRequest>(
+      command_line, "create", "Create a match; repeating the same command changes nothing");
+  const GameDefinition& game = command_line.get_application().game;
+  MatchSpec& spec = request.spec;
+  command.add_option("match_id", spec.match_id, "A new id; ids are never reused")->required();
+  command.add_option("--players", spec.player_capacity, "The most players")
+      ->check(CLI::Range(std::size_t{1}, kMaxPlayerCount));
+  command.add_option("--spectators", spec.spectator_capacity, "The most spectators")
+      ->check(CLI::Range(std::size_t{0}, kMaxSpectatorCount));
+  command.add_option("--tick-rate", spec.tick_rate, "Ticks per second");
+  command.add_option("--standbys", spec.standby_count, "Hot standbys, each on another machine");
+  command.add_option("--seed", spec.seed, "Seeds the game; 0 picks a random seed")
+      ->check(CLI::NonNegativeNumber.description(""));
+  command.add_option("--build", spec.build,
+                     "The game build (default: that of the node at --api-url)");
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--set",
+          [&game, &spec](const std::vector<std::string>& assignments) {
+            for (const std::string& assignment : assignments) {
+              add_parameter(game, assignment, spec);
+            }
+          },
+          "A parameter of the game; repeatable")
+      ->type_name("NAME=VALUE")
+      ->allow_extra_args(false);
+  command.footer(describe_parameters(game));
+}
+
+void add_token_command(CommandLine& command_line) {
+  const auto [command, request] = add_request_command<IssueTokenRequest>(
+      command_line, "token", "Issue a connect token, with the issuer credential");
+  command.add_option("player_id", request.player_id, "The player")->required();
+  command.add_option("--player-data", request.player_data, "Passed to the game at the join");
+  command.add_flag("--spectator", request.is_spectator, "Grant a view and no seat");
+  command
+      .add_option_function<int>(
+          "--lifetime-s",
+          [&lifetime = request.lifetime](int seconds) { lifetime = std::chrono::seconds(seconds); },
+          "The time within which the player must connect")
+      ->default_str(std::to_string(request.lifetime / 1s));
+}
+
+}  // namespace
+
+void add_match_api_commands(CommandLine& command_line) {
+  add_create_command(command_line);
+  add_token_command(command_line);
+  add_request_command<ListMatchesRequest>(command_line, "list", "List running and recent matches");
+  const auto send = add_request_command<SendCommandRequest>(command_line, "command",
+                                                            "Pass a backend command to the game");
+  send.command.add_option("command", send.request.command, "Text for the game")->required();
+  const auto kick = add_request_command<KickPlayerRequest>(command_line, "kick", "Remove a player");
+  kick.command.add_option("player_id", kick.request.player_id, "The player")->required();
+  add_request_command<EndMatchRequest>(command_line, "end", "End a match");
+  const auto events =
+      add_request_command<ReadEventsRequest>(command_line, "events", "Print the saved events");
+  events.command
+      .add_option("--first-sequence", events.request.first_sequence, "Skip earlier events")
+      ->check(CLI::PositiveNumber.description(""));
+  add_request_command<GetResultRequest>(command_line, "result",
+                                        "Print the result of a match that is over");
+  add_request_command<AcknowledgeResultRequest>(
+      command_line, "acknowledge", "Allow the cluster to delete the result and events");
+}
+
+}  // namespace tickwire

@@ -1,0 +1,147 @@
+#include "cli/response_text.h"
+
+#include <fmt/format.h>
+
+#include "common/error.h"
+#include "runtime/api_fields.h"
+
+namespace tickwire {
+namespace {
+
+using Rows = std::vector<std::vector<std::string>>;
+
+std::string escape_text(const std::string& text) {
+  return Json(text).dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+std::string format_phase(MatchPhase phase, const std::string& end_reason) {
+  const std::string& name = get_phase_names().at(static_cast<std::size_t>(phase));
+  return end_reason.empty() ? name : name + " " + escape_text(end_reason);
+}
+
+std::string format_replica(const ReplicaEndpoint& replica) {
+  const WorkerEndpoint& worker = replica.worker;
+  return fmt::format("{} ({}, {}) at {}", worker.node, worker.machine, worker.zone,
+                     to_string(worker.client_address));
+}
+
+std::string format_body(const std::monostate& /*body*/) { return {}; }
+
+std::string format_body(const MatchStatus& status) {
+  const MatchSummary& summary = status.summary;
+  Rows rows{{"match", summary.match_id},
+            {"phase", format_phase(summary.phase, summary.end_reason)},
+            {"term", std::to_string(summary.term)},
+            {"primary", format_replica(summary.primary)}};
+  for (const ReplicaEndpoint& standby : summary.standbys) {
+    rows.push_back({"standby", format_replica(standby)});
+  }
+  if (const auto& progress = status.progress) {
+    rows.push_back({"tick", fmt::format("{} replicated, {} saved", progress->replicated_tick,
+                                        progress->saved_tick)});
+    rows.push_back({"players", std::to_string(progress->player_count)});
+    rows.push_back({"spectators", std::to_string(progress->spectator_count)});
+    rows.push_back({"snapshot rate", fmt::format("at most {}/s", progress->snapshot_rate_limit)});
+  } else if (summary.phase == MatchPhase::kRunning) {
+    rows.push_back({"tick", "unknown: the primary did not answer"});
+  }
+  return format_table(rows);
+}
+
+std::string format_body(const MatchPage& page) {
+  Rows rows{{"MATCH", "TERM", "PRIMARY", "STANDBYS", "PHASE"}};
+  for (const MatchSummary& match : page.matches) {
+    std::vector<std::string> standbys;
+    standbys.reserve(match.standbys.size());
+    for (const ReplicaEndpoint& standby : match.standbys) {
+      standbys.push_back(standby.worker.node);
+    }
+    rows.push_back({match.match_id, std::to_string(match.term), match.primary.worker.node,
+                    standbys.empty() ? "-" : fmt::format("{}", fmt::join(standbys, ",")),
+                    format_phase(match.phase, match.end_reason)});
+  }
+  return format_table(rows);
+}
+
+std::string format_body(const WorkerPage& page) {
+  Rows rows{{"NODE", "MACHINE", "ZONE", "BUILD", "ADDRESS", "STATE", "PRIMARIES", "STANDBYS",
+             "SESSIONS", "LOAD", "RATE"}};
+  for (const WorkerStatus& worker : page.workers) {
+    const WorkerEndpoint& endpoint = worker.endpoint;
+    std::vector<std::string> row{endpoint.node,
+                                 endpoint.machine,
+                                 endpoint.zone,
+                                 worker.build,
+                                 to_string(endpoint.client_address),
+                                 "unreachable"};
+    if (worker.health) {
+      const WorkerStats& stats = worker.health->stats;
+      row.back() = worker.health->is_ready ? "ready" : "not ready";
+      row.insert(row.end(),
+                 {std::to_string(stats.primary_count), std::to_string(stats.standby_count),
+                  std::to_string(stats.session_count), fmt::format("{:.0f}%", 100 * stats.load),
+                  fmt::format("{}/s", stats.snapshot_rate_limit)});
+    }
+    rows.push_back(std::move(row));
+  }
+  return format_table(rows);
+}
+
+std::string format_body(const IssuedToken& token) { return token.token + "\n"; }
+
+std::string format_body(const AppliedTick& applied) {
+  return fmt::format("applied at tick {}\n", applied.tick);
+}
+
+std::string format_body(const EventPage& page) {
+  Rows rows{{"SEQUENCE", "TICK", "TYPE", "AUDIENCE", "PAYLOAD"}};
+  for (const auto& [event, audience] : page.events) {
+    const char* const target = audience.kind == Audience::Kind::kGroup ? "group" : "player";
+    rows.push_back({std::to_string(event.sequence), std::to_string(event.tick),
+                    std::to_string(event.type.index),
+                    audience.kind == Audience::Kind::kAll
+                        ? "all"
+                        : fmt::format("{} {}", target, audience.target),
+                    fmt::format("{:02x}", fmt::join(event.payload, ""))});
+  }
+  return format_table(rows);
+}
+
+std::string format_body(const MatchResult& result) {
+  return format_table({{"phase", format_phase(result.phase, result.end_reason)},
+                       {"last tick", std::to_string(result.last_tick)},
+                       {"result", escape_text(result.result)}});
+}
+
+}  // namespace
+
+std::string format_table(const Rows& rows) {
+  std::vector<std::size_t> widths;
+  for (const auto& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (std::size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const auto& row : rows) {
+    for (std::size_t column = 0; column + 1 < row.size(); ++column) {
+      text += fmt::format("{:<{}}  ", row[column], widths[column]);
+    }
+    text += row.back() + "\n";
+  }
+  return text;
+}
+
+std::string format_response(const ControlResponseBody& body) {
+  return std::visit([](const auto& alternative) { return format_body(alternative); }, body);
+}
+
+Status print_response(const ControlResponse& response, bool prints_json) {
+  TICKWIRE_RETURN_IF_ERROR(response.status);
+  fmt::print("{}", prints_json ? format_json(encode_response_body(response.body), 2) + "\n"
+                               : format_response(response.body));
+  return {};
+}
+
+}  // namespace tickwire

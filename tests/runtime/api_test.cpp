@@ -1,0 +1,192 @@
+// The API's client, server, router and codec together, with a scripted worker.
+#include <future>
+
+#include "runtime/api_client.h"
+#include "runtime/api_router.h"
+#include "runtime/port_reservation.h"
+#include "support/runtime_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::HasSubstr;
+
+class ApiTest : public testing::Test {
+ protected:
+  ApiTest() {
+    check(server->start(std::bind_front(&ApiRouter::handle_request, &router)).is_ok(), "no server");
+  }
+
+  // Expects that the worker sees `request`, and the client `response`.
+  void expect_round_trip(const ControlRequest& request, const ControlResponse& response) {
+    std::promise<ControlResponse> received;
+    client.submit(url, request,
+                  [&](ControlResponse value) { received.set_value(std::move(value)); });
+    const auto [seen_request, responder] = take_requests(1).front();
+    responder(encode_control_response(response));
+    EXPECT_EQ(serialize(seen_request), serialize(request));
+    EXPECT_EQ(serialize(received.get_future().get()), serialize(response));
+  }
+
+  std::vector<std::pair<ControlRequest, HttpResponder>> take_requests(std::size_t count) {
+    std::vector<std::pair<ControlRequest, HttpResponder>> requests;
+    const bool has_all = wait_until([&] {
+      std::ranges::move(pending.take_all(), std::back_inserter(requests));
+      return requests.size() >= count;
+    });
+    check(has_all, "the requests did not reach the worker");
+    return requests;
+  }
+
+  HttpReply send(const std::string& method, const std::string& path, const std::string& body = "",
+                 std::vector<std::string> headers = {"Authorization: Bearer admin"}) {
+    return http.call({method, url + path, body, std::move(headers), kTestTimeout});
+  }
+
+  void expect_refusal(const HttpReply& reply, int status_code, const std::string& message) {
+    EXPECT_EQ(reply.status_code, status_code) << reply.body;
+    EXPECT_THAT(decode_json_reply(reply).get_status().get_message(), HasSubstr(message));
+    EXPECT_TRUE(pending.take_all().empty());
+  }
+
+  ApiCredentials credentials{.admin = {"old", "admin"}, .issuer = {"issuer"}};
+  Mailbox<std::pair<ControlRequest, HttpResponder>> pending;
+  ApiRouter router{credentials,
+                   [this](ControlRequest request, HttpResponder responder) {
+                     pending.push({std::move(request), std::move(responder)});
+                   },
+                   [](const std::string&, int, Duration) {}};
+  std::unique_ptr<HttpServer> server = *HttpServer::bind(
+      {.bind_address = make_loopback_address(0),
+       .shutdown_response = make_error_response({StatusCode::kUnavailable, "stopping"})});
+  std::string url = "http://" + to_string(server->get_address());
+  HttpClient http;
+  ApiClient client{{.credentials = credentials, .timeout = kTestTimeout}};
+};
+
+TEST_F(ApiTest, EveryRequestAndResponseSurvivesTheRoundTrip) {
+  const std::string binary("\x00\xff\xfe", 3);
+  const ReplicaEndpoint replica{
+      ~0ULL, {7, make_loopback_address(1), *parse_address("[::1]:2"), "n", "m", "z"}};
+  const MatchSummary summary{"m:1", MatchPhase::kAborted, "reason", 3, replica, {replica, replica}};
+  const MatchProgress progress{9, 8, 2, 1, 30, TimePoint(123456789012345ns), TimePoint(2s)};
+  const MatchSpec spec{"m:1", "b", ~0ULL, 8, 2, 30, 1, {{"a", true}, {"b", 0.1}, {"c", "é\n"}},
+                       true};
+  const SavedEvent event{{5, 6, {65535}, Bytes(4, std::byte{0xfb})}, Audience::of_group(3)};
+  const WorkerStatus worker{replica.worker, "b", WorkerHealth{true, {1, 2, 3, 4, 0.5, 0.25, 20}}};
+
+  expect_round_trip(CreateMatchRequest{spec}, {.body = MatchStatus{summary, progress}});
+  expect_round_trip(GetMatchRequest{".."}, {.body = MatchStatus{summary}});
+  expect_round_trip(ListMatchesRequest{"123", 7}, {.body = MatchPage{{summary}, true}});
+  expect_round_trip(IssueTokenRequest{"m", "p", binary, true, 1500ms},
+                    {.body = IssuedToken{"t", WallTime(1800000000s)}});
+  expect_round_trip(SendCommandRequest{"m", binary}, {.body = AppliedTick{4}});
+  expect_round_trip(KickPlayerRequest{"m", "p"}, {.body = AppliedTick{5}});
+  expect_round_trip(EndMatchRequest{"m"}, {.body = AppliedTick{6}});
+  expect_round_trip(ReadEventsRequest{"m", 5, 1000},
+                    {.body = EventPage{std::vector(1000, event), true}});
+  expect_round_trip(GetResultRequest{"m"},
+                    {.body = MatchResult{MatchPhase::kEnded, "r", binary, 9}});
+  expect_round_trip(AcknowledgeResultRequest{"m"}, {});
+  expect_round_trip(ListWorkersRequest{"a/b&c", 3}, {.body = WorkerPage{{worker, {}}, "next"}});
+  EXPECT_EQ(get_control_routes().size(), std::variant_size_v<ControlRequest>);
+}
+
+TEST_F(ApiTest, EveryErrorCodeSurvivesTheRoundTrip) {
+  for (int code = 1; code <= static_cast<int>(StatusCode::kInternal); ++code) {
+    expect_round_trip(GetMatchRequest{"m"}, {Status(static_cast<StatusCode>(code), "\"why\"")});
+  }
+}
+
+TEST_F(ApiTest, OverloadIs503WithRetryAfter) {
+  const HttpResponse response = encode_control_response({{StatusCode::kResourceExhausted, "full"}});
+
+  EXPECT_EQ(response.status_code, 503);
+  EXPECT_EQ(response.headers.at("Retry-After"), "1");
+}
+
+TEST_F(ApiTest, EachRoleIsRefusedTheOtherRolesOperations) {
+  expect_refusal(send("GET", "/v1/matches", "", {}), 401, "admin.credentials");
+  expect_refusal(send("GET", "/v1/matches", "", {"Authorization: Bearer admi"}), 401, "Bearer");
+  expect_refusal(send("GET", "/v1/matches", "", {"Authorization: admin"}), 401, "Bearer");
+  expect_refusal(send("POST", "/v1/matches/m/end", "", {"Authorization: Bearer issuer"}), 403,
+                 "admin.credentials");
+  expect_refusal(send("POST", "/v1/matches/m/tokens"), 403, "issuer.credentials");
+}
+
+TEST_F(ApiTest, OldCredentialWorksUntilItIsRetired) {
+  router.add_route("GET", "/test", ApiRole::kAdmin, [] { return HttpResponse(); });
+  EXPECT_EQ(send("GET", "/test", "", {"authorization: bearer old"}).status_code, 200);
+
+  router.set_credentials({.admin = {"admin"}});
+  EXPECT_EQ(send("GET", "/test", "", {"authorization: bearer old"}).status_code, 401);
+}
+
+TEST_F(ApiTest, BadBodyGetsASpecificError) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"", "the field match_id is required"},
+      {"{", "syntax error at byte 2"},
+      {"[]", "the body must be an object, but is an array"},
+      {R"({"matchid":"m"})", "unknown field \"matchid\"; the known fields are"},
+      {R"({"match_id":1})", "match_id must be a string, but is 1"},
+      {R"({"match_id":"m","match_id":"n"})", "the key \"match_id\" repeats"},
+      {R"({"match_id":"m","tick_rate":-1})", "tick_rate must be an integer"},
+      {R"({"match_id":"m","tick_rate":4294967356})", "tick_rate must be an integer"},
+      {R"({"match_id":"m","seed":1e999})", "a number is out of range"},
+      {R"({"match_id":"m","parameters":{"a":null}})",
+       "parameters[\"a\"] must be a boolean, number"},
+      {"{\"match_id\":\"\xff\"}", "syntax error"},
+      {std::string(60000, '['), "nesting is deeper than 16"},
+  };
+  for (const auto& [body, message] : cases) {
+    expect_refusal(send("POST", "/v1/matches", body), 400, message);
+  }
+  expect_refusal(send("POST", "/v1/matches/m/commands", R"({"command_base64":"a"})"), 400,
+                 "command_base64 must be standard base64");
+  expect_refusal(send("POST", "/v1/matches/m/commands", R"({"command":"","command_base64":""})"),
+                 400, "exclude each other");
+}
+
+TEST_F(ApiTest, BadPathOrQueryGetsASpecificError) {
+  expect_refusal(send("GET", "/v2/matches"), 404, "no operation has the path \"/v2/matches\"");
+  expect_refusal(send("PUT", "/v1/matches"), 405, "takes the methods POST, GET");
+  expect_refusal(send("POST", "/v1/matches/m%00x/end"), 400, "match_id");
+  expect_refusal(send("POST", "/v1/matches/m/end?force=1"), 400, "query parameter \"force\"");
+  expect_refusal(send("GET", "/v1/matches?limit=ten"), 400, "limit must be an integer");
+  expect_refusal(send("GET", "/v1/matches?limit=1&limit=2"), 400, "\"limit\" repeats");
+  expect_refusal(send("GET", "/v1/matches?limt=1"), 400, "unknown field \"limt\"");
+}
+
+TEST_F(ApiTest, BodyOverTheLimitIsRefusedWithOrWithoutALength) {
+  const std::string body(kMaxRequestBodyBytes + 1, ' ');
+
+  expect_refusal(send("POST", "/v1/matches", body), 413, "exceeds 65536 bytes");
+  expect_refusal(send("POST", "/v1/matches", body,
+                      {"Authorization: Bearer admin", "Transfer-Encoding: chunked"}),
+                 413, "exceeds 65536 bytes");
+  expect_refusal(send("POST", "/v1/matches", body.substr(1)), 400, "syntax error");
+}
+
+TEST_F(ApiTest, PendingRequestsHoldUpNoOtherAndAreAnsweredAtShutdown) {
+  Mailbox<Status> statuses;
+  for (int index = 0; index < 16; ++index) {
+    client.submit(url, GetMatchRequest{"m"},
+                  [&](const ControlResponse& response) { statuses.push(response.status); });
+  }
+  const auto requests = take_requests(16);
+  EXPECT_EQ(send("GET", "/").status_code, 404);
+
+  server.reset();
+  requests.front().second({});
+  std::vector<Status> all;
+  ASSERT_TRUE(wait_until([&] {
+    std::ranges::move(statuses.take_all(), std::back_inserter(all));
+    return all.size() == 16;
+  }));
+  EXPECT_THAT(all, testing::Each(testing::Property(&Status::get_code, StatusCode::kUnavailable)));
+  EXPECT_THAT(client.call(url, GetMatchRequest{"m"}).status,
+              is_error(StatusCode::kUnavailable, url));
+}
+
+}  // namespace
+}  // namespace tickwire::test

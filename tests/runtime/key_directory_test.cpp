@@ -1,0 +1,50 @@
+#include "runtime/key_directory.h"
+
+#include "support/runtime_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using KeyDirectoryTest = DirectoryTest;
+
+TEST_F(KeyDirectoryTest, GeneratesPrivateFilesAndNeverOverwritesThem) {
+  ASSERT_TRUE(generate_key_directory(get_path("keys")).is_ok());
+  const std::string keys = load_keyring(get_path("keys"))->format();
+
+  EXPECT_THAT(generate_key_directory(get_path("keys")),
+              is_error(StatusCode::kAlreadyExists, "cluster.keys"));
+  EXPECT_TRUE(generate_key_directory_if_missing(get_path("keys")).is_ok());
+  EXPECT_EQ(load_keyring(get_path("keys"))->format(), keys);
+  for (const auto& entry : std::filesystem::directory_iterator(get_path("keys"))) {
+    EXPECT_EQ(entry.status().permissions(), std::filesystem::perms(0600)) << entry;
+  }
+}
+
+TEST_F(KeyDirectoryTest, ReadsCredentialsWithByteOrderMarkCrlfAndComments) {
+  const std::string first(32, 'a');
+  const std::string second(40, 'b');
+  write_file("issuer.credentials", "\xef\xbb\xbf" + first + "\r\n\r\n# new\r\n  " + second + " ");
+  const ApiCredentials credentials = *load_api_credentials(get_path());
+
+  EXPECT_THAT(credentials.issuer, testing::ElementsAre(first, second));
+  EXPECT_TRUE(credentials.accepts_credential(ApiRole::kIssuer, first));
+  EXPECT_FALSE(credentials.accepts_credential(ApiRole::kIssuer, first + "a"));
+  EXPECT_FALSE(credentials.accepts_credential(ApiRole::kAdmin, first));
+  EXPECT_FALSE(credentials.accepts_credential(ApiRole::kAdmin, ""));
+}
+
+TEST_F(KeyDirectoryTest, RefusesMissingShortAndSharedCredentials) {
+  const auto load = [&] { return load_api_credentials(get_path()).get_status(); };
+  EXPECT_THAT(load(), is_error(StatusCode::kInvalidArgument, "has no credential"));
+
+  write_file("admin.credentials", "\nhunter2\n");
+  EXPECT_THAT(load(), is_error(StatusCode::kInvalidArgument, "admin.credentials:2: "));
+  EXPECT_THAT(load().get_message(), testing::Not(testing::HasSubstr("hunter2")));
+
+  write_file("admin.credentials", std::string(32, 'a'));
+  write_file("issuer.credentials", std::string(32, 'a'));
+  EXPECT_THAT(load(), is_error(StatusCode::kInvalidArgument, "share a credential"));
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,113 @@
+#include "runtime/node_config.h"
+
+#include "support/runtime_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using Flags = std::map<std::string, std::string>;
+
+class NodeConfigTest : public DirectoryTest {
+ protected:
+  Result<NodeConfig> load_text(std::string_view text, const Flags& flags = {}) {
+    return load_node_config(write_file("node.toml", text), flags);
+  }
+
+  void expect_error(std::string_view text, const std::string& message, const Flags& flags = {}) {
+    EXPECT_THAT(load_text(text, flags).get_status(),
+                is_error(StatusCode::kInvalidArgument, message));
+  }
+};
+
+TEST_F(NodeConfigTest, DefaultsListenOnlyOnLoopback) {
+  const NodeConfig config = *load_node_config({}, {{"standalone", "true"}});
+
+  EXPECT_TRUE(config.client.bind_address.is_loopback());
+  EXPECT_TRUE(config.peer.bind_address.is_loopback());
+  EXPECT_TRUE(config.api_address.is_loopback());
+  EXPECT_FALSE(config.enables_fault_injection);
+  EXPECT_EQ(config.failure_timeout, 100ms);
+}
+
+TEST_F(NodeConfigTest, FlagsOverrideTheFileAndPathsStartAtTheFile) {
+  const NodeConfig config = *load_text(
+      "name = 'a'\nthreads = 2\nkey_directory = 'keys'\n"
+      "[client]\nbind = '0.0.0.0:7000'\nadvertise = '192.0.2.1:17000'\n"
+      "[etcd]\nendpoints = ['http://127.0.0.1:1/', 'http://127.0.0.1:2']\n"
+      "[journal]\nquota_mib = 1024.0\n",
+      {{"threads", "8"}});
+
+  EXPECT_EQ(config.name, "a");
+  EXPECT_EQ(config.thread_count, 8);
+  EXPECT_EQ(config.key_directory, get_path("keys"));
+  EXPECT_EQ(config.client.advertised_address, *parse_address("192.0.2.1:17000"));
+  EXPECT_THAT(config.etcd.endpoints,
+              testing::ElementsAre("http://127.0.0.1:1", "http://127.0.0.1:2"));
+  EXPECT_EQ(config.journal.quota_bytes, 1 << 30);
+}
+
+TEST_F(NodeConfigTest, ReadsAFileWithByteOrderMarkAndCrlf) {
+  EXPECT_EQ(load_text("\xef\xbb\xbf# comment\r\n\r\nstandalone = true\r\nzone = 'z'\r\n")->zone,
+            "z");
+}
+
+TEST_F(NodeConfigTest, ErrorsNameFileLineAndKey) {
+  expect_error("\n[client]\nbnid = 'x'", "node.toml:3: unknown key \"client.bnid\"");
+  expect_error("\nthreads = 0",
+               "node.toml:2: threads must be an integer from 1 to 256, but is \"0\"");
+  expect_error("threads = -1", "node.toml:1: threads must be an integer from 1");
+  expect_error("threads = 1.5", "node.toml:1: threads must be an integer from 1");
+  expect_error("threads = '4'", "node.toml:1: threads must be an integer");
+  expect_error("standalone = 1", "node.toml:1: standalone must be true or false");
+  expect_error("name = 'a b'", "node.toml:1: name must be 1 to 64 characters");
+  expect_error("api.bind = 'localhost:1'", "node.toml:1: api.bind must be IPV4:PORT");
+  expect_error("etcd.endpoints = 'http://a'", "node.toml:1: etcd.endpoints must be an array");
+  expect_error("etcd.endpoints = ['a:1']", "node.toml:1: etcd.endpoints must be a list of URLs");
+  expect_error("\n\nname = ", "node.toml:3: ");
+  expect_error("", "--failure-timeout-ms must be an integer", {{"failure_timeout_ms", "1s"}});
+  EXPECT_THAT(load_node_config(get_path("missing.toml"), {}).get_status(),
+              is_error(StatusCode::kInvalidArgument, "missing.toml"));
+}
+
+TEST_F(NodeConfigTest, RefusesToServeOtherHostsWithoutKeys) {
+  for (const char* key : {"client.bind", "peer.bind", "api.bind"}) {
+    expect_error("standalone = true", "key_directory is required to serve a non-loopback address",
+                 {{key, "192.0.2.1:7000"}});
+  }
+  expect_error("etcd.endpoints = ['http://127.0.0.1:1']", "key_directory is required");
+}
+
+TEST_F(NodeConfigTest, PlaintextApiOnAnotherAddressNeedsConsent) {
+  const std::string text = "standalone = true\nkey_directory = 'k'\napi.bind = '192.0.2.1:7400'";
+
+  expect_error(text, "requires api.certificate_file");
+  EXPECT_TRUE(load_text(text, {{"api.allow_plaintext", "true"}}).is_ok());
+}
+
+TEST_F(NodeConfigTest, RefusesSettingsThatContradictEachOther) {
+  const std::string text = "standalone = true\nkey_directory = 'k'";
+  expect_error("", "exactly one of etcd.endpoints and standalone");
+  expect_error(text, "exactly one of", {{"etcd.endpoints", "http://127.0.0.1:1"}});
+  expect_error(text, "client.advertise must be an address that", {{"client.bind", "[::]:7000"}});
+  expect_error(text, "need 2 ports", {{"peer.bind", "127.0.0.1:65535"}, {"threads", "2"}});
+  expect_error(text, "require each other", {{"api.key_file", "key.pem"}});
+  expect_error("etcd.endpoints = ['http://127.0.0.1:1']\netcd.ca_file = 'node.toml'",
+               "TLS files require https://");
+}
+
+TEST_F(NodeConfigTest, ExampleFileIsValidExceptForItsMissingCertificates) {
+  EXPECT_THAT(load_node_config(TICKWIRE_SOURCE_DIRECTORY "/deploy/node.toml", {}).get_status(),
+              is_error(StatusCode::kInvalidArgument, "etcd: cannot read"));
+}
+
+TEST_F(NodeConfigTest, ManualListsEverySettingWithItsDefault) {
+  const std::string manual = *read_file(TICKWIRE_SOURCE_DIRECTORY "/docs/deployment.md");
+  for (const NodeSetting& setting : get_node_settings()) {
+    const std::string default_cell =
+        setting.default_text.empty() ? "" : "`" + setting.default_text + "`";
+    EXPECT_THAT(manual, testing::HasSubstr("| `" + setting.key + "` | " + default_cell));
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test
