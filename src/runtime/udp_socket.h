@@ -36,7 +36,8 @@ class UdpSocket {
  public:
   // Port 0 picks a free port. "[::]" serves IPv4 too. Requests `buffer_bytes` for each direction;
   // the kernel caps it at net.core.rmem_max and wmem_max.
-  static Result<UdpSocket> open(const Address& bind_address, int buffer_bytes = kServerSocketBufferBytes);
+  static Result<UdpSocket> open(const Address& bind_address,
+                                int buffer_bytes = kServerSocketBufferBytes);
 
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const Address& get_local_address() const { return local_address_; }
