@@ -1,0 +1,83 @@
+#include "scenario/simulation/sweep.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "arena/bot.h"
+#include "arena/game.h"
+#include "scenario/report.h"
+#include "scenario/scenario_keys.h"
+#include "scenario/simulation/random_scenario.h"
+#include "scenario/simulation/simulation.h"
+
+namespace tickwire {
+namespace {
+
+Application make_arena() { return {arena::make_game_definition(), arena::create_bot}; }
+
+Bytes simulate_to_bytes(const Scenario& scenario) {
+  return serialize(simulate_scenario(scenario, make_arena()).record);
+}
+
+Scenario reparse_scenario(const Scenario& scenario) {
+  return *parse_scenario(format_scenario(scenario), "sweep.toml", make_arena().game.parameters);
+}
+
+TEST(SimulationTest, PrintedScenarioReproducesTheWholeRecord) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    const Scenario scenario = generate_scenario(seed, make_arena().game.parameters);
+    EXPECT_TRUE(simulate_to_bytes(scenario) == simulate_to_bytes(reparse_scenario(scenario))) << seed;
+  }
+}
+
+TEST(SimulationTest, AnotherSeedGivesAnotherRecord) {
+  Scenario scenario = generate_scenario(1, make_arena().game.parameters);
+  const Bytes first = simulate_to_bytes(scenario);
+  ++scenario.seed;
+  EXPECT_FALSE(simulate_to_bytes(scenario) == first);
+}
+
+TEST(SweepTest, GeneratedScenariosAreValidAndCoverEveryFault) {
+  std::set<FaultAction> actions;
+  std::set<FaultTarget> targets;
+  std::set<FaultTrigger> triggers;
+  std::set<int> standby_counts;
+  for (std::uint64_t seed = 1; seed <= 300; ++seed) {
+    const Scenario scenario = reparse_scenario(generate_scenario(seed, make_arena().game.parameters));
+    standby_counts.insert(scenario.cluster.standby_count);
+    for (const Fault& fault : scenario.faults) {
+      actions.insert(fault.action);
+      targets.insert(fault.targets.begin(), fault.targets.end());
+      triggers.insert(fault.on);
+    }
+  }
+  EXPECT_EQ(actions.size(), kFaultActionNames.size());
+  EXPECT_EQ(targets.size(), kFaultTargetNames.size());
+  EXPECT_EQ(triggers.size(), kFaultTriggerNames.size());
+  EXPECT_THAT(standby_counts, testing::ElementsAre(1, 2));
+}
+
+// Each replica starts from other parameters, so the standbys diverge.
+TEST(SweepTest, NondeterministicGameFailsWithAScenarioThatReproducesIt) {
+  Application application = make_arena();
+  int replica_count = 0;
+  application.game.create_match = [&, game = application.game](MatchInfo info) {
+    info.tick_rate += replica_count++;
+    return game.create_match(info);
+  };
+  std::vector<SweepFailure> failures;
+  const SweepSummary summary = run_sweep(
+      application, {.seed_count = 50,
+                    .max_failure_count = 1,
+                    .handle_failure = [&](const SweepFailure& failure) { failures.push_back(failure); }});
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_THAT(summary.failed_seeds, testing::ElementsAre(failures[0].scenario.seed));
+  EXPECT_LT(summary.seed_count, 50U);
+  EXPECT_TRUE(failures[0].scenario.faults.empty());
+  EXPECT_FALSE(simulate_scenario(reparse_scenario(failures[0].scenario), application)
+                   .check_result.failures.empty());
+}
+
+}  // namespace
+}  // namespace tickwire
