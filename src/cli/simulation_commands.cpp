@@ -30,29 +30,39 @@ struct SweepArguments {
   bool prints_json = false;
 };
 
-Status validate_sim_output(const SimArguments& arguments) {
-  TICKWIRE_RETURN_IF_ERROR(validate_output(arguments.output));
-  return arguments.history_directory.empty() ? Status()
-                                             : prepare_run_directory(arguments.history_directory);
+Status write_disks(const std::filesystem::path& directory, std::span<const JournalSource> disks) {
+  Bytes content;
+  for (const JournalSource& disk : disks) {
+    const std::vector<FileInfo> files = *disk.files->list_files();
+    for (const FileInfo& file : files) {
+      const std::filesystem::path path = directory / disk.files->get_path(file.name);
+      TICKWIRE_RETURN_IF_ERROR(disk.files->read_file(file.name, 0, file.size, content));
+      TICKWIRE_RETURN_IF_ERROR(create_directory_tree(path.parent_path()));
+      TICKWIRE_RETURN_IF_ERROR(write_private_file(path, as_text(content)));
+    }
+  }
+  return {};
 }
 
-int run_sim_command(const SimArguments& arguments, const Application& application) {
+// Returns the exit status.
+Result<int> run_sim_command(const SimArguments& arguments, const Application& application) {
   const Result<Scenario> scenario = load_scenario(arguments.input, application);
-  if (const Status status =
-          scenario.is_ok() ? validate_sim_output(arguments) : scenario.get_status();
-      !status.is_ok()) {
-    return report_status(status);
+  TICKWIRE_RETURN_IF_ERROR(scenario);
+  TICKWIRE_RETURN_IF_ERROR(validate_output(arguments.output));
+  const std::filesystem::path& directory = arguments.history_directory;
+  SimulationOptions options{.checker_thread_count = get_allowed_cores().size(),
+                            .trace = arguments.prints_trace ? &std::cerr : nullptr};
+  Status disk_status;
+  if (!directory.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(prepare_run_directory(directory));
+    options.handle_disks = [&](std::span<const JournalSource> disks) {
+      disk_status = write_disks(directory / "cluster", disks);
+    };
   }
-  const SimulationResult result =
-      simulate_scenario(*scenario, application,
-                        {.checker_thread_count = get_allowed_cores().size(),
-                         .trace = arguments.prints_trace ? &std::cerr : nullptr});
-  if (!arguments.history_directory.empty()) {
-    if (const Status status =
-            write_run_directory(arguments.history_directory, *scenario, result.record);
-        !status.is_ok()) {
-      return report_status(status);
-    }
+  const SimulationResult result = simulate_scenario(*scenario, application, options);
+  if (!directory.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(disk_status);
+    TICKWIRE_RETURN_IF_ERROR(write_run_directory(directory, *scenario, result.record));
   }
   return publish_report(arguments.output, *scenario, RunMode::kSimulated, result.record,
                         result.check_result);
@@ -128,12 +138,13 @@ void add_sim_command(CommandLine& command_line) {
       get_scenario_group(command_line), "sim",
       "Play a scenario in one process on virtual time; the same seed gives the same history",
       [arguments, &command_line] {
-        return run_sim_command(*arguments, command_line.get_application());
+        const Result<int> result = run_sim_command(*arguments, command_line.get_application());
+        return result.is_ok() ? *result : report_status(result.get_status());
       });
   add_input_options(command, arguments->input);
   add_output_options(command, arguments->output);
   command.add_option("--history", arguments->history_directory,
-                     "Keep the recorded history and the journals in this directory");
+                     "Keep the recorded history there, and the journals in DIR/cluster");
   command.add_flag("--trace", arguments->prints_trace,
                    "Print each fault and each event of a node to standard error");
 }

@@ -11,7 +11,7 @@ class SimulatedJournalTest : public testing::Test {
  protected:
   void append(bool is_urgent) {
     Bytes record;
-    encode_record(SavedTickRecord{}, record);
+    encode_record({.replica_id = 1, .body = SavedTickRecord{}}, record);
     journal.append_record(1, record, is_urgent, queue.get_time());
   }
   void run_for(Duration duration) {

@@ -38,7 +38,7 @@ SimulatedNode::SimulatedNode(SimulationEnvironment& environment, int node_index,
           .machine =
               fmt::format("machine-{}", environment.options.cluster.get_machine_index(node_index)),
           .zone = fmt::format("zone-{}", environment.options.cluster.get_zone_index(node_index))},
-      disk_(std::make_unique<MemoryFileSystem>(endpoint_.node)),
+      disk_(std::make_unique<MemoryFileSystem>(endpoint_.node + "/journal")),
       process_{.node_index = node_index,
                .clock = clock,
                .request_exit = [this] { exit_timer_.schedule(environment_.queue.get_time()); }},
@@ -209,7 +209,8 @@ void SimulatedNode::end_process() {
 }
 
 void SimulatedNode::replace_disk() {
-  lost_disks_.push_back(std::exchange(disk_, std::make_unique<MemoryFileSystem>(endpoint_.node)));
+  lost_disks_.push_back(std::move(disk_));
+  disk_ = std::make_unique<MemoryFileSystem>(fmt::format("{}.disk-{}/journal", endpoint_.node, lost_disks_.size()));
   disk_->set_time(environment_.queue.get_time());
 }
 

@@ -49,7 +49,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     director_timer_.schedule(start_time_);
   }
 
-  SimulationResult run(std::size_t checker_thread_count) {
+  SimulationResult run(const SimulationOptions& options) {
     check(cluster_.run_until([this] { return director_.is_finished(); },
                              measured_interval_.end - start_time_ + kDrainTimeout),
           "the director has not finished the scenario");
@@ -60,10 +60,13 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       server_figures_.empty_baseline_count += cluster_.get_node(index).get_empty_baseline_count();
     }
     result.record.servers = std::move(server_figures_);
+    if (options.handle_disks) {
+      options.handle_disks(sources);
+    }
     const bool allows_data_loss = count_machines_with_lost_disks(sources) > 1;
     const Checker checker(
         application_.game, std::move(sources),
-        {.allows_data_loss = allows_data_loss, .thread_count = checker_thread_count});
+        {.allows_data_loss = allows_data_loss, .thread_count = options.checker_thread_count});
     result.check_result = check_run(scenario_, checker, result.record);
     return result;
   }
@@ -236,7 +239,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
 
 SimulationResult simulate_scenario(const Scenario& scenario, const Application& application,
                                    const SimulationOptions& options) {
-  return ScenarioSimulation(scenario, application, options.trace).run(options.checker_thread_count);
+  return ScenarioSimulation(scenario, application, options.trace).run(options);
 }
 
 }  // namespace tickwire

@@ -14,6 +14,8 @@ struct SimulationOptions {
   std::size_t checker_thread_count = 1;
   // If set, receives a line for each fault and each event of a node.
   std::ostream* trace = nullptr;
+  // If set, is called at the end with every disk, before they are destroyed.
+  std::function<void(std::span<const JournalSource> disks)> handle_disks{};
 };
 
 struct SimulationResult {
