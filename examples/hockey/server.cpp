@@ -106,17 +106,16 @@ class HockeyBot final : public Bot {
 
 int main(int argc, char** argv) {
   using namespace hockey;
-  const GameDefinition game{
-      .name = "hockey",
-      .build = "hockey-1",
-      .schema = kSchema.schema,
-      .parameters = {{.name = "winning_goal_count",
-                      .default_value = 50.0,
-                      .min = 1,
-                      .is_integer = true}},
-      .create_match = [](const MatchInfo& info) {
-        return MatchSetup{.game = std::make_unique<HockeyGame>(info)};
-      }};
+  const GameDefinition game{.name = "hockey",
+                            .build = "hockey-1",
+                            .schema = kSchema.schema,
+                            .parameters = {{.name = "winning_goal_count",
+                                            .default_value = 50.0,
+                                            .min = 1,
+                                            .is_integer = true}},
+                            .create_match = [](const MatchInfo& info) {
+                              return MatchSetup{.game = std::make_unique<HockeyGame>(info)};
+                            }};
   const auto create_bot = [](const MatchParameters& /*parameters*/, std::uint64_t /*seed*/) {
     return std::make_unique<HockeyBot>();
   };

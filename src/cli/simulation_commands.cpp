@@ -38,7 +38,7 @@ Status write_disks(const std::filesystem::path& directory, std::span<const Journ
       const std::filesystem::path path = directory / disk.files->get_path(file.name);
       TICKWIRE_RETURN_IF_ERROR(disk.files->read_file(file.name, 0, file.size, content));
       TICKWIRE_RETURN_IF_ERROR(create_directory_tree(path.parent_path()));
-      TICKWIRE_RETURN_IF_ERROR(write_private_file(path, as_text(content)));
+      TICKWIRE_RETURN_IF_ERROR(write_private_file(path, to_string_view(content)));
     }
   }
   return {};

@@ -11,7 +11,8 @@ namespace {
 class SimulatedClusterTest : public testing::Test {
  protected:
   MatchStatus create_match() {
-    const ControlResponse response = cluster.call_node(0, CreateMatchRequest{test::make_test_spec()});
+    const ControlResponse response =
+        cluster.call_node(0, CreateMatchRequest{test::make_test_spec()});
     EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
     return std::get<MatchStatus>(response.body);
   }

@@ -23,8 +23,9 @@ class SimulatedJournalTest : public testing::Test {
   NodeConditions conditions;
   std::array<JournalProgress, 2> progress;
   SimulatedJournal journal{
-      queue, disk, conditions, 2, 1,
-      [this](std::size_t index, const JournalProgress& value) { progress.at(index) = value; }};
+      queue, disk, conditions, 2, 1, [this](std::size_t index, const JournalProgress& value) {
+        progress.at(index) = value;
+      }};
 };
 
 TEST_F(SimulatedJournalTest, OnlyAnUrgentRecordStartsACommitAtOnce) {

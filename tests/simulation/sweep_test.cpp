@@ -27,7 +27,8 @@ Scenario reparse_scenario(const Scenario& scenario) {
 TEST(SimulationTest, PrintedScenarioReproducesTheWholeRecord) {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     const Scenario scenario = generate_scenario(seed, make_arena().game.parameters);
-    EXPECT_TRUE(simulate_to_bytes(scenario) == simulate_to_bytes(reparse_scenario(scenario))) << seed;
+    EXPECT_TRUE(simulate_to_bytes(scenario) == simulate_to_bytes(reparse_scenario(scenario)))
+        << seed;
   }
 }
 
@@ -44,7 +45,8 @@ TEST(SweepTest, GeneratedScenariosAreValidAndCoverEveryFault) {
   std::set<FaultTrigger> triggers;
   std::set<int> standby_counts;
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
-    const Scenario scenario = reparse_scenario(generate_scenario(seed, make_arena().game.parameters));
+    const Scenario scenario =
+        reparse_scenario(generate_scenario(seed, make_arena().game.parameters));
     standby_counts.insert(scenario.cluster.standby_count);
     for (const Fault& fault : scenario.faults) {
       actions.insert(fault.action);
@@ -68,9 +70,10 @@ TEST(SweepTest, NondeterministicGameFailsWithAScenarioThatReproducesIt) {
   };
   std::vector<SweepFailure> failures;
   const SweepSummary summary = run_sweep(
-      application, {.seed_count = 50,
-                    .max_failure_count = 1,
-                    .handle_failure = [&](const SweepFailure& failure) { failures.push_back(failure); }});
+      application,
+      {.seed_count = 50,
+       .max_failure_count = 1,
+       .handle_failure = [&](const SweepFailure& failure) { failures.push_back(failure); }});
   ASSERT_EQ(failures.size(), 1U);
   EXPECT_THAT(summary.failed_seeds, testing::ElementsAre(failures[0].scenario.seed));
   EXPECT_LT(summary.seed_count, 50U);

@@ -210,7 +210,8 @@ void SimulatedNode::end_process() {
 
 void SimulatedNode::replace_disk() {
   lost_disks_.push_back(std::move(disk_));
-  disk_ = std::make_unique<MemoryFileSystem>(fmt::format("{}.disk-{}/journal", endpoint_.node, lost_disks_.size()));
+  disk_ = std::make_unique<MemoryFileSystem>(
+      fmt::format("{}.disk-{}/journal", endpoint_.node, lost_disks_.size()));
   disk_->set_time(environment_.queue.get_time());
 }
 
