@@ -1,0 +1,166 @@
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class BackendRequestsTest : public ClusterTest {
+ protected:
+  BackendRequestsTest() { start_cluster({.cluster = {.node_count = 5}}); }
+
+  // The match emits an event only for an "emit" command.
+  MatchSummary create_quiet_match() {
+    MatchSpec spec = make_test_spec("quiet");
+    spec.parameters["event_interval_ticks"] = 0.0;
+    return call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  }
+};
+
+TEST_F(BackendRequestsTest, RepeatedCreateReturnsTheSameMatch) {
+  MatchSpec spec = make_test_spec("m");
+  spec.seed = 0;
+  const auto first = call<MatchStatus>(CreateMatchRequest{spec}, 1);
+  const auto second = call<MatchStatus>(CreateMatchRequest{spec}, 2);
+  EXPECT_EQ(second.summary.primary, first.summary.primary);
+  EXPECT_TRUE(second.progress.has_value());
+  spec.player_capacity = 4;
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}),
+              IsError(StatusCode::kAlreadyExists, "other settings"));
+}
+
+TEST_F(BackendRequestsTest, SimultaneousCreatesOfOneIdMakeOneMatch) {
+  const auto responses = call_concurrently(
+      std::vector<ControlRequest>(5, CreateMatchRequest{make_test_spec("contested")}));
+  cluster->run_for(5s);
+  const MatchSummary match = call<MatchStatus>(GetMatchRequest{"contested"}).summary;
+  for (const ControlResponse& response : responses) {
+    ASSERT_TRUE(response.status.is_ok()) << response.status.get_message();
+    EXPECT_EQ(std::get<MatchStatus>(response.body).summary.primary, match.primary);
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kMatchStarted), 1);
+  std::size_t replica_count = 0;
+  for (const WorkerStatus& worker : call<WorkerPage>(ListWorkersRequest{}).workers) {
+    replica_count += worker.health->stats.primary_count + worker.health->stats.standby_count;
+  }
+  EXPECT_EQ(replica_count, 3U);
+}
+
+TEST_F(BackendRequestsTest, InvalidRequestsNameTheirCause) {
+  constexpr StatusCode kInvalid = StatusCode::kInvalidArgument;
+  create_match("m");
+  MatchSpec spec = make_test_spec("other");
+  spec.parameters["bal_count"] = 1.0;
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}), IsError(kInvalid, "bal_count"));
+  spec = make_test_spec("other");
+  spec.standby_count = 0;
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}), IsError(kInvalid, "standby_count (0)"));
+  EXPECT_THAT(get_error(GetMatchRequest{"a/b"}), IsError(kInvalid, "match_id"));
+  EXPECT_THAT(get_error(GetMatchRequest{"absent"}), IsError(StatusCode::kNotFound, "absent"));
+  EXPECT_THAT(get_error(IssueTokenRequest{"m", "p", std::string(257, 'x')}),
+              IsError(kInvalid, "player_data"));
+  EXPECT_THAT(get_error(SendCommandRequest{"m", std::string(4097, 'x')}), IsError(kInvalid, "4097"));
+  EXPECT_THAT(get_error(KickPlayerRequest{"m", "nobody"}), IsError(StatusCode::kNotFound, "nobody"));
+  EXPECT_THAT(get_error(ReadEventsRequest{"m", 0}), IsError(kInvalid, "first_sequence"));
+  EXPECT_THAT(get_error(GetResultRequest{"m"}), IsError(StatusCode::kFailedPrecondition, "running"));
+}
+
+TEST_F(BackendRequestsTest, CommandsApplyOnceOnALossyClusterNetwork) {
+  start_cluster({.cluster = {.node_count = 5, .link_loss_percent = 10}});
+  create_quiet_match();
+  for (const ControlResponse& response :
+       call_concurrently(std::vector<ControlRequest>(60, SendCommandRequest{"quiet", "emit"}))) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+  cluster->run_for(1s);
+  EXPECT_EQ(call<EventPage>(ReadEventsRequest{"quiet"}).events.size(), 60U);
+}
+
+TEST_F(BackendRequestsTest, EventCursorContinuesAcrossAFailover) {
+  const MatchSummary match = create_match("m");
+  const int node_index = find_uninvolved_node(match);
+  TestPlayer& spectator = join_match({.match_id = "m", .player_id = "s", .is_spectator = true});
+  cluster->run_for(1s);
+  std::vector<SavedEvent> saved = call<EventPage>(ReadEventsRequest{"m", 1, 5}, node_index).events;
+  ASSERT_EQ(saved.size(), 5U);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(1s);
+  std::ranges::copy(call<EventPage>(ReadEventsRequest{"m", 6}, node_index).events,
+                    std::back_inserter(saved));
+
+  ASSERT_GT(spectator.get_events().size(), 5U);
+  for (const Event& event : std::span(spectator.get_events()).first(6)) {
+    EXPECT_EQ(saved.at(event.sequence - 1).event, event);
+  }
+}
+
+TEST_F(BackendRequestsTest, TokenRequestWaitsForTheNextPrimary) {
+  const MatchSummary match = create_match("m");
+  const int node_index = find_uninvolved_node(match);
+  cluster->find_node(match.primary.worker.node).kill();
+  EXPECT_TRUE(join_match({"m", "late"}, node_index).get_client().has_view());
+}
+
+TEST_F(BackendRequestsTest, PlayersJoinThroughAStoreOutage) {
+  create_match("m");
+  cluster->get_store().set_member_state(0, StoreMemberState::kKilled);
+  EXPECT_TRUE(join_match({"m", "player"}).get_client().has_view());
+  EXPECT_GT(call<AppliedTick>(SendCommandRequest{"m", "emit"}).tick, 0U);
+  EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("new")}),
+              IsError(StatusCode::kUnavailable, "store"));
+}
+
+TEST_F(BackendRequestsTest, KickAndEndDisconnectWithTheirReasons) {
+  create_match("m");
+  const Client& kicked = join_match({"m", "kicked"}).get_client();
+  const Client& other = join_match({"m", "other"}).get_client();
+  call<AppliedTick>(KickPlayerRequest{"m", "kicked"}, 3);
+  cluster->run_for(500ms);
+  EXPECT_EQ(kicked.get_disconnect_reason(), DisconnectReason::kKicked);
+  EXPECT_EQ(other.get_state(), ConnectionState::kConnected);
+
+  const Tick last_tick = call<AppliedTick>(EndMatchRequest{"m"}, 4).tick;
+  cluster->run_for(1s);
+  EXPECT_EQ(other.get_disconnect_reason(), DisconnectReason::kMatchEnded);
+  EXPECT_EQ(other.get_view().get_tick(), last_tick);
+  EXPECT_EQ(call<AppliedTick>(EndMatchRequest{"m"}, 2).tick, last_tick);
+  EXPECT_THAT(get_error(IssueTokenRequest{"m", "late"}),
+              IsError(StatusCode::kFailedPrecondition, "ended"));
+}
+
+TEST_F(BackendRequestsTest, ExceptionEndsOnlyItsMatch) {
+  create_match("healthy");
+  create_match("broken");
+  const Client& client = join_match({"broken", "player"}).get_client();
+  EXPECT_FALSE(get_error(SendCommandRequest{"broken", "throw"}).is_ok());
+  cluster->run_for(1s);
+  EXPECT_EQ(client.get_disconnect_reason(), DisconnectReason::kMatchAborted);
+  EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"broken"}).summary.phase, MatchPhase::kAborted);
+  EXPECT_TRUE(call<MatchStatus>(GetMatchRequest{"healthy"}).progress.has_value());
+}
+
+TEST_F(BackendRequestsTest, ListingsPageThroughEveryEntryOnce) {
+  for (const char* match_id : {"c", "a", "e", "b", "d"}) {
+    create_match(match_id);
+  }
+  std::string match_ids;
+  for (MatchPage page{.has_more = true}; page.has_more;) {
+    page = call<MatchPage>(
+        ListMatchesRequest{page.matches.empty() ? "" : page.matches.back().match_id, 2});
+    for (const MatchSummary& match : page.matches) {
+      match_ids += match.match_id;
+    }
+  }
+  EXPECT_EQ(match_ids, "abcde");
+
+  cluster->get_node(4).kill();
+  const auto first = call<WorkerPage>(ListWorkersRequest{.limit = 3});
+  auto second = call<WorkerPage>(ListWorkersRequest{first.next_cursor, 3});
+  EXPECT_EQ(second.next_cursor, "");
+  std::ranges::copy(first.workers, std::back_inserter(second.workers));
+  ASSERT_EQ(second.workers.size(), 5U);
+  for (const WorkerStatus& worker : second.workers) {
+    EXPECT_EQ(worker.health.has_value(), worker.endpoint.node != SimulatedNode::make_name(4));
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,129 @@
+// A simulated cluster of the test game, driven through backend requests and the public client.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <list>
+
+#include "scenario/simulation/simulated_cluster.h"
+#include "support/test_game.h"
+#include "tickwire/client.h"
+
+namespace tickwire::test {
+
+// A client that sends neutral inputs and keeps its events.
+class TestPlayer {
+ public:
+  TestPlayer(SimulatedCluster& cluster, const std::string& token)
+      : cluster_(cluster),
+        socket_(cluster.open_socket()),
+        client_(*Client::connect({.schema = get_test_schema().schema,
+                                  .entropy_seed = std::hash<std::string>()(token)},
+                                 token, cluster.get_time())),
+        timer_(cluster.get_queue(), [this] { run_frame(); }) {
+    run_frame();
+  }
+
+  Client& get_client() { return client_; }
+  [[nodiscard]] const std::vector<Event>& get_events() const { return events_; }
+
+ private:
+  void run_frame() {
+    const TimePoint now = cluster_.get_time();
+    socket_->receive_datagrams([&](const Address& source, ByteSpan datagram, TimePoint) {
+      client_.handle_datagram(source, datagram, now);
+    });
+    while (client_.is_input_due(now)) {
+      EXPECT_TRUE(client_.submit_input({}, now).is_ok());
+    }
+    while (const auto datagram = client_.poll_datagram(now)) {
+      socket_->send_datagram(datagram->destination, datagram->payload);
+    }
+    while (std::optional<Event> event = client_.poll_event()) {
+      events_.push_back(*std::move(event));
+    }
+    timer_.schedule(now + 8ms);
+  }
+
+  SimulatedCluster& cluster_;
+  std::unique_ptr<PlayerSocket> socket_;
+  Client client_;
+  Timer timer_;
+  std::vector<Event> events_;
+};
+
+class ClusterTest : public testing::Test {
+ protected:
+  void start_cluster(const SimulatedClusterOptions& options = {}) {
+    cluster.emplace(game, options);
+    cluster->set_observer({.handle_event = [this](int /*node_index*/, const NodeEvent& event) {
+      events.push_back(event);
+    }});
+  }
+
+  // Fails the test unless the request succeeds.
+  template <class Body>
+  Body call(ControlRequest request, int node_index = 0) {
+    const ControlResponse response = cluster->call_node(node_index, std::move(request));
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+    const Body* const body = std::get_if<Body>(&response.body);
+    return body == nullptr ? Body() : *body;
+  }
+
+  Status get_error(ControlRequest request, int node_index = 0) {
+    return cluster->call_node(node_index, std::move(request)).status;
+  }
+
+  MatchSummary create_match(const std::string& match_id) {
+    return call<MatchStatus>(CreateMatchRequest{make_test_spec(match_id)}).summary;
+  }
+
+  // Submits all requests at the same time, to the nodes in turn.
+  std::vector<ControlResponse> call_concurrently(const std::vector<ControlRequest>& requests) {
+    std::vector<ControlResponse> responses;
+    for (int index = 0; index < std::ssize(requests); ++index) {
+      cluster->submit_request(index % cluster->get_node_count(), requests[index],
+                              [&](ControlResponse response) { responses.push_back(std::move(response)); });
+    }
+    EXPECT_TRUE(cluster->run_until([&] { return responses.size() == requests.size(); }, 6s));
+    return responses;
+  }
+
+  // Returns when the player has a view or has been refused.
+  TestPlayer& join_match(const IssueTokenRequest& request, int node_index = 0) {
+    TestPlayer& player = players.emplace_back(*cluster, call<IssuedToken>(request, node_index).token);
+    const Client& client = player.get_client();
+    EXPECT_TRUE(cluster->run_until(
+        [&] { return client.has_view() || client.get_state() == ConnectionState::kDisconnected; },
+        3s));
+    return player;
+  }
+
+  // Returns a running node that holds no replica of the match.
+  int find_uninvolved_node(const MatchSummary& match) {
+    int index = 0;
+    const auto is_involved = [&](const ReplicaEndpoint& replica) {
+      return replica.worker.node == SimulatedNode::make_name(index);
+    };
+    while (is_involved(match.primary) || std::ranges::any_of(match.standbys, is_involved)) {
+      ++index;
+    }
+    return index;
+  }
+
+  [[nodiscard]] std::ptrdiff_t count_events(NodeEventKind kind) const {
+    return std::ranges::count(events, kind, &NodeEvent::kind);
+  }
+
+  GameDefinition game = make_test_game();
+  std::vector<NodeEvent> events;
+  std::optional<SimulatedCluster> cluster;
+  std::list<TestPlayer> players;
+};
+
+MATCHER_P2(IsError, code, text, "") {
+  *result_listener << to_string(arg.get_code()) << ": " << arg.get_message();
+  return arg.get_code() == code && arg.get_message().find(text) != std::string::npos;
+}
+
+}  // namespace tickwire::test

@@ -1,0 +1,106 @@
+#include <set>
+
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class PlacementTest : public ClusterTest {
+ protected:
+  std::vector<ControlResponse> create_concurrently(int match_count, std::size_t player_capacity) {
+    std::vector<ControlRequest> requests;
+    for (int index = 0; index < match_count; ++index) {
+      MatchSpec spec = make_test_spec("match-" + std::to_string(index));
+      spec.player_capacity = player_capacity;
+      requests.emplace_back(CreateMatchRequest{spec});
+    }
+    return call_concurrently(requests);
+  }
+
+  std::vector<MatchSummary> list_matches() {
+    return call<MatchPage>(ListMatchesRequest{.limit = 1000}).matches;
+  }
+};
+
+TEST_F(PlacementTest, ReplicasAreOnDistinctMachinesAndZones) {
+  start_cluster({.cluster = {.node_count = 12, .nodes_per_machine = 2, .zone_count = 3}});
+  create_concurrently(12, 8);
+  const std::vector<MatchSummary> matches = list_matches();
+  ASSERT_EQ(matches.size(), 12U);
+  for (const MatchSummary& match : matches) {
+    ASSERT_EQ(match.standbys.size(), 2U);
+    EXPECT_EQ((std::set{match.primary.worker.zone, match.standbys[0].worker.zone,
+                        match.standbys[1].worker.zone})
+                  .size(),
+              3U);
+  }
+}
+
+TEST_F(PlacementTest, BurstOfCreatesSpreadsEvenly) {
+  start_cluster({.cluster = {.node_count = 5}});
+  create_concurrently(40, 64);
+  for (int index = 0; index < 5; ++index) {
+    EXPECT_NEAR(cluster->get_node(index).get_worker_stats().primary_count, 8, 2);
+  }
+}
+
+TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
+  start_cluster({.cluster = {.node_count = 12}});
+  create_concurrently(72, 64);
+  std::set<std::string> moved_match_ids;
+  for (const MatchSummary& match : list_matches()) {
+    if (match.primary.worker.node == SimulatedNode::make_name(5)) {
+      moved_match_ids.insert(match.match_id);
+    }
+  }
+  cluster->get_node(5).kill();
+  cluster->run_for(2s);
+  std::set<std::string> new_nodes;
+  for (const MatchSummary& match : list_matches()) {
+    EXPECT_EQ(match.standbys.size(), 2U);
+    if (moved_match_ids.contains(match.match_id)) {
+      new_nodes.insert(match.primary.worker.node);
+    }
+  }
+  EXPECT_GE(new_nodes.size(), 3U);
+  EXPECT_FALSE(new_nodes.contains(SimulatedNode::make_name(5)));
+}
+
+TEST_F(PlacementTest, BurstOnAColdClusterDoesNotOvershootWithAHeavyGame) {
+  // Each match takes 12% of each of the three workers.
+  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 2ms});
+  std::size_t refusal_count = 0;
+  for (const ControlResponse& response : create_concurrently(40, 8)) {
+    refusal_count += response.status.get_code() == StatusCode::kResourceExhausted ? 1 : 0;
+  }
+  cluster->run_for(5s);
+  const std::size_t match_count = list_matches().size();
+  EXPECT_THAT(match_count, testing::AllOf(testing::Ge(5U), testing::Le(7U)));
+  EXPECT_EQ(match_count + refusal_count, 40U);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+  EXPECT_EQ(count_events(NodeEventKind::kScheduleReset), 0);
+}
+
+TEST_F(PlacementTest, CordonedNodeTakesNoNewMatchAndStopsAfterItsLast) {
+  start_cluster();
+  const MatchSummary first = create_match("first");
+  SimulatedNode& cordoned = cluster->find_node(first.primary.worker.node);
+  const int node_index = find_uninvolved_node(first);
+  cordoned.post_to_workers([](Worker& worker, TimePoint now) { worker.start_cordon(now); });
+  create_concurrently(8, 8);
+  EXPECT_EQ(cordoned.get_worker_stats().primary_count, 1U);
+  EXPECT_EQ(cordoned.get_worker_stats().standby_count, 0U);
+  call<AppliedTick>(EndMatchRequest{"first"}, node_index);
+  EXPECT_TRUE(cluster->run_until([&] { return !cordoned.is_running(); }, 10s));
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+}
+
+TEST_F(PlacementTest, CreateNamesTheBuildThatNoNodeRuns) {
+  start_cluster();
+  MatchSpec spec = make_test_spec();
+  spec.build = "test-2";
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}), IsError(StatusCode::kUnavailable, "test-2"));
+}
+
+}  // namespace
+}  // namespace tickwire::test
