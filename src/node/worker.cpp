@@ -13,7 +13,7 @@ class Worker::Implementation final : private PeerReceiver {
         directory(context),
         matches(context, directory),
         sweeper(context, directory, matches),
-        router(context, directory, sweeper) {
+        router(context, directory, matches, sweeper) {
     serve_primary_requests(context, matches);
   }
 

@@ -57,10 +57,13 @@ TEST_F(BackendRequestsTest, InvalidRequestsNameTheirCause) {
   EXPECT_THAT(get_error(GetMatchRequest{"absent"}), IsError(StatusCode::kNotFound, "absent"));
   EXPECT_THAT(get_error(IssueTokenRequest{"m", "p", std::string(257, 'x')}),
               IsError(kInvalid, "player_data"));
-  EXPECT_THAT(get_error(SendCommandRequest{"m", std::string(4097, 'x')}), IsError(kInvalid, "4097"));
-  EXPECT_THAT(get_error(KickPlayerRequest{"m", "nobody"}), IsError(StatusCode::kNotFound, "nobody"));
+  EXPECT_THAT(get_error(SendCommandRequest{"m", std::string(4097, 'x')}),
+              IsError(kInvalid, "4097"));
+  EXPECT_THAT(get_error(KickPlayerRequest{"m", "nobody"}),
+              IsError(StatusCode::kNotFound, "nobody"));
   EXPECT_THAT(get_error(ReadEventsRequest{"m", 0}), IsError(kInvalid, "first_sequence"));
-  EXPECT_THAT(get_error(GetResultRequest{"m"}), IsError(StatusCode::kFailedPrecondition, "running"));
+  EXPECT_THAT(get_error(GetResultRequest{"m"}),
+              IsError(StatusCode::kFailedPrecondition, "running"));
 }
 
 TEST_F(BackendRequestsTest, CommandsApplyOnceOnALossyClusterNetwork) {

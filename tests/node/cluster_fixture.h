@@ -17,9 +17,9 @@ class TestPlayer {
   TestPlayer(SimulatedCluster& cluster, const std::string& token)
       : cluster_(cluster),
         socket_(cluster.open_socket()),
-        client_(*Client::connect({.schema = get_test_schema().schema,
-                                  .entropy_seed = std::hash<std::string>()(token)},
-                                 token, cluster.get_time())),
+        client_(*Client::connect(
+            {.schema = get_test_schema().schema, .entropy_seed = std::hash<std::string>()(token)},
+            token, cluster.get_time())),
         timer_(cluster.get_queue(), [this] { run_frame(); }) {
     run_frame();
   }
@@ -82,8 +82,9 @@ class ClusterTest : public testing::Test {
   std::vector<ControlResponse> call_concurrently(const std::vector<ControlRequest>& requests) {
     std::vector<ControlResponse> responses;
     for (int index = 0; index < std::ssize(requests); ++index) {
-      cluster->submit_request(index % cluster->get_node_count(), requests[index],
-                              [&](ControlResponse response) { responses.push_back(std::move(response)); });
+      cluster->submit_request(
+          index % cluster->get_node_count(), requests[index],
+          [&](ControlResponse response) { responses.push_back(std::move(response)); });
     }
     EXPECT_TRUE(cluster->run_until([&] { return responses.size() == requests.size(); }, 6s));
     return responses;
@@ -91,7 +92,8 @@ class ClusterTest : public testing::Test {
 
   // Returns when the player has a view or has been refused.
   TestPlayer& join_match(const IssueTokenRequest& request, int node_index = 0) {
-    TestPlayer& player = players.emplace_back(*cluster, call<IssuedToken>(request, node_index).token);
+    TestPlayer& player =
+        players.emplace_back(*cluster, call<IssuedToken>(request, node_index).token);
     const Client& client = player.get_client();
     EXPECT_TRUE(cluster->run_until(
         [&] { return client.has_view() || client.get_state() == ConnectionState::kDisconnected; },

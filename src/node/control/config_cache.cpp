@@ -21,9 +21,13 @@ Result<StoredConfig> parse_response(const std::string& match_id, const StoreResp
 
 }  // namespace
 
-const StoredConfig* ConfigCache::find_config(const std::string& match_id) const {
+const MatchConfig* ConfigCache::find_config(const std::string& match_id) const {
+  if (const HostedMatch* const match = matches_.find_match(match_id);
+      match != nullptr && match->get_replica().get_revision() != 0) {
+    return &match->get_replica().get_config();
+  }
   const auto entry = configs_.find(match_id);
-  return entry == configs_.end() ? nullptr : &entry->second;
+  return entry == configs_.end() ? nullptr : &entry->second.config;
 }
 
 void ConfigCache::read_config(const std::string& match_id,

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "node/worker_context.h"
+#include "node/match_table.h"
 
 namespace tickwire {
 
@@ -16,10 +16,11 @@ struct StoredConfig {
 
 class ConfigCache {
  public:
-  explicit ConfigCache(WorkerContext& context) : context_(context) {}
+  ConfigCache(WorkerContext& context, const MatchTable& matches)
+      : context_(context), matches_(matches) {}
 
-  // Returns the last record that was read, however old, or null.
-  [[nodiscard]] const StoredConfig* find_config(const std::string& match_id) const;
+  // Returns the record that a local replica knows, or the last that was read, however old, or null.
+  [[nodiscard]] const MatchConfig* find_config(const std::string& match_id) const;
   // Reads the record as of some time after this call. Simultaneous reads of one match share a store
   // request. The error is kNotFound, kUnavailable or kDataLoss.
   void read_config(const std::string& match_id, Callback<const Result<StoredConfig>&> callback);
@@ -31,6 +32,7 @@ class ConfigCache {
   void store_config(const std::string& match_id, const StoredConfig& stored);
 
   WorkerContext& context_;
+  const MatchTable& matches_;
   std::map<std::string, StoredConfig> configs_;
   // Has a key for each read in flight, with the callers that wait for the next one.
   std::map<std::string, Callbacks> waiting_callbacks_;

@@ -42,8 +42,8 @@ struct RequestRouter::Operation {
 };
 
 RequestRouter::RequestRouter(WorkerContext& context, WorkerDirectory& directory,
-                             MatchSweeper& sweeper)
-    : context_(context), directory_(directory), sweeper_(sweeper), configs_(context) {}
+                             const MatchTable& matches, MatchSweeper& sweeper)
+    : context_(context), directory_(directory), sweeper_(sweeper), configs_(context, matches) {}
 
 void RequestRouter::handle_request(std::uint64_t request_id, ControlRequest request) {
   Status status = validate_control_request(request);
@@ -71,7 +71,7 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
     return;
   }
   const std::string& match_id = get_match_id(operation->request);
-  const StoredConfig* const cached = configs_.find_config(match_id);
+  const MatchConfig* const cached = configs_.find_config(match_id);
   const bool is_first_attempt = operation->attempt_count++ == 0;
   const auto finish_listing = [this, operation](ControlResponse response) {
     if (response.status.get_code() == StatusCode::kUnavailable) {
@@ -89,8 +89,8 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
       create_match(operation, existing);
     });
   } else if (is_first_attempt && cached != nullptr && !is_command(operation->request) &&
-             cached->config.phase == MatchPhase::kRunning) {
-    call_replica(operation, cached->config.primary.worker);
+             cached->phase == MatchPhase::kRunning) {
+    call_replica(operation, cached->primary.worker);
   } else {
     configs_.read_config(match_id, [this, operation](const Result<StoredConfig>& stored) {
       route_request(operation, stored);
@@ -170,12 +170,12 @@ void RequestRouter::route_request(const OperationPointer& operation,
   const std::string match_id = get_match_id(operation->request);
   if (stored.get_status().get_code() == StatusCode::kUnavailable) {
     // Healthy matches play through a store outage. One of the last known members probably leads.
-    const StoredConfig* const cached = configs_.find_config(match_id);
+    const MatchConfig* const cached = configs_.find_config(match_id);
     if (cached == nullptr) {
       retry(operation, stored.get_status());
       return;
     }
-    const std::vector<ReplicaEndpoint> members = get_members(cached->config);
+    const std::vector<ReplicaEndpoint> members = get_members(*cached);
     call_replica(operation, members[(operation->attempt_count - 1) % members.size()].worker);
   } else if (!stored.is_ok()) {
     finish(operation, {stored.get_status()});

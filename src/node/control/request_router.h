@@ -12,7 +12,8 @@ namespace tickwire {
 
 class RequestRouter {
  public:
-  RequestRouter(WorkerContext& context, WorkerDirectory& directory, MatchSweeper& sweeper);
+  RequestRouter(WorkerContext& context, WorkerDirectory& directory, const MatchTable& matches,
+                MatchSweeper& sweeper);
 
   void handle_request(std::uint64_t request_id, ControlRequest request);
   [[nodiscard]] bool is_idle() const { return operation_count_ == 0; }
