@@ -24,7 +24,7 @@ TEST_F(BackendRequestsTest, RepeatedCreateReturnsTheSameMatch) {
   EXPECT_TRUE(second.progress.has_value());
   spec.player_capacity = 4;
   EXPECT_THAT(get_error(CreateMatchRequest{spec}),
-              IsError(StatusCode::kAlreadyExists, "other settings"));
+              is_error(StatusCode::kAlreadyExists, "other settings"));
 }
 
 TEST_F(BackendRequestsTest, SimultaneousCreatesOfOneIdMakeOneMatch) {
@@ -49,21 +49,21 @@ TEST_F(BackendRequestsTest, InvalidRequestsNameTheirCause) {
   create_match("m");
   MatchSpec spec = make_test_spec("other");
   spec.parameters["bal_count"] = 1.0;
-  EXPECT_THAT(get_error(CreateMatchRequest{spec}), IsError(kInvalid, "bal_count"));
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}), is_error(kInvalid, "bal_count"));
   spec = make_test_spec("other");
   spec.standby_count = 0;
-  EXPECT_THAT(get_error(CreateMatchRequest{spec}), IsError(kInvalid, "standby_count (0)"));
-  EXPECT_THAT(get_error(GetMatchRequest{"a/b"}), IsError(kInvalid, "match_id"));
-  EXPECT_THAT(get_error(GetMatchRequest{"absent"}), IsError(StatusCode::kNotFound, "absent"));
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}), is_error(kInvalid, "standby_count (0)"));
+  EXPECT_THAT(get_error(GetMatchRequest{"a/b"}), is_error(kInvalid, "match_id"));
+  EXPECT_THAT(get_error(GetMatchRequest{"absent"}), is_error(StatusCode::kNotFound, "absent"));
   EXPECT_THAT(get_error(IssueTokenRequest{"m", "p", std::string(257, 'x')}),
-              IsError(kInvalid, "player_data"));
+              is_error(kInvalid, "player_data"));
   EXPECT_THAT(get_error(SendCommandRequest{"m", std::string(4097, 'x')}),
-              IsError(kInvalid, "4097"));
+              is_error(kInvalid, "4097"));
   EXPECT_THAT(get_error(KickPlayerRequest{"m", "nobody"}),
-              IsError(StatusCode::kNotFound, "nobody"));
-  EXPECT_THAT(get_error(ReadEventsRequest{"m", 0}), IsError(kInvalid, "first_sequence"));
+              is_error(StatusCode::kNotFound, "nobody"));
+  EXPECT_THAT(get_error(ReadEventsRequest{"m", 0}), is_error(kInvalid, "first_sequence"));
   EXPECT_THAT(get_error(GetResultRequest{"m"}),
-              IsError(StatusCode::kFailedPrecondition, "running"));
+              is_error(StatusCode::kFailedPrecondition, "running"));
 }
 
 TEST_F(BackendRequestsTest, CommandsApplyOnceOnALossyClusterNetwork) {
@@ -80,7 +80,8 @@ TEST_F(BackendRequestsTest, CommandsApplyOnceOnALossyClusterNetwork) {
 TEST_F(BackendRequestsTest, EventCursorContinuesAcrossAFailover) {
   const MatchSummary match = create_match("m");
   const int node_index = find_uninvolved_node(match);
-  TestPlayer& spectator = join_match({.match_id = "m", .player_id = "s", .is_spectator = true});
+  SimulatedClient& spectator =
+      join_match({.match_id = "m", .player_id = "s", .is_spectator = true});
   cluster->run_for(1s);
   std::vector<SavedEvent> saved = call<EventPage>(ReadEventsRequest{"m", 1, 5}, node_index).events;
   ASSERT_EQ(saved.size(), 5U);
@@ -108,7 +109,7 @@ TEST_F(BackendRequestsTest, PlayersJoinThroughAStoreOutage) {
   EXPECT_TRUE(join_match({"m", "player"}).get_client().has_view());
   EXPECT_GT(call<AppliedTick>(SendCommandRequest{"m", "emit"}).tick, 0U);
   EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("new")}),
-              IsError(StatusCode::kUnavailable, "store"));
+              is_error(StatusCode::kUnavailable, "store"));
 }
 
 TEST_F(BackendRequestsTest, KickAndEndDisconnectWithTheirReasons) {
@@ -126,7 +127,7 @@ TEST_F(BackendRequestsTest, KickAndEndDisconnectWithTheirReasons) {
   EXPECT_EQ(other.get_view().get_tick(), last_tick);
   EXPECT_EQ(call<AppliedTick>(EndMatchRequest{"m"}, 2).tick, last_tick);
   EXPECT_THAT(get_error(IssueTokenRequest{"m", "late"}),
-              IsError(StatusCode::kFailedPrecondition, "ended"));
+              is_error(StatusCode::kFailedPrecondition, "ended"));
 }
 
 TEST_F(BackendRequestsTest, ExceptionEndsOnlyItsMatch) {

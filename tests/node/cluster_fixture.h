@@ -5,52 +5,10 @@
 
 #include <list>
 
-#include "scenario/simulation/simulated_cluster.h"
+#include "support/simulated_client.h"
 #include "support/test_game.h"
-#include "tickwire/client.h"
 
 namespace tickwire::test {
-
-// A client that sends neutral inputs and keeps its events.
-class TestPlayer {
- public:
-  TestPlayer(SimulatedCluster& cluster, const std::string& token)
-      : cluster_(cluster),
-        socket_(cluster.open_socket()),
-        client_(*Client::connect(
-            {.schema = get_test_schema().schema, .entropy_seed = std::hash<std::string>()(token)},
-            token, cluster.get_time())),
-        timer_(cluster.get_queue(), [this] { run_frame(); }) {
-    run_frame();
-  }
-
-  Client& get_client() { return client_; }
-  [[nodiscard]] const std::vector<Event>& get_events() const { return events_; }
-
- private:
-  void run_frame() {
-    const TimePoint now = cluster_.get_time();
-    socket_->receive_datagrams([&](const Address& source, ByteSpan datagram, TimePoint) {
-      client_.handle_datagram(source, datagram, now);
-    });
-    while (client_.is_input_due(now)) {
-      EXPECT_TRUE(client_.submit_input({}, now).is_ok());
-    }
-    while (const auto datagram = client_.poll_datagram(now)) {
-      socket_->send_datagram(datagram->destination, datagram->payload);
-    }
-    while (std::optional<Event> event = client_.poll_event()) {
-      events_.push_back(*std::move(event));
-    }
-    timer_.schedule(now + 8ms);
-  }
-
-  SimulatedCluster& cluster_;
-  std::unique_ptr<PlayerSocket> socket_;
-  Client client_;
-  Timer timer_;
-  std::vector<Event> events_;
-};
 
 class ClusterTest : public testing::Test {
  protected:
@@ -91,9 +49,9 @@ class ClusterTest : public testing::Test {
   }
 
   // Returns when the player has a view or has been refused.
-  TestPlayer& join_match(const IssueTokenRequest& request, int node_index = 0) {
-    TestPlayer& player =
-        players.emplace_back(*cluster, call<IssuedToken>(request, node_index).token);
+  SimulatedClient& join_match(const IssueTokenRequest& request, int node_index = 0) {
+    SimulatedClient& player = players.emplace_back(*cluster, ClientOptions{.schema = game.schema},
+                                                   call<IssuedToken>(request, node_index).token);
     const Client& client = player.get_client();
     EXPECT_TRUE(cluster->run_until(
         [&] { return client.has_view() || client.get_state() == ConnectionState::kDisconnected; },
@@ -120,10 +78,10 @@ class ClusterTest : public testing::Test {
   GameDefinition game = make_test_game();
   std::vector<NodeEvent> events;
   std::optional<SimulatedCluster> cluster;
-  std::list<TestPlayer> players;
+  std::list<SimulatedClient> players;
 };
 
-MATCHER_P2(IsError, code, text, "") {
+MATCHER_P2(is_error, code, text, "") {
   *result_listener << to_string(arg.get_code()) << ": " << arg.get_message();
   return arg.get_code() == code && arg.get_message().find(text) != std::string::npos;
 }

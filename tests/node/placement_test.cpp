@@ -99,7 +99,7 @@ TEST_F(PlacementTest, CreateNamesTheBuildThatNoNodeRuns) {
   start_cluster();
   MatchSpec spec = make_test_spec();
   spec.build = "test-2";
-  EXPECT_THAT(get_error(CreateMatchRequest{spec}), IsError(StatusCode::kUnavailable, "test-2"));
+  EXPECT_THAT(get_error(CreateMatchRequest{spec}), is_error(StatusCode::kUnavailable, "test-2"));
 }
 
 }  // namespace
