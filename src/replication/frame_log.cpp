@@ -9,6 +9,7 @@ using RecordHeader = std::uint32_t;
 constexpr RecordHeader kHasEventsBit = 1;
 constexpr RecordHeader kIsLastBit = 2;
 constexpr int kSizeShift = 2;
+constexpr std::size_t kMaxEarlySliceCount = 64;
 
 // A buffer that a stall has grown past this size is released once it is mostly empty.
 constexpr std::size_t kMaxIdleCapacityBytes = std::size_t{256} << 10;
@@ -24,15 +25,25 @@ void FrameLog::append_frame(ByteSpan frame, FrameFlags flags) {
   index_complete_frames();
 }
 
-bool FrameLog::append_slice(LogOffset offset, ByteSpan slice) {
+void FrameLog::append_slice(LogOffset offset, ByteSpan slice) {
   if (offset > get_end_offset()) {
-    return false;
+    if (!slice.empty() && early_slices_.size() < kMaxEarlySliceCount) {
+      early_slices_.try_emplace(offset, slice.begin(), slice.end());
+    }
+    return;
   }
+  append_contiguous_slice(offset, slice);
+  while (!early_slices_.empty() && early_slices_.begin()->first <= get_end_offset()) {
+    const auto early_slice = early_slices_.extract(early_slices_.begin());
+    append_contiguous_slice(early_slice.key(), early_slice.mapped());
+  }
+  index_complete_frames();
+}
+
+void FrameLog::append_contiguous_slice(LogOffset offset, ByteSpan slice) {
   if (const std::size_t overlap = get_end_offset() - offset; overlap < slice.size()) {
     ByteWriter(buffer_).write_bytes(slice.subspan(overlap));
-    index_complete_frames();
   }
-  return true;
 }
 
 void FrameLog::index_complete_frames() {
@@ -54,7 +65,10 @@ void FrameLog::index_complete_frames() {
   }
 }
 
-void FrameLog::drop_partial_frame() { buffer_.resize(get_last_position().offset - buffer_offset_); }
+void FrameLog::drop_incomplete_frames() {
+  early_slices_.clear();
+  buffer_.resize(get_last_position().offset - buffer_offset_);
+}
 
 void FrameLog::trim(Tick tick) {
   tick = std::min(tick, get_last_tick());

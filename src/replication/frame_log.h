@@ -1,6 +1,7 @@
 // The recent frames of a match, as a window into one byte stream.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "replication/replica.h"
@@ -30,10 +31,11 @@ class FrameLog {
 
   // Requires that no partial frame is held.
   void append_frame(ByteSpan frame, FrameFlags flags);
-  // Appends the part of `slice`, which starts at `offset`, that lies past the end. Returns false,
-  // and changes nothing, if the slice starts past the end.
-  bool append_slice(LogOffset offset, ByteSpan slice);
-  void drop_partial_frame();
+  // Appends the part of `slice`, which starts at `offset`, that lies past the end. A slice that
+  // starts past the end is kept, up to a limit, until the gap is filled.
+  void append_slice(LogOffset offset, ByteSpan slice);
+  // Drops a partial frame, and the slices past a gap.
+  void drop_incomplete_frames();
   // Drops the frames up to `tick`.
   void trim(Tick tick);
 
@@ -55,6 +57,7 @@ class FrameLog {
   [[nodiscard]] Tick get_last_event_tick() const { return last_event_tick_; }
 
  private:
+  void append_contiguous_slice(LogOffset offset, ByteSpan slice);
   void index_complete_frames();
   void compact();
 
@@ -64,6 +67,7 @@ class FrameLog {
   std::vector<LogPosition> frames_;  // Those before first_index_ are trimmed.
   std::size_t first_index_ = 0;
   Tick last_event_tick_ = 0;
+  std::map<LogOffset, Bytes> early_slices_;
 };
 
 }  // namespace tickwire::replication

@@ -15,7 +15,7 @@ Primary::Primary(ReplicaState& state, FollowerSet& followers, TimePoint now)
       handover_(state, followers),
       update_time_(now) {
   check(state_.log.get_last_tick() >= state_.config.min_tick, "a primary's log lacks min_tick");
-  state_.log.drop_partial_frame();
+  state_.log.drop_incomplete_frames();
   followers_.start_term(now);
 }
 

@@ -50,9 +50,13 @@ void Reconfiguration::update(TimePoint now) {
   }
   const Tick min_tick = std::max(state_.config.min_tick, state_.replicated_tick);
   if (!has_holder(standbys, min_tick, now)) {
-    // Otherwise a standby that answers faster than all of them could stay ahead forever.
-    intended_standbys_ = std::move(standbys);
-    return;
+    if (!is_reelection) {
+      // Releasing waits for them, or a standby that answers faster could stay ahead forever.
+      intended_standbys_ = std::move(standbys);
+      return;
+    }
+    // A sealed standby cannot catch up in this term. One of the listed ones holds min_tick.
+    standbys = state_.config.standbys;
   }
   MatchConfig proposal = state_.config;
   proposal.term += is_reelection ? 1 : 0;

@@ -42,7 +42,7 @@ void ReplicaState::propose_finish(MatchPhase phase, std::string reason, TimePoin
 void ReplicaState::seal(Term term) {
   if (term > sealed_term) {
     sealed_term = term;
-    log.drop_partial_frame();  // A later primary may have another frame for that tick.
+    log.drop_incomplete_frames();  // A later primary may have another frame for that tick.
   }
 }
 

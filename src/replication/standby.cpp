@@ -60,7 +60,7 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
 AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   FrameLog& log = state_.log;
   const Tick previous_tick = log.get_last_tick();
-  const bool is_contiguous = log.append_slice(stream.offset, stream.slice);
+  log.append_slice(stream.offset, stream.slice);
   const LogPosition last = log.get_last_position();
   if (!stream.hints.empty() && last.tick > previous_tick) {
     state_.host.handle_hints(stream.hints, last.tick);
@@ -78,7 +78,7 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   state_.trim_tick = std::max(state_.trim_tick, std::min(stream.trim_tick, last.tick));
 
   AckMessage ack = make_ack(stream.term, now);
-  ack.has_gap = !is_contiguous;
+  ack.has_gap = stream.offset > log.get_end_offset();
   return ack;
 }
 

@@ -44,8 +44,9 @@ int draw_machine(ReplicaCluster& cluster) {
   if (index < config.standbys.size()) {
     return cluster.get_standby_machine(index);
   }
-  return index < 4 && config.term != 0 ? cluster.get_primary_machine()
-                                       : cluster.random.draw_int(0, cluster.options.machine_count - 1);
+  return index < 4 && config.term != 0
+             ? cluster.get_primary_machine()
+             : cluster.random.draw_int(0, cluster.options.machine_count - 1);
 }
 
 // Applies a fault to one machine, and undoes it after `duration`.
@@ -82,7 +83,8 @@ void inject_machine_fault(ReplicaCluster& cluster, bool may_kill, Duration durat
       set_until_undone(machine.can_reach_store, false, true);
       break;
     case 7:
-      set_until_undone(machine.unreachable_machines, std::set{draw_machine(cluster)}, std::set<int>());
+      set_until_undone(machine.unreachable_machines, std::set{draw_machine(cluster)},
+                       std::set<int>());
       break;
     case 8:
       set_until_undone(machine.fsync_time, duration, Duration(1ms));
@@ -97,7 +99,8 @@ void inject_machine_fault(ReplicaCluster& cluster, bool may_kill, Duration durat
 }
 
 Duration draw_fault_duration(Random& random) {
-  return from_seconds(random.draw_bool(0.5) ? random.draw_real(0.05, 0.4) : random.draw_real(0.4, 2.5));
+  return from_seconds(random.draw_bool(0.5) ? random.draw_real(0.05, 0.4)
+                                            : random.draw_real(0.4, 2.5));
 }
 
 void inject_fault(ReplicaCluster& cluster, bool may_kill) {
@@ -132,7 +135,8 @@ TEST(RandomizedReplicationTest, MatchSurvivesOverlappingFaultsThatDestroyNoRepli
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     ReplicaCluster cluster(draw_options(seed));
     cluster.create_match();
-    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s)) << cluster.describe_state();
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s))
+        << cluster.describe_state();
     run_overlapping_faults(cluster, false);
     ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s))
         << cluster.describe_state();
@@ -148,7 +152,8 @@ TEST(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderAny
     }
     cluster.create_match();
     run_overlapping_faults(cluster, true);
-    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady() || cluster.hosts.empty(); }, 15s))
+    ASSERT_TRUE(
+        cluster.run_until([&] { return cluster.is_steady() || cluster.hosts.empty(); }, 15s))
         << cluster.describe_state();
     if (cluster.config.phase == MatchPhase::kEnded) {
       ASSERT_EQ(cluster.config.min_tick, cluster.final_tick) << cluster.describe_state();
@@ -162,12 +167,14 @@ TEST(RandomizedReplicationTest, MatchResumesWithinTwoSecondsOfEverySingleFault) 
     ReplicaCluster cluster(draw_options(seed));
     cluster.create_match();
     for (int count = 0; count < 3; ++count) {
-      ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s)) << cluster.describe_state();
+      ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s))
+          << cluster.describe_state();
       const Duration duration = draw_fault_duration(cluster.random);
       inject_machine_fault(cluster, true, duration);
       cluster.run_for(duration + 200ms);
     }
-    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s)) << cluster.describe_state();
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.is_steady(); }, 3s))
+        << cluster.describe_state();
     ASSERT_LT(cluster.max_release_gap, 2s) << cluster.describe_state();
   }
 }

@@ -187,7 +187,8 @@ class ReplicaCluster {
     machines[machine].accepts_replicas = !is_leaving;
     for (const auto& [id, host] : hosts) {
       if (host->machine == machine) {
-        run_on_host(id, 0s, [=, this](Host& target) { target.replica.set_leaving(is_leaving, now); });
+        run_on_host(id, 0s,
+                    [=, this](Host& target) { target.replica.set_leaving(is_leaving, now); });
       }
     }
   }
@@ -264,11 +265,14 @@ class ReplicaCluster {
   void require(bool condition, std::string_view invariant) const {
     if (!condition && checks_invariants) {
       throw std::logic_error(fmt::format("violated at {:.3f} s: {}; {}",
-                                         to_seconds(now - TimePoint(1h)), invariant, describe_state()));
+                                         to_seconds(now - TimePoint(1h)), invariant,
+                                         describe_state()));
     }
   }
 
-  Duration draw_duration(Duration limit) { return from_seconds(random.draw_real(0, to_seconds(limit))); }
+  Duration draw_duration(Duration limit) {
+    return from_seconds(random.draw_real(0, to_seconds(limit)));
+  }
 
   Host& add_host(int machine) {
     auto host = std::make_unique<Host>(*this, machine);
@@ -294,9 +298,10 @@ class ReplicaCluster {
     }
     for (int count = random.draw_bool(options.duplicate_probability) ? 2 : 1; count > 0; --count) {
       if (!random.draw_bool(options.loss_probability)) {
-        schedule(options.link_delay + machines[sender.machine].extra_delay +
-                     draw_duration(options.link_jitter),
-                 [=, this, source = sender.endpoint] { deliver_message(source, destination, bytes); });
+        schedule(
+            options.link_delay + machines[sender.machine].extra_delay +
+                draw_duration(options.link_jitter),
+            [=, this, source = sender.endpoint] { deliver_message(source, destination, bytes); });
       }
     }
   }
@@ -306,7 +311,8 @@ class ReplicaCluster {
     const int target = get_machine(destination);
     if (find_host(destination.id) != nullptr) {
       run_on_host(destination.id, 0s, [=, this](Host& host) {
-        require(host.replica.handle_message(source.worker, message, now), "messages are well-formed");
+        require(host.replica.handle_message(source.worker, message, now),
+                "messages are well-formed");
       });
     } else if (machines[target].is_up && now >= machines[target].resume_time &&
                is_connected(target, get_machine(source))) {
@@ -340,7 +346,8 @@ class ReplicaCluster {
                 [=, this, callback = std::move(callback)](Host&) { callback(result, now); });
   }
 
-  void submit_store_request(const Host& host, StoreRequest request, StoreClient::Callback callback) {
+  void submit_store_request(const Host& host, StoreRequest request,
+                            StoreClient::Callback callback) {
     ++store_request_count;
     const TestMachine& machine = machines[host.machine];
     const bool is_delivered = is_store_up && machine.can_send && machine.can_reach_store;
@@ -403,9 +410,9 @@ class ReplicaCluster {
   }
 
   void schedule_wake(Host& host) {
-    const TimePoint wake_time =
-        std::max(now, std::min(host.replica.get_next_deadline(),
-                               host.replica.can_append_frame() ? get_next_tick_time(host) : kNever));
+    const TimePoint wake_time = std::max(
+        now, std::min(host.replica.get_next_deadline(),
+                      host.replica.can_append_frame() ? get_next_tick_time(host) : kNever));
     if (wake_time >= host.wake_time) {
       return;
     }
@@ -483,7 +490,8 @@ class ReplicaCluster {
   }
 
   static bool is_prefix(const History& prefix, std::size_t size, const History& history) {
-    return size <= history.size() && std::equal(prefix.begin(), prefix.begin() + size, history.begin());
+    return size <= history.size() &&
+           std::equal(prefix.begin(), prefix.begin() + size, history.begin());
   }
 
   void check_release(const Host& host) {
@@ -504,7 +512,8 @@ class ReplicaCluster {
               "a saved tick is on two disks");
     }
     if (has_released) {
-      max_release_gap = std::max(max_release_gap, release_time == TimePoint() ? 0s : now - release_time);
+      max_release_gap =
+          std::max(max_release_gap, release_time == TimePoint() ? 0s : now - release_time);
       release_time = now;
     }
     if (has_released || host.replica.get_role() == ReplicaRole::kPrimary) {
