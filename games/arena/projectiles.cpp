@@ -10,6 +10,9 @@
 namespace arena {
 namespace {
 
+// A jump rises less than a metre.
+constexpr std::uint32_t kMaxHitHeight = kMeter + kPlayerHeight;
+
 struct Population {
   const ProjectileType& type;
   Weapon weapon;
@@ -79,16 +82,26 @@ void update_population(const TickState& tick, const PlayerGrid& grid,
   const std::span<std::int32_t> expiry_ticks = world.get_column(type.expiry_tick);
   const std::size_t first_index = world.get_range(type.type).first_index;
   const std::int32_t now = tick.get_tick();
-  world.for_each(type.type, [&](ObjectId id) {
-    const std::size_t slot = id.index - first_index;
-    if (expiry_ticks[slot] == 0) {  // A player has fired it in this tick.
-      expiry_ticks[slot] = now + draw_lifetime_ticks(tick);
+  for (std::size_t first_slot = 0; first_slot < expiry_ticks.size(); first_slot += 64) {
+    // Most projectiles fly above the players. This loop excludes them without a branch.
+    std::uint64_t slots = 0;
+    for (std::size_t bit = 0; bit < 64; ++bit) {
+      const bool is_low = static_cast<std::uint32_t>(body.z[first_slot + bit]) <= kMaxHitHeight;
+      slots |= static_cast<std::uint64_t>(is_low | (now >= expiry_ticks[first_slot + bit])) << bit;
     }
-    if (now >= expiry_ticks[slot] ||
-        apply_collision(tick, grid, population, id, body.get_position(slot), body.z[slot])) {
-      world.despawn(id);
+    slots &= world.get_alive_mask().get_words()[(first_index + first_slot) / 64];
+    for (; slots != 0; slots &= slots - 1) {
+      const std::size_t slot = first_slot + static_cast<std::size_t>(std::countr_zero(slots));
+      const ObjectId id = world.get_id(first_index + slot);
+      if (expiry_ticks[slot] == 0) {  // A player has fired it in this tick.
+        expiry_ticks[slot] = now + draw_lifetime_ticks(tick);
+      }
+      if (now >= expiry_ticks[slot] ||
+          apply_collision(tick, grid, population, id, body.get_position(slot), body.z[slot])) {
+        world.despawn(id);
+      }
     }
-  });
+  }
   for (std::size_t count = world.count_objects(type.type); count < population.target_count;
        ++count) {
     spawn_projectile(tick, type);
