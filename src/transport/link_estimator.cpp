@@ -77,11 +77,13 @@ void LinkEstimator::update_round_trip_time(Duration sample) {
 void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber number) {
   const SentPacket& sent = get_sent(number);
   const Duration receive_gap = get_elapsed(previous_report_->receive_time, report.receive_time);
-  const Duration delay_change = receive_gap - get_elapsed(previous_sent_.time, sent.time);
+  const Duration send_gap = get_elapsed(previous_sent_.time, sent.time);
+  const Duration delay_change = receive_gap - send_gap;
   delay_ += delay_change;
   jitter_ += (std::min<Duration>(std::chrono::abs(delay_change), 30ms) - jitter_) / 32;
 
   interval_.duration += receive_gap;
+  interval_.send_duration += send_gap;
   interval_.min_delay = std::min(interval_.min_delay, delay_);
   interval_.sent_bytes +=
       static_cast<std::uint16_t>(sent.byte_count - previous_sent_.byte_count) * kByteUnit;
@@ -94,10 +96,14 @@ LinkSample LinkEstimator::finish_interval() {
   const double received_share =
       static_cast<double>(interval_.received_count) / static_cast<double>(interval_.sent_count);
   loss_rate_ = std::clamp(loss_rate_ + (1 - received_share - loss_rate_) / 16, 0.0, 1.0);
-  base_delay_ = std::min(base_delay_, interval_.min_delay - kBaseDelayRise) + kBaseDelayRise;
+  sample_delay_ = interval_.min_delay;
+  base_delay_ = std::min(base_delay_, sample_delay_ - kBaseDelayRise) + kBaseDelayRise;
+  const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{
-      .queue_delay = interval_.min_delay - base_delay_,
-      .delivery_rate = static_cast<double>(interval_.sent_bytes) / to_seconds(interval_.duration)};
+      .queue_delay = sample_delay_ - base_delay_,
+      .jitter = jitter_,
+      .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
+      .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration)};
   interval_ = {};
   return sample;
 }

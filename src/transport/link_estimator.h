@@ -13,7 +13,10 @@ namespace tickwire {
 struct LinkSample {
   // The least delay above the link's base delay: jitter and reordering do not raise it.
   Duration queue_delay{};
-  // Bytes per second that left the bottleneck. It is the capacity only if there was a queue.
+  // The noise of `queue_delay`: the mean difference between the delays of consecutive reports.
+  Duration jitter{};
+  // In bytes per second. The second is the link's capacity only if there was a queue.
+  double send_rate = 0;
   double delivery_rate = 0;
 };
 
@@ -26,12 +29,12 @@ class LinkEstimator {
   std::optional<LinkSample> handle_report(const LinkReport& report, TimePoint receive_time);
   // Forgets the datagrams in flight and the base delay, for a new path or a new term.
   void restart();
+  // Takes the delay of the last sample for the base delay: the path has become longer.
+  void rebase() { base_delay_ = sample_delay_; }
 
   // Returns for how long a report has been overdue, or 0.
   [[nodiscard]] Duration get_silence(TimePoint now) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
-  // The mean difference between the delays of consecutive reports.
-  [[nodiscard]] Duration get_jitter() const { return jitter_; }
   [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
   [[nodiscard]] double get_shard_loss_rate() const { return shard_loss_rate_; }
 
@@ -44,6 +47,7 @@ class LinkEstimator {
   // Accumulates the reports of one LinkSample.
   struct Interval {
     Duration duration{};
+    Duration send_duration{};
     Duration min_delay = Duration::max();
     std::size_t sent_bytes = 0;
     std::size_t sent_count = 0;
@@ -68,6 +72,7 @@ class LinkEstimator {
   SentPacket previous_sent_;
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
+  Duration sample_delay_{};
   Duration base_delay_ = Duration::max();
   Duration round_trip_time_{};
   Duration jitter_{};

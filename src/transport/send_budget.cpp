@@ -1,6 +1,7 @@
 #include "transport/send_budget.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickwire {
 namespace {
@@ -17,19 +18,43 @@ constexpr Duration kBurstTime = 20ms;
 
 }  // namespace
 
-void SendBudget::handle_sample(const LinkSample& sample, Duration jitter, double minimum_demand) {
-  if (sample.queue_delay > kMinQueueThreshold + 2 * jitter) {
-    const double share =
-        std::max(0.95 - to_seconds(sample.queue_delay) / to_seconds(kDrainTime), 0.4);
-    rate_ = std::max(sample.delivery_rate * share,
-                     std::min(sample.delivery_rate * 0.9, minimum_demand));
-    growth_ = kMinGrowth;
-  } else if (was_limited_) {
-    rate_ = std::max(rate_ * (1 + growth_), sample.delivery_rate * 0.9);
-    growth_ = std::min(growth_ * 1.3, kMaxGrowth);
+bool SendBudget::handle_sample(const LinkSample& sample, double snapshot_bytes) {
+  const double delivery_rate =
+      (sample.delivery_rate + std::exchange(previous_delivery_rate_, sample.delivery_rate)) / 2;
+  const bool was_limited = std::exchange(was_limited_, false);
+  // The last shard of a snapshot waits for the others even on an idle link.
+  const Duration threshold =
+      kMinQueueThreshold + 2 * sample.jitter + from_seconds(snapshot_bytes / rate_);
+  if (sample.queue_delay <= threshold) {
+    plateau_.reset();
+    if (was_limited) {
+      rate_ = std::min(std::max(rate_ * (1 + growth_), delivery_rate), kMaxRate);
+      growth_ = std::min(growth_ * 1.3, kMaxGrowth);
+    }
+    return false;
   }
-  rate_ = std::clamp(rate_, kMinRate, kMaxRate);
-  was_limited_ = false;
+  if (detect_longer_path(sample)) {
+    rate_ = plateau_->previous_rate;
+    plateau_.reset();
+    return true;
+  }
+  const double share = std::max(1 - to_seconds(sample.queue_delay) / to_seconds(kDrainTime), 0.5);
+  rate_ = std::clamp(std::max(delivery_rate * share,
+                              std::min(delivery_rate * 0.9, snapshot_bytes * kMinSnapshotRate)),
+                     kMinRate, kMaxRate);
+  growth_ = kMinGrowth;
+  return false;
+}
+
+bool SendBudget::detect_longer_path(const LinkSample& sample) {
+  if (!plateau_ || std::chrono::abs(sample.queue_delay - plateau_->first_sample.queue_delay) >
+                       kMinQueueThreshold) {
+    plateau_ = {sample, rate_};
+    return false;
+  }
+  constexpr double kClearDecrease = 0.7;
+  return sample.send_rate < kClearDecrease * plateau_->first_sample.send_rate &&
+         sample.delivery_rate < kClearDecrease * plateau_->first_sample.delivery_rate;
 }
 
 bool SendBudget::check_credit(TimePoint now) {

@@ -9,8 +9,9 @@ namespace tickwire {
 // A token bucket that may go into debt by one burst.
 class SendBudget {
  public:
-  // `minimum_demand` is the bytes per second of 20 snapshots per second.
-  void handle_sample(const LinkSample& sample, Duration jitter, double minimum_demand);
+  // `snapshot_bytes` is the size of a recent delta. Returns true if the sample shows that its
+  // `queue_delay` is no queue but a longer path.
+  bool handle_sample(const LinkSample& sample, double snapshot_bytes);
 
   // Returns true if the bytes that were sent so far are paid for at `now`.
   bool check_credit(TimePoint now);
@@ -20,10 +21,21 @@ class SendBudget {
   [[nodiscard]] double get_rate() const { return rate_; }
 
  private:
+  // A run of congested samples whose delays are about equal.
+  struct Plateau {
+    LinkSample first_sample;
+    double previous_rate = 0;
+  };
+
+  // A queue shrinks when less is sent, and a longer path does not.
+  bool detect_longer_path(const LinkSample& sample);
+
   double rate_ = 500'000;
   double growth_ = 0.25;  // Per sample.
+  double previous_delivery_rate_ = 0;
   TimePoint paid_time_ = TimePoint::min();
   bool was_limited_ = false;  // Since the last sample.
+  std::optional<Plateau> plateau_;
 };
 
 }  // namespace tickwire

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kIpv4OverheadBytes = 28;
 constexpr std::size_t kIpv6OverheadBytes = 48;
+constexpr std::size_t kShardOverheadBytes = kIpv4OverheadBytes + kMaxDatagramBytes - kMaxShardBytes;
 // A snapshot is sent in one burst if at all possible, because each burst can meet an outage.
 constexpr std::size_t kMinBurstShardCount = 24;
 constexpr Duration kBurstTime = 20ms;
@@ -30,8 +31,9 @@ bool ClientLink::accept(const OpenedPacket& packet, const ClientMessage& message
   if (source != address_) {
     validate_path(message, source, is_newest, receive_time);
   } else if (is_newest && message.report) {
-    if (const auto sample = estimator_.handle_report(*message.report, receive_time)) {
-      budget_.handle_sample(*sample, estimator_.get_jitter(), get_minimum_demand());
+    const auto sample = estimator_.handle_report(*message.report, receive_time);
+    if (sample && budget_.handle_sample(*sample, mean_snapshot_bytes_)) {
+      estimator_.rebase();
     }
   }
   return is_newest;
@@ -100,7 +102,7 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
       .first_number = cipher_.get_next_number(),
       .shard_count = layout.data_count + choose_parity_count(layout.data_count, loss_rate)};
   if (!is_recovery) {
-    const auto size = static_cast<double>(transfer_.shard_count * layout.get_shard_size());
+    const auto size = static_cast<double>(transfer_.shard_count * (layout.get_shard_size() + kShardOverheadBytes));
     mean_snapshot_bytes_ += (size - mean_snapshot_bytes_) / 8;
   }
   send_burst(payload, now);
@@ -151,15 +153,10 @@ void ClientLink::record_send(std::size_t size, TimePoint now) {
   send_time_ = now;
 }
 
-double ClientLink::get_minimum_demand() const {
-  constexpr double kHeaderFactor = 1.1;
-  return mean_snapshot_bytes_ * kHeaderFactor * kMinSnapshotRate;
-}
-
 LinkStatus ClientLink::get_status() const {
   return {.round_trip_ms = static_cast<std::uint16_t>(estimator_.get_round_trip_time() / 1ms),
           .loss_rate = static_cast<std::uint8_t>(estimator_.get_loss_rate() * 255),
-          .is_too_slow = budget_.get_rate() < get_minimum_demand()};
+          .is_too_slow = budget_.get_rate() < mean_snapshot_bytes_ * kMinSnapshotRate};
 }
 
 }  // namespace tickwire

@@ -57,7 +57,6 @@ class ClientLink {
   void send_burst(ByteSpan payload, TimePoint now);
   // Accounts for the datagram that was sealed last.
   void record_send(std::size_t size, TimePoint now);
-  [[nodiscard]] double get_minimum_demand() const;
 
   GatewayState& gateway_;
   std::optional<Address> address_;

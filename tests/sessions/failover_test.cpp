@@ -1,0 +1,180 @@
+#include <set>
+
+#include "sessions/session_checks.h"
+
+namespace tickwire::test {
+namespace {
+
+const ViewRecord& find_first_view(const SessionClient& client, Term term) {
+  const auto view = std::ranges::find(client.views, term, &ViewRecord::term);
+  check(view != client.views.end(), "the client has no view of this term");
+  return *view;
+}
+
+TEST(FailoverTest, NewPrimarySendsADeltaWithoutWaitingForTheClient) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice", make_clean_link(200));
+  cluster.run_for(5s);
+  client.drops_uplink = drop_all;
+  cluster.fail_over();
+  const TimePoint promotion_time = cluster.now;
+  cluster.run_for(150ms);
+  EXPECT_LE(find_first_view(client, 2).time - promotion_time, 103ms);
+  EXPECT_TRUE(find_first_view(client, 2).has_baseline);
+  EXPECT_EQ(client.connection.get_stats().primary_address, cluster.get_primary().get_address());
+  client.drops_uplink = nullptr;
+  expect_complete_history(cluster, client);
+  EXPECT_EQ(cluster.get_primary().gateway.get_stats().empty_baseline_count, 0);
+}
+
+TEST(FailoverTest, InputsAndEventsSurviveTwoFailoversOnBurstyLinks) {
+  SessionCluster cluster(make_spec(200, 2));
+  for (int index = 0; index < 4; ++index) {
+    cluster.add_client("player" + std::to_string(index), {.rtt_ms = 40.0 + 50 * index});
+  }
+  for (int count = 0; count < 2; ++count) {
+    cluster.run_for(2s);
+    cluster.backend_commands = {make_event_storm_command(100)};
+    cluster.run_for(20ms);
+    cluster.fail_over();
+  }
+  for (SessionClient& client : cluster.clients) {
+    expect_complete_history(cluster, client);
+    EXPECT_TRUE(std::ranges::is_sorted(client.views, {}, &ViewRecord::tick));
+    EXPECT_EQ(client.views.back().term, 3);
+  }
+}
+
+TEST(FailoverTest, InputDelayReturnsToNormal) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice", make_clean_link(100));
+  cluster.fail_over(800ms);
+  cluster.run_for(1s);
+  const TimePoint start_time = cluster.now;
+  cluster.run_for(1s);
+  EXPECT_LE(measure_input_delays(cluster, client, start_time).get_max(), 50 + 35);
+}
+
+TEST(FailoverTest, ClientMayBeAheadOfTheNewPrimarysSavedTick) {
+  SessionCluster cluster(make_spec(20, 1));
+  SessionClient& client = cluster.join_client("alice");
+  cluster.fail_over();
+  cluster.is_saving = false;
+  cluster.saved_tick = 10;
+  cluster.run_for(300ms);
+  EXPECT_EQ(cluster.get_primary().gateway.get_stats().malformed_datagram_count, 0);
+  cluster.is_saving = true;
+  expect_complete_history(cluster, client);
+}
+
+TEST(FailoverTest, SessionOutlastsAPromotionAfterTheSessionTimeout) {
+  SessionCluster cluster;
+  cluster.step = 4ms;
+  SessionClient& client = cluster.join_client("alice");
+  cluster.fail_over(kSessionTimeout + 2s);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_match().get_seat_table().get_change_count(), 1);
+  expect_complete_history(cluster, client);
+}
+
+TEST(FailoverTest, JoinSurvivesAFailoverAtEachStageOfTheHandshake) {
+  for (Duration delay = 0ms; delay <= 260ms; delay += 20ms) {
+    SessionCluster cluster;
+    cluster.step = 2ms;
+    SessionClient& client = cluster.add_client("alice", make_clean_link(100));
+    cluster.run_for(delay);
+    cluster.fail_over();
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return client.is_connected() && client.views.back().term == 2; }, 700ms))
+        << "failover after " << to_milliseconds(delay) << " ms";
+    EXPECT_EQ(cluster.get_match().get_seat_table().get_change_count(), 1);
+  }
+}
+
+TEST(FailoverTest, JoinSurvivesAFailoverThatLosesTheAdmission) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.add_client("alice");
+  client.drops_downlink = [&](const Address& server, ByteSpan datagram) {
+    return server == cluster.replicas[0].get_address() &&
+           get_packet_type(datagram) != PacketType::kChallenge;
+  };
+  cluster.run_for(200ms);
+  ASSERT_EQ(cluster.get_match().get_seat_table().count_players(), 1);
+  cluster.fail_over();
+  cluster.run_for(500ms);
+  expect_complete_history(cluster, client);
+}
+
+TEST(FailoverTest, ClientIgnoresAnEarlierTerm) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice");
+  SessionReplica& old_primary = cluster.get_primary();
+  cluster.fail_over();
+  cluster.run_for(200ms);
+  // The old primary wakes up, and wrongly believes that the match is lost.
+  old_primary.is_running = true;
+  old_primary.sessions.close(DisconnectReason::kMatchAborted, cluster.now);
+  cluster.run_for(500ms);
+  EXPECT_EQ(client.connection.get_stats().term, 2);
+  expect_complete_history(cluster, client);
+}
+
+TEST(FailoverTest, ClientLearnsOfAReplacementStandbyAndKeepsItsNatMapping) {
+  SessionCluster cluster(make_test_spec(), 1);
+  cluster.step = 4ms;
+  SessionClient& client = cluster.join_client("alice");
+  cluster.add_replica(*Match::load(cluster.game, *cluster.get_match().save_checkpoint()));
+  cluster.run_for(20s);
+  client.drops_uplink = drop_all;
+  cluster.fail_over(0ms);
+  cluster.run_for(50ms);
+  EXPECT_TRUE(find_first_view(client, 2).has_baseline);
+}
+
+TEST(FailoverTest, StandbyLeadsAClientToAPrimaryThatItNeverKnew) {
+  SessionCluster cluster(make_test_spec(), 2);
+  SessionClient& client = cluster.join_client("alice");
+  cluster.get_primary().is_running = false;
+  cluster.add_replica(*Match::load(cluster.game, *cluster.get_match().save_checkpoint()));
+  cluster.promote(2);
+  cluster.run_for(1s);
+  expect_complete_history(cluster, client);
+}
+
+TEST(FailoverTest, StandbysSeeThatClientsHaveLostThePrimary) {
+  SessionCluster cluster;
+  cluster.join_client("alice");
+  SessionClient& client = cluster.join_client("bob");
+  const MatchSessions& standby = cluster.replicas[1].sessions;
+  EXPECT_EQ(standby.get_probing_share(cluster.now), 0);
+  client.drops_downlink = [&](const Address& server, ByteSpan /*datagram*/) {
+    return server == cluster.get_primary().get_address();
+  };
+  cluster.run_for(400ms);
+  EXPECT_EQ(standby.get_probing_share(cluster.now), 0.5);
+  client.drops_downlink = nullptr;
+  cluster.run_for(600ms);
+  EXPECT_EQ(standby.get_probing_share(cluster.now), 0);
+}
+
+TEST(FailoverTest, HandoverAndReturnKeepPacketNumbersUnique) {
+  SessionCluster cluster;
+  std::set<std::pair<ReplicaId, Bytes>> headers;
+  cluster.observe_downlink = [&](const SessionReplica& replica, const RecordedDatagram& sent) {
+    if (get_packet_type(sent.bytes) >= PacketType::kServerData) {
+      const Bytes packet_number(sent.bytes.begin() + 1, sent.bytes.begin() + 3);
+      EXPECT_TRUE(headers.emplace(replica.endpoint.id, packet_number).second);
+    }
+  };
+  SessionClient& client = cluster.join_client("alice");
+  for (const std::size_t successor : {1, 0}) {
+    cluster.get_primary().sessions.become_standby();
+    cluster.promote(successor);
+    cluster.run_for(500ms);
+  }
+  expect_complete_history(cluster, client);
+  EXPECT_GT(headers.size(), 200);
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,123 @@
+#include "sessions/session_checks.h"
+
+namespace tickwire::test {
+namespace {
+
+// Deltas of two to four datagrams.
+constexpr double kBallCount = 6000;
+
+double measure_snapshot_rate(SessionCluster& cluster, const SessionClient& client) {
+  return static_cast<double>(measure_downlink(cluster, client.address, 3s).snapshot_count) / 3;
+}
+
+// Returns the kbit/s that a client with this round trip gets on a fast link.
+double measure_demand(double rtt_ms) {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  SessionClient& client = cluster.join_client("alice", make_clean_link(rtt_ms));
+  return static_cast<double>(measure_downlink(cluster, client.address, 1s).byte_count) * 8 / 1000;
+}
+
+TEST(SnapshotPacingTest, RandomLossDoesNotLowerTheRate) {
+  for (const LossModel model : {LossModel::kUniform, LossModel::kOutage}) {
+    SessionCluster cluster(make_spec(kBallCount), 1);
+    SessionClient& client = cluster.join_client("alice", {.loss_model = model});
+    EXPECT_GE(measure_snapshot_rate(cluster, client), 59);
+    EXPECT_NEAR(client.connection.get_stats().downlink_loss, 0.1, 0.07);
+  }
+}
+
+TEST(SnapshotPacingTest, WorkerLimitSetsTheRateButNotBelowTwenty) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice");
+  for (const auto& [limit, expected_rate] : {std::pair{30, 30}, {5, 20}, {40, 40}, {128, 60}}) {
+    cluster.get_primary().sessions.set_snapshot_rate_limit(limit);
+    EXPECT_NEAR(measure_snapshot_rate(cluster, client), expected_rate, 0.5);
+  }
+}
+
+TEST(SnapshotPacingTest, ThinLinkGetsFewerSnapshotsAndNoQueueUntilItWidens) {
+  LinkOptions link{.downlink_kbit_s = measure_demand(100) * 0.7, .queue_ms = 1000, .nat = false};
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  SessionClient& client = cluster.join_client("alice", link);
+  cluster.run_for(5s);
+  EXPECT_THAT(measure_snapshot_rate(cluster, client),
+              testing::AllOf(testing::Ge(20), testing::Le(50)));
+  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 50 + 70);
+  EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
+  link.downlink_kbit_s = 10000;
+  client.link = LinkModel(link, 1, cluster.now);
+  cluster.run_for(1500ms);
+  EXPECT_GE(measure_snapshot_rate(cluster, client), 59);
+}
+
+TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews) {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  SessionClient& client = cluster.join_client(
+      "alice", {.loss_percent = 0, .downlink_kbit_s = measure_demand(100) * 0.3, .queue_ms = 1000});
+  cluster.run_for(10s);
+  EXPECT_TRUE(client.connection.get_stats().is_link_too_slow);
+  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 1500);
+}
+
+TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  SessionClient& client = cluster.join_client(
+      "alice", {.downlink_kbit_s = measure_demand(100) * 0.7, .queue_ms = 50});
+  cluster.run_for(5s);
+  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 50 + 80);
+}
+
+TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
+  const auto count_datagrams = [](const LinkOptions& link) {
+    SessionCluster cluster(make_spec(kBallCount), 1);
+    SessionClient& client = cluster.join_client("alice", link);
+    const std::size_t view_count = client.views.size();
+    const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 5s);
+    EXPECT_GE(client.views.size() - view_count, 255);
+    return static_cast<double>(traffic.datagram_count) / 300;
+  };
+  const double clean_count = count_datagrams({.loss_percent = 0});
+  EXPECT_LT(count_datagrams({.loss_model = LossModel::kOutage}), clean_count + 0.5);
+  EXPECT_GT(count_datagrams({.loss_model = LossModel::kUniform}), clean_count + 0.9);
+}
+
+TEST(SnapshotPacingTest, SnapshotsStopWithoutAcknowledgementsAndAnExpiredBaselineRecovers) {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  SessionClient& client = cluster.join_client("alice");
+  client.drops_uplink = drop_all;
+  cluster.run_for(1500ms);
+  const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 5s);
+  EXPECT_EQ(traffic.snapshot_count, 0);
+  EXPECT_LE(traffic.byte_count, 5 * 20'000);
+  client.drops_uplink = nullptr;
+  cluster.run_for(600ms);
+  EXPECT_LE(measure_view_ages(cluster, client, 500ms).get_max(), 20 + 25);
+  EXPECT_GE(cluster.get_primary().gateway.get_stats().empty_baseline_count, 1);
+  expect_complete_history(cluster, client);
+}
+
+TEST(SnapshotPacingTest, LostFirstSnapshotIsNeverABaseline) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.add_client("alice");
+  int dropped_count = 0;
+  client.drops_downlink = [&](const Address& /*server*/, ByteSpan datagram) {
+    return is_snapshot_start(datagram) && dropped_count++ == 0;
+  };
+  cluster.run_for(300ms);
+  ASSERT_TRUE(client.is_connected());
+  EXPECT_FALSE(client.views.front().has_baseline);
+  expect_complete_history(cluster, client);
+}
+
+TEST(SnapshotPacingTest, LargeWorldJoinsThroughLossAndASmallMtu) {
+  SessionCluster cluster(make_spec(20000), 1);
+  SessionClient& client =
+      cluster.add_client("alice", {.loss_percent = 5, .loss_model = LossModel::kUniform});
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 1500ms));
+  EXPECT_GT(client.views.front().payload_size, 70'000);
+  cluster.run_for(3s);
+  EXPECT_LE(measure_view_ages(cluster, client, 1s).get_percentile(0.5), 50 + 70);
+}
+
+}  // namespace
+}  // namespace tickwire::test
