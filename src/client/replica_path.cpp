@@ -7,10 +7,6 @@
 namespace tickwire {
 namespace {
 
-constexpr double kShardLossDecay = 1 - 1.0 / 256;
-// Keeps the first few payloads from deciding the loss rate.
-constexpr double kPriorShardCount = 16;
-
 Delivery read_delivery(ByteSpan bytes, bool is_whole_snapshot) {
   ByteReader reader(bytes);
   Delivery delivery{.message = read_server_message(reader)};
@@ -38,22 +34,22 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
   }
   const PacketType type = get_packet_type(datagram);
   Delivery delivery = type == PacketType::kServerData ? read_delivery(packet.body, false)
-                                                      : receive_shard(type, packet);
+                                                      : receive_shard(type, packet, now);
   if (delivery.fault != DatagramFault::kNone) {
     return delivery;
   }
-  LinkReport& report = report_ ? *report_ : report_.emplace();
-  ++report.received_count;
-  if (cipher_.accept(packet.number)) {
-    report.packet_number = static_cast<std::uint16_t>(packet.number);
-    report.receive_time = to_report_time(now);
+  ++received_count_;
+  if (cipher_.accept(packet.number) && type != PacketType::kLaterShard) {
+    report_ = {.packet_number = static_cast<std::uint16_t>(packet.number),
+               .receive_time = to_report_time(now),
+               .received_count = received_count_};
     report_time_ = now;
   }
   unanswered_count_ = 0;
   return delivery;
 }
 
-Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet) {
+Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet, TimePoint now) {
   ByteReader reader(packet.body);
   ShardHeader header;
   read_values(reader, header);
@@ -73,35 +69,16 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet)
   if (outcome == ShardOutcome::kInvalid) {
     return {.fault = DatagramFault::kMalformed};
   }
-  record_shard(payload_id, layout, header.index);
+  shard_meter_.record_shard(payload_id, layout, header.index, now);
   return outcome == ShardOutcome::kCompleted ? read_delivery(reassembler_.get_payload(), true)
                                              : delivery;
-}
-
-void ReplicaPath::record_shard(PacketNumber payload_id, const ShardLayout& layout,
-                               std::size_t index) {
-  // A shard that arrives after the next payload has started counts as lost: it came too late.
-  if (payload_id > payload_id_) {
-    if (data_count_ > 1) {
-      const std::size_t lost_count = data_count_ - std::min(received_data_count_, data_count_);
-      shard_count_ = shard_count_ * kShardLossDecay + static_cast<double>(data_count_);
-      lost_shard_count_ = lost_shard_count_ * kShardLossDecay + static_cast<double>(lost_count);
-    }
-    payload_id_ = payload_id;
-    data_count_ = layout.data_count;
-    received_data_count_ = 0;
-  }
-  if (payload_id == payload_id_ && index < layout.data_count) {
-    ++received_data_count_;
-  }
 }
 
 void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now) {
   if (report_) {
     report_->hold_time = static_cast<std::uint8_t>(
         std::clamp<std::int64_t>((now - report_time_) / kReportTimeUnit, 0, 255));
-    report_->shard_loss_rate =
-        static_cast<std::uint8_t>(256 * lost_shard_count_ / (shard_count_ + kPriorShardCount));
+    shard_meter_.fill_report(*report_);
   }
   message.report = report_;
   message.path_response = std::exchange(path_response_, std::nullopt);

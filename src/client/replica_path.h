@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "transport/client_message.h"
+#include "client/shard_meter.h"
 #include "transport/server_message.h"
 
 namespace tickwire {
@@ -41,8 +41,7 @@ class ReplicaPath {
   [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
 
  private:
-  Delivery receive_shard(PacketType type, const OpenedPacket& packet);
-  void record_shard(PacketNumber payload_id, const ShardLayout& layout, std::size_t index);
+  Delivery receive_shard(PacketType type, const OpenedPacket& packet, TimePoint now);
 
   ReplicaAddress replica_;
   PacketCipher cipher_;
@@ -56,15 +55,10 @@ class ReplicaPath {
   int unanswered_count_ = 0;
   std::optional<std::uint64_t> path_response_;
 
+  std::uint8_t received_count_ = 0;  // Wraps.
   std::optional<LinkReport> report_;
   TimePoint report_time_;
-  // The newest payload of which a shard has arrived.
-  PacketNumber payload_id_ = 0;
-  std::size_t data_count_ = 0;
-  std::size_t received_data_count_ = 0;
-  // Both decay, and cover the earlier payloads of more than one data shard.
-  double shard_count_ = 0;
-  double lost_shard_count_ = 0;
+  ShardMeter shard_meter_;
 };
 
 }  // namespace tickwire

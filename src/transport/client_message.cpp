@@ -20,6 +20,7 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
     writer.write_fixed(message.report->received_count);
     writer.write_fixed(message.report->hold_time);
     writer.write_fixed(message.report->shard_loss_rate);
+    writer.write_fixed(message.report->burst_rate);
   }
   if (message.path_response) {
     writer.write_fixed(*message.path_response);
@@ -44,7 +45,8 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
                       .receive_time = reader.read_fixed<std::uint16_t>(),
                       .received_count = reader.read_fixed<std::uint8_t>(),
                       .hold_time = reader.read_fixed<std::uint8_t>(),
-                      .shard_loss_rate = reader.read_fixed<std::uint8_t>()};
+                      .shard_loss_rate = reader.read_fixed<std::uint8_t>(),
+ .burst_rate = reader.read_fixed<std::uint16_t>()};
   }
   if (has_path_response) {
     message.path_response = reader.read_fixed<std::uint64_t>();

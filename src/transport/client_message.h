@@ -10,20 +10,24 @@ namespace tickwire {
 
 // The unit of the times in a LinkReport.
 inline constexpr Duration kReportTimeUnit = 250us;
+inline constexpr double kBurstRateUnit = 250;  // Bytes per second.
 inline constexpr std::size_t kMaxClientMessageHeaderBytes = 32;
 
 constexpr std::uint16_t to_report_time(TimePoint time) {
   return static_cast<std::uint16_t>(time.time_since_epoch() / kReportTimeUnit);
 }
 
-// What the client has received from the replica that it is writing to. All fields wrap, except
-// the last two, which saturate.
+// Names the newest datagram that the client has received from the replica that it is writing to.
+// Later shards do not count: they wait behind the first, which alone meets the link's standing
+// queue. All fields wrap, except the last three, which saturate.
 struct LinkReport {
-  std::uint16_t packet_number = 0;   // The highest.
-  std::uint16_t receive_time = 0;    // Of that datagram, on the client's clock.
-  std::uint8_t received_count = 0;   // Of all datagrams.
+  std::uint16_t packet_number = 0;
+  std::uint16_t receive_time = 0;    // On the client's clock.
+  std::uint8_t received_count = 0;   // Of all datagrams, up to `receive_time`.
   std::uint8_t hold_time = 0;        // From `receive_time` to the sending of this report.
   std::uint8_t shard_loss_rate = 0;  // In 1/256, within snapshots of which something arrived.
+  // The rate at which the shards of one snapshot arrive, in kBurstRateUnit, or 0 if it is unknown.
+  std::uint16_t burst_rate = 0;
 
   bool operator==(const LinkReport&) const = default;
 };

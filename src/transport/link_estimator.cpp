@@ -36,9 +36,11 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
   const std::uint16_t report_time = to_report_time(receive_time);
   const Duration elapsed = get_elapsed(get_sent(number).time, report_time);
   unreported_since_ = kNever;
-  if (age > 0) {
-    const Duration gap = get_elapsed(get_sent(number).time, get_sent(number + 1).time);
-    unreported_since_ = receive_time - elapsed + gap;
+  for (PacketNumber next = number + 1; next <= newest_sent_; ++next) {
+    if (const Duration gap = get_elapsed(get_sent(number).time, get_sent(next).time); gap > 0s) {
+      unreported_since_ = receive_time - elapsed + gap;
+      break;
+    }
   }
   if (report.hold_time < 255) {
     update_round_trip_time(std::max(elapsed - report.hold_time * kReportTimeUnit, Duration(1)));
@@ -103,7 +105,8 @@ LinkSample LinkEstimator::finish_interval() {
       .queue_delay = sample_delay_ - base_delay_,
       .jitter = jitter_,
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
-      .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration)};
+      .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
+ .burst_rate = previous_report_->burst_rate * kBurstRateUnit};
   interval_ = {};
   return sample;
 }

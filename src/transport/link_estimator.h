@@ -18,6 +18,9 @@ struct LinkSample {
   // In bytes per second. The second is the link's capacity only if there was a queue.
   double send_rate = 0;
   double delivery_rate = 0;
+  // LinkReport::burst_rate, in bytes per second. It is the capacity of a plain bottleneck, but jitter
+  // lowers it and a traffic shaper raises it.
+  double burst_rate = 0;
 };
 
 // A false report can distort only the estimates of the client that sent it.
@@ -66,7 +69,7 @@ class LinkEstimator {
   PacketNumber newest_sent_ = 0;
   PacketNumber newest_reported_ = 0;
   std::uint64_t sent_byte_count_ = 0;
-  TimePoint unreported_since_ = kNever;  // When the oldest datagram without a report was sent.
+  TimePoint unreported_since_ = kNever;  // When the oldest burst without a report was sent.
 
   std::optional<LinkReport> previous_report_;
   SentPacket previous_sent_;

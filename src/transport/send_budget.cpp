@@ -6,13 +6,23 @@
 namespace tickwire {
 namespace {
 
+// In bytes per second.
 constexpr double kMinRate = 8'000;
 constexpr double kMaxRate = 12'500'000;
-constexpr Duration kMinQueueThreshold = 12ms;
+// On a link without a queue, the rate grows to this unused, so that a burst of events fits.
+constexpr double kReserveRate = 500'000;
+
+constexpr Duration kMinQueueThreshold = 10ms;
 // A queue is drained at the rate that would empty it within this time.
-constexpr Duration kDrainTime = 600ms;
+constexpr Duration kDrainTime = 500ms;
+constexpr double kMinDrainShare = 0.4;
+// The share of the measured capacity at which the rate settles.
+constexpr double kCapacityShare = 0.93;
+// The growth per sample starts slowly near the capacity, and accelerates while no queue appears.
 constexpr double kMinGrowth = 0.02;
 constexpr double kMaxGrowth = 0.25;
+constexpr double kGrowthAboveBurstRate = 0.005;
+constexpr double kGrowthAcceleration = 1.3;
 // Credit that is unused for longer than this is lost.
 constexpr Duration kBurstTime = 20ms;
 
@@ -22,28 +32,45 @@ bool SendBudget::handle_sample(const LinkSample& sample, double snapshot_bytes) 
   const double delivery_rate =
       (sample.delivery_rate + std::exchange(previous_delivery_rate_, sample.delivery_rate)) / 2;
   const bool was_limited = std::exchange(was_limited_, false);
-  // The last shard of a snapshot waits for the others even on an idle link.
-  const Duration threshold =
-      kMinQueueThreshold + 2 * sample.jitter + from_seconds(snapshot_bytes / rate_);
-  if (sample.queue_delay <= threshold) {
-    plateau_.reset();
-    if (was_limited) {
-      rate_ = std::min(std::max(rate_ * (1 + growth_), delivery_rate), kMaxRate);
-      growth_ = std::min(growth_ * 1.3, kMaxGrowth);
+  // The base delay may be that of a tiny datagram, and a full one takes longer on an idle link too.
+  const Duration queue_delay = sample.queue_delay - from_seconds(kMaxDatagramBytes / rate_);
+  const Duration threshold = kMinQueueThreshold + 2 * sample.jitter;
+  if (queue_delay > threshold) {
+    if (detect_longer_path(sample)) {
+      rate_ = std::exchange(plateau_, std::nullopt)->previous_rate;
+      return true;
     }
+    drain_queue(queue_delay, delivery_rate, snapshot_bytes * kMinSnapshotRate);
     return false;
   }
-  if (detect_longer_path(sample)) {
-    rate_ = plateau_->previous_rate;
-    plateau_.reset();
-    return true;
+  if (std::exchange(plateau_, std::nullopt)) {
+    rate_ = std::max(rate_, delivery_rate * kCapacityShare);
+  } else if (queue_delay > threshold / 2) {
+    growth_ = kMinGrowth;
+  } else if (was_limited || rate_ < kReserveRate) {
+    raise_rate(delivery_rate, sample.burst_rate);
   }
-  const double share = std::max(1 - to_seconds(sample.queue_delay) / to_seconds(kDrainTime), 0.5);
-  rate_ = std::clamp(std::max(delivery_rate * share,
-                              std::min(delivery_rate * 0.9, snapshot_bytes * kMinSnapshotRate)),
-                     kMinRate, kMaxRate);
-  growth_ = kMinGrowth;
+  rate_ = std::min(rate_, kMaxRate);
   return false;
+}
+
+void SendBudget::raise_rate(double delivery_rate, double burst_rate) {
+  double rate = std::max(rate_ * (1 + growth_), delivery_rate * kCapacityShare);
+  if (burst_rate > 0) {
+    rate = std::min(rate, burst_rate * kCapacityShare);
+  }
+  rate_ = std::max(rate, rate_ * (1 + kGrowthAboveBurstRate));
+  growth_ = std::min(growth_ * kGrowthAcceleration, kMaxGrowth);
+}
+
+void SendBudget::drain_queue(Duration queue_delay, double capacity, double minimum_demand) {
+  const double share = 1 - to_seconds(queue_delay) / to_seconds(kDrainTime);
+  rate_ = capacity * std::clamp(share, kMinDrainShare, kCapacityShare);
+  if (minimum_demand < capacity * kCapacityShare) {
+    rate_ = std::max(rate_, minimum_demand);
+  }
+  rate_ = std::clamp(rate_, kMinRate, kMaxRate);
+  growth_ = kMinGrowth;
 }
 
 bool SendBudget::detect_longer_path(const LinkSample& sample) {

@@ -27,10 +27,12 @@ class SendBudget {
     double previous_rate = 0;
   };
 
+  void raise_rate(double delivery_rate, double burst_rate);
+  void drain_queue(Duration queue_delay, double capacity, double minimum_demand);
   // A queue shrinks when less is sent, and a longer path does not.
   bool detect_longer_path(const LinkSample& sample);
 
-  double rate_ = 500'000;
+  double rate_ = 250'000;
   double growth_ = 0.25;  // Per sample.
   double previous_delivery_rate_ = 0;
   TimePoint paid_time_ = TimePoint::min();

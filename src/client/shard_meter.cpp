@@ -1,0 +1,58 @@
+#include "client/shard_meter.h"
+
+#include <algorithm>
+
+#include "transport/server_message.h"
+
+namespace tickwire {
+namespace {
+
+// Both are per payload.
+constexpr double kLossDecay = 1 - 1.0 / 256;
+constexpr double kBurstDecay = 1 - 1.0 / 16;
+// These keep the first few shards from deciding the results.
+constexpr double kPriorShardCount = 16;
+constexpr double kMinBurstBytes = 3000;
+
+}  // namespace
+
+void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout, std::size_t index,
+                              TimePoint now) {
+  // A shard that arrives after the next payload has started counts as lost: it came too late.
+  if (payload_id < payload_id_) {
+    return;
+  }
+  if (payload_id > payload_id_) {
+    finish_payload();
+    payload_id_ = payload_id;
+    data_count_ = layout.data_count;
+  } else {
+    burst_bytes_ += static_cast<double>(layout.get_shard_size() + kShardOverheadBytes);
+    burst_seconds_ += to_seconds(now - shard_time_);
+  }
+  shard_time_ = now;
+  received_data_count_ += index < layout.data_count ? 1 : 0;
+}
+
+void ShardMeter::finish_payload() {
+  if (data_count_ > 1) {
+    const std::size_t lost_count = data_count_ - std::min(received_data_count_, data_count_);
+    shard_count_ = shard_count_ * kLossDecay + static_cast<double>(data_count_);
+    lost_shard_count_ = lost_shard_count_ * kLossDecay + static_cast<double>(lost_count);
+  }
+  received_data_count_ = 0;
+  burst_bytes_ *= kBurstDecay;
+  burst_seconds_ *= kBurstDecay;
+}
+
+void ShardMeter::fill_report(LinkReport& report) const {
+  report.shard_loss_rate =
+      static_cast<std::uint8_t>(256 * lost_shard_count_ / (shard_count_ + kPriorShardCount));
+  report.burst_rate = 0;
+  if (burst_bytes_ >= kMinBurstBytes && burst_seconds_ > 0) {
+    report.burst_rate = static_cast<std::uint16_t>(
+        std::min(burst_bytes_ / burst_seconds_ / kBurstRateUnit, 65535.0));
+  }
+}
+
+}  // namespace tickwire
