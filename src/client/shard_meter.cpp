@@ -7,9 +7,8 @@
 namespace tickwire {
 namespace {
 
-// Both are per payload.
-constexpr double kLossDecay = 1 - 1.0 / 256;
-constexpr double kBurstDecay = 1 - 1.0 / 16;
+constexpr double kLossDecay = 1 - 1.0 / 256;  // Per payload.
+constexpr double kBurstDecay = 1 - 1.0 / 32;  // Per shard.
 // These keep the first few shards from deciding the results.
 constexpr double kPriorShardCount = 16;
 constexpr double kMinBurstBytes = 3000;
@@ -26,9 +25,10 @@ void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout
     finish_payload();
     payload_id_ = payload_id;
     data_count_ = layout.data_count;
-  } else {
-    burst_bytes_ += static_cast<double>(layout.get_shard_size() + kShardOverheadBytes);
-    burst_seconds_ += to_seconds(now - shard_time_);
+  } else if (index < kMinBurstShardCount) {
+    burst_bytes_ = burst_bytes_ * kBurstDecay +
+                   static_cast<double>(layout.get_shard_size() + kShardOverheadBytes);
+    burst_seconds_ = burst_seconds_ * kBurstDecay + to_seconds(now - shard_time_);
   }
   shard_time_ = now;
   received_data_count_ += index < layout.data_count ? 1 : 0;

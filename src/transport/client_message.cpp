@@ -46,7 +46,7 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
                       .received_count = reader.read_fixed<std::uint8_t>(),
                       .hold_time = reader.read_fixed<std::uint8_t>(),
                       .shard_loss_rate = reader.read_fixed<std::uint8_t>(),
- .burst_rate = reader.read_fixed<std::uint16_t>()};
+                      .burst_rate = reader.read_fixed<std::uint16_t>()};
   }
   if (has_path_response) {
     message.path_response = reader.read_fixed<std::uint64_t>();

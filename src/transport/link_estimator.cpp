@@ -50,6 +50,7 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
   }
   previous_report_ = report;
   previous_sent_ = get_sent(number);
+  previous_send_time_ = receive_time - elapsed;
   newest_reported_ = number;
   return interval_.duration >= kSampleDuration ? std::optional(finish_interval()) : std::nullopt;
 }
@@ -60,6 +61,22 @@ void LinkEstimator::restart() {
   previous_report_.reset();
   interval_ = {};
   base_delay_ = Duration::max();
+}
+
+TimePoint LinkEstimator::predict_idle_time(double rate, bool has_queue) const {
+  TimePoint idle_time = previous_send_time_ + (has_queue ? delay_ - base_delay_ : 0s);
+  for (PacketNumber number = newest_reported_ + 1; number <= newest_sent_; ++number) {
+    const SentPacket& sent = get_sent(number);
+    const auto size = static_cast<double>(count_bytes(get_sent(number - 1), sent));
+    idle_time =
+        std::max(idle_time, previous_send_time_ + get_elapsed(previous_sent_.time, sent.time)) +
+        from_seconds(size / rate);
+  }
+  return idle_time;
+}
+
+std::size_t LinkEstimator::count_bytes(const SentPacket& earlier, const SentPacket& later) {
+  return static_cast<std::uint16_t>(later.byte_count - earlier.byte_count) * kByteUnit;
 }
 
 Duration LinkEstimator::get_silence(TimePoint now) const {
@@ -87,8 +104,7 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   interval_.duration += receive_gap;
   interval_.send_duration += send_gap;
   interval_.min_delay = std::min(interval_.min_delay, delay_);
-  interval_.sent_bytes +=
-      static_cast<std::uint16_t>(sent.byte_count - previous_sent_.byte_count) * kByteUnit;
+  interval_.sent_bytes += count_bytes(previous_sent_, sent);
   interval_.sent_count += number - newest_reported_;
   interval_.received_count +=
       static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
@@ -106,7 +122,7 @@ LinkSample LinkEstimator::finish_interval() {
       .jitter = jitter_,
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
- .burst_rate = previous_report_->burst_rate * kBurstRateUnit};
+      .burst_rate = previous_report_->burst_rate * kBurstRateUnit};
   interval_ = {};
   return sample;
 }

@@ -18,8 +18,8 @@ struct LinkSample {
   // In bytes per second. The second is the link's capacity only if there was a queue.
   double send_rate = 0;
   double delivery_rate = 0;
-  // LinkReport::burst_rate, in bytes per second. It is the capacity of a plain bottleneck, but jitter
-  // lowers it and a traffic shaper raises it.
+  // LinkReport::burst_rate, in bytes per second. It is the capacity of a plain bottleneck, but
+  // jitter lowers it and a traffic shaper raises it.
   double burst_rate = 0;
 };
 
@@ -35,6 +35,10 @@ class LinkEstimator {
   // Takes the delay of the last sample for the base delay: the path has become longer.
   void rebase() { base_delay_ = sample_delay_; }
 
+  // Returns when a bottleneck of `rate` bytes per second will have passed all that has been sent,
+  // on the server's clock. If `has_queue`, the last reported datagram's extra delay was spent
+  // there.
+  [[nodiscard]] TimePoint predict_idle_time(double rate, bool has_queue) const;
   // Returns for how long a report has been overdue, or 0.
   [[nodiscard]] Duration get_silence(TimePoint now) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
@@ -62,6 +66,8 @@ class LinkEstimator {
   [[nodiscard]] const SentPacket& get_sent(PacketNumber number) const {
     return sent_[number % kSentPacketCount];
   }
+  // Returns the bytes that were sent after `earlier`, up to and including `later`.
+  static std::size_t count_bytes(const SentPacket& earlier, const SentPacket& later);
   void update_round_trip_time(Duration sample);
   void add_to_interval(const LinkReport& report, PacketNumber number);
   LinkSample finish_interval();
@@ -73,6 +79,7 @@ class LinkEstimator {
 
   std::optional<LinkReport> previous_report_;
   SentPacket previous_sent_;
+  TimePoint previous_send_time_;
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
   Duration sample_delay_{};

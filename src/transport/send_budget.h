@@ -1,19 +1,20 @@
 // Limits the bytes that one client is sent. The limit falls only when a queue builds on the link,
-// so random loss costs no snapshots.
+// so random loss costs no snapshots. journal/link-budget.md has the measurements.
 #pragma once
 
 #include "transport/link_estimator.h"
 
 namespace tickwire {
 
-// A token bucket that may go into debt by one burst.
+// Models the link as a queue that drains at `get_rate()`. Each sample corrects both the rate and
+// the length of that queue, so a real queue is drained once, although reports of it keep arriving
+// for a round trip.
 class SendBudget {
  public:
-  // `snapshot_bytes` is the size of a recent delta. Returns true if the sample shows that its
-  // `queue_delay` is no queue but a longer path.
-  bool handle_sample(const LinkSample& sample, double snapshot_bytes);
+  // `sample` is the newest of `estimator`.
+  void handle_sample(const LinkSample& sample, LinkEstimator& estimator);
 
-  // Returns true if the bytes that were sent so far are paid for at `now`.
+  // Returns true if the modelled queue is empty at `now`.
   bool check_credit(TimePoint now);
   void charge(std::size_t size, TimePoint now);
 
@@ -27,17 +28,17 @@ class SendBudget {
     double previous_rate = 0;
   };
 
-  void raise_rate(double delivery_rate, double burst_rate);
-  void drain_queue(Duration queue_delay, double capacity, double minimum_demand);
-  // A queue shrinks when less is sent, and a longer path does not.
-  bool detect_longer_path(const LinkSample& sample);
+  void raise_rate(const LinkSample& sample);
+  void lower_rate(const LinkSample& sample);
+  // A queue shrinks when less is sent, and the delay of a longer path does not.
+  [[nodiscard]] bool is_path_longer(const LinkSample& sample) const;
+  [[nodiscard]] bool is_on_plateau(const LinkSample& sample) const;
 
   double rate_ = 250'000;
   double growth_ = 0.25;  // Per sample.
-  double previous_delivery_rate_ = 0;
-  TimePoint paid_time_ = TimePoint::min();
-  bool was_limited_ = false;  // Since the last sample.
-  std::optional<Plateau> plateau_;
+  TimePoint idle_time_ = TimePoint::min();
+  bool was_limited_ = false;        // Since the last sample.
+  std::optional<Plateau> plateau_;  // Set if the last sample was congested.
 };
 
 }  // namespace tickwire

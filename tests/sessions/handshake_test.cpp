@@ -1,5 +1,6 @@
-#include "sessions/session_checks.h"
 #include "transport/handshake.h"
+
+#include "sessions/session_checks.h"
 
 namespace tickwire::test {
 namespace {
@@ -20,12 +21,14 @@ TEST(HandshakeTest, FirstViewArrivesAfterTwoRoundTripsAndATick) {
 
 TEST(HandshakeTest, LossyHandshakeTakesOneSeat) {
   SessionCluster cluster;
-  const LinkOptions link{.duplicate_percent = 30, .loss_percent = 40, .loss_model = LossModel::kUniform};
+  const LinkOptions link{
+      .duplicate_percent = 30, .loss_percent = 40, .loss_model = LossModel::kUniform};
   for (int index = 0; index < 8; ++index) {
     cluster.add_client("player" + std::to_string(index), link);
   }
   cluster.run_for(3s);
-  EXPECT_THAT(cluster.clients, testing::Each(testing::Property(&SessionClient::is_connected, true)));
+  EXPECT_THAT(cluster.clients,
+              testing::Each(testing::Property(&SessionClient::is_connected, true)));
   EXPECT_EQ(cluster.get_match().get_seat_table().get_change_count(), 8);
 }
 
@@ -99,7 +102,8 @@ TEST(HandshakeTest, DamagedTokenOrWrongSecretIsRefused) {
   damaged.sealed.back() ^= std::byte{1};
   without_secret.session_secret = {};
   EXPECT_EQ(wait_for_disconnect(cluster, cluster.add_client(damaged)), Reason::kInvalidToken);
-  EXPECT_EQ(wait_for_disconnect(cluster, cluster.add_client(without_secret)), Reason::kInvalidToken);
+  EXPECT_EQ(wait_for_disconnect(cluster, cluster.add_client(without_secret)),
+            Reason::kInvalidToken);
 }
 
 TEST(HandshakeTest, SkewWithinTheToleranceIsAccepted) {

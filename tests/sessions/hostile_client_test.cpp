@@ -149,7 +149,8 @@ TEST(AddressChangeTest, SessionFollowsAValidatedChangeAndIgnoresALatePacket) {
     return true;
   };
   cluster.run_for(100ms);
-  for (const Address& address : {Address::from_ipv4(0xc0a80001, 5), *parse_address("[2001:db8::1]:5")}) {
+  for (const Address& address :
+       {Address::from_ipv4(0xc0a80001, 5), *parse_address("[2001:db8::1]:5")}) {
     client.address = address;
     client.link.clear_nat_mappings();
     cluster.run_for(120ms);

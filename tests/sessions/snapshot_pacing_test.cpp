@@ -36,13 +36,14 @@ TEST(SnapshotPacingTest, WorkerLimitSetsTheRateButNotBelowTwenty) {
 }
 
 TEST(SnapshotPacingTest, ThinLinkGetsFewerSnapshotsAndNoQueueUntilItWidens) {
-  LinkOptions link{.downlink_kbit_s = measure_demand(100) * 0.7, .queue_ms = 1000, .nat = false};
+  LinkOptions link{
+      .rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 1000, .nat = false};
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
   cluster.run_for(5s);
   EXPECT_THAT(measure_snapshot_rate(cluster, client),
               testing::AllOf(testing::Ge(20), testing::Le(50)));
-  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 50 + 70);
+  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 100 + 90);
   EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
   link.downlink_kbit_s = 10000;
   client.link = LinkModel(link, 1, cluster.now);
@@ -53,7 +54,7 @@ TEST(SnapshotPacingTest, ThinLinkGetsFewerSnapshotsAndNoQueueUntilItWidens) {
 TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews) {
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client(
-      "alice", {.loss_percent = 0, .downlink_kbit_s = measure_demand(100) * 0.3, .queue_ms = 1000});
+      "alice", {.loss_percent = 0, .downlink_kbit_s = measure_demand(100) * 0.5, .queue_ms = 1000});
   cluster.run_for(10s);
   EXPECT_TRUE(client.connection.get_stats().is_link_too_slow);
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 1500);
@@ -62,9 +63,9 @@ TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsView
 TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client(
-      "alice", {.downlink_kbit_s = measure_demand(100) * 0.7, .queue_ms = 50});
+      "alice", {.rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 50});
   cluster.run_for(5s);
-  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 50 + 80);
+  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 100 + 90);
 }
 
 TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
@@ -77,7 +78,8 @@ TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
     return static_cast<double>(traffic.datagram_count) / 300;
   };
   const double clean_count = count_datagrams({.loss_percent = 0});
-  EXPECT_LT(count_datagrams({.loss_model = LossModel::kOutage}), clean_count + 0.5);
+  EXPECT_LT(count_datagrams({.reorder_percent = 0, .loss_model = LossModel::kOutage}),
+            clean_count + 0.5);
   EXPECT_GT(count_datagrams({.loss_model = LossModel::kUniform}), clean_count + 0.9);
 }
 

@@ -19,8 +19,9 @@ class SessionCluster {
  public:
   static constexpr TimePoint kStartTime{100s};
 
-  explicit SessionCluster(MatchSpec match_spec = make_test_spec(), int replica_count = 3)
-      : spec(std::move(match_spec)) {
+  explicit SessionCluster(MatchSpec match_spec = make_test_spec(), int replica_count = 3,
+                          GameDefinition definition = make_test_game())
+      : game(std::move(definition)), spec(std::move(match_spec)) {
     spec.allows_fault_injection = true;
     for (int index = 0; index < replica_count; ++index) {
       add_replica(*Match::create(game, spec));
@@ -146,7 +147,7 @@ class SessionCluster {
     return events;
   }
 
-  GameDefinition game = make_test_game();
+  GameDefinition game;
   MatchSpec spec;
   SeededEntropy entropy{1};
   std::shared_ptr<const Keyring> keyring = std::make_shared<Keyring>(Keyring::generate(entropy));

@@ -9,10 +9,9 @@ namespace {
 
 constexpr std::size_t kIpv4OverheadBytes = 28;
 constexpr std::size_t kIpv6OverheadBytes = 48;
-constexpr std::size_t kShardOverheadBytes = kIpv4OverheadBytes + kMaxDatagramBytes - kMaxShardBytes;
-// A snapshot is sent in one burst if at all possible, because each burst can meet an outage.
-constexpr std::size_t kMinBurstShardCount = 24;
-constexpr Duration kBurstTime = 20ms;
+// A snapshot leaves in one burst unless it would fill more of the link's queue than this: each
+// further burst can meet an outage, but a burst that overflows the queue never arrives.
+constexpr Duration kMaxBurstQueue = 45ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
 constexpr double kMinRecoveryLossRate = 0.04;
 
@@ -32,8 +31,8 @@ bool ClientLink::accept(const OpenedPacket& packet, const ClientMessage& message
     validate_path(message, source, is_newest, receive_time);
   } else if (is_newest && message.report) {
     const auto sample = estimator_.handle_report(*message.report, receive_time);
-    if (sample && budget_.handle_sample(*sample, mean_snapshot_bytes_)) {
-      estimator_.rebase();
+    if (sample) {
+      budget_.handle_sample(*sample, estimator_);
     }
   }
   return is_newest;
@@ -101,9 +100,10 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
       .layout = layout,
       .first_number = cipher_.get_next_number(),
       .shard_count = layout.data_count + choose_parity_count(layout.data_count, loss_rate)};
+  snapshot_bytes_ =
+      static_cast<double>(transfer_.shard_count * (layout.get_shard_size() + kShardOverheadBytes));
   if (!is_recovery) {
-    const auto size = static_cast<double>(transfer_.shard_count * (layout.get_shard_size() + kShardOverheadBytes));
-    mean_snapshot_bytes_ += (size - mean_snapshot_bytes_) / 8;
+    mean_snapshot_bytes_ += (snapshot_bytes_ - mean_snapshot_bytes_) / 8;
   }
   send_burst(payload, now);
   if (has_unsent_shards()) {
@@ -113,23 +113,19 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
 }
 
 void ClientLink::send_unsent_shards(TimePoint now) {
-  if (budget_.check_credit(now)) {
-    send_burst(unsent_payload_, now);
-  }
+  send_burst(unsent_payload_, now);
   if (!has_unsent_shards()) {
     unsent_payload_ = Bytes();
   }
 }
 
 void ClientLink::send_burst(ByteSpan payload, TimePoint now) {
-  const auto affordable_count =
-      static_cast<std::size_t>(budget_.get_rate() * to_seconds(kBurstTime) / kMaxDatagramBytes);
-  const std::size_t end_index =
-      std::min(transfer_.shard_count,
-               transfer_.next_index + std::max(affordable_count, kMinBurstShardCount));
   DatagramSink& sink = gateway_.io.get_client_sink();
   Bytes& header = gateway_.scratch.shard_header;
-  for (std::size_t& index = transfer_.next_index; index < end_index; ++index) {
+  for (std::size_t& index = transfer_.next_index; index < transfer_.shard_count; ++index) {
+    if (index >= kMinBurstShardCount && !budget_.check_credit(now + kMaxBurstQueue)) {
+      return;
+    }
     header.clear();
     ByteWriter writer(header);
     write_values(
@@ -153,10 +149,18 @@ void ClientLink::record_send(std::size_t size, TimePoint now) {
   send_time_ = now;
 }
 
+Duration ClientLink::get_snapshot_duration() const {
+  return from_seconds(snapshot_bytes_ / budget_.get_rate());
+}
+
+bool ClientLink::can_carry_min_rate() const {
+  return mean_snapshot_bytes_ * kMinSnapshotRate <= budget_.get_rate();
+}
+
 LinkStatus ClientLink::get_status() const {
   return {.round_trip_ms = static_cast<std::uint16_t>(estimator_.get_round_trip_time() / 1ms),
           .loss_rate = static_cast<std::uint8_t>(estimator_.get_loss_rate() * 255),
-          .is_too_slow = budget_.get_rate() < mean_snapshot_bytes_ * kMinSnapshotRate};
+          .is_too_slow = !can_carry_min_rate()};
 }
 
 }  // namespace tickwire

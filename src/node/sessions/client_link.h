@@ -38,6 +38,9 @@ class ClientLink {
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
   [[nodiscard]] SendBudget& get_budget() { return budget_; }
+  // Returns the time that the last snapshot takes at the budget's rate.
+  [[nodiscard]] Duration get_snapshot_duration() const;
+  [[nodiscard]] bool can_carry_min_rate() const;
   [[nodiscard]] LinkStatus get_status() const;
 
  private:
@@ -61,6 +64,7 @@ class ClientLink {
   GatewayState& gateway_;
   std::optional<Address> address_;
   TimePoint send_time_;
+  double snapshot_bytes_ = 0;       // Of the last one, as sent.
   double mean_snapshot_bytes_ = 0;  // Of deltas against recent baselines, as sent.
   Transfer transfer_;
   SendBudget budget_;

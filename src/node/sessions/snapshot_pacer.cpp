@@ -11,14 +11,16 @@ constexpr Duration kFullSnapshotInterval = 100ms;
 constexpr Duration kStaleBaselineMargin = 400ms;
 
 // Returns the least time from the previous snapshot to this one.
-Duration get_min_interval(const SnapshotPlan& plan, Duration silence) {
-  if (!plan.baseline) {
-    return std::max(kFullSnapshotInterval, silence);
+Duration get_min_interval(const SnapshotPlan& plan, const ClientLink& link, Duration silence,
+                          bool is_repeat) {
+  Duration interval = silence > kBackoffSilence ? std::max(kMinRateInterval, silence / 4) : 0s;
+  if (plan.is_recovery && is_repeat) {
+    // The previous one has probably arrived, and this one would delay the deltas that follow it.
+    interval =
+        std::max({interval, 2 * link.get_snapshot_duration(),
+                  plan.baseline ? kMinRateInterval : std::max(kFullSnapshotInterval, silence)});
   }
-  if (silence > kBackoffSilence) {
-    return std::max(kMinRateInterval, silence / 4);
-  }
-  return plan.is_recovery ? kMinRateInterval : 0s;
+  return interval;
 }
 
 }  // namespace
@@ -46,11 +48,19 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
     const Duration age = get_tick_offset(tick - *baseline_, context.tick_rate);
     plan = {baseline_, age > link.get_estimator().get_round_trip_time() + kStaleBaselineMargin};
   }
-  if ((sent_tick_ && tick - *sent_tick_ < context.count_ticks(get_min_interval(plan, silence))) ||
-      !link.get_budget().check_credit(now)) {
+  const Tick elapsed_ticks = tick - sent_tick_.value_or(0);
+  const Duration min_interval = get_min_interval(plan, link, silence, plan == sent_plan_);
+  if (sent_tick_ && elapsed_ticks < context.count_ticks(min_interval)) {
+    return std::nullopt;
+  }
+  const bool is_overdue = !plan.is_recovery && silence <= kBackoffSilence &&
+                          elapsed_ticks >= context.count_ticks(kMinRateInterval) &&
+                          link.can_carry_min_rate();
+  if (!link.get_budget().check_credit(now) && !is_overdue) {
     return std::nullopt;
   }
   sent_tick_ = tick;
+  sent_plan_ = plan;
   return plan;
 }
 

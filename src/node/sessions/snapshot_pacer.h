@@ -14,6 +14,8 @@ inline constexpr Duration kBackoffSilence = 200ms;
 struct SnapshotPlan {
   std::optional<Tick> baseline;
   bool is_recovery = false;  // The baseline is missing or stale, so the snapshot is large.
+
+  bool operator==(const SnapshotPlan&) const = default;
 };
 
 class SnapshotPacer {
@@ -37,6 +39,7 @@ class SnapshotPacer {
   Tick join_tick_;
   std::optional<Tick> baseline_;
   std::optional<Tick> sent_tick_;
+  SnapshotPlan sent_plan_;
 };
 
 }  // namespace tickwire
