@@ -111,6 +111,13 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
   end(message.disconnect_reason);
 }
 
+void ClientSession::handle_referral(const ConnectReply& referral, TimePoint now) {
+  replicas_.extend_list(referral.replicas, now);
+  if (referral.term >= replicas_.get_term()) {
+    end(referral.refusal);
+  }
+}
+
 void ClientSession::record_snapshot(Tick tick, TimePoint now) {
   snapshot_gap_ +=
       (std::min<Duration>(now - snapshot_time_, 2 * snapshot_gap_ + tick_period_) - snapshot_gap_) /

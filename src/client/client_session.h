@@ -19,6 +19,7 @@ class ClientSession {
   // Sets `snapshot` if the datagram completes a newer one.
   DatagramFault handle_datagram(const Address& source, ByteSpan datagram, TimePoint now,
                                 std::optional<ReceivedSnapshot>& snapshot);
+  void handle_referral(const ConnectReply& referral, TimePoint now);
   void acknowledge_baseline(std::optional<Tick> tick) { baseline_tick_ = tick; }
   void send_datagrams(DatagramSink& sink, TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -27,6 +28,7 @@ class ClientSession {
 
   [[nodiscard]] InputLane& get_inputs() { return inputs_; }
   [[nodiscard]] EventLane& get_events() { return events_; }
+  [[nodiscard]] const ReplicaSet& get_replicas() const { return replicas_; }
   [[nodiscard]] const ServerClock& get_clock() const { return clock_; }
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
   [[nodiscard]] DisconnectReason get_end_reason() const { return end_reason_; }

@@ -30,18 +30,33 @@ bool is_handshake_reply(ByteSpan datagram) {
 
 }  // namespace
 
-// Has a handshake, then a session or neither.
 class ClientConnection::Implementation {
  public:
-  void finish_handshake(TimePoint now) {
-    if (const ConnectReply* reply = handshake->get_admitting_reply()) {
-      keys.token_id = reply->token_id;
-      session.emplace(*config.schema, keys, *reply, now);
-      handshake.reset();
-    } else if (handshake->get_failure() != DisconnectReason::kNone) {
+  // Passes the handshake's results to the session, and the session's needs to the handshake.
+  void update_handshake(TimePoint now) {
+    if (!handshake) {
+      return;
+    }
+    if (!session) {
       handshake_failure = handshake->get_failure();
+      if (const ConnectReply* reply = handshake->get_admitting_reply()) {
+        keys.token_id = reply->token_id;
+        session.emplace(*config.schema, keys, *reply, now);
+      }
+    } else if (const std::optional<ConnectReply> referral = handshake->take_referral()) {
+      session->handle_referral(*referral, now);
+    } else if (!session->is_stalled()) {
+      handshake->stop_search();
+    } else if (!handshake->is_active()) {
+      handshake->start_search(session->get_replicas().list_addresses(), now);
+    }
+    if (get_disconnect_reason() != DisconnectReason::kNone) {
       handshake.reset();
     }
+  }
+
+  [[nodiscard]] DisconnectReason get_disconnect_reason() const {
+    return session ? session->get_end_reason() : handshake_failure;
   }
 
   [[nodiscard]] bool is_playing() const {
@@ -59,7 +74,7 @@ class ClientConnection::Implementation {
 
   ConnectionConfig config;
   SessionKeys keys;
-  std::optional<ConnectionHandshake> handshake;
+  std::optional<ConnectionHandshake> handshake;  // Until the disconnect.
   DisconnectReason handshake_failure = DisconnectReason::kNone;
   std::optional<ClientSession> session;
   ConnectionStats stats;
@@ -87,12 +102,15 @@ std::optional<ReceivedSnapshot> ClientConnection::handle_datagram(const Address&
   self.stats.received_byte_count += datagram.size();
   std::optional<ReceivedSnapshot> snapshot;
   DatagramFault fault = DatagramFault::kNone;
-  if (self.handshake) {
-    fault = self.handshake->handle_datagram(source, datagram, now);
-    self.finish_handshake(now);
-  } else if (get_state() != ConnectionState::kDisconnected && !is_handshake_reply(datagram)) {
-    fault = self.session->handle_datagram(source, datagram, now, snapshot);
+  if (!self.handshake) {
+    return std::nullopt;
   }
+  if (self.session && !is_handshake_reply(datagram)) {
+    fault = self.session->handle_datagram(source, datagram, now, snapshot);
+  } else if (self.handshake->is_active()) {
+    fault = self.handshake->handle_datagram(source, datagram, now);
+  }
+  self.update_handshake(now);
   self.stats.rejected_datagram_count += fault != DatagramFault::kNone ? 1 : 0;
   return snapshot;
 }
@@ -137,46 +155,45 @@ InputSequence ClientConnection::get_acknowledged_input() const {
 void ClientConnection::send_datagrams(DatagramSink& sink, TimePoint now) {
   Implementation& self = *implementation_;
   CountingSink counting_sink(sink, self.stats);
+  if (self.session) {
+    self.session->send_datagrams(counting_sink, now);
+    self.update_handshake(now);
+  }
   if (self.handshake) {
     self.handshake->send_datagrams(counting_sink, now);
-    self.finish_handshake(now);
-  } else if (self.session) {
-    self.session->send_datagrams(counting_sink, now);
+    self.update_handshake(now);
   }
 }
 
 TimePoint ClientConnection::get_next_deadline() const {
   const Implementation& self = *implementation_;
-  if (self.handshake) {
-    return self.handshake->get_next_deadline();
-  }
-  return self.session ? self.session->get_next_deadline() : kNever;
+  return std::min(self.handshake ? self.handshake->get_next_deadline() : kNever,
+                  self.session ? self.session->get_next_deadline() : kNever);
 }
 
 void ClientConnection::close() {
   Implementation& self = *implementation_;
-  if (self.handshake) {
-    self.handshake.reset();
-    self.handshake_failure = DisconnectReason::kClosedByClient;
-  } else if (self.session) {
+  if (self.session) {
     self.session->end(DisconnectReason::kClosedByClient);
+  } else if (self.handshake) {
+    self.handshake_failure = DisconnectReason::kClosedByClient;
   }
+  self.handshake.reset();
 }
 
 ConnectionState ClientConnection::get_state() const {
-  if (implementation_->handshake) {
-    return ConnectionState::kConnecting;
-  }
-  if (get_disconnect_reason() != DisconnectReason::kNone) {
+  const Implementation& self = *implementation_;
+  if (!self.handshake) {
     return ConnectionState::kDisconnected;
   }
-  return implementation_->session->is_stalled() ? ConnectionState::kReconnecting
-                                                : ConnectionState::kConnected;
+  if (!self.session) {
+    return ConnectionState::kConnecting;
+  }
+  return self.session->is_stalled() ? ConnectionState::kReconnecting : ConnectionState::kConnected;
 }
 
 DisconnectReason ClientConnection::get_disconnect_reason() const {
-  const Implementation& self = *implementation_;
-  return self.session ? self.session->get_end_reason() : self.handshake_failure;
+  return implementation_->get_disconnect_reason();
 }
 
 const Admission* ClientConnection::get_admission() const {

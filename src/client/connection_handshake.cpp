@@ -23,9 +23,15 @@ ConnectionHandshake::ConnectionHandshake(ConnectToken token, const ConnectReques
       timeout_time_(now + timeout) {
   check(!token_.addresses.empty(), "a connect token requires an address");
   likely_primary_ = token_.addresses.front();
-  for (const Address& address : token_.addresses) {
-    add_candidate(address, now);
-  }
+  add_candidates(token_.addresses, now);
+}
+
+void ConnectionHandshake::start_search(std::span<const Address> addresses, TimePoint now) {
+  request_.is_search = true;
+  timeout_time_ = kNever;
+  likely_primary_ = {};
+  add_candidates(addresses, now);
+  add_candidates(token_.addresses, now);
 }
 
 DatagramFault ConnectionHandshake::handle_datagram(const Address& source, ByteSpan datagram,
@@ -59,7 +65,7 @@ DatagramFault ConnectionHandshake::handle_challenge(Candidate& candidate, ByteSp
   if (challenge->nonce != request_.nonce) {
     return DatagramFault::kForged;
   }
-  if (!candidate.cookie && candidate.address == likely_primary_) {
+  if (!candidate.cookie && (candidate.address == likely_primary_ || request_.is_search)) {
     candidate.next_send_time = now;
   }
   candidate.cookie = challenge->cookie;
@@ -84,12 +90,17 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
   if (!reply) {
     return DatagramFault::kForged;
   }
+  if (request_.is_search) {
+    referral_ = reply->is_search ? std::move(reply) : std::nullopt;
+    return DatagramFault::kNone;
+  }
   if (reply->admission) {
     // The address that the client dialled is known to work, whatever the replica advertises.
     std::erase_if(reply->replicas,
                   [&](const ReplicaAddress& replica) { return replica.id == reply->sender; });
     reply->replicas.push_back({reply->sender, candidate.address});
     admitting_reply_ = std::move(reply);
+    candidates_.clear();
     return DatagramFault::kNone;
   }
   if (reply->term != 0) {
@@ -97,6 +108,10 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
     failure_ = reply->refusal;
   } else {
     record_refusal(candidate, reply->refusal);
+  }
+  if (reply->sender == 0 && !reply->replicas.empty()) {
+    // A referral, by a worker without a replica. Its list starts with the primary.
+    likely_primary_ = reply->replicas.front().address;
   }
   for (const ReplicaAddress& replica : reply->replicas) {
     add_candidate(replica.address, now);
@@ -118,6 +133,12 @@ void ConnectionHandshake::record_refusal(Candidate& candidate, DisconnectReason 
   }
 }
 
+void ConnectionHandshake::add_candidates(std::span<const Address> addresses, TimePoint now) {
+  for (const Address& address : addresses) {
+    add_candidate(address, now);
+  }
+}
+
 void ConnectionHandshake::add_candidate(const Address& address, TimePoint now) {
   if (candidates_.size() < kMaxCandidateCount &&
       std::ranges::count(candidates_, address, &Candidate::address) == 0) {
@@ -126,7 +147,7 @@ void ConnectionHandshake::add_candidate(const Address& address, TimePoint now) {
 }
 
 void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
-  if (now >= timeout_time_) {
+  if (is_active() && now >= timeout_time_) {
     failure_ = timeout_reason_;
     return;
   }
@@ -148,6 +169,9 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
 }
 
 TimePoint ConnectionHandshake::get_next_deadline() const {
+  if (!is_active()) {
+    return kNever;
+  }
   return std::min(timeout_time_,
                   std::ranges::min(candidates_, {}, &Candidate::next_send_time).next_send_time);
 }

@@ -1,7 +1,9 @@
 // The client's side of the handshake. It continues with every replica until one admits or refuses
-// the client, so a failover in the middle of it only delays it.
+// the client, so a failover in the middle of it only delays it. Later, the same requests search for
+// a match whose replicas have all moved.
 #pragma once
 
+#include <utility>
 #include <vector>
 
 #include "transport/datagram_fault.h"
@@ -23,6 +25,13 @@ class ConnectionHandshake {
   [[nodiscard]] const ConnectReply* get_admitting_reply() const {
     return admitting_reply_ ? &*admitting_reply_ : nullptr;
   }
+  // After the admission: asks `addresses` and those of the token where the match is.
+  void start_search(std::span<const Address> addresses, TimePoint now);
+  void stop_search() { candidates_.clear(); }
+  [[nodiscard]] bool is_active() const { return !candidates_.empty(); }
+  // Returns the answer to a search that the last datagram brought.
+  std::optional<ConnectReply> take_referral() { return std::exchange(referral_, std::nullopt); }
+
   // Returns kNone unless the handshake has failed.
   [[nodiscard]] DisconnectReason get_failure() const { return failure_; }
 
@@ -39,6 +48,7 @@ class ConnectionHandshake {
   DatagramFault handle_rejection(Candidate& candidate, ByteSpan datagram);
   DatagramFault handle_reply(Candidate& candidate, ByteSpan datagram, TimePoint now);
   void record_refusal(Candidate& candidate, DisconnectReason reason);
+  void add_candidates(std::span<const Address> addresses, TimePoint now);
   void add_candidate(const Address& address, TimePoint now);
 
   ConnectToken token_;
@@ -48,6 +58,7 @@ class ConnectionHandshake {
   std::vector<Candidate> candidates_;
   Address likely_primary_;
   std::optional<ConnectReply> admitting_reply_;
+  std::optional<ConnectReply> referral_;
   DisconnectReason failure_ = DisconnectReason::kNone;
   DisconnectReason timeout_reason_ = DisconnectReason::kConnectTimedOut;
 };

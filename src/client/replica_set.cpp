@@ -46,6 +46,15 @@ void ReplicaSet::follow_term(ReplicaPath& path, Term term) {
   }
 }
 
+std::vector<Address> ReplicaSet::list_addresses() const {
+  std::vector<Address> addresses;
+  for (const Paths* paths : {&paths_, &removed_paths_}) {
+    std::transform(paths->rbegin(), paths->rend(), std::back_inserter(addresses),
+                   [](const auto& path) { return path->get_replica().address; });
+  }
+  return addresses;
+}
+
 void ReplicaSet::replace_list(const ReplicaList& replicas, TimePoint now) {
   for (std::unique_ptr<ReplicaPath>& path : paths_) {
     if (path.get() != primary_ &&

@@ -24,6 +24,8 @@ class ReplicaSet {
   // Takes a standby's list, which may be out of date, and so removes nothing.
   void extend_list(const ReplicaList& replicas, TimePoint now);
 
+  // Includes those of the replicas that were removed, the most recent first.
+  [[nodiscard]] std::vector<Address> list_addresses() const;
   [[nodiscard]] ReplicaPath& get_primary() const { return *primary_; }
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] std::span<const std::unique_ptr<ReplicaPath>> get_paths() const { return paths_; }

@@ -15,6 +15,7 @@ class Worker::Implementation final : private PeerReceiver {
         sweeper(context, directory, matches),
         router(context, directory, matches, sweeper) {
     serve_primary_requests(context, matches);
+    matches.get_gateway().set_match_locator(std::bind_front(&RequestRouter::locate_match, &router));
   }
 
   // Runs `function` as one call from the driver at `now`.

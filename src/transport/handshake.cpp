@@ -56,6 +56,15 @@ bool is_valid(const Admission& admission) {
 
 }  // namespace
 
+ReplicaList to_replica_list(std::span<const ReplicaEndpoint> endpoints) {
+  ReplicaList replicas;
+  for (const ReplicaEndpoint& endpoint :
+       endpoints.first(std::min(endpoints.size(), kMaxReplicaCount))) {
+    replicas.push_back({endpoint.id, endpoint.worker.client_address});
+  }
+  return replicas;
+}
+
 std::uint64_t hash_build(std::string_view build) {
   return XXH3_64bits(build.data(), build.size()) | 1;
 }

@@ -62,8 +62,9 @@ struct ConnectRequest {
   ByteSpan sealed_token;
   std::uint64_t schema_hash = 0;
   std::uint64_t build_hash = 0;  // 0 accepts any build.
+  bool is_search = false;        // The client has a session, and asks only where its match is.
 
-  TICKWIRE_FIELDS(nonce, cookie, attempt, sealed_token, schema_hash, build_hash)
+  TICKWIRE_FIELDS(nonce, cookie, attempt, sealed_token, schema_hash, build_hash, is_search)
 };
 
 // With neither a refusal nor an admission, it only tells the client where the replicas are.
@@ -73,11 +74,14 @@ struct ConnectReply {
   Term term = 0;  // 0 unless the sender is the primary.
   DisconnectReason refusal = DisconnectReason::kNone;
   std::optional<Admission> admission;
-  TokenId token_id{};
+  TokenId token_id{};      // With an admission.
+  bool is_search = false;  // Echoes the request.
 
-  TICKWIRE_FIELDS(replicas, sender, term, refusal, admission, token_id)
+  TICKWIRE_FIELDS(replicas, sender, term, refusal, admission, token_id, is_search)
 };
 
+// Takes at most kMaxReplicaCount.
+[[nodiscard]] ReplicaList to_replica_list(std::span<const ReplicaEndpoint> endpoints);
 // Never 0.
 [[nodiscard]] std::uint64_t hash_build(std::string_view build);
 // Returns the key of ConnectRequest and ConnectReply.

@@ -141,6 +141,44 @@ TEST(FailoverTest, StandbyLeadsAClientToAPrimaryThatItNeverKnew) {
   expect_complete_history(cluster, client);
 }
 
+TEST(FailoverTest, WorkerWithoutAReplicaRefersPlayingAndJoiningClients) {
+  SessionCluster cluster(make_test_spec(), 1);
+  SessionClient& client = cluster.join_client("alice");
+  const ConnectToken token = cluster.issue_token(cluster.make_claims("bob"));
+  cluster.get_primary().is_running = false;
+  cluster.add_replica(*Match::load(cluster.game, *cluster.get_match().save_checkpoint()));
+  cluster.promote(1);
+  // The only worker that the clients know now hosts another match.
+  SessionReplica& other =
+      cluster.add_replica(*Match::create(cluster.game, make_test_spec("other")));
+  other.endpoint.worker = cluster.replicas[0].endpoint.worker;
+  cluster.get_primary().sessions.set_replicas(std::span(&cluster.get_primary().endpoint, 1));
+  int lookup_count = 0;
+  other.gateway.set_match_locator([&](const std::string& /*match_id*/, const auto& respond) {
+    ++lookup_count;
+    respond(MatchLocation{.replicas = {cluster.get_primary().endpoint}}, cluster.now);
+  });
+
+  SessionClient& joining_client = cluster.add_client(token);
+  cluster.run_for(1s);
+  EXPECT_LE(lookup_count, 5);
+  expect_complete_history(cluster, client);
+  expect_complete_history(cluster, joining_client);
+}
+
+TEST(FailoverTest, ReplicaThatNeverHadTheSessionReportsTheKick) {
+  SessionCluster cluster(make_test_spec(), 2);
+  SessionClient& client = cluster.join_client("alice");
+  client.link.add_blackout(cluster.now, cluster.now + 500ms);
+  cluster.backend_commands = {"kick 0"};
+  cluster.run_for(100ms);
+  cluster.replicas[0].is_running = cluster.replicas[1].is_running = false;
+  cluster.add_replica(*Match::load(cluster.game, *cluster.get_match().save_checkpoint()))
+      .endpoint.worker = cluster.replicas[1].endpoint.worker;
+  cluster.promote(2);
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 2s), DisconnectReason::kKicked);
+}
+
 TEST(FailoverTest, StandbysSeeThatClientsHaveLostThePrimary) {
   SessionCluster cluster;
   cluster.join_client("alice");

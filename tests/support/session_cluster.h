@@ -241,7 +241,8 @@ class SessionCluster {
     Bytes hints;
     primary.sessions.write_hints(hints);
     for (SessionReplica& replica : replicas) {
-      if (replica.is_running && replica.match->get_tick() + 1 == frame_.tick) {
+      if (replica.is_running && replica.match->get_spec().match_id == spec.match_id &&
+          replica.match->get_tick() + 1 == frame_.tick) {
         check(replica.match->apply_frame(frame_).is_ok(), "a standby diverged");
         replica.sessions.record_tick(now);
         replica.sessions.apply_hints(hints);

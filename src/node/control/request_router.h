@@ -17,6 +17,9 @@ class RequestRouter {
 
   void handle_request(std::uint64_t request_id, ControlRequest request);
   [[nodiscard]] bool is_idle() const { return operation_count_ == 0; }
+  // Tells the client gateway where a match runs. See MatchLocator.
+  void locate_match(const std::string& match_id,
+                    std::function<void(std::optional<MatchLocation>, TimePoint)> respond);
 
  private:
   struct Operation;

@@ -40,10 +40,9 @@ void route_join_request(GatewayState& state, JoinRequest request, TimePoint now)
   const auto [first, last] = state.matches.equal_range(request.claims.match_id);
   if (first != last) {
     std::prev(last)->second->handle_join_request(std::move(request), now);
-    return;
+  } else {
+    state.referrals.handle_request(std::move(request), now);
   }
-  send_connect_reply({.refusal = DisconnectReason::kMatchNotFound}, request.handshake_cipher,
-                     state.io.get_entropy(), request.address, state.io.get_client_sink());
 }
 
 DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpan datagram,
@@ -75,7 +74,7 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
                                  request->nonce};
   route_join_request(state,
                      {source, identity, std::move(token->claims), request->schema_hash,
-                      request->build_hash, std::move(*cipher)},
+                      request->build_hash, request->is_search, std::move(*cipher)},
                      now);
   return DatagramFault::kNone;
 }
@@ -101,6 +100,7 @@ GatewayState::GatewayState(const GameDefinition& game_definition,
       schema_hash(game.schema->compute_hash()),
       keyring(std::move(cluster_keys)),
       io(worker_io),
+      referrals(io),
       cookie_signer(io.get_entropy()) {}
 
 void GatewayState::count_fault(DatagramFault fault) {
@@ -139,6 +139,10 @@ void ClientGateway::set_keyring(std::shared_ptr<const Keyring> keyring) {
 }
 
 void ClientGateway::set_join_filter(JoinFilter filter) { state_->join_filter = std::move(filter); }
+
+void ClientGateway::set_match_locator(MatchLocator locator) {
+  state_->referrals.set_locator(std::move(locator));
+}
 
 const GatewayStats& ClientGateway::get_stats() const { return state_->stats; }
 

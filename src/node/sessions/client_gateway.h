@@ -24,6 +24,16 @@ struct GatewayStats {
 // has a seat can always return to it.
 using JoinFilter = std::function<DisconnectReason(bool is_spectator)>;
 
+// What the configuration store says about a match: where it runs, or why it cannot be joined.
+struct MatchLocation {
+  std::vector<ReplicaEndpoint> replicas;
+  DisconnectReason refusal = DisconnectReason::kNone;
+};
+// Calls `respond` exactly once while the gateway exists, with nullopt if the store did not answer.
+using MatchLocator =
+    std::function<void(const std::string& match_id,
+                       std::function<void(std::optional<MatchLocation>, TimePoint now)> respond)>;
+
 struct GatewayState;
 
 // One per worker. Needs no timer. Uses the client sink, entropy, wall time and `report_event` (for
@@ -40,6 +50,8 @@ class ClientGateway {
 
   void set_keyring(std::shared_ptr<const Keyring> keyring);
   void set_join_filter(JoinFilter filter);
+  // Lets the gateway refer clients to matches that have no replica on this worker.
+  void set_match_locator(MatchLocator locator);
 
   // Includes the counters of every MatchSessions, past and present.
   [[nodiscard]] const GatewayStats& get_stats() const;

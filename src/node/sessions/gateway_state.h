@@ -5,9 +5,8 @@
 #include <unordered_map>
 
 #include "common/rate_limiter.h"
-#include "match/frame.h"
-#include "node/sessions/client_gateway.h"
 #include "node/sessions/cookie_signer.h"
+#include "node/sessions/referral_service.h"
 #include "transport/input_block.h"
 #include "transport/packet_cipher.h"
 
@@ -15,16 +14,6 @@ namespace tickwire {
 
 class Session;
 class SessionTable;
-
-// A connect request from a validated address, by the holder of an authentic token.
-struct JoinRequest {
-  Address address;
-  SessionIdentity identity;
-  TokenClaims claims;
-  std::uint64_t client_schema_hash = 0;
-  std::uint64_t client_build_hash = 0;
-  Aead handshake_cipher;
-};
 
 // Reused by all sessions of a worker, so that they stay in the cache and do not allocate.
 struct ScratchBuffers {
@@ -61,6 +50,7 @@ struct GatewayState {
   std::unordered_map<ConnectionId, Session*> sessions;
   std::multimap<std::string, SessionTable*, std::less<>> matches;
 
+  ReferralService referrals;
   CookieSigner cookie_signer;
   // A connect request costs about 10 us. The first limit, by a hash of the address, keeps one
   // sender from using up the second.

@@ -104,11 +104,7 @@ void MatchSessions::become_standby() {
 
 void MatchSessions::set_replicas(std::span<const ReplicaEndpoint> replicas) {
   SessionContext& context = implementation_->context;
-  context.replicas.clear();
-  for (const ReplicaEndpoint& replica :
-       replicas.first(std::min(replicas.size(), kMaxReplicaCount))) {
-    context.replicas.push_back({replica.id, replica.worker.client_address});
-  }
+  context.replicas = to_replica_list(replicas);
   context.replica_list_hash = hash_replica_list(context.replicas);
 }
 

@@ -335,8 +335,8 @@ void Session::send_ending_messages(TimePoint now) {
 }
 
 bool Session::is_finished(TimePoint now) const {
-  return ending_ && (has_client_closed_ || !link_.get_address() ||
-                     now - std::min(ending_->time, receive_time_) >= kSessionTimeout);
+  return ending_ &&
+         (has_client_closed_ || now - std::min(ending_->time, receive_time_) >= kSessionTimeout);
 }
 
 }  // namespace tickwire

@@ -60,6 +60,10 @@ SessionTable::~SessionTable() {
 }
 
 void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
+  if (request.is_search) {
+    send_reply(request, find_end_reason(request.identity));
+    return;
+  }
   const std::optional<PlayerIndex> seat = context_.seats.find_player(request.claims.player_id);
   Session* const session = seat && *seat < sessions_.size() ? sessions_[*seat].get() : nullptr;
   const bool is_repeat = session != nullptr && session->get_identity() == request.identity;
@@ -93,6 +97,20 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
                                       std::string(to_string(reason))});
   }
   send_reply(request, refusal.reason);
+}
+
+// A session that still exists here tells its client itself, after its remaining events.
+DisconnectReason SessionTable::find_end_reason(const SessionIdentity& identity) const {
+  if (!context_.is_primary() || context_.gateway.sessions.contains(
+                                    make_connection_id(identity.token_id, context_.replica_id))) {
+    return DisconnectReason::kNone;
+  }
+  const auto seats = context_.seats.get_seats();
+  const auto seat = std::ranges::find(seats, identity, &Seat::session);
+  if (seat == seats.end() || seat->state_tick > context_.replicated_tick) {
+    return DisconnectReason::kNone;
+  }
+  return seat->state == SeatState::kFree ? get_end_reason(*seat) : DisconnectReason::kTimedOut;
 }
 
 DisconnectReason SessionTable::check_token(const JoinRequest& request) const {
@@ -145,9 +163,7 @@ DisconnectReason SessionTable::check_seat(const JoinRequest& request) const {
 void SessionTable::send_reply(JoinRequest& request, DisconnectReason refusal) {
   ConnectReply reply = context_.make_connect_reply();
   reply.refusal = refusal;
-  WorkerIo& io = context_.gateway.io;
-  send_connect_reply(reply, request.handshake_cipher, io.get_entropy(), request.address,
-                     io.get_client_sink());
+  request.send_reply(std::move(reply), context_.gateway.io);
 }
 
 void SessionTable::fill_frame(Frame& frame, TimePoint now) {

@@ -42,6 +42,8 @@ class SessionTable {
   };
 
   void create_sessions(TimePoint now);
+  // Returns why the session of `identity` is over, or kNone if it is not or that is unknown.
+  [[nodiscard]] DisconnectReason find_end_reason(const SessionIdentity& identity) const;
   [[nodiscard]] DisconnectReason check_token(const JoinRequest& request) const;
   [[nodiscard]] DisconnectReason check_seat(const JoinRequest& request) const;
   void send_reply(JoinRequest& request, DisconnectReason refusal);

@@ -30,16 +30,20 @@ void SnapshotPacer::set_baseline(std::optional<Tick> tick) {
   has_had_baseline_ = has_had_baseline_ || baseline_.has_value();
 }
 
+bool SnapshotPacer::is_slot_unused(const SessionContext& context, int slots_per_second) const {
+  // The slots are offset by viewer, which spreads the clients of a match over the ticks.
+  const auto get_slot = [&](Tick tick) {
+    return (tick + viewer_) * slots_per_second / context.tick_rate;
+  };
+  return !sent_tick_ || get_slot(*sent_tick_) != get_slot(context.match.get_tick());
+}
+
 std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& context,
                                                          const TickHistory& history,
                                                          ClientLink& link, TimePoint now) {
   const Tick tick = context.match.get_tick();
-  // The worker's limit divides time into slots, which are offset by viewer to spread the load.
-  const auto get_slot = [&](Tick slot_tick) {
-    return (slot_tick + viewer_) * context.snapshot_rate_limit / context.tick_rate;
-  };
   const Duration silence = link.get_estimator().get_silence(now);
-  if ((sent_tick_ && get_slot(*sent_tick_) == get_slot(tick)) || baseline_ >= tick ||
+  if (!is_slot_unused(context, context.snapshot_rate_limit) || baseline_ >= tick ||
       silence > kStopSilence || link.has_unsent_shards()) {
     return std::nullopt;
   }
@@ -54,8 +58,7 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
     return std::nullopt;
   }
   const bool is_overdue = !plan.is_recovery && silence <= kBackoffSilence &&
-                          elapsed_ticks >= context.count_ticks(kMinRateInterval) &&
-                          link.can_carry_min_rate();
+                          is_slot_unused(context, kMinSnapshotRate) && link.can_carry_min_rate();
   if (!link.get_budget().check_credit(now) && !is_overdue) {
     return std::nullopt;
   }

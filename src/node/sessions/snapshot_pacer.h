@@ -34,6 +34,9 @@ class SnapshotPacer {
                                             TimePoint now);
 
  private:
+  // Divides time into slots, and returns true if the current one has had no snapshot.
+  [[nodiscard]] bool is_slot_unused(const SessionContext& context, int slots_per_second) const;
+
   PlayerIndex viewer_;
   bool has_had_baseline_ = false;
   Tick join_tick_;

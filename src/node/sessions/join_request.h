@@ -1,0 +1,25 @@
+#pragma once
+
+#include "match/frame.h"
+#include "node/sessions/client_gateway.h"
+#include "transport/handshake.h"
+
+namespace tickwire {
+
+// A connect request from a validated address, by the holder of an authentic token.
+struct JoinRequest {
+  void send_reply(ConnectReply reply, WorkerIo& io) {
+    reply.is_search = is_search;
+    send_connect_reply(reply, handshake_cipher, io.get_entropy(), address, io.get_client_sink());
+  }
+
+  Address address;
+  SessionIdentity identity;
+  TokenClaims claims;
+  std::uint64_t client_schema_hash = 0;
+  std::uint64_t client_build_hash = 0;
+  bool is_search = false;
+  Aead handshake_cipher;
+};
+
+}  // namespace tickwire
