@@ -15,6 +15,10 @@ void add_fleet_commands(CommandLine& command_line);
 void add_match_api_commands(CommandLine& command_line);
 void add_key_commands(CommandLine& command_line);
 void add_doctor_commands(CommandLine& command_line);
+// `match export` and `journal list`.
+void add_journal_commands(CommandLine& command_line);
+void add_replay_commands(CommandLine& command_line);
+void add_determinism_commands(CommandLine& command_line);
 // The studio's own commands, from Application::extra_commands.
 void add_extra_commands(CommandLine& command_line);
 

@@ -1,6 +1,7 @@
 // The `match` subcommands that call the HTTP API.
 #include "cli/api_paging.h"
 #include "cli/commands.h"
+#include "cli/parameter_option.h"
 #include "cli/response_text.h"
 #include "runtime/text_encoding.h"
 
@@ -33,27 +34,6 @@ RequestCommand<Request> add_request_command(CommandLine& command_line, const std
   return {command, *request};
 }
 
-// The game's ParameterSpec decides whether "1" is a number or a string.
-void add_parameter(const GameDefinition& game, const std::string& assignment, MatchSpec& spec) {
-  const std::size_t separator = assignment.find('=');
-  if (separator == std::string::npos) {
-    throw CLI::ValidationError("--set", "must be NAME=VALUE, but is " + quote_text(assignment));
-  }
-  const std::string name = assignment.substr(0, separator);
-  const std::string text = assignment.substr(separator + 1);
-  const auto declared = std::ranges::find(game.parameters, name, &ParameterSpec::name);
-  const bool is_string = declared != game.parameters.end() &&
-                         std::holds_alternative<std::string>(declared->default_value);
-  const Json value = is_string ? Json(text) : Json::parse(text, nullptr, false);
-  if (value.is_boolean()) {
-    spec.parameters[name] = value.get<bool>();
-  } else if (value.is_number()) {
-    spec.parameters[name] = value.get<double>();
-  } else {
-    spec.parameters[name] = text;
-  }
-}
-
 std::string describe_parameters(const GameDefinition& game) {
   std::string text = "The game's parameters and their defaults:";
   for (const ParameterSpec& parameter : game.parameters) {
@@ -79,17 +59,7 @@ void add_create_command(CommandLine& command_line) {
       ->check(CLI::NonNegativeNumber.description(""));
   command.add_option("--build", spec.build,
                      "The game build (default: that of the node at --api-url)");
-  command
-      .add_option_function<std::vector<std::string>>(
-          "--set",
-          [&game, &spec](const std::vector<std::string>& assignments) {
-            for (const std::string& assignment : assignments) {
-              add_parameter(game, assignment, spec);
-            }
-          },
-          "A parameter of the game; repeatable")
-      ->type_name("NAME=VALUE")
-      ->allow_extra_args(false);
+  add_parameter_option(command, game, spec);
   command.footer(describe_parameters(game));
 }
 

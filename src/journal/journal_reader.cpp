@@ -168,6 +168,11 @@ class JournalScanner {
 
 }  // namespace
 
+// A match is recorded as ended only once its last frame is saved.
+Tick ReplicaLog::get_confirmed_tick() const {
+  return is_over && close && close->kind == CloseKind::kEnded ? last_tick : saved_tick;
+}
+
 TickVersion ReplicaLog::get_version(Tick tick) const {
   return tick == seed.tick ? TickVersion{seed.term, seed.state_hash}
                            : frames.at(tick - seed.tick - 1).version;
@@ -194,11 +199,14 @@ Status ReplicaLog::read_frame(Tick tick, Frame& frame, Bytes& buffer) const {
   return {};
 }
 
-Result<JournalIndex> scan_journal(const FileSystem& files, const ScanOptions& options) {
+JournalIndex scan_journal(const FileSystem& files, const ScanOptions& options) {
   auto segments = list_segments(files);
-  TICKWIRE_RETURN_IF_ERROR(segments);
-  std::erase_if(*segments,
-                [&](const SegmentFile& segment) { return segment.index < options.first_index; });
+  if (!segments.is_ok()) {
+    return {.corruptions = {segments.get_status().get_message()}};
+  }
+  std::erase_if(*segments, [&](const SegmentFile& segment) {
+    return segment.index < options.first_index || segment.index > options.last_index;
+  });
   JournalScanner scanner(files, options);
   scanner.scan_segments(*segments);
   return scanner.take_index();

@@ -25,6 +25,15 @@ struct TickVersion {
   bool operator==(const TickVersion&) const = default;
 };
 
+// The end of a log. Of two logs of a match, the greater has every event that either had saved.
+struct LogPosition {
+  Term term = 0;
+  Tick tick = 0;
+
+  TICKWIRE_FIELDS(term, tick)
+  auto operator<=>(const LogPosition&) const = default;
+};
+
 struct FrameEntry {
   JournalLocation location;
   TickVersion version;
@@ -45,6 +54,9 @@ struct ReplicaLog {
   Tick saved_tick = 0;   // The highest that the replica recorded.
   std::optional<ReplicaCloseRecord> close;
 
+  [[nodiscard]] LogPosition get_position() const { return {last_term, last_tick}; }
+  // `saved_tick`, or the last tick of a match that was closed as ended.
+  [[nodiscard]] Tick get_confirmed_tick() const;
   // These require `seed.tick <= tick <= last_tick`; the location of the seed's tick is the seed's.
   [[nodiscard]] TickVersion get_version(Tick tick) const;
   [[nodiscard]] const JournalLocation& get_location(Tick tick) const;
@@ -58,7 +70,9 @@ struct ReplicaLog {
 struct ScanOptions {
   std::string match_id;  // Empty: every match.
   bool indexes_frames = true;
-  SegmentIndex first_index = 0;  // Earlier segments are skipped.
+  // Other segments are skipped.
+  SegmentIndex first_index = 0;
+  SegmentIndex last_index = ~SegmentIndex{0};
 };
 
 struct JournalIndex {
@@ -68,8 +82,8 @@ struct JournalIndex {
   std::uint64_t torn_bytes = 0;  // Of writes that were never synced; they are ignored.
 };
 
-// Reads and verifies every segment. Fails only if the directory cannot be listed. `files` must
+// Reads and verifies every segment. A failed read counts as a corruption. `files` must
 // outlive the result. A node may append to the directory meanwhile.
-Result<JournalIndex> scan_journal(const FileSystem& files, const ScanOptions& options = {});
+[[nodiscard]] JournalIndex scan_journal(const FileSystem& files, const ScanOptions& options = {});
 
 }  // namespace tickwire

@@ -14,6 +14,10 @@ const JournalPiece& find_reaching_piece(const MatchJournal& journal, Tick tick) 
 
 }  // namespace
 
+void JournalReplay::enable_checkpoints() {
+  checkpoint_interval_ = std::max<Tick>(300, journal_.get_last_tick() / 64);
+}
+
 Status JournalReplay::seek(Tick tick) {
   if (journal_.find_piece(tick) == nullptr) {
     std::string ranges;
@@ -24,9 +28,9 @@ Status JournalReplay::seek(Tick tick) {
     return make_error(StatusCode::kNotFound, "the journals lack tick {}; they have the ticks {}",
                       tick, ranges);
   }
-  const ReplicaLog& log = *find_reaching_piece(journal_, tick).log;
-  if (match_ == nullptr || match_->get_tick() > tick || match_->get_tick() < log.seed.tick) {
-    TICKWIRE_RETURN_IF_ERROR(load_seed(log));
+  if (match_ == nullptr || match_->get_tick() > tick ||
+      match_->get_tick() < find_start_tick(tick)) {
+    TICKWIRE_RETURN_IF_ERROR(restart_before(tick));
   }
   while (match_->get_tick() < tick) {
     TICKWIRE_RETURN_IF_ERROR(advance());
@@ -41,24 +45,53 @@ Status JournalReplay::advance() {
   if (log.seed.tick >= tick) {
     return load_seed(log);
   }
-  Status status = log.read_frame(tick, frame_, buffer_);
-  if (status.is_ok()) {
-    status = match_->apply_frame(frame_);
+  has_frame_ = false;
+  TICKWIRE_RETURN_IF_ERROR(log.read_frame(tick, frame_, buffer_));
+  if (Status status = match_->apply_frame(frame_); !status.is_ok()) {
+    restore_tick(tick - 1);
+    return status;
   }
-  has_frame_ = status.is_ok();
-  if (!status.is_ok()) {
-    match_.reset();
+  has_frame_ = true;
+  if (checkpoint_interval_ != 0 && tick % checkpoint_interval_ == 0 &&
+      !checkpoints_.contains(tick)) {
+    if (Result<Bytes> checkpoint = match_->save_checkpoint(); checkpoint.is_ok()) {
+      checkpoints_[tick] = *std::move(checkpoint);
+    }
   }
-  return status;
+  return {};
+}
+
+// A failed step leaves a state that no replica ever had. A game that is not deterministic may fail
+// at an earlier tick this time; the recursion then restores the tick before that one.
+void JournalReplay::restore_tick(Tick tick) {
+  if (restart_before(tick).is_ok()) {
+    std::ignore = seek(tick);
+  }
+}
+
+Status JournalReplay::restart_before(Tick tick) {
+  const Tick start_tick = find_start_tick(tick);
+  const ReplicaLog& log = *find_reaching_piece(journal_, tick).log;
+  return start_tick == log.seed.tick ? load_seed(log) : load_checkpoint(checkpoints_[start_tick]);
+}
+
+// Starting before `tick` where possible makes its frame available.
+Tick JournalReplay::find_start_tick(Tick tick) const {
+  const auto later_checkpoint = checkpoints_.lower_bound(tick);
+  return std::max(later_checkpoint == checkpoints_.begin() ? 0 : std::prev(later_checkpoint)->first,
+                  find_reaching_piece(journal_, tick).log->seed.tick);
 }
 
 Status JournalReplay::load_seed(const ReplicaLog& log) {
-  match_.reset();
-  has_frame_ = false;
   TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, buffer_));
-  auto match = Match::load(game_, buffer_);
+  return load_checkpoint(buffer_);
+}
+
+Status JournalReplay::load_checkpoint(ByteSpan checkpoint) {
+  auto match = Match::load(game_, checkpoint);
   TICKWIRE_RETURN_IF_ERROR(match);
   match_ = std::move(*match);
+  has_frame_ = false;
   return {};
 }
 

@@ -1,6 +1,8 @@
 // Simulates a match again from its journal, and verifies the hash of every tick.
 #pragma once
 
+#include <map>
+
 #include "journal/match_journal.h"
 #include "match/match.h"
 
@@ -8,24 +10,31 @@ namespace tickwire {
 
 class JournalReplay {
  public:
-  // Both must outlive the replay. Call `seek` first, and again after an error.
+  // Both must outlive the replay. Call `seek` first.
   JournalReplay(const GameDefinition& game, const MatchJournal& journal)
       : game_(game), journal_(journal) {}
 
-  // Simulates forward to `tick`, from the current tick or from the seed of a piece. Returns
-  // kNotFound if the journal lacks the tick.
+  // From now on, keeps about 64 checkpoints in memory, which make seeking backwards fast.
+  void enable_checkpoints();
+  // Simulates forward to `tick`, from the nearest of the current tick, a checkpoint and a seed.
+  // Returns kNotFound if the journal lacks the tick.
   Status seek(Tick tick);
   // Goes to the next tick that the journal has: by one frame, or to the seed after a gap. Requires
   // `!is_at_end()`.
   Status advance();
 
+  // These require that one `seek` has succeeded. After an error they describe the last good tick.
   [[nodiscard]] bool is_at_end() const { return match_->get_tick() == journal_.get_last_tick(); }
   [[nodiscard]] const Match& get_match() const { return *match_; }
   // The frame that produced the current tick, or null if the state came from a seed.
   [[nodiscard]] const Frame* get_frame() const { return has_frame_ ? &frame_ : nullptr; }
 
  private:
+  void restore_tick(Tick tick);
+  Status restart_before(Tick tick);
+  [[nodiscard]] Tick find_start_tick(Tick tick) const;
   Status load_seed(const ReplicaLog& log);
+  Status load_checkpoint(ByteSpan checkpoint);
 
   const GameDefinition& game_;
   const MatchJournal& journal_;
@@ -33,6 +42,8 @@ class JournalReplay {
   Frame frame_;
   bool has_frame_ = false;
   Bytes buffer_;
+  Tick checkpoint_interval_ = 0;
+  std::map<Tick, Bytes> checkpoints_;
 };
 
 }  // namespace tickwire

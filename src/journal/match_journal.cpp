@@ -2,16 +2,8 @@
 
 #include <algorithm>
 
-#include "common/error.h"
-
 namespace tickwire {
 namespace {
-
-Tick get_confirmed_tick(const ReplicaLog& log) {
-  // A match is marked as ended only once its last frame is saved.
-  const bool has_ended = log.is_over && log.close && log.close->kind == CloseKind::kEnded;
-  return has_ended ? log.last_tick : log.saved_tick;
-}
 
 // Returns the last tick up to which `log` is known to precede `seed`, or 0.
 Tick find_shared_tick(const ReplicaLog& log, const CheckpointHeader& seed) {
@@ -32,7 +24,7 @@ Tick find_shared_tick(const ReplicaLog& log, const CheckpointHeader& seed) {
 
 const ReplicaLog* find_newest_log(std::span<const ReplicaLog* const> logs) {
   const auto newest = std::ranges::max_element(logs, {}, [](const ReplicaLog* log) {
-    return std::tuple(log->last_term, log->last_tick, ~log->seed.tick);
+    return std::pair(log->get_position(), ~log->seed.tick);
   });
   return newest == logs.end() ? nullptr : *newest;
 }
@@ -50,7 +42,7 @@ MatchJournal::MatchJournal(const ReplicaLog& newest, std::span<const ReplicaLog*
   }
   std::ranges::reverse(pieces_);
   for (const ReplicaLog* log : logs) {
-    saved_tick_ = std::max(saved_tick_, get_confirmed_tick(*log));
+    saved_tick_ = std::max(saved_tick_, log->get_confirmed_tick());
   }
 }
 
@@ -58,33 +50,6 @@ const JournalPiece* MatchJournal::find_piece(Tick tick) const {
   const auto next = std::ranges::upper_bound(
       pieces_, tick, {}, [](const JournalPiece& piece) { return piece.log->seed.tick; });
   return next == pieces_.begin() || (next - 1)->last_tick < tick ? nullptr : &*(next - 1);
-}
-
-Result<LogOutput> read_log_output(const ReplicaLog& log) {
-  LogOutput output{.result = log.seed.result};
-  Bytes bytes;
-  TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, bytes));
-  const Result<Checkpoint> checkpoint = decode_checkpoint(bytes);
-  TICKWIRE_RETURN_IF_ERROR(checkpoint);
-  TICKWIRE_RETURN_IF_ERROR(read_checkpoint_events(*checkpoint, output.events));
-
-  Frame frame;
-  Tick tick = log.seed.tick;
-  for (const FrameEntry& entry : log.frames) {
-    if (++tick != log.last_tick && !entry.has_events) {
-      continue;
-    }
-    TICKWIRE_RETURN_IF_ERROR(log.read_frame(tick, frame, bytes));
-    if (frame.first_event != output.events.get_next_sequence()) {
-      return make_error(StatusCode::kDataLoss, "frame {} starts at event {}, but {} is next", tick,
-                        frame.first_event, output.events.get_next_sequence());
-    }
-    for (std::size_t index = 0; index < frame.events.size(); ++index) {
-      output.events.append(frame.get_event(index), {});
-    }
-    output.result = frame.result;
-  }
-  return output;
 }
 
 }  // namespace tickwire

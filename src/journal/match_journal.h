@@ -41,12 +41,4 @@ class MatchJournal {
   Tick saved_tick_ = 0;
 };
 
-// What a log holds for the backend. Reading it needs no game.
-struct LogOutput {
-  EventLog events;  // From the first of the match. Group membership is not restored.
-  std::string result;
-};
-
-Result<LogOutput> read_log_output(const ReplicaLog& log);
-
 }  // namespace tickwire

@@ -94,6 +94,7 @@ Status Match::produce_frame(Frame& frame) {
     }
     normalize_inputs(*simulation_, frame.inputs);
     TICKWIRE_RETURN_IF_ERROR(simulation_->complete_tick(frame));
+    simulation_->commit_tick(frame);
 
     frame.events.clear();
     frame.event_payloads.clear();
@@ -126,6 +127,7 @@ Status Match::apply_frame(const Frame& frame) {
                         "tick {}: the state hash is {:016x}, but the primary's was {:016x}",
                         frame.tick, get_state_hash(), frame.state_hash);
     }
+    simulation_->commit_tick(frame);
     return {};
   });
 }

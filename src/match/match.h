@@ -15,7 +15,7 @@ namespace tickwire {
 class Simulation;
 
 // Performs no I/O and reads no clock. Not thread-safe. After any error from a step, the state is
-// incomplete: further steps return that error, and only the seats and earlier events may be read.
+// incomplete: further steps return that error, and `get_tick` stays at the last good tick.
 class Match {
  public:
   // Validates `spec` and runs Game::start: the match is at tick 0, term 0.

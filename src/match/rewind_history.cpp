@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
+#include "world/fields.h"
+
 namespace tickwire {
 namespace {
 
 constexpr int kFractionScale = 256;
 
 int find_wrap_bits(const Schema& schema, Column column) {
-  const auto& fields = schema.get_type(column.type).fields;
-  const auto field = std::ranges::find(fields, column, &FieldInfo::column);
-  return field == fields.end() ? 0 : field->options.wrap_bits;
+  const FieldInfo* const field = find_field(schema.get_type(column.type), column);
+  return field == nullptr ? 0 : field->options.wrap_bits;
 }
 
 }  // namespace

@@ -34,8 +34,8 @@ Result<std::shared_ptr<const WorldLayout>> create_layout(const GameDefinition& g
 
 ViewerMask select_group_members(const World& world, GroupId group) {
   ViewerMask members{};
-  for (PlayerIndex viewer = 0; viewer < world.get_layout().viewer_capacity; ++viewer) {
-    if (group != kNoGroup && world.get_viewer(viewer).group == group) {
+  for (std::size_t viewer = 0; viewer < world.get_layout().viewer_capacity; ++viewer) {
+    if (group != kNoGroup && world.get_viewer(static_cast<PlayerIndex>(viewer)).group == group) {
       members[viewer / 8] |= static_cast<std::uint8_t>(1U << (viewer % 8));
     }
   }
@@ -193,10 +193,13 @@ Status Simulation::complete_tick(const Frame& frame) {
   TICKWIRE_RETURN_IF_ERROR(error_);
   is_finishing_ |= frame.has_end_request;
   seal_state();
+  return {};
+}
+
+void Simulation::commit_tick(const Frame& frame) {
   header_.tick = frame.tick;
   header_.term = frame.term;
   header_.is_over = is_finishing_;
-  return {};
 }
 
 void Simulation::run_backend_command(std::string_view command) {

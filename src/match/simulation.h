@@ -13,7 +13,7 @@
 namespace tickwire {
 
 // Functions that call the game pass its exceptions on. One tick is: begin_tick, apply_seat_change
-// for each change, and complete_tick.
+// for each change, complete_tick and commit_tick.
 class Simulation final : public TickContext {
  public:
   // Calls GameDefinition::create_match. Follow it with `start` or `load`.
@@ -31,6 +31,8 @@ class Simulation final : public TickContext {
   bool apply_seat_change(const SeatChange& change);
   // Runs the frame's commands and inputs, and the game's step.
   Status complete_tick(const Frame& frame);
+  // Makes the tick the match's last. A tick that failed or diverged is never committed.
+  void commit_tick(const Frame& frame);
 
   [[nodiscard]] const CheckpointHeader& get_header() const { return header_; }
   [[nodiscard]] const SeatTable& get_seat_table() const { return seats_; }

@@ -1,11 +1,10 @@
 #include "scenario/checker.h"
 
 #include <algorithm>
-#include <atomic>
 #include <map>
-#include <thread>
 
 #include "common/error.h"
+#include "common/parallel.h"
 #include "journal/journal_replay.h"
 #include "scenario/check/client_check.h"
 #include "scenario/check/replica_check.h"
@@ -13,22 +12,6 @@
 
 namespace tickwire {
 namespace {
-
-// Calls `function(index)` for each index below `count`, on up to `thread_count` threads.
-template <class Function>
-void run_in_parallel(std::size_t count, std::size_t thread_count, Function function) {
-  std::atomic<std::size_t> next_index = 0;
-  const auto run_tasks = [&] {
-    for (std::size_t index = next_index++; index < count; index = next_index++) {
-      function(index);
-    }
-  };
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(count, thread_count)) {
-    threads.emplace_back(run_tasks);
-  }
-  run_tasks();
-}
 
 Status replay_match(JournalReplay& replay, const MatchJournal& journal, ViewCheck& views,
                     SessionTracker& sessions) {
@@ -143,10 +126,7 @@ Checker::Checker(const GameDefinition& game, std::vector<JournalSource> sources,
   State& state = *state_;
   state.indices.resize(state.sources.size());
   run_in_parallel(state.sources.size(), options.thread_count, [&](std::size_t index) {
-    Result<JournalIndex> scanned = scan_journal(*state.sources[index].files);
-    state.indices[index] = scanned.is_ok()
-                               ? std::move(*scanned)
-                               : JournalIndex{.corruptions = {scanned.get_status().get_message()}};
+    state.indices[index] = scan_journal(*state.sources[index].files);
   });
   for (std::size_t index = 0; index < state.sources.size(); ++index) {
     for (const ReplicaLog& log : state.indices[index].logs) {

@@ -27,6 +27,7 @@ Tick find_divergence(const GameDefinition& primary_game, const GameDefinition& s
   while (primary.get_match().get_tick() < 300) {
     if (const Status status = apply_encoded(*standby, primary.run_tick()); !status.is_ok()) {
       EXPECT_EQ(status.get_code(), StatusCode::kDataLoss);
+      EXPECT_EQ(standby->get_tick() + 1, primary.get_match().get_tick());
       return primary.get_match().get_tick();
     }
   }

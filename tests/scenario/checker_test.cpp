@@ -260,10 +260,9 @@ TEST_F(CheckerTest, AnyWrongWordOfAViewIsAMismatch) {
   const World exact_view = project_current_view(1);
   const ObjectId avatar = exact_view.get_viewer(1).avatar;
   const TypeId type = exact_view.get_type(avatar);
-  for (Column column{type, 0}; column.index < game.schema->get_type(type).column_count;
-       ++column.index) {
+  for (const FieldInfo& field : game.schema->get_type(type).fields) {
     World view = exact_view;
-    view.get_column(column)[view.get_slot(avatar)] ^= 1;
+    view.get_column(field.column)[view.get_slot(avatar)] ^= 1;
     get_client().views.back() = hash_view(view, 1);
     EXPECT_THAT(find_violations(), ElementsAre(kSnapshotMismatch));
   }

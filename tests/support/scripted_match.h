@@ -38,7 +38,8 @@ class ScriptedMatch {
   Status try_tick() {
     const SeatTable& seats = match_->get_seat_table();
     const Tick view_tick = match_->get_tick() - std::min<Tick>(match_->get_tick(), 4);
-    for (PlayerIndex player = 0; player < match_->get_spec().player_capacity; ++player) {
+    const auto player_capacity = static_cast<PlayerIndex>(match_->get_spec().player_capacity);
+    for (PlayerIndex player = 0; player < player_capacity; ++player) {
       if (seats.get_seat(player).state == SeatState::kConnected && !is_scripted(player)) {
         next_frame_.inputs.push_back({player, seats.get_seat(player).next_input_sequence,
                                       draw_test_input(random_),

@@ -1,0 +1,170 @@
+#include <fmt/format.h>
+
+#include <array>
+
+#include "cli/commands.h"
+#include "cli/journal_output.h"
+#include "journal/match_export.h"
+#include "runtime/api_fields.h"
+#include "runtime/journal_set.h"
+#include "runtime/system.h"
+
+namespace tickwire {
+namespace {
+
+std::string_view get_log_state(const ReplicaLog& log) {
+  constexpr std::array<std::string_view, 3> kCloseNames{"discarded", "ended", "aborted"};
+  return log.close ? kCloseNames[static_cast<std::size_t>(log.close->kind)] : "open";
+}
+
+Json describe_log(const ReplicaLog& log) {
+  return {{"match_id", log.seed.spec.match_id}, {"state", get_log_state(log)},
+          {"first_tick", log.seed.tick},        {"last_tick", log.last_tick},
+          {"saved_tick", log.saved_tick},       {"last_term", log.last_term},
+          {"build", log.seed.spec.build},       {"directory", log.files->get_path("")}};
+}
+
+Json describe_archive(const ArchiveSummary& summary, const FileSystem& files) {
+  return {{"match_id", summary.match_id},
+          {"state", "archived"},
+          {"first_tick", 0},
+          {"last_tick", summary.position.tick},
+          {"saved_tick", summary.saved_tick},
+          {"last_term", summary.position.term},
+          {"build", summary.build},
+          {"directory", files.get_path("")}};
+}
+
+Status describe_archives(const FileSystem& files, Json& rows,
+                         std::vector<std::string>& corruptions) {
+  const auto match_ids = list_archives(files);
+  TICKWIRE_RETURN_IF_ERROR(match_ids);
+  for (const std::string& match_id : *match_ids) {
+    const auto archive = ArchiveReader::open(files, make_archive_name(match_id));
+    const Status status = archive.is_ok() ? archive->verify_events() : archive.get_status();
+    if (status.is_ok()) {
+      rows.push_back(describe_archive(archive->get_summary(), files));
+    } else if (status.get_code() != StatusCode::kNotFound) {
+      corruptions.push_back(status.get_message());
+    }
+  }
+  return {};
+}
+
+Status list_journals(const JournalArguments& arguments) {
+  const auto journals = JournalSet::open(arguments.directories, {.indexes_frames = false});
+  TICKWIRE_RETURN_IF_ERROR(journals);
+  std::vector<std::string> corruptions = (*journals)->get_corruptions();
+  Json rows = Json::array();
+  for (const ReplicaLog* log : (*journals)->get_logs()) {
+    rows.push_back(describe_log(*log));
+  }
+  for (const FileSystem* files : (*journals)->get_directories()) {
+    TICKWIRE_RETURN_IF_ERROR(describe_archives(*files, rows, corruptions));
+  }
+  std::stable_sort(rows.begin(), rows.end(), [](const Json& left, const Json& right) {
+    return left["match_id"] < right["match_id"];
+  });
+  if (arguments.prints_json) {
+    fmt::print("{}\n", format_json({{"copies", rows},
+                                    {"torn_bytes", (*journals)->get_torn_bytes()},
+                                    {"corruptions", corruptions}}));
+    return report_corruptions(corruptions);
+  }
+  constexpr std::string_view kRowFormat = "{:<24} {:<9} {:>10} {:>10} {:>10} {:>4}  {}\n";
+  fmt::print(kRowFormat, "MATCH", "STATE", "FIRST TICK", "LAST TICK", "SAVED TICK", "TERM",
+             "DIRECTORY");
+  for (const Json& row : rows) {
+    fmt::print(kRowFormat, row["match_id"].get<std::string>(), row["state"].get<std::string>(),
+               row["first_tick"].dump(), row["last_tick"].dump(), row["saved_tick"].dump(),
+               row["last_term"].dump(), row["directory"].get<std::string>());
+  }
+  return report_corruptions(corruptions);
+}
+
+// Events are printed one by one, since a JSON tree of all of them could be large.
+void print_export(const MatchExport& output, const Schema* schema,
+                  const std::vector<std::string>& corruptions, bool prints_json) {
+  const ArchiveSummary& summary = output.summary;
+  const EventSequence event_count = output.events.get_next_sequence() - 1;
+  if (prints_json) {
+    Json header = JsonMapper::write(MatchResult{.result = summary.result});
+    for (const char* name : {"phase", "end_reason"}) {
+      header.erase(name);
+    }
+    header.update({{"last_tick", summary.position.tick},
+                   {"saved_tick", summary.saved_tick},
+                   {"match_id", summary.match_id},
+                   {"build", summary.build},
+                   {"is_over", summary.is_over},
+                   {"corruptions", corruptions}});
+    std::string text = format_json(header);
+    text.pop_back();
+    fmt::print("{},\"events\":[", text);
+  }
+  for (EventSequence sequence = 1; sequence <= event_count; ++sequence) {
+    const EventView view = output.events.get_event(sequence);
+    const ReplayEvent event{view.to_event(), view.audience};
+    const bool is_confirmed = view.tick <= summary.saved_tick;
+    if (prints_json) {
+      Json json = format_event_json(schema, event);
+      json["is_confirmed"] = is_confirmed;
+      fmt::print("{}\n{}", sequence == 1 ? "" : ",", format_json(json));
+    } else {
+      fmt::print("{}{}\n", format_event_text(schema, event), is_confirmed ? "" : "  unconfirmed");
+    }
+  }
+  if (prints_json) {
+    fmt::print("]}}\n");
+    return;
+  }
+  fmt::print("match {}: {} events, {} of them unconfirmed; last tick {}, saved tick {}; {}\n",
+             summary.match_id, event_count,
+             event_count - output.events.count_events_through(summary.saved_tick),
+             summary.position.tick, summary.saved_tick,
+             summary.is_over ? fmt::format("result {:?}", summary.result) : "no result");
+}
+
+Status export_events(const GameDefinition& game, const JournalArguments& arguments) {
+  TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", arguments.match_id));
+  const auto journals = JournalSet::open(arguments.directories, {.match_id = arguments.match_id});
+  TICKWIRE_RETURN_IF_ERROR(journals);
+  std::vector<std::string> corruptions = (*journals)->get_corruptions();
+  const Result<MatchExport> output = export_match(arguments.match_id, (*journals)->get_logs(),
+                                                  (*journals)->get_directories(), corruptions);
+  if (output.is_ok()) {
+    print_export(*output, output->summary.build == game.build ? game.schema.get() : nullptr,
+                 corruptions, arguments.prints_json);
+  }
+  Status status = report_corruptions(corruptions);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    status = make_system_error("cannot write to standard output");
+  }
+  return output.is_ok() ? status : output.get_status();
+}
+
+}  // namespace
+
+void add_journal_commands(CommandLine& command_line) {
+  const auto arguments = std::make_shared<JournalArguments>();
+  const GameDefinition& game = command_line.get_application().game;
+  CLI::App& list = command_line.add_command(
+      command_line.get_group("journal", "Inspect the journals of nodes"), "list",
+      "Verify every checksum, and list the replica logs and archive files",
+      [arguments] { return report_status(list_journals(*arguments)); });
+  add_directory_options(list, *arguments);
+  list.footer("Exit status: 0 all data is intact, 1 some is corrupt, 2 bad input.");
+
+  CLI::App& export_command = command_line.add_command(
+      command_line.get_group("match", "Create, control and read matches"), "export",
+      "Print a match's events and result from the disks of its nodes, without a cluster",
+      [&game, arguments] { return report_status(export_events(game, *arguments)); });
+  add_match_options(export_command, *arguments);
+  export_command.footer(
+      "Every saved event is printed if the directories include those of all but one of the\n"
+      "match's last nodes. Events after the last recorded saved tick are marked as unconfirmed:\n"
+      "clients may or may not have received them.\n"
+      "Exit status: 0 success, 1 the match was not found or some data is corrupt, 2 bad input.");
+}
+
+}  // namespace tickwire

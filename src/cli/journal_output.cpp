@@ -1,0 +1,64 @@
+#include "cli/journal_output.h"
+
+#include <fmt/format.h>
+
+#include "match/fault_injection.h"
+#include "runtime/api_fields.h"
+
+namespace tickwire {
+namespace {
+
+std::string get_type_name(const Schema* schema, EventType type) {
+  if (schema != nullptr && type.index < schema->get_event_names().size()) {
+    return schema->get_event_names()[type.index];
+  }
+  return type == kInjectedEventType ? "$injected" : fmt::format("type-{}", type.index);
+}
+
+std::string format_audience(const Audience& audience) {
+  if (audience.kind == Audience::Kind::kAll) {
+    return "all";
+  }
+  return fmt::format("{} {}", audience.kind == Audience::Kind::kGroup ? "group" : "player",
+                     audience.target);
+}
+
+}  // namespace
+
+void add_directory_options(CLI::App& command, JournalArguments& arguments) {
+  command
+      .add_option("directory", arguments.directories,
+                  "Data directories of nodes, or directories above them. Pass all that survive")
+      ->required()
+      ->default_str("");
+  command.add_flag("--json", arguments.prints_json, "Print one JSON object");
+}
+
+void add_match_options(CLI::App& command, JournalArguments& arguments) {
+  command.add_option("match_id", arguments.match_id, "As `journal list` prints it")->required();
+  add_directory_options(command, arguments);
+}
+
+Json format_event_json(const Schema* schema, const ReplayEvent& event) {
+  Json json = JsonMapper::write(SavedEvent{event.event, event.audience});
+  json["type_name"] = get_type_name(schema, event.event.type);
+  return json;
+}
+
+std::string format_event_text(const Schema* schema, const ReplayEvent& event) {
+  return fmt::format("event {}  tick {}  {}  to {}  {:02x}", event.event.sequence, event.event.tick,
+                     get_type_name(schema, event.event.type), format_audience(event.audience),
+                     fmt::join(event.event.payload, ""));
+}
+
+Status report_corruptions(const std::vector<std::string>& corruptions) {
+  for (const std::string& corruption : corruptions) {
+    fmt::print(stderr, "corrupt: {}\n", corruption);
+  }
+  if (corruptions.empty()) {
+    return {};
+  }
+  return {StatusCode::kDataLoss, "some journal data is corrupt; only intact data was used"};
+}
+
+}  // namespace tickwire

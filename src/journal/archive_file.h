@@ -1,0 +1,76 @@
+// One copy of a finished match's events and result. It outlives the journal's replay data, and is
+// read one page at a time.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "journal/journal_reader.h"
+
+namespace tickwire {
+
+inline constexpr std::uint8_t kArchiveFormatVersion = 1;
+
+struct ArchiveSummary {
+  std::string match_id;
+  std::string build;
+  ReplicaId replica_id = 0;  // Of the replica that the copy was made from.
+  LogPosition position;
+  Tick saved_tick = 0;
+  bool is_over = false;  // The copy reaches the match's last frame.
+  std::string result;
+
+  TICKWIRE_FIELDS(match_id, build, replica_id, position, saved_tick, is_over, result)
+  bool operator==(const ArchiveSummary&) const = default;
+};
+
+// Returns the file's content, with the events up to `summary.position.tick`.
+[[nodiscard]] Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events);
+
+[[nodiscard]] std::string make_archive_name(std::string_view match_id);
+// Returns the ids of the matches that have an archive file.
+Result<std::vector<std::string>> list_archives(const FileSystem& files);
+
+// Errors are kNotFound for a missing file, and kDataLoss with the file and offset for corruption.
+class ArchiveReader {
+ public:
+  // Reads the header. `files` must outlive the reader.
+  static Result<ArchiveReader> open(const FileSystem& files, std::string name);
+
+  [[nodiscard]] const ArchiveSummary& get_summary() const { return header_.summary; }
+  [[nodiscard]] EventSequence get_event_count() const { return header_.event_count; }
+  // Calls `visit` for the events from `first_sequence` on, until it returns false.
+  Status read_events(EventSequence first_sequence,
+                     const std::function<bool(const EventView&)>& visit) const;
+  // Reads every page.
+  Status verify_events() const;
+
+ private:
+  struct Page {
+    std::uint32_t event_count = 0;
+    std::uint32_t size = 0;
+    TICKWIRE_FIELDS(event_count, size)
+  };
+  struct Header {
+    ArchiveSummary summary;
+    EventSequence event_count = 0;
+    std::vector<Page> pages;
+    TICKWIRE_FIELDS(summary, event_count, pages)
+  };
+  friend Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events);
+
+  ArchiveReader(const FileSystem& files, std::string name)
+      : files_(&files), name_(std::move(name)) {}
+
+  // Returns the verified content of the block at `offset`. It points into `buffer`.
+  Result<ByteSpan> read_block(std::uint64_t offset, std::size_t size, Bytes& buffer) const;
+  [[nodiscard]] Status make_malformed_error(std::uint64_t offset) const;
+
+  const FileSystem* files_;
+  std::string name_;
+  Header header_;
+  std::uint64_t first_page_offset_ = 0;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,25 @@
+// Recovers a match's events and result from whatever its nodes have left on disk.
+#pragma once
+
+#include <span>
+
+#include "journal/archive_file.h"
+
+namespace tickwire {
+
+struct MatchExport {
+  ArchiveSummary summary;
+  EventLog events;  // From the first of the match. Group membership is not restored.
+};
+
+// Needs no game.
+Result<MatchExport> export_log(const ReplicaLog& log);
+
+// Exports the newest of the match's logs and of its archive files in `directories`. A source that
+// cannot be read is described in `corruptions`, and the next newest is used. Returns kNotFound if
+// none is left.
+Result<MatchExport> export_match(std::string_view match_id, std::span<const ReplicaLog* const> logs,
+                                 std::span<const FileSystem* const> directories,
+                                 std::vector<std::string>& corruptions);
+
+}  // namespace tickwire
