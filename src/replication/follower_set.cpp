@@ -29,7 +29,7 @@ void FollowerSet::start_term(TimePoint now) {
 }
 
 void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint now) {
-  if (search_ || now < next_search_time_) {
+  if (search_state_ != SearchState::kIdle || now < next_search_time_) {
     return;
   }
   StandbyRequest request{.retained_workers = {state_.options.endpoint.worker},
@@ -49,22 +49,25 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
     request.excluded_workers.push_back(exclusion.worker);
   }
 
-  search_ = std::make_shared<FollowerSet*>(this);
-  state_.host.find_standby(request, [search = std::weak_ptr(search_)](
+  search_state_ = SearchState::kRunning;
+  state_.host.find_standby(request, [self = std::weak_ptr(self_)](
                                         const Result<ReplicaEndpoint>& result, TimePoint time) {
-    if (const auto set = search.lock()) {
+    if (const auto set = self.lock()) {
       (*set)->handle_search_result(result, time);
     }
   });
 }
 
 void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now) {
-  search_.reset();
-  search_status_ = result.get_status();
+  const bool is_cancelled =
+      std::exchange(search_state_, SearchState::kIdle) == SearchState::kCancelled;
+  search_status_ = is_cancelled ? Status() : result.get_status();
   if (!result.is_ok()) {
     search_backoff_ = std::clamp(2 * search_backoff_, kMinSearchBackoff, kMaxSearchBackoff);
     next_search_time_ = now + search_backoff_;
-  } else if (!state_.is_diverged) {
+  } else if (is_cancelled || state_.is_diverged) {
+    state_.send(*result, ConfigNotice{.is_dismissal = true}, kAnyRevision);
+  } else {
     search_backoff_ = {};
     Follower& spare = followers_.emplace_back(state_, *result);
     spare.start_seeding();
@@ -103,7 +106,9 @@ void FollowerSet::clear(TimePoint now) {
   dismiss_spares([](const Follower& /*spare*/) { return true; }, now);
   followers_.clear();
   term_ = 0;
-  search_.reset();
+  if (search_state_ == SearchState::kRunning) {
+    search_state_ = SearchState::kCancelled;
+  }
   search_status_ = {};
 }
 

@@ -45,6 +45,8 @@ class FollowerSet {
   [[nodiscard]] std::size_t size() const { return followers_.size(); }
 
  private:
+  enum class SearchState : std::uint8_t { kIdle, kRunning, kCancelled };
+
   struct Exclusion {
     WorkerId worker = 0;
     TimePoint end_time;
@@ -57,8 +59,9 @@ class FollowerSet {
   std::vector<Follower> followers_;
   Term term_ = 0;
 
-  // Set during a search. Its callback holds a weak reference, so resetting this cancels it.
-  std::shared_ptr<FollowerSet*> search_;
+  // Callbacks hold a weak reference, because they may outlive this object.
+  std::shared_ptr<FollowerSet*> self_ = std::make_shared<FollowerSet*>(this);
+  SearchState search_state_ = SearchState::kIdle;
   Status search_status_;
   TimePoint next_search_time_ = TimePoint::min();
   Duration search_backoff_{};

@@ -163,8 +163,9 @@ void Takeover::propose_if_ready(TimePoint now) {
   if (!peer_ || peer_->log->last_position.tick < longest_tick) {
     if (const Follower* const spare = prepare_spare(now)) {
       proposal.standbys.push_back(spare->get_endpoint());
-    } else if (now < *spare_deadline_) {
-      return;
+    } else if (now < *spare_deadline_ || !peer_) {
+      return;  // A primary without any standby could release nothing, and would depose one that
+               // may.
     }
   }
   state_.propose(std::move(proposal), now);

@@ -1,0 +1,257 @@
+// The replacement of standbys, and the handover of the primary's role.
+#include "replication/replica_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using enum ReplicaEventKind;
+
+// Pitfall: a stopped standby stalls the primary, or makes its buffer grow.
+TEST(ReconfigurationTest, StoppedStandbyIsReplacedWithoutAGapAndDiscardsItselfWhenItResumes) {
+  RunningMatch match;
+  const int machine = match.get_standby_machine(0);
+  match.pause_machine(machine, 30s);
+  match.run_for(200ms);
+  EXPECT_FALSE(match.has_member_on(machine));
+  EXPECT_EQ(match.config.standbys.size(), 2);
+  EXPECT_GT(match.config.min_tick, 30);
+  match.run_for(30s);
+  EXPECT_TRUE(match.is_steady());
+  EXPECT_EQ(match.config.term, 1);
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+}
+
+TEST(ReconfigurationTest, SilentStandbyIsRemovedEvenWithoutASpareSoThatATakeoverCanSucceed) {
+  RunningMatch match({.machine_count = 3});
+  match.kill_machine(2);
+  match.run_for(150ms);
+  EXPECT_EQ(match.config.standbys.size(), 1);
+
+  match.kill_machine(0);
+  match.run_for(1s);
+  const std::size_t released_count = match.released.size();
+  match.restart_machine(0);
+  match.restart_machine(2);
+  EXPECT_TRUE(match.wait_until_steady());
+  EXPECT_EQ(match.get_primary_machine(), 1);
+  EXPECT_GT(match.released.size(), released_count);
+}
+
+TEST(ReconfigurationTest, OnlyStandbyIsReplacedWhileTheMatchStalls) {
+  RunningMatch match({.standby_count = 1});
+  match.kill_machine(match.get_standby_machine(0));
+  match.run_for(200ms);
+  EXPECT_TRUE(match.is_steady());
+  EXPECT_GT(match.max_release_gap, 100ms);
+  EXPECT_EQ(match.config.term, 1);
+}
+
+TEST(ReconfigurationTest, StandbyThatAPendingProposalRemovesReleasesNothingByItself) {
+  RunningMatch match({.machine_count = 3});
+  match.is_store_up = false;
+  match.pause_machine(1, 300ms);
+  match.run_for(400ms);
+  ASSERT_EQ(match.count_events(kReconfigurationStarted), 1);
+
+  match.pause_machine(2, 1s);
+  match.run_for(5ms);
+  const std::size_t released_count = match.released.size();
+  match.run_for(200ms);
+  EXPECT_EQ(match.released.size(), released_count);
+}
+
+TEST(ReconfigurationTest, StandbyThatFallsBehindTheLogLimitIsSeededAgain) {
+  RunningMatch match({.machine_count = 3, .large_frame_probability = 1});
+  const ReplicaId standby = match.config.standbys[0].id;
+  match.is_store_up = false;
+  match.isolate_machine(match.get_standby_machine(0), true);
+  match.run_for(4s);
+  const std::size_t standby_tick = match.get_standby(0).history.size();
+  match.isolate_machine(match.get_standby_machine(0), false);
+  match.run_for(1s);
+  EXPECT_EQ(match.get_standby(0).history.size(), standby_tick);
+
+  match.is_store_up = true;
+  match.run_for(300ms);
+  EXPECT_TRUE(match.wait_until_steady(2s));
+  EXPECT_EQ(match.find_host(standby), nullptr);
+}
+
+TEST(ReconfigurationTest, StandbyThatLagsOnDiskOrInSimulationIsReplaced) {
+  RunningMatch match;
+  const MatchConfig previous = match.config;
+  match.machines[match.get_standby_machine(0)].fsync_time = 1h;
+  match.get_standby(1).is_simulating = false;
+  match.run_for(900ms);
+  EXPECT_EQ(match.config, previous);
+  match.run_for(3s);
+  EXPECT_FALSE(match.config.has_member(previous.standbys[0].id));
+  EXPECT_FALSE(match.config.has_member(previous.standbys[1].id));
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+}
+
+TEST(ReconfigurationTest, StandbysAreKeptIfEveryDiskIsStuck) {
+  RunningMatch match;
+  for (TestMachine& machine : match.machines) {
+    machine.fsync_time = 1h;
+  }
+  const MatchConfig previous = match.config;
+  match.run_for(5s);
+  EXPECT_EQ(match.config, previous);
+}
+
+TEST(ReconfigurationTest, LeavingStandbyIsReplacedByOneThatIsTicksAway) {
+  RunningMatch match({.machine_count = 3, .standby_count = 1});
+  const int machine = match.get_standby_machine(0);
+  match.machines[3 - machine].extra_delay = 40ms;
+  match.set_leaving(machine, true);
+  match.run_for(1s);
+  EXPECT_EQ(match.get_standby_machine(0), 3 - machine);
+}
+
+TEST(ReconfigurationTest, LeavingStandbyWithoutAReplacementStaysOnlyIfItIsTheLastOne) {
+  RunningMatch match({.machine_count = 3});
+  match.set_leaving(1, true);
+  match.set_leaving(2, true);
+  match.run_for(1s);
+  EXPECT_EQ(match.config.standbys.size(), 1);
+  EXPECT_EQ(match.hosts.size(), 2);
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+}
+
+// Pitfall: a standby's simulation differs from the primary's.
+TEST(DivergenceTest, DivergedStandbyIsReportedAndReplaced) {
+  RunningMatch match;
+  const ReplicaId standby = match.config.standbys[0].id;
+  match.get_standby(0).diverges = true;
+  match.run_for(100ms);
+  EXPECT_EQ(match.count_events(kStandbyDiverged), 1);
+  EXPECT_EQ(match.find_host(standby), nullptr);
+  EXPECT_TRUE(match.is_steady());
+}
+
+TEST(DivergenceTest, DivergedStandbyServesItsFramesButIsNotPromoted) {
+  RunningMatch match;
+  const ReplicaId healthy_standby = match.config.standbys[1].id;
+  match.machines[0].can_reach_store = false;
+  match.get_standby(0).diverges = true;
+  match.machines[0].unreachable_machines = {match.get_standby_machine(1)};
+  match.run_for(50ms);
+  match.kill_machine(0);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  EXPECT_EQ(match.config.primary.id, healthy_standby);
+  EXPECT_TRUE(match.wait_until_steady());
+}
+
+TEST(DivergenceTest, MatchWithOnlyDivergedStandbysRaisesTheAlarmAndAbortsWithItsPrimary) {
+  RunningMatch match;
+  match.machines[0].can_reach_store = false;
+  match.get_standby(0).diverges = match.get_standby(1).diverges = true;
+  match.run_for(50ms);
+  EXPECT_EQ(match.count_events(kNoPromotableStandby), 1);
+  EXPECT_FALSE(match.get_primary().replica.has_promotable_standby());
+  match.restart_machine(0);
+  match.machines[0].can_reach_store = true;
+  match.run_for(1s);
+  EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+  EXPECT_EQ(match.count_events(kPrimaryChanged), 0);
+}
+
+TEST(DivergenceTest, SuccessorThatDivergesOnFetchedFramesHandsOverWithoutTicking) {
+  RunningMatch match;
+  const ReplicaId healthy_standby = match.config.standbys[0].id;
+  match.machines[0].unreachable_machines = {match.get_standby_machine(1)};
+  match.run_for(50ms);
+  match.get_standby(1).diverges = true;
+  match.kill_machine(0);
+  match.run_for(300ms);
+  EXPECT_EQ(match.config.term, 3);
+  EXPECT_EQ(match.config.primary.id, healthy_standby);
+  EXPECT_TRUE(match.is_steady()) << match.describe_state();
+}
+
+TEST(HandoverTest, LeavingPrimaryHandsOverWithinATickAndIsThenReplaced) {
+  for (const int standby_count : {1, 2}) {
+    RunningMatch match({.standby_count = standby_count});
+    const ReplicaId successor = match.config.standbys[0].id;
+    match.set_leaving(0, true);
+    match.run_for(100ms);
+    EXPECT_TRUE(match.is_steady());
+    EXPECT_EQ(match.config.primary.id, successor);
+    EXPECT_FALSE(match.has_member_on(0));
+    EXPECT_LT(match.max_release_gap, 33ms);
+    EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
+  }
+}
+
+TEST(HandoverTest, PrimaryKeepsTickingWhileTheStoreIsDown) {
+  RunningMatch match;
+  match.is_store_up = false;
+  match.set_leaving(0, true);
+  match.run_for(3s);
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+  match.is_store_up = true;
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged));
+}
+
+TEST(HandoverTest, PrimaryDoesNotTickWhileItsProposalMayStillCommit) {
+  RunningMatch match({.event_probability = 0});
+  match.set_leaving(0, true);
+  ASSERT_TRUE(match.wait_for_event(kHandoverStarted));
+  match.is_store_up = false;
+  const std::size_t tick_count = match.get_primary().history.size();
+  match.set_leaving(0, false);
+  match.run_for(2s);
+  EXPECT_EQ(match.get_primary().history.size(), tick_count);
+}
+
+TEST(HandoverTest, PrimaryResumesIfItsSuccessorDiesBeforeTheProposal) {
+  RunningMatch match({.link_delay = 3ms});
+  const ReplicaId other_standby = match.config.standbys[1].id;
+  match.get_standby(0).is_simulating = false;
+  match.run_for(50ms);
+  match.set_leaving(0, true);
+  ASSERT_TRUE(match.wait_for_event(kHandoverStarted));
+  match.kill_machine(match.get_standby_machine(0));
+  match.run_for(1s);
+  EXPECT_EQ(match.config.primary.id, other_standby);
+  EXPECT_LT(match.max_release_gap, 120ms);
+}
+
+// Pitfall: a drain begins while the match is still being created.
+TEST(HandoverTest, MatchThatIsCreatedOnALeavingWorkerMovesAway) {
+  ReplicaCluster cluster({});
+  cluster.create_match();
+  cluster.set_leaving(0, true);
+  cluster.run_for(300ms);
+  EXPECT_TRUE(cluster.is_steady()) << cluster.describe_state();
+  EXPECT_EQ(cluster.config.term, 2);
+  EXPECT_NE(cluster.get_standby_machine(1), 0);
+}
+
+TEST(HandoverTest, StuckDiskCausesAHandoverOnlyIfEventsAreNotSaved) {
+  for (const int standby_count : {1, 2}) {
+    RunningMatch match({.standby_count = standby_count});
+    match.machines[0].fsync_time = 1h;
+    match.run_for(3s);
+    EXPECT_EQ(match.has_member_on(0), standby_count == 2);
+    EXPECT_GE(match.saved_tick + 2, match.released.size());
+  }
+}
+
+TEST(HandoverTest, LastingProbesOfClientsMoveThePrimaryToTheStandbyThatTheyReach) {
+  RunningMatch match;
+  Replica& standby = match.get_standby(1).replica;
+  standby.set_probed_by_clients(true);
+  match.run_for(300ms);
+  standby.set_probed_by_clients(false);
+  match.run_for(300ms);
+  EXPECT_EQ(match.config.term, 1);
+
+  standby.set_probed_by_clients(true);
+  match.run_for(500ms);
+  EXPECT_EQ(standby.get_role(), ReplicaRole::kPrimary);
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,245 @@
+// Detection, takeover, and the abort of a match that cannot be recovered.
+#include "replication/replica_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using enum ReplicaEventKind;
+
+// Keeps the last three ticks from the second standby, and kills the primary.
+void kill_primary_with_uneven_logs(RunningMatch& match) {
+  match.machines[0].unreachable_machines = {match.get_standby_machine(1)};
+  match.run_for(50ms);
+  match.kill_machine(0);
+}
+
+TEST(TakeoverTest, FirstStandbyLeadsSoonAfterTheTimeoutAndKeepsTheSchedule) {
+  RunningMatch match;
+  match.run_for(5ms);
+  const ReplicaId first_standby = match.config.standbys[0].id;
+  const TimePoint start_time = match.get_primary().replica.get_start_time();
+  match.kill_machine(0);
+  match.run_for(150ms);
+  ASSERT_TRUE(match.wait_until_steady());
+  EXPECT_EQ(match.config.term, 2);
+  EXPECT_EQ(match.config.primary.id, first_standby);
+  EXPECT_LT(match.max_release_gap, 125ms);
+  EXPECT_LT(std::chrono::abs(match.get_primary().replica.get_start_time() - start_time), 200us);
+  EXPECT_EQ(match.count_events(kPrimaryChanged), 1);
+  EXPECT_EQ(match.count_events(kStandbySetComplete), 1);
+}
+
+// Pitfall: clients have seen ticks that the promoted standby had not received.
+TEST(TakeoverTest, ShorterLogLeadsWithTheFramesOfTheLongerOne) {
+  RunningMatch match({.large_frame_probability = 1});
+  const ReplicaId shorter_standby = match.config.standbys[1].id;
+  kill_primary_with_uneven_logs(match);
+  const ReplicaCluster::History released = match.released;
+  ASSERT_LT(match.get_standby(1).history.size(), released.size());
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  EXPECT_EQ(match.config.primary.id, shorter_standby);
+  EXPECT_GE(match.config.min_tick, released.size());
+  EXPECT_TRUE(std::equal(released.begin(), released.end(), match.get_primary().history.begin()));
+}
+
+TEST(TakeoverTest, LongerLogLeadsWithASeededSpareIfTheShorterOneDoesNotAct) {
+  RunningMatch match;
+  const ReplicaId longer_standby = match.config.standbys[0].id;
+  match.machines[match.get_standby_machine(1)].can_reach_store = false;
+  kill_primary_with_uneven_logs(match);
+  ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 1s));
+  EXPECT_EQ(match.config.primary.id, longer_standby);
+  EXPECT_EQ(match.get_standby(1).history.size(), match.config.min_tick);
+
+  // The spare is why the match survives the new primary too.
+  match.kill_machine(match.get_primary_machine());
+  match.run_for(1s);
+  EXPECT_EQ(match.config.term, 3);
+  EXPECT_TRUE(match.is_steady()) << match.describe_state();
+}
+
+TEST(TakeoverTest, CandidateProceedsWithoutASpareAndItsDeathThenAbortsTheMatch) {
+  RunningMatch match({.machine_count = 3});
+  const int shorter_machine = match.get_standby_machine(1);
+  match.machines[shorter_machine].can_reach_store = false;
+  kill_primary_with_uneven_logs(match);
+  ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 1s));
+  match.restart_machine(match.get_primary_machine());
+  match.machines[shorter_machine].can_reach_store = true;
+  match.run_for(1s);
+  EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+  EXPECT_EQ(match.config.term, 2);
+}
+
+TEST(TakeoverTest, OneOfTwoStandbysThatBothProposeWinsAndTheOtherFollows) {
+  RunningMatch match;
+  match.run_for(5ms);
+  match.kill_machine(0);
+  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
+  match.is_store_up = false;
+  match.run_for(700ms);
+  match.is_store_up = true;
+  match.run_for(150ms);
+  ASSERT_TRUE(match.wait_until_steady());
+  EXPECT_EQ(match.config.term, 2);
+  EXPECT_TRUE(match.discard_reasons.empty());
+}
+
+TEST(TakeoverTest, SingleStandbySeedsASpareBeforeItLeads) {
+  RunningMatch match({.standby_count = 1});
+  match.kill_machine(0);
+  ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 150ms));
+  EXPECT_EQ(match.config.standbys.size(), 1);
+  EXPECT_TRUE(match.wait_until_steady(20ms));
+}
+
+// Pitfall: a primary that was stopped resumes after its successor was promoted.
+TEST(TakeoverTest, PausedPrimaryReleasesNothingAndDiscardsItselfWithoutTheStore) {
+  RunningMatch match;
+  const ReplicaId old_primary = match.config.primary.id;
+  match.machines[0].can_reach_store = false;
+  match.pause_machine(0, 1s);
+  match.run_for(1010ms);
+  EXPECT_EQ(match.find_host(old_primary), nullptr);
+  EXPECT_EQ(match.config.term, 2);
+  EXPECT_TRUE(match.is_steady());
+}
+
+TEST(TakeoverTest, CutOffPrimaryDiscardsItselfOnceItReachesOnlyTheStore) {
+  RunningMatch match;
+  match.isolate_machine(0, true);
+  match.run_for(3s);
+  match.machines[0].unreachable_machines = {1, 2, 3, 4};
+  match.isolate_machine(0, false);
+  EXPECT_TRUE(match.wait_until_steady(500ms));
+  EXPECT_EQ(match.config.term, 2);
+}
+
+TEST(TakeoverTest, PrimaryThatSendsButHearsNothingIsReplacedForItsLackOfProgress) {
+  RunningMatch match;
+  match.machines[0].can_receive = false;
+  match.run_for(400ms);
+  EXPECT_EQ(match.config.term, 2);
+  EXPECT_LT(match.max_release_gap, 350ms);
+  EXPECT_EQ(match.count_events(kStandbyRemoved), 0);
+}
+
+TEST(TakeoverTest, LivePrimaryReelectsItselfIfTheCandidatesDoNotFinish) {
+  RunningMatch match;
+  match.pause_machine(0, 130ms);
+  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
+  match.machines[match.get_standby_machine(0)].can_reach_store = false;
+  match.machines[match.get_standby_machine(1)].can_reach_store = false;
+  match.run_for(300ms);
+  EXPECT_TRUE(match.is_steady()) << match.describe_state();
+  EXPECT_EQ(match.config.term, 2);
+  EXPECT_EQ(match.get_primary_machine(), 0);
+}
+
+TEST(TakeoverTest, CrashNoticeSkipsTheTimeoutAndReachesTheSuccessorThroughEitherStandby) {
+  RunningMatch match;
+  match.run_for(5ms);
+  match.machines[0].unreachable_machines = {match.get_standby_machine(0)};
+  match.get_primary().replica.send_crash_notice(to_byte_span("player 7"));
+  match.kill_machine(0);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  EXPECT_EQ(to_string_view(match.get_primary().replica.take_crash_notice().value()), "player 7");
+  EXPECT_FALSE(match.get_primary().replica.take_crash_notice());
+
+  ASSERT_TRUE(match.wait_until_steady());
+  match.run_for(50ms);
+  match.get_primary().replica.send_crash_notice({});
+  match.kill_machine(match.get_primary_machine());
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 30ms));
+}
+
+TEST(DetectionTest, StandbyThatAloneLosesThePrimaryIsReplacedWithoutAnySeal) {
+  RunningMatch match;
+  const int machine = match.get_standby_machine(0);
+  match.machines[0].unreachable_machines = {machine};
+  match.run_for(1s);
+  EXPECT_TRUE(match.is_steady());
+  EXPECT_FALSE(match.has_member_on(machine));
+  EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+}
+
+TEST(DetectionTest, FalseSuspicionDuringAStoreOutageDoesNotStopTheMatch) {
+  RunningMatch match;
+  match.is_store_up = false;
+  match.pause_machine(0, 500ms);
+  match.run_for(520ms);
+  EXPECT_TRUE(match.is_steady());
+  EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
+}
+
+TEST(DetectionTest, ReplicasThatWerePausedTogetherAccuseNoOne) {
+  for (const int standby_count : {1, 2}) {
+    RunningMatch match({.standby_count = standby_count});
+    for (int machine = 0; machine < match.options.machine_count; ++machine) {
+      match.pause_machine(machine, machine == 0 ? 1030ms : 1s);
+    }
+    match.run_for(2s);
+    EXPECT_TRUE(match.is_steady());
+    EXPECT_EQ(match.store_request_count, 1);
+  }
+}
+
+TEST(DetectionTest, StandbysThatAreAlwaysLateStillTakeOver) {
+  RunningMatch match;
+  match.kill_machine(0);
+  for (int count = 0; count < 12; ++count) {
+    for (int machine = 1; machine < match.options.machine_count; ++machine) {
+      match.pause_machine(machine, 150ms);
+    }
+    match.run_for(152ms);
+  }
+  EXPECT_GE(match.config.term, 2);
+}
+
+TEST(AbortTest, MatchWaitsForAPausedZoneThatHoldsThePrimaryAndAStandby) {
+  RunningMatch match;
+  match.pause_machine(0, 8s);
+  match.pause_machine(match.get_standby_machine(0), 8s);
+  match.run_for(8s);
+  EXPECT_TRUE(match.wait_until_steady());
+}
+
+TEST(AbortTest, MatchAbortsTenSecondsAfterItsPrimaryAndAStandbyWentSilent) {
+  RunningMatch match;
+  match.kill_machine(match.get_standby_machine(0));
+  match.kill_machine(0);
+  match.run_for(10s);
+  EXPECT_EQ(match.config.phase, MatchPhase::kRunning);
+  match.run_for(300ms);
+  EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+  EXPECT_EQ(match.config.end_reason, "the primary and a standby are both gone");
+  EXPECT_EQ(match.count_events(kMatchAborted), 1);
+}
+
+TEST(AbortTest, MatchAbortsAtOnceIfBothHaveRestarted) {
+  RunningMatch match;
+  match.restart_machine(match.get_standby_machine(0));
+  match.restart_machine(0);
+  match.run_for(150ms);
+  EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+}
+
+TEST(AbortTest, StandbyThatWasCutOffDuringAStoreOutageDoesNotAbortAHealthyMatch) {
+  RunningMatch match;
+  const int machine = match.get_standby_machine(0);
+  match.is_store_up = false;
+  match.machines[machine].unreachable_machines = {0, 1, 2, 3, 4};
+  match.machines[0].unreachable_machines = {machine};
+  match.run_for(15s);
+  match.machines[0].can_reach_store = false;
+  match.is_store_up = true;
+  match.run_for(1s);
+  match.machines[0].can_reach_store = true;
+  match.run_for(1s);
+  EXPECT_TRUE(match.is_steady()) << match.describe_state();
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+}
+
+}  // namespace
+}  // namespace tickwire::test
