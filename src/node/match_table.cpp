@@ -9,6 +9,7 @@ namespace {
 
 // For this long, the empty seats of a new match count as load.
 constexpr Duration kSeatPromiseDuration = 60s;
+constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
 
@@ -171,8 +172,10 @@ void MatchTable::update_load() {
   }
   load_.update(current, promised, context_.get_now());
   apply_snapshot_rate_limit();
-  std::erase_if(matches_, [](const auto& match) { return match->is_done(); });
-  const bool is_idle = matches_.empty() && snapshot_rate_limit_ == kSnapshotRateLimits.back() &&
+  if (std::erase_if(matches_, [](const auto& match) { return match->is_done(); }) > 0) {
+    vacated_time_ = context_.get_now() + kReferralPeriod;
+  }
+  const bool is_idle = is_vacated() && snapshot_rate_limit_ == kSnapshotRateLimits.back() &&
                        load_.get_measured_load() < 0.01 && load_.get_promised_load() == 0;
   next_load_update_time_ = is_idle ? kNever : context_.get_now() + LoadController::kUpdateInterval;
 }
@@ -228,6 +231,10 @@ TimePoint MatchTable::get_next_deadline() const {
     deadline = std::min(deadline, match->get_next_task().due_time);
   }
   return deadline;
+}
+
+bool MatchTable::is_vacated() const {
+  return matches_.empty() && context_.get_now() >= vacated_time_;
 }
 
 HostedMatch* MatchTable::find_replica(ReplicaId id) const {

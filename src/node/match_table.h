@@ -31,6 +31,9 @@ class MatchTable {
   [[nodiscard]] const std::vector<std::unique_ptr<HostedMatch>>& get_matches() const {
     return matches_;
   }
+  // True if there has been no replica for a second, during which this worker has referred the
+  // clients of its last matches to their new replicas.
+  [[nodiscard]] bool is_vacated() const;
   [[nodiscard]] HostedMatch* find_replica(ReplicaId id) const;
   // Returns the active replica of the match, or null.
   [[nodiscard]] HostedMatch* find_match(std::string_view match_id) const;
@@ -58,6 +61,7 @@ class MatchTable {
   int snapshot_rate_limit_;
   int max_tick_rate_ = kMinTickRate;  // Of the matches at the last load update.
   TimePoint next_load_update_time_ = kNever;
+  TimePoint vacated_time_ = TimePoint::min();
   std::optional<TaskWork> unmeasured_work_;
   TimePoint task_start_time_;
   std::uint64_t primary_tick_count_ = 0;

@@ -199,7 +199,7 @@ bool Worker::is_ready() const {
 
 bool Worker::is_stopped() const {
   return (implementation_->is_cordoned || implementation_->is_draining) &&
-         implementation_->matches.get_matches().empty() && implementation_->router.is_idle();
+         implementation_->matches.is_vacated() && implementation_->router.is_idle();
 }
 
 void Worker::send_crash_notice() {
