@@ -16,15 +16,16 @@ constexpr Duration kExclusionTime = 500ms;
 FollowerSet::FollowerSet(ReplicaState& state, std::function<void(TimePoint)> listener)
     : state_(state), listener_(std::move(listener)) {}
 
-void FollowerSet::start_term(TimePoint now) {
-  term_ = state_.config.term;
-  for (const ReplicaEndpoint& standby : state_.config.standbys) {
-    if (find(standby.id) == nullptr) {
-      followers_.emplace_back(state_, standby);
+void FollowerSet::apply_config(TimePoint now) {
+  if (std::exchange(term_, state_.config.term) != state_.config.term) {
+    for (Follower& follower : followers_) {
+      follower.start_term(term_, now);
     }
   }
-  for (Follower& follower : followers_) {
-    follower.start_term(term_, now);
+  for (const ReplicaEndpoint& standby : state_.config.standbys) {
+    if (find(standby.id) == nullptr) {
+      followers_.emplace_back(state_, standby).start_term(term_, now);
+    }
   }
 }
 

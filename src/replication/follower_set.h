@@ -18,7 +18,7 @@ class FollowerSet {
   FollowerSet& operator=(const FollowerSet&) = delete;
 
   // Streams the log to the spares and to the standbys of the configuration, in its term.
-  void start_term(TimePoint now);
+  void apply_config(TimePoint now);
   // Asks the host for one more spare, unless a search is running or the last one has just failed.
   // The spare will be on another machine than this replica, the fit followers and `other_member`.
   void search_spare(const ReplicaEndpoint* other_member, TimePoint now);

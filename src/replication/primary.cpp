@@ -14,9 +14,8 @@ Primary::Primary(ReplicaState& state, FollowerSet& followers, TimePoint now)
       reconfiguration_(state, followers),
       handover_(state, followers),
       update_time_(now) {
-  check(state_.log.get_last_tick() >= state_.config.min_tick, "a primary's log lacks min_tick");
   state_.log.drop_incomplete_frames();
-  followers_.start_term(now);
+  followers_.apply_config(now);
 }
 
 void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
@@ -31,9 +30,7 @@ void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
   // A removed standby discards itself when it learns of this revision, so it is never listed again.
   followers_.dismiss_spares(
       [&](const Follower& follower) { return previous.has_member(follower.get_id()); }, now);
-  if (config.term != previous.term) {
-    followers_.start_term(now);
-  }
+  followers_.apply_config(now);
 }
 
 void Primary::update(TimePoint now) {

@@ -206,7 +206,7 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
     return;
   }
   const MatchConfig* const proposal = state_.store.get_proposal();
-  const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id;
+  const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id && proposal->primary == config.primary;
   const MatchConfig previous = std::exchange(state_.config, config);
   state_.revision = revision;
   state_.store.set_revision(revision);
@@ -258,12 +258,21 @@ void RoleMachine::announce_config(const MatchConfig& previous) {
 
 void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePoint now) {
   const MatchConfig& config = state_.config;
+  Standby* const standby = get_standby();
+  if (standby != nullptr && is_own_proposal) {
+    standby->append_fetched_frames();
+  }
+  // No replica proposes such a record, but whoever can write to the store could.
+  if (state_.log.get_last_tick() < config.min_tick) {
+    discard(make_error(StatusCode::kDataLoss, "the log ends at tick {}, before min_tick ({})",
+                       state_.log.get_last_tick(), config.min_tick),
+            now);
+    return;
+  }
   if (Primary* const primary = get_primary()) {
     primary->handle_config(previous, now);
-  } else if (Standby* const standby = get_standby()) {
-    if (is_own_proposal) {
-      standby->append_fetched_frames();
-    } else {
+  } else if (standby != nullptr) {
+    if (!is_own_proposal) {
       followers_.clear(now);
     }
     if (!config.has_member(previous.primary.id)) {

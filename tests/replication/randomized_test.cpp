@@ -53,7 +53,7 @@ int draw_machine(ReplicaCluster& cluster) {
 void inject_machine_fault(ReplicaCluster& cluster, bool may_kill, Duration duration) {
   const int index = draw_machine(cluster);
   TestMachine& machine = cluster.machines[index];
-  const auto set_until_undone = [&](auto& field, auto value, auto normal_value) {
+  const auto set_until_undone = [&](auto& field, const auto& value, const auto& normal_value) {
     field = value;
     cluster.schedule(duration, [&field, normal_value] { field = normal_value; });
   };
