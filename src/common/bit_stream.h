@@ -16,24 +16,20 @@ constexpr std::uint64_t make_low_mask(unsigned bit_count) {
   return (std::uint64_t{1} << bit_count) - 1;
 }
 
-// Appends to a vector, whose content is valid only after `finish`. Reuse the vector to avoid
-// allocation.
-class BitWriter {
+// Writes to memory without checking its size: the caller provides 8 bytes more than it writes.
+// A local copy stays in registers, which makes this the writer for inner loops.
+class BitCursor {
  public:
-  explicit BitWriter(Bytes& output)
-      : output_(output), first_byte_(output.size()), next_byte_(output.size()) {}
+  explicit BitCursor(std::byte* position) : position_(position) {}
 
   // Requires `bit_count <= kMaxBitsPerCall` and `value < 2^bit_count`.
   void write_bits(std::uint64_t value, unsigned bit_count) {
-    if (output_.size() - next_byte_ < sizeof pending_) [[unlikely]] {
-      output_.resize(next_byte_ + kGrowthBytes);
-    }
-    pending_ |= value << pending_count_;
-    pending_count_ += bit_count;
-    std::memcpy(&output_[next_byte_], &pending_, sizeof pending_);
-    next_byte_ += pending_count_ / 8;
-    pending_ >>= pending_count_ & ~7U;
-    pending_count_ &= 7;
+    const std::uint64_t bits = pending_ | value << pending_count_;
+    const unsigned total_count = pending_count_ + bit_count;
+    std::memcpy(position_, &bits, sizeof bits);
+    position_ += total_count / 8;
+    pending_ = bits >> (total_count & ~7U);
+    pending_count_ = total_count & 7;
   }
 
   void write_bool(bool value) { write_bits(value ? 1 : 0, 1); }
@@ -47,26 +43,62 @@ class BitWriter {
     write_bits(biased & make_low_mask(suffix_bits), suffix_bits);
   }
 
+  // The number of bits from `begin` to the cursor.
+  [[nodiscard]] std::size_t count_bits_from(const std::byte* begin) const {
+    return static_cast<std::size_t>(position_ - begin) * 8 + pending_count_;
+  }
+
+  // Continues in a copy of the memory, in which the current byte is at `position`.
+  void relocate(std::byte* position) { position_ = position; }
+
+ private:
+  std::byte* position_;
+  std::uint64_t pending_ = 0;
+  unsigned pending_count_ = 0;
+};
+
+// Appends to a vector, whose content is valid only after `finish`. Reuse the vector to avoid
+// allocation. The write functions are those of BitCursor.
+class BitWriter {
+ public:
+  explicit BitWriter(Bytes& output)
+      : output_(output), first_byte_(output.size()), cursor_(output.data() + first_byte_) {}
+
+  void write_bits(std::uint64_t value, unsigned bit_count) {
+    reserve().write_bits(value, bit_count);
+  }
+  void write_bool(bool value) { reserve().write_bool(value); }
+  void write_golomb(std::uint64_t value, unsigned order = 0) {
+    reserve().write_golomb(value, order);
+  }
   // Requires `-2^54 <= value < 2^54`.
   void write_signed_golomb(std::int64_t value, unsigned order = 0) {
     write_golomb(encode_zigzag(value), order);
   }
 
   [[nodiscard]] std::size_t get_bit_count() const {
-    return (next_byte_ - first_byte_) * 8 + pending_count_;
+    return cursor_.count_bits_from(output_.data() + first_byte_);
   }
 
   // Pads the last byte with zeros. No write may follow.
-  void finish() { output_.resize(next_byte_ + (pending_count_ + 7) / 8); }
+  void finish() { output_.resize(first_byte_ + (get_bit_count() + 7) / 8); }
 
  private:
+  static constexpr std::size_t kMaxBytesPerCall = 16;
   static constexpr std::size_t kGrowthBytes = 128;
+
+  BitCursor& reserve() {
+    const std::size_t byte_index = first_byte_ + get_bit_count() / 8;
+    if (output_.size() - byte_index < kMaxBytesPerCall) [[unlikely]] {
+      output_.resize(byte_index + kGrowthBytes);
+      cursor_.relocate(&output_[byte_index]);
+    }
+    return cursor_;
+  }
 
   Bytes& output_;
   std::size_t first_byte_;
-  std::size_t next_byte_;
-  std::uint64_t pending_ = 0;
-  unsigned pending_count_ = 0;
+  BitCursor cursor_;
 };
 
 // Reads untrusted bytes. Bits past the end read as zero and make `is_ok` false, so a parser needs

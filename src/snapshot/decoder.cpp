@@ -1,75 +1,74 @@
 #include "snapshot/decoder.h"
 
 #include "common/error.h"
-#include "snapshot/plain_format.h"
-#include "snapshot/tick_history.h"
+#include "snapshot/payload_format.h"
+#include "snapshot/payload_reader.h"
+#include "snapshot/view_checksum.h"
+#include "snapshot/view_prediction.h"
 #include "snapshot/view_store.h"
+#include "world/world_access.h"
 
 namespace tickwire {
 namespace {
 
-bool apply_payload(ByteSpan payload, PlayerIndex viewer, World& view) {
-  BitReader reader(payload);
-  const std::uint64_t checksum = reader.read_bits(32);
-  const auto avatar = std::bit_cast<ObjectId>(static_cast<std::uint32_t>(reader.read_golomb(16)));
-  view.set_viewer(viewer, {avatar, static_cast<GroupId>(reader.read_golomb())});
-  std::size_t next_index = 0;
-  while (const std::uint64_t gap = reader.read_golomb(2)) {
-    next_index += gap;
-    if (next_index > view.get_layout().index_count) {
-      return false;
-    }
-    const std::size_t index = next_index - 1;
-    const bool is_kept = reader.read_bool();
-    if (!is_kept) {
-      WorldAccess::get_generations(view)[index] = static_cast<std::uint16_t>(reader.read_golomb(2));
-    }
-    const ObjectId id = view.get_id(index);
-    ObjectMask& alive = WorldAccess::get_alive_mask(view);
-    id.is_null() ? alive.reset(index) : alive.set(index);
-    const TypeId type = view.get_type(id);
-    for (std::size_t column = 0; column < view.get_schema().get_type(type).column_count; ++column) {
-      std::int32_t& value = view.get_column(make_column(type, column))[view.get_slot(id)];
-      const bool has_residual = !id.is_null() && reader.read_bool();
-      const std::int64_t residual = has_residual ? reader.read_signed_golomb(is_kept ? 4 : 8) : 0;
-      value = static_cast<std::int32_t>((is_kept ? value : 0) + residual);
-    }
-  }
-  return reader.is_complete() && checksum == (WorldAccess::compute_hash(view) & make_low_mask(32));
-}
-
-void list_changes(const World* previous, const World& view, std::vector<ViewChange>& changes) {
-  changes.clear();
-  for (std::size_t index = 0; index < view.get_layout().index_count; ++index) {
-    const ObjectId id = view.get_id(index);
-    const ObjectId old_id = previous != nullptr ? previous->get_id(index) : ObjectId{id.index, 0};
-    if (id != old_id) {
-      if (!old_id.is_null()) {
-        changes.push_back({old_id, ChangeKind::kDespawned});
-      }
-      if (!id.is_null()) {
-        changes.push_back({id, previous != nullptr ? ChangeKind::kSpawned : ChangeKind::kEntered});
-      }
-    } else if (!id.is_null()) {
-      const auto& field = view.get_schema().get_type(view.get_type(id)).teleport_field;
-      if (field && view.get(id, *field) != previous->get(id, *field)) {
-        changes.push_back({id, ChangeKind::kTeleported});
-      }
-    }
-  }
+void clear_view(World& view) {
+  std::ranges::fill(WorldAccess::get_alive_mask(view).get_words(), 0);
+  std::ranges::fill(WorldAccess::get_generations(view), 0);
+  std::ranges::fill(WorldAccess::get_words(view), 0);
+  std::ranges::fill(WorldAccess::get_viewers(view), Viewer{});
 }
 
 }  // namespace
 
 struct SnapshotDecoder::State {
+  State(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer_index)
+      : plan(std::move(layout)), viewer(viewer_index), views(plan.layout), notes(*plan.layout) {}
+
+  // Completes `view`, the prediction, and adopts the payload's tables if the result is valid.
+  Status apply_payload(ByteSpan payload, Word age, World& view) {
+    BitReader reader(payload);
+    const auto checksum = static_cast<Word>(reader.read_bits(kChecksumBits));
+    const bool has_new_tables =
+        read_codebook_changes(reader, default_codebook, codebook, new_codebook);
+    if (usage != nullptr) {
+      ++usage->snapshot_count;
+      usage->total_bits += payload.size() * 8;
+      usage->codebook_bits += reader.get_bit_count() - kChecksumBits;
+    }
+    if (reader.read_bool()) {
+      const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(reader.read_bits(kAvatarBits)));
+      view.set_viewer(viewer, {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))});
+    }
+    read_object_sections(reader,
+                         {plan, has_new_tables ? new_codebook : codebook, age, view, notes, usage});
+    if (!reader.is_complete()) {
+      return make_error(StatusCode::kDataLoss, "the snapshot of tick {} ({} bytes) is malformed",
+                        view.get_tick(), payload.size());
+    }
+    if (compute_view_checksum(view, viewer) != checksum) {
+      return make_error(StatusCode::kDataLoss, "the view of tick {} does not match its checksum",
+                        view.get_tick());
+    }
+    if (has_new_tables) {
+      std::swap(codebook, new_codebook);
+    }
+    return {};
+  }
+
+  CodecPlan plan;
   PlayerIndex viewer;
   ViewStore views;
+  LifetimeNotes notes;
+  Codebook default_codebook = make_default_codebook(plan);
+  Codebook codebook = default_codebook;
+  Codebook new_codebook = default_codebook;
   std::vector<ViewChange> changes;
+  BitUsage* usage = nullptr;
 };
 
 SnapshotDecoder::SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer)
-    : state_(new State{viewer, ViewStore(layout)}) {
-  check(viewer < layout->viewer_capacity, "viewer must be below the layout's viewer_capacity");
+    : state_(std::make_unique<State>(std::move(layout), viewer)) {
+  check(viewer < state_->plan.layout->viewer_capacity, "the viewer is out of range");
 }
 
 SnapshotDecoder::~SnapshotDecoder() = default;
@@ -81,22 +80,25 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
                       tick, previous->get_tick());
   }
   World& view = state_->views.get_draft();
+  Word age = 0;
   if (baseline) {
     const World* baseline_view = state_->views.find_view(*baseline);
     if (baseline_view == nullptr || tick - *baseline > kMaxBaselineAge) {
       return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
                         tick);
     }
+    age = static_cast<Word>(tick - *baseline);
     view = *baseline_view;
-    advance_view(view, tick);
+    advance_view(state_->plan, age, view);
   } else {
-    clear_view(view, tick);
+    clear_view(view);
   }
-  if (!apply_payload(payload, state_->viewer, view)) {
+  WorldAccess::set_tick(view, tick);
+  if (Status status = state_->apply_payload(payload, age, view); !status.is_ok()) {
     state_->views.withdraw_acknowledgement();
-    return make_error(StatusCode::kDataLoss, "the snapshot of tick {} is corrupt", tick);
+    return status;
   }
-  list_changes(previous, view, state_->changes);
+  list_view_changes(state_->plan, previous, view, state_->notes, state_->changes);
   state_->views.commit_draft(baseline);
   return {};
 }
@@ -114,5 +116,7 @@ const World* SnapshotDecoder::get_newest_view() const {
 }
 
 std::span<const ViewChange> SnapshotDecoder::get_changes() const { return state_->changes; }
+
+void SnapshotDecoder::set_bit_usage(BitUsage& usage) { state_->usage = &usage; }
 
 }  // namespace tickwire

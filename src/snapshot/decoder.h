@@ -9,6 +9,8 @@
 
 namespace tickwire {
 
+struct BitUsage;
+
 class SnapshotDecoder {
  public:
   // Requires `viewer < layout->viewer_capacity`.
@@ -33,8 +35,12 @@ class SnapshotDecoder {
   // Returns null before the first view.
   [[nodiscard]] const World* get_newest_view() const;
   // What the last successful `decode` changed, in index order. Where an index was reused, the
-  // removal comes first.
+  // removal comes first. A snapshot without a baseline says nothing about lifetimes: its objects
+  // have entered or left, unless their index was reused.
   [[nodiscard]] std::span<const ViewChange> get_changes() const;
+
+  // Makes `decode` add the bits that it reads to `usage`, which must outlive the decoder.
+  void set_bit_usage(BitUsage& usage);
 
  private:
   struct State;

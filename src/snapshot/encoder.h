@@ -8,12 +8,13 @@
 
 namespace tickwire {
 
-// Holds the records that the clients of one tick share. It allocates its buffers at first use, so
-// it costs a standby nothing.
+// Holds the records that the clients of one tick share, and the code tables that it has sent to
+// them. Clients hold the tables of one encoder at a time, so create a new one at each promotion. It
+// allocates its buffers at first use.
 class SnapshotEncoder {
  public:
   // `history` must outlive the encoder.
-  explicit SnapshotEncoder(TickHistory& history);
+  explicit SnapshotEncoder(const TickHistory& history);
   SnapshotEncoder(const SnapshotEncoder&) = delete;
   SnapshotEncoder& operator=(const SnapshotEncoder&) = delete;
   ~SnapshotEncoder();
@@ -21,10 +22,15 @@ class SnapshotEncoder {
   // Appends the view of `viewer` at the newest recorded tick to `output`: as a delta against its
   // view at `baseline`, or whole. Requires a recorded tick, and `history.has_baseline(*baseline)`.
   // The payload contains neither tick; the caller transmits both.
+  //
+  // Within a tick, any order of calls is correct. Descending order of baselines is the fastest,
+  // because the records for one baseline are then encoded only once.
   void encode(PlayerIndex viewer, std::optional<Tick> baseline, Bytes& output);
 
  private:
   struct State;
+
+  const TickHistory& history_;
   std::unique_ptr<State> state_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "snapshot/tick_history.h"
+#include "snapshot/tick_log.h"
 
 namespace tickwire {
 namespace {

@@ -1,11 +1,53 @@
 #include "tickwire/relevance.h"
 
 #include <algorithm>
+#include <optional>
 
+#include "world/bit_set.h"
 #include "world/fields.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "world/relevance.cpp"
+#include <hwy/foreach_target.h>
+
+#include "world/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+
+// `precision` is that of FloatField: 0 means that `stored` holds the bits of floats.
+HWY_INLINE hn::Vec<FloatTag> load_coordinates(const std::int32_t* stored, float precision) {
+  const IntVector values = hn::LoadU(IntTag(), stored);
+  return precision == 0 ? hn::BitCast(FloatTag(), values)
+                        : hn::ConvertTo(FloatTag(), values) * hn::Set(FloatTag(), precision);
+}
+
+void select_within_radius(const World& world, FloatField x_field, FloatField y_field,
+                          std::array<float, 2> centre, float radius, MaskSpan mask) {
+  const FloatTag tag;
+  const std::int32_t* x_values = world.get_column(x_field).data();
+  const std::int32_t* y_values = world.get_column(y_field).data();
+  const auto limit = hn::Set(tag, radius * radius);
+  for (std::size_t block = 0; block < mask.size(); ++block) {
+    std::uint64_t bits = 0;
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
+      const std::size_t slot = block * 64 + lane;
+      const auto x = load_coordinates(x_values + slot, x_field.precision) - hn::Set(tag, centre[0]);
+      const auto y = load_coordinates(y_values + slot, y_field.precision) - hn::Set(tag, centre[1]);
+      bits |= to_bits(tag, x * x + y * y <= limit) << lane;
+    }
+    mask[block] |= bits;
+  }
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace tickwire {
 namespace {
+
+HWY_EXPORT(select_within_radius);
 
 class WholeWorldRule final : public RelevanceRule {
  public:
@@ -15,44 +57,45 @@ class WholeWorldRule final : public RelevanceRule {
   }
 };
 
-double get_coordinate(const World& world, ObjectId id, const TypeInfo& type, std::size_t axis) {
+// An integer axis reads as a float field of precision 1.
+FloatField get_axis(const TypeInfo& type, std::size_t axis) {
   const FieldInfo& field = *find_field(type, type.position[axis]);
-  if (field.kind == FieldKind::kFloat) {
-    return world.get(id, FloatField{field.column, field.precision});
+  return {field.column, field.kind == FieldKind::kFloat ? field.precision : 1};
+}
+
+std::optional<std::array<float, 2>> find_centre(const World& world, PlayerIndex viewer) {
+  const ObjectId avatar = world.get_viewer(viewer).avatar;
+  if (!world.contains(avatar)) {
+    return std::nullopt;
   }
-  return world.get(id, IntField{field.column});
+  const TypeInfo& type = world.get_schema().get_type(world.get_type(avatar));
+  if (type.position.empty()) {
+    return std::nullopt;
+  }
+  return std::array{world.get(avatar, get_axis(type, 0)), world.get(avatar, get_axis(type, 1))};
 }
 
 class RadiusRule final : public RelevanceRule {
  public:
-  explicit RadiusRule(double radius) : radius_(radius) {}
+  explicit RadiusRule(double radius) : radius_(static_cast<float>(radius)) {}
 
   void select_objects(const World& world, PlayerIndex viewer, ObjectMask& mask) const override {
-    const Schema& schema = world.get_schema();
-    const ObjectId avatar = world.get_viewer(viewer).avatar;
-    const TypeInfo* avatar_type =
-        world.contains(avatar) ? &schema.get_type(world.get_type(avatar)) : nullptr;
-    const bool has_centre = avatar_type != nullptr && !avatar_type->position.empty();
-    const double centre_x = has_centre ? get_coordinate(world, avatar, *avatar_type, 0) : 0;
-    const double centre_y = has_centre ? get_coordinate(world, avatar, *avatar_type, 1) : 0;
-    for (std::size_t index = 0; index < schema.get_types().size(); ++index) {
-      const TypeInfo& type = schema.get_types()[index];
-      world.for_each(TypeId{static_cast<std::uint8_t>(index)}, [&](ObjectId id) {
-        if (type.position.empty()) {
-          mask.set(id.index);
-        } else if (has_centre) {
-          const double x = get_coordinate(world, id, type, 0) - centre_x;
-          const double y = get_coordinate(world, id, type, 1) - centre_y;
-          if (x * x + y * y <= radius_ * radius_) {
-            mask.set(id.index);
-          }
-        }
-      });
+    const std::optional centre = find_centre(world, viewer);
+    const std::vector<TypeInfo>& types = world.get_schema().get_types();
+    for (std::size_t index = 0; index < types.size(); ++index) {
+      const TypeInfo& type = types[index];
+      const MaskSpan blocks = get_blocks(mask.get_words(), world.get_layout().ranges[index]);
+      if (type.position.empty()) {
+        std::ranges::fill(blocks, ~std::uint64_t{0});
+      } else if (centre) {
+        HWY_DYNAMIC_DISPATCH(select_within_radius)
+        (world, get_axis(type, 0), get_axis(type, 1), *centre, radius_, blocks);
+      }
     }
   }
 
  private:
-  double radius_;
+  float radius_;
 };
 
 }  // namespace
@@ -66,3 +109,4 @@ std::shared_ptr<const RelevanceRule> make_radius_rule(double radius) {
 }
 
 }  // namespace tickwire
+#endif

@@ -5,20 +5,13 @@
 #include <cstring>
 
 #include "common/error.h"
+#include "world/bit_set.h"
 
 namespace tickwire {
 namespace {
 
 // A bytes field packs its size and then its content into consecutive columns.
 using PackedBytes = std::array<char, 64>;
-
-std::size_t count_bits(std::span<const std::uint64_t> words) {
-  std::size_t count = 0;
-  for (const std::uint64_t word : words) {
-    count += static_cast<std::size_t>(std::popcount(word));
-  }
-  return count;
-}
 
 const TypeInfo& get_type_info(const World& world, ObjectId id) {
   check(id.index < world.get_layout().index_count, "the object index is out of range");
@@ -82,8 +75,7 @@ World::World(std::shared_ptr<const WorldLayout> layout)
 ObjectId World::spawn(TypeId type) {
   const TypeRange& range = get_range(type);
   std::size_t slot = 0;
-  for (const std::uint64_t word :
-       alive_.get_words().subspan(range.first_index / 64, range.stride / 64)) {
+  for (const std::uint64_t word : get_blocks(alive_.get_words(), range)) {
     slot += static_cast<std::size_t>(std::countr_one(word));
     if (~word != 0) {
       break;
@@ -110,7 +102,7 @@ void World::despawn(ObjectId id) {
 
 std::size_t World::count_objects(TypeId type) const {
   const TypeRange& range = get_range(type);
-  return count_bits(alive_.get_words().subspan(range.first_index / 64, range.stride / 64));
+  return count_bits(get_blocks(alive_.get_words(), range));
 }
 
 ObjectId World::get(ObjectId id, ReferenceField field) const {

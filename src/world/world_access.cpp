@@ -46,8 +46,7 @@ void WorldAccess::canonicalize(World& world) {
   for (const TypeInfo& type : world.get_schema().get_types()) {
     for (const FieldInfo& field : type.fields) {
       const TypeRange& range = world.get_range(field.column.type);
-      const auto alive =
-          world.alive_.get_words().subspan(range.first_index / 64, range.stride / 64);
+      const auto alive = get_blocks(world.alive_.get_words(), range);
       const auto value_mask = static_cast<std::int32_t>(get_value_mask(field));
       for (Column column = field.column; column.index < field.column.index + field.column_count;
            ++column.index) {

@@ -32,7 +32,7 @@ struct Session {
   std::multimap<Tick, Tick> acknowledgements;
 };
 
-// Two replicas that take turns as the primary, and clients behind lossy links.
+// A server and clients behind lossy links. A failover keeps the history and replaces the encoder.
 class Simulation {
  public:
   Simulation(std::uint64_t seed, const Conditions& conditions)
@@ -44,10 +44,10 @@ class Simulation {
 
   void run(int tick_count) {
     for (int tick = 0; tick < tick_count; ++tick) {
-      for (Replica& replica : replicas_) {
-        replica.history.record(world_);
+      history_.record(world_);
+      if (!encoder_ || random_.draw_bool(conditions_.failover_probability)) {
+        encoder_.emplace(history_);
       }
-      primary_index_ ^= random_.draw_bool(conditions_.failover_probability) ? 1 : 0;
       for (std::size_t viewer = 0; viewer < sessions_.size(); ++viewer) {
         send_snapshot(static_cast<PlayerIndex>(viewer), sessions_[viewer]);
         deliver_messages(sessions_[viewer]);
@@ -59,13 +59,6 @@ class Simulation {
   [[nodiscard]] int get_delta_count() const { return delta_count_; }
 
  private:
-  struct Replica {
-    explicit Replica(RandomWorld& source)
-        : history(source.get_world().share_layout(), source.get_rule()) {}
-    TickHistory history;
-    SnapshotEncoder encoder{history};
-  };
-
   template <class Message>
   void transmit(std::multimap<Tick, Message>& link, Message message) {
     if (!random_.draw_bool(conditions_.loss_probability)) {
@@ -75,12 +68,11 @@ class Simulation {
   }
 
   void send_snapshot(PlayerIndex viewer, Session& session) {
-    Replica& primary = replicas_[primary_index_];
     Snapshot snapshot{.expected_view = World(world_.share_layout())};
-    if (session.acknowledged_tick && primary.history.has_baseline(*session.acknowledged_tick)) {
+    if (session.acknowledged_tick && history_.has_baseline(*session.acknowledged_tick)) {
       snapshot.baseline = session.acknowledged_tick;
     }
-    primary.encoder.encode(viewer, snapshot.baseline, snapshot.payload);
+    encoder_->encode(viewer, snapshot.baseline, snapshot.payload);
     project_view(world_, *source_.get_rule(), viewer, snapshot.expected_view);
     transmit(session.snapshots, std::move(snapshot));
   }
@@ -115,8 +107,8 @@ class Simulation {
   Random random_;
   RandomWorld source_;
   const World& world_ = source_.get_world();
-  std::array<Replica, 2> replicas_{Replica(source_), Replica(source_)};
-  std::size_t primary_index_ = 0;
+  TickHistory history_{world_.share_layout(), source_.get_rule()};
+  std::optional<SnapshotEncoder> encoder_;
   std::vector<Session> sessions_;
   int delta_count_ = 0;
 };

@@ -1,0 +1,41 @@
+// Attributes the bits of decoded payloads to object types and fields.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "tickwire/world.h"
+
+namespace tickwire {
+
+enum class RecordKind : std::uint8_t {
+  kUpdate,    // An object of the baseline that left its prediction.
+  kAbsolute,  // An object that is not in the baseline.
+  kSpawn,     // A new object, relative to the avatar near which it started.
+  kPrivate,   // Owner-only and group-only fields.
+};
+inline constexpr std::size_t kRecordKindCount = 4;
+
+struct BitUsage {
+  using ByKind = std::array<std::uint64_t, kRecordKindCount>;
+
+  struct TypeUsage {
+    ByKind record_counts{};
+    ByKind overhead_bits{};  // Generations, anchors, ages and flags.
+    std::vector<ByKind> column_bits;
+  };
+
+  explicit BitUsage(const Schema& schema) {
+    for (const TypeInfo& type : schema.get_types()) {
+      types.push_back({.column_bits = std::vector<ByKind>(type.column_count)});
+    }
+  }
+
+  std::uint64_t snapshot_count = 0;
+  std::uint64_t total_bits = 0;
+  std::uint64_t codebook_bits = 0;
+  std::uint64_t index_bits = 0;  // Which objects each section concerns.
+  std::vector<TypeUsage> types;
+};
+
+}  // namespace tickwire

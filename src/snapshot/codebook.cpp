@@ -1,0 +1,191 @@
+#include "snapshot/codebook.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tickwire {
+namespace {
+
+constexpr unsigned kTimingBits = 2;
+constexpr unsigned kUsageBits = 2;
+constexpr unsigned kShapeBits = 6;
+constexpr unsigned kScaleOrder = 1;
+constexpr unsigned kShiftBits = 5;
+constexpr unsigned kSlopeOrder = 4;
+constexpr unsigned kTableGapOrder = 1;
+constexpr int kSlopeMantissaBits = 8;
+constexpr std::size_t kMaxCodeBytes = 20;
+constexpr std::size_t kMaxTableHeaderBytes = 4;
+
+// Biases are mostly round numbers, so their trailing zeros are counted.
+void write_predictor(BitWriter& writer, const Predictor& predictor) {
+  writer.write_bool(predictor.bias != 0);
+  if (predictor.bias != 0) {
+    const int zero_count = std::countr_zero(static_cast<Word>(predictor.bias));
+    writer.write_golomb(static_cast<std::uint64_t>(zero_count), kScaleOrder);
+    writer.write_signed_golomb(predictor.bias >> zero_count >> 1, kScaleOrder);
+  }
+  writer.write_bool(predictor.slope != 0);
+  if (predictor.slope != 0) {
+    writer.write_bits(predictor.slope_shift, kShiftBits);
+    writer.write_signed_golomb(predictor.slope, kSlopeOrder);
+  }
+}
+
+template <class Value>
+Value require_at_most(BitReader& reader, std::uint64_t value, Value limit) {
+  if (value > static_cast<std::uint64_t>(limit)) {
+    reader.fail();
+    return {};
+  }
+  return static_cast<Value>(value);
+}
+
+Predictor read_predictor(BitReader& reader) {
+  Predictor predictor;
+  if (reader.read_bool()) {
+    const auto zero_count = require_at_most(reader, reader.read_golomb(kScaleOrder), 31U);
+    const auto odd_part = static_cast<Word>(reader.read_signed_golomb(kScaleOrder)) * 2 + 1;
+    predictor.bias = static_cast<std::int32_t>(odd_part << zero_count);
+  }
+  if (reader.read_bool()) {
+    predictor.slope_shift =
+        require_at_most<std::uint8_t>(reader, reader.read_bits(kShiftBits), kMaxSlopeShift);
+    predictor.slope = static_cast<std::int16_t>(reader.read_signed_golomb(kSlopeOrder));
+  }
+  return predictor;
+}
+
+void write_table(BitWriter& writer, const RecordTable& table) {
+  writer.write_bits(static_cast<std::uint64_t>(table.timing), kTimingBits);
+  for (const ValueCode& code : table.codes) {
+    write_predictor(writer, code.predictor);
+    writer.write_bits(static_cast<std::uint64_t>(code.usage), kUsageBits);
+    if (code.usage != Usage::kConstant) {
+      writer.write_bits(code.shape, kShapeBits);
+      writer.write_golomb(code.scale, kScaleOrder);
+    }
+  }
+}
+
+void read_table(BitReader& reader, RecordTable& table) {
+  table.timing =
+      require_at_most(reader, reader.read_bits(kTimingBits), ChangeTiming::kBeforeMovement);
+  for (ValueCode& code : table.codes) {
+    code = {read_predictor(reader)};
+    code.usage = require_at_most(reader, reader.read_bits(kUsageBits), Usage::kFrequent);
+    if (code.usage != Usage::kConstant) {
+      code.shape =
+          require_at_most<std::uint8_t>(reader, reader.read_bits(kShapeBits), kShapeCount - 1);
+      code.scale =
+          require_at_most<std::uint8_t>(reader, reader.read_golomb(kScaleOrder), kMaxScale);
+    }
+  }
+}
+
+RecordTable make_default_table(const TypePlan& type, std::size_t table_index) {
+  RecordTable table{.codes =
+                        std::vector<ValueCode>(kFirstColumnValue + type.public_columns.size())};
+  const bool is_update = table_index >= kFirstUpdateTable;
+  table.codes[kGenerationValue].usage = is_update ? Usage::kConstant : Usage::kRare;
+  table.codes[kContextValue].usage = table_index == kSpawnTable ? Usage::kRare : Usage::kConstant;
+  for (std::size_t index = 0; index < type.public_columns.size(); ++index) {
+    const ColumnPlan& column = type.columns[type.public_columns[index]];
+    if (is_update && column.role == ColumnRole::kPosition) {
+      table.codes[kFirstColumnValue + index].predictor =
+          quantize_slope(column.motion.get_scale() / 2);
+    }
+  }
+  return table;
+}
+
+}  // namespace
+
+Predictor quantize_slope(double slope) {
+  int exponent = 0;
+  std::frexp(slope, &exponent);
+  int shift = std::clamp<int>(kSlopeMantissaBits - exponent, 0, kMaxSlopeShift);
+  long mantissa = std::lround(std::clamp<double>(std::ldexp(slope, shift), INT16_MIN, INT16_MAX));
+  for (; shift > 0 && mantissa % 2 == 0; --shift) {
+    mantissa /= 2;
+  }
+  return {.slope = static_cast<std::int16_t>(mantissa),
+          .slope_shift = static_cast<std::uint8_t>(shift)};
+}
+
+Codebook make_default_codebook(const CodecPlan& plan) {
+  Codebook codebook;
+  for (const TypePlan& type : plan.types) {
+    for (std::size_t table = 0; table < kTablesPerType; ++table) {
+      codebook.push_back(make_default_table(type, table));
+    }
+  }
+  return codebook;
+}
+
+bool read_codebook_changes(BitReader& reader, const Codebook& defaults, const Codebook& current,
+                           Codebook& updated) {
+  if (!reader.read_bool()) {
+    return false;
+  }
+  updated = reader.read_bool() ? defaults : current;
+  std::size_t next_index = 0;
+  while (const std::uint64_t gap = reader.read_golomb(kTableGapOrder)) {
+    next_index += gap;
+    if (next_index > updated.size()) {
+      reader.fail();
+      break;
+    }
+    read_table(reader, updated[next_index - 1]);
+  }
+  return true;
+}
+
+CodebookSender::CodebookSender(const CodecPlan& plan, Tick first_tick)
+    : tables_(make_default_codebook(plan)),
+      changes_(tables_.size()),
+      first_tick_(first_tick),
+      last_change_tick_(first_tick) {
+  for (const RecordTable& table : tables_) {
+    max_size_ += kMaxTableHeaderBytes + table.codes.size() * kMaxCodeBytes;
+  }
+}
+
+void CodebookSender::set_table(std::size_t index, const RecordTable& table, Tick tick) {
+  tables_[index] = table;
+  Change& change = changes_[index];
+  change.tick = last_change_tick_ = tick;
+  change.encoded.clear();
+  BitWriter writer(change.encoded);
+  write_table(writer, table);
+  change.bit_count = writer.get_bit_count();
+  writer.finish();
+}
+
+// A table can change between the payloads of one tick, so the baseline's own tick counts too.
+void CodebookSender::write_changes(std::optional<Tick> baseline, BitCursor& cursor) const {
+  const Tick first_unknown_tick = baseline.value_or(0);
+  cursor.write_bool(last_change_tick_ >= first_unknown_tick);
+  if (last_change_tick_ < first_unknown_tick) {
+    return;
+  }
+  cursor.write_bool(first_tick_ >= first_unknown_tick);
+  std::size_t next_index = 0;
+  for (std::size_t index = 0; index < changes_.size(); ++index) {
+    const Change& change = changes_[index];
+    if (change.tick < first_unknown_tick) {
+      continue;
+    }
+    cursor.write_golomb(index + 1 - next_index, kTableGapOrder);
+    next_index = index + 1;
+    BitReader reader(change.encoded);
+    while (const std::size_t remaining = change.bit_count - reader.get_bit_count()) {
+      const auto bit_count =
+          static_cast<unsigned>(std::min<std::size_t>(remaining, kMaxBitsPerCall));
+      cursor.write_bits(reader.read_bits(bit_count), bit_count);
+    }
+  }
+  cursor.write_golomb(0, kTableGapOrder);
+}
+
+}  // namespace tickwire

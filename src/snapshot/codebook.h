@@ -1,0 +1,53 @@
+// The record tables of a match, and their transmission.
+//
+// The encoder adapts the tables to the game. A payload carries every table that changed at or after
+// its baseline, so a client that decodes it holds the encoder's tables, whatever it has lost.
+#pragma once
+
+#include "snapshot/record_model.h"
+
+namespace tickwire {
+
+using Codebook = std::vector<RecordTable>;
+
+inline std::size_t locate_table(const TypePlan& type, std::size_t table) {
+  return type.id.index * kTablesPerType + table;
+}
+
+// Returns the predictor, without bias, that is closest to `slope`.
+[[nodiscard]] Predictor quantize_slope(double slope);
+
+// The tables that both sides start from.
+[[nodiscard]] Codebook make_default_codebook(const CodecPlan& plan);
+
+// Reads what CodebookSender::write_changes wrote. Returns false, without touching `updated`, if
+// there is no change to `current`. Fails `reader` if the input is malformed.
+bool read_codebook_changes(BitReader& reader, const Codebook& defaults, const Codebook& current,
+                           Codebook& updated);
+
+class CodebookSender {
+ public:
+  // Clients whose baseline is not after `first_tick` are told to discard their tables.
+  CodebookSender(const CodecPlan& plan, Tick first_tick);
+
+  [[nodiscard]] const RecordTable& get_table(std::size_t index) const { return tables_[index]; }
+  void set_table(std::size_t index, const RecordTable& table, Tick tick);
+
+  void write_changes(std::optional<Tick> baseline, BitCursor& cursor) const;
+  [[nodiscard]] std::size_t get_max_size() const { return max_size_; }
+
+ private:
+  struct Change {
+    std::optional<Tick> tick;
+    Bytes encoded;
+    std::size_t bit_count = 0;
+  };
+
+  Codebook tables_;
+  std::vector<Change> changes_;  // Parallel to `tables_`.
+  Tick first_tick_;
+  Tick last_change_tick_;
+  std::size_t max_size_ = 1;
+};
+
+}  // namespace tickwire

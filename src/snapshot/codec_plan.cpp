@@ -1,0 +1,92 @@
+#include "snapshot/codec_plan.h"
+
+#include <algorithm>
+
+#include "world/fields.h"
+
+namespace tickwire {
+namespace {
+
+Motion make_motion(const MotionInfo& info, bool is_velocity_wrapped) {
+  const MotionOptions& options = info.options;
+  Motion motion{info.position.index, info.velocity.index, static_cast<Word>(options.acceleration)};
+  if (options.numerator % options.denominator != 0) {
+    // The greatest precision at which the multiplier still fits 31 bits.
+    const auto whole = static_cast<Word>(std::abs(options.numerator / options.denominator));
+    motion.shift = 30 - static_cast<unsigned>(std::bit_width(whole));
+  }
+  motion.multiplier = static_cast<std::int32_t>(
+      options.numerator * (std::int64_t{1} << motion.shift) / options.denominator);
+  motion.is_linear = motion.shift == 0 && !is_velocity_wrapped;
+  return motion;
+}
+
+bool is_public(const TypePlan& plan, Column column) {
+  return plan.columns[column.index].visibility == Visibility::kAll;
+}
+
+void plan_columns(const TypeInfo& info, TypePlan& plan) {
+  for (const FieldInfo& field : info.fields) {
+    for (std::size_t count = 0; count < field.column_count; ++count) {
+      const auto column = static_cast<std::uint8_t>(plan.columns.size());
+      const Visibility visibility = field.options.visibility;
+      plan.columns.push_back({plan.range.first_word + column * plan.range.stride,
+                              get_value_mask(field), visibility,
+                              column == plan.owner_column || column == plan.group_column});
+      if (visibility != Visibility::kServer) {
+        (visibility == Visibility::kAll ? plan.public_columns : plan.private_columns)
+            .push_back(column);
+      }
+    }
+  }
+}
+
+void plan_motions(const TypeInfo& info, TypePlan& plan) {
+  for (const MotionInfo& declared : info.motions) {
+    if (is_public(plan, declared.position) && is_public(plan, declared.velocity)) {
+      ColumnPlan& position = plan.columns[declared.position.index];
+      ColumnPlan& velocity = plan.columns[declared.velocity.index];
+      position.role = ColumnRole::kPosition;
+      velocity.role = ColumnRole::kVelocity;
+      position.motion = velocity.motion = make_motion(declared, ~velocity.value_mask != 0);
+      plan.motions.push_back(position.motion);
+    }
+  }
+  std::ranges::stable_partition(plan.public_columns, [&](std::uint8_t column) {
+    return plan.columns[column].role == ColumnRole::kVelocity;
+  });
+}
+
+void plan_axes(const TypeInfo& info, TypePlan& plan) {
+  const auto is_usable = [&](Column axis) {
+    return is_public(plan, axis) && plan.columns[axis.index].role != ColumnRole::kVelocity;
+  };
+  if (std::ranges::all_of(info.position, is_usable)) {
+    for (const Column axis : info.position) {
+      plan.columns[axis.index].axis = plan.axes.size();
+      plan.axes.push_back(axis.index);
+    }
+  }
+}
+
+}  // namespace
+
+CodecPlan::CodecPlan(std::shared_ptr<const WorldLayout> world_layout)
+    : layout(std::move(world_layout)), block_count(layout->index_count / 64) {
+  for (const TypeInfo& info : layout->schema->get_types()) {
+    TypePlan plan{TypeId{static_cast<std::uint8_t>(types.size())}, layout->ranges[types.size()]};
+    if (info.owner_field) {
+      plan.owner_column = info.owner_field->index;
+    }
+    if (info.group_field) {
+      plan.group_column = info.group_field->index;
+    }
+    plan_columns(info, plan);
+    plan_motions(info, plan);
+    plan_axes(info, plan);
+    has_private_columns = has_private_columns || !plan.private_columns.empty();
+    types.push_back(std::move(plan));
+  }
+}
+
+}  // namespace tickwire

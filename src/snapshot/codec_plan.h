@@ -1,0 +1,91 @@
+// What the history, the encoder and the decoder derive from a layout.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tickwire/world.h"
+
+namespace tickwire {
+
+// A stored value. The codec computes modulo 2^32, so that it is lossless for every input.
+using Word = std::uint32_t;
+
+// The greatest length of a mask. Padding adds less than one block per type.
+inline constexpr std::size_t kMaxBlockCount = kMaxObjectCount / 64 + kMaxTypeCount;
+
+// Interprets the bits of `value` under `value_mask` as a signed number.
+inline std::int32_t extend_sign(Word value, Word value_mask) {
+  const int unused_bits = std::countl_zero(value_mask);
+  return static_cast<std::int32_t>(value << unused_bits) >> unused_bits;
+}
+
+// A position column, and the velocity column that it integrates. Both are public.
+struct Motion {
+  std::uint8_t position_column = 0;
+  std::uint8_t velocity_column = 0;
+  Word acceleration = 0;
+  std::int32_t multiplier = 1;  // The scale from velocity to position is multiplier / 2^shift.
+  unsigned shift = 0;
+  // No rounding takes place, so residuals of single ticks add up to the residual of an interval.
+  bool is_linear = true;
+
+  [[nodiscard]] double get_scale() const {
+    return std::ldexp(multiplier, -static_cast<int>(shift));
+  }
+
+  // The change of position over the `age` ticks that follow a tick with `velocity`.
+  [[nodiscard]] Word compute_travel(Word velocity, Word age) const {
+    const auto sum =
+        static_cast<std::int32_t>(velocity * age + acceleration * (age * (age + 1) / 2));
+    return static_cast<Word>((std::int64_t{sum} * multiplier + (std::int64_t{1} << shift >> 1)) >>
+                             shift);
+  }
+};
+
+enum class ColumnRole : std::uint8_t { kPlain, kVelocity, kPosition };
+
+struct ColumnPlan {
+  std::size_t first_word = 0;  // The offset of slot 0 in World::get_words.
+  Word value_mask = 0;
+  Visibility visibility = Visibility::kAll;
+  bool controls_visibility = false;  // The object's owner or group.
+  ColumnRole role = ColumnRole::kPlain;
+  Motion motion;                    // Unless kPlain.
+  std::optional<std::size_t> axis;  // The index in TypePlan::axes.
+
+  [[nodiscard]] bool has_linear_role(ColumnRole expected) const {
+    return role == expected && motion.is_linear;
+  }
+};
+
+struct TypePlan {
+  TypeId id;
+  TypeRange range;
+  std::vector<ColumnPlan> columns;
+  std::vector<std::uint8_t> public_columns;   // In record order: velocities come first.
+  std::vector<std::uint8_t> private_columns;  // Visible to an owner or a group.
+  std::vector<Motion> motions;
+  std::vector<std::uint8_t> axes;  // The position columns, if all of them are public.
+  std::optional<std::uint8_t> owner_column;
+  std::optional<std::uint8_t> group_column;
+
+  [[nodiscard]] Word get_word(const World& world, std::size_t column, std::size_t slot) const {
+    return static_cast<Word>(world.get_words()[columns[column].first_word + slot]);
+  }
+};
+
+struct CodecPlan {
+  explicit CodecPlan(std::shared_ptr<const WorldLayout> world_layout);
+
+  [[nodiscard]] const TypePlan& get_type_at(std::size_t object_index) const {
+    return types[layout->block_types[object_index / 64].index];
+  }
+
+  std::shared_ptr<const WorldLayout> layout;
+  std::vector<TypePlan> types;
+  std::size_t block_count = 0;  // The length of a mask.
+  bool has_private_columns = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,28 @@
+// The constants of a snapshot payload. docs/snapshots.md describes the layout.
+#pragma once
+
+#include <bit>
+#include <cstddef>
+
+namespace tickwire {
+
+inline constexpr unsigned kChecksumBits = 32;
+inline constexpr unsigned kAvatarBits = 32;
+inline constexpr unsigned kGroupBits = 16;
+// Orders of exponential-Golomb codes.
+inline constexpr unsigned kSubsetSizeOrder = 3;
+inline constexpr unsigned kGenerationOrder = 4;
+inline constexpr unsigned kPrivateValueOrder = 4;
+
+// A subset lists its members, or those that it lacks if they are fewer, by the gaps between their
+// ranks in the enclosing set. Returns the parameter of the Rice code of those gaps.
+inline unsigned get_gap_bits(std::size_t set_size, std::size_t listed_count) {
+  return static_cast<unsigned>(std::bit_width((set_size - listed_count / 2) / listed_count / 2));
+}
+
+// The width of the age of a spawn after a baseline of `baseline_age`.
+inline unsigned get_spawn_age_bits(std::size_t baseline_age) {
+  return static_cast<unsigned>(std::bit_width(baseline_age - 1));
+}
+
+}  // namespace tickwire

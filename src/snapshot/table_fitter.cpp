@@ -1,0 +1,269 @@
+#include "snapshot/table_fitter.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "snapshot/codebook.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kMaxSampleCount = 128;
+constexpr std::size_t kMinSampleCountForPredictor = 16;
+constexpr int kImpossibleCost = std::numeric_limits<int>::max() / 128;
+// A rare value that is not zero makes the record spell out its other rare values too.
+constexpr int kRarePenaltyBits = 8;
+// A new code must save this many bits over the sample, and 1/64 of the old size.
+constexpr int kMinGainBits = 6;
+constexpr std::size_t kHalfOctaveCount = 64;
+
+template <class Value>
+using SampleArray = std::array<Value, kMaxSampleCount>;
+
+struct Sample {
+  std::size_t count = 0;
+  Word value_mask = 0;
+  SampleArray<Word> values;
+  SampleArray<Word> regressors;
+
+  [[nodiscard]] std::int32_t get_remainder(const Predictor& predictor, std::size_t index) const {
+    return extend_sign(values[index] - predictor.predict(regressors[index]), value_mask);
+  }
+};
+
+// Numbers 0, 1, 2, 3, 4-5, 6-7, 8-11 and so on.
+std::size_t get_half_octave(Word value) {
+  const auto shift = static_cast<unsigned>(std::bit_width(value >> 2));
+  return 2 * shift + (value >> shift);
+}
+
+// The distribution of the symbols that a predictor leaves, from which the size under any code
+// follows.
+class SymbolHistogram {
+ public:
+  SymbolHistogram(const Sample& sample, const Predictor& predictor)
+      : count_(static_cast<int>(sample.count)) {
+    for (std::size_t index = 0; index < sample.count; ++index) {
+      const Word symbol = to_symbol(
+          sample.values[index] - predictor.predict(sample.regressors[index]), sample.value_mask);
+      ++totals_[0][get_half_octave(symbol) + 1];
+      if (symbol != 0) {
+        ++totals_[1][get_half_octave(symbol - 1) + 1];
+      }
+    }
+    zero_count_ = totals_[0][1];
+    for (std::size_t bucket = 0; bucket < kHalfOctaveCount; ++bucket) {
+      const int nibble_count = static_cast<int>(bucket / 8 + 1);
+      for (std::size_t offset = 0; offset < 2; ++offset) {
+        nibble_totals_[offset][bucket + 1] =
+            nibble_totals_[offset][bucket] + totals_[offset][bucket + 1] * nibble_count;
+        totals_[offset][bucket + 1] += totals_[offset][bucket];
+      }
+    }
+  }
+
+  [[nodiscard]] bool is_all_zero() const { return zero_count_ == count_; }
+
+  // The width of the median of the symbols other than 0.
+  [[nodiscard]] int get_median_width() const {
+    const auto median = std::ranges::lower_bound(totals_[1], (totals_[1].back() + 1) / 2);
+    return static_cast<int>(median - totals_[1].begin() + 1) / 2;
+  }
+
+  [[nodiscard]] int compute_cost(const ValueCode& code) const {
+    if (code.usage == Usage::kConstant) {
+      return is_all_zero() ? 0 : kImpossibleCost;
+    }
+    const CodeShape& shape = kCodeShapes[code.shape];
+    const int nonzero_bits = compute_nonzero_cost(shape, code.scale);
+    if (code.usage == Usage::kFrequent) {
+      return nonzero_bits + zero_count_ * shape.lengths[kZeroClass];
+    }
+    return nonzero_bits + (count_ - zero_count_) * kRarePenaltyBits + (count_ + 3) / 4;
+  }
+
+ private:
+  using Totals = std::array<int, kHalfOctaveCount + 1>;  // Entry n counts the buckets below n.
+
+  // The bits of the symbols that are not in the zero class.
+  [[nodiscard]] int compute_nonzero_cost(const CodeShape& shape, unsigned scale) const {
+    const Totals& totals = totals_[shape.zero_offset];
+    int bits = 0;
+    std::size_t bucket = 0;
+    for (std::size_t index = 1; index < kEscapeClass && shape.lengths[index] != 0; ++index) {
+      const std::size_t end = scale > 0 && index == 1 ? 2 * scale : 2 * scale + index;
+      bits += (totals[end] - totals[bucket]) *
+              static_cast<int>(shape.lengths[index] + get_offset_bits(index) + scale);
+      bucket = end;
+    }
+    const Totals& nibbles = nibble_totals_[shape.zero_offset];
+    return bits + 4 * (nibbles.back() - nibbles[bucket]) +
+           (totals.back() - totals[bucket]) *
+               static_cast<int>(shape.lengths[kEscapeClass] + kNibbleCountBits);
+  }
+
+  int count_;
+  int zero_count_ = 0;
+  std::array<Totals, 2> totals_{};  // By CodeShape::zero_offset.
+  std::array<Totals, 2> nibble_totals_{};
+};
+
+struct Candidate {
+  ValueCode code;
+  int cost = kImpossibleCost;
+};
+
+Candidate fit_prefix_code(const Sample& sample, const Predictor& predictor) {
+  const SymbolHistogram histogram(sample, predictor);
+  if (histogram.is_all_zero()) {
+    return {{predictor, Usage::kConstant}, 0};
+  }
+  const int max_scale = std::clamp<int>(histogram.get_median_width() - 1, 0, kMaxScale);
+  Candidate best;
+  const auto consider = [&](const ValueCode& code) {
+    if (const int cost = histogram.compute_cost(code); cost < best.cost) {
+      best = {code, cost};
+    }
+  };
+  for (int scale = std::max(max_scale - 3, 0); scale <= max_scale; ++scale) {
+    for (std::uint8_t shape = 0; shape < kShapeCount; ++shape) {
+      consider({predictor, Usage::kFrequent, shape, static_cast<std::uint8_t>(scale)});
+    }
+  }
+  consider({predictor, Usage::kRare, best.code.shape, best.code.scale});
+  return best;
+}
+
+// Order statistics of the remainders of a predictor.
+struct Spread {
+  std::int64_t median = 0;
+  std::int64_t interquartile_range = 0;
+  std::int64_t midrange = 0;
+};
+
+Spread measure_spread(const Sample& sample, const Predictor& predictor) {
+  SampleArray<std::int32_t> storage{};
+  const std::span remainders = std::span(storage).first(sample.count);
+  for (std::size_t index = 0; index < sample.count; ++index) {
+    remainders[index] = sample.get_remainder(predictor, index);
+  }
+  const auto [min, max] = std::ranges::minmax(remainders);
+  const auto quarter = static_cast<std::ptrdiff_t>(sample.count / 4);
+  const auto middle = remainders.begin() + 2 * quarter;
+  std::nth_element(remainders.begin(), middle, remainders.end());
+  std::nth_element(remainders.begin(), middle - quarter, middle);
+  std::nth_element(middle + 1, middle + quarter, remainders.end());
+  return {*middle, std::int64_t{middle[quarter]} - middle[-quarter], (std::int64_t{min} + max) / 2};
+}
+
+// A least-squares slope over the samples that `start` predicts well.
+Predictor refine_slope(const Sample& sample, const Predictor& start) {
+  const Spread spread = measure_spread(sample, start);
+  double count = 0;
+  double sum_x = 0;
+  double sum_y = 0;
+  double sum_xx = 0;
+  double sum_xy = 0;
+  for (std::size_t index = 0; index < sample.count; ++index) {
+    const std::int32_t remainder = sample.get_remainder(start, index);
+    if (std::abs(remainder - spread.median) <= 2 * spread.interquartile_range + 2) {
+      const double x = static_cast<std::int32_t>(sample.regressors[index]);
+      count += 1;
+      sum_x += x;
+      sum_y += remainder;
+      sum_xx += x * x;
+      sum_xy += x * remainder;
+    }
+  }
+  const double variance = count * sum_xx - sum_x * sum_x;
+  const double correction = variance > 0 ? (count * sum_xy - sum_x * sum_y) / variance : 0;
+  return quantize_slope(std::ldexp(start.slope, -start.slope_shift) + correction);
+}
+
+// Rounds to about a quarter of the interquartile range, below which precision gains nothing.
+std::int32_t round_bias(std::int64_t bias, const Spread& spread) {
+  const auto step = static_cast<std::int64_t>(
+      std::bit_floor(static_cast<std::uint64_t>(spread.interquartile_range / 4) | 1));
+  return static_cast<std::int32_t>((bias + step / 2) & -step);
+}
+
+void keep_better(Candidate& best, const Candidate& challenger) {
+  if (challenger.cost + kMinGainBits / 2 < best.cost) {
+    best = challenger;
+  }
+}
+
+Candidate fit_bias(const Sample& sample, Predictor predictor) {
+  Candidate best = fit_prefix_code(sample, predictor);
+  if (sample.count < kMinSampleCountForPredictor || best.cost == 0) {
+    return best;
+  }
+  const Spread spread = measure_spread(sample, predictor);
+  for (const std::int64_t centre : {spread.median, spread.midrange}) {
+    const std::int32_t bias = round_bias(centre, spread);
+    // Where the extremes are outliers, the midrange is of no use and would disclose them.
+    if (bias != 0 && bias != predictor.bias &&
+        std::abs(centre - spread.median) <= spread.interquartile_range / 2) {
+      predictor.bias = bias;
+      keep_better(best, fit_prefix_code(sample, predictor));
+    }
+  }
+  return best;
+}
+
+Candidate fit_value_code(const Sample& sample, const ValueSource& source) {
+  Candidate best = fit_bias(sample, {});
+  if (source.regressors == nullptr || best.cost == 0) {
+    return best;
+  }
+  if (source.expected_slope != 0) {
+    keep_better(best, fit_bias(sample, quantize_slope(source.expected_slope)));
+  }
+  if (sample.count >= kMinSampleCountForPredictor && best.cost > 0) {
+    keep_better(best, fit_bias(sample, refine_slope(sample, best.code.predictor)));
+  }
+  return best;
+}
+
+// Selects evenly spaced slots, and returns their number.
+std::size_t select_slots(ConstMaskSpan candidates, SampleArray<std::size_t>& slots) {
+  const std::size_t candidate_count = count_bits(candidates);
+  const std::size_t sample_count = std::min(candidate_count, kMaxSampleCount);
+  std::size_t rank = 0;
+  for_each_bit(candidates,
+               [&](std::size_t slot) { slots[rank++ * sample_count / candidate_count] = slot; });
+  return sample_count;
+}
+
+}  // namespace
+
+FitResult fit_table(const RecordBatch& batch, RecordTable& table) {
+  SampleArray<std::size_t> slots;
+  Sample sample;
+  sample.count = select_slots(batch.slots, slots);
+  FitResult result;
+  for (std::size_t index = 0; index < table.codes.size(); ++index) {
+    const ValueSource& source = batch.sources[index];
+    ValueCode& code = table.codes[index];
+    if (source.values == nullptr) {
+      code = {.usage = Usage::kConstant};
+      continue;
+    }
+    sample.value_mask = source.value_mask;
+    for (std::size_t row = 0; row < sample.count; ++row) {
+      sample.values[row] = static_cast<Word>(source.values[slots[row]]);
+      sample.regressors[row] =
+          source.regressors != nullptr ? static_cast<Word>(source.regressors[slots[row]]) : 0;
+    }
+    const int old_cost = SymbolHistogram(sample, code.predictor).compute_cost(code);
+    const Candidate best = old_cost > 0 ? fit_value_code(sample, source) : Candidate{};
+    const bool is_better = best.cost + kMinGainBits + old_cost / 64 < old_cost;
+    code = is_better ? best.code : code;
+    const auto count = static_cast<double>(sample.count);
+    result.old_bits += (old_cost == kImpossibleCost ? best.cost : old_cost) / count;
+    result.new_bits += (is_better ? best.cost : old_cost) / count;
+  }
+  return result;
+}
+
+}  // namespace tickwire

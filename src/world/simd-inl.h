@@ -1,0 +1,62 @@
+// Helpers for code that Highway compiles once per instruction set. Include it after
+// <hwy/foreach_target.h>. Every target must compute identical results: replicas may differ in CPU.
+#if defined(TICKWIRE_WORLD_SIMD_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef TICKWIRE_WORLD_SIMD_INL_H
+#undef TICKWIRE_WORLD_SIMD_INL_H
+#else
+#define TICKWIRE_WORLD_SIMD_INL_H
+#endif
+
+#include <hwy/highway.h>
+
+#include <cstdint>
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// At most 16 lanes, so that a block of 64 objects is a whole number of vectors.
+using IntTag = hn::CappedTag<std::int32_t, 16>;
+using UnsignedTag = hn::RebindToUnsigned<IntTag>;
+using FloatTag = hn::RebindToFloat<IntTag>;
+using IntVector = hn::Vec<IntTag>;
+using UnsignedVector = hn::Vec<UnsignedTag>;
+
+// Selects lane `n` if bit `n` of `bits` is set.
+template <class Tag>
+HWY_INLINE hn::Mask<Tag> to_lane_mask(Tag tag, std::uint64_t bits) {
+  return hn::LoadMaskBits(tag, reinterpret_cast<const std::uint8_t*>(&bits));
+}
+
+template <class Tag>
+HWY_INLINE std::uint64_t to_bits(Tag tag, hn::Mask<Tag> mask) {
+  std::uint64_t bits = 0;
+  hn::StoreMaskBits(tag, mask, reinterpret_cast<std::uint8_t*>(&bits));
+  return bits;
+}
+
+// Arithmetic on stored values wraps, so it is done on unsigned lanes.
+HWY_INLINE UnsignedVector load_words(const std::int32_t* words) {
+  return hn::BitCast(UnsignedTag(), hn::LoadU(IntTag(), words));
+}
+
+HWY_INLINE void store_words(UnsignedVector vector, std::int32_t* words) {
+  hn::StoreU(hn::BitCast(IntTag(), vector), IntTag(), words);
+}
+
+HWY_INLINE UnsignedVector broadcast(std::uint32_t value) { return hn::Set(UnsignedTag(), value); }
+
+HWY_INLINE UnsignedVector shift_right_signed(UnsignedVector vector, int bit_count) {
+  return hn::BitCast(UnsignedTag(), hn::ShiftRightSame(hn::BitCast(IntTag(), vector), bit_count));
+}
+
+// Replaces the top `unused_bits` bits with copies of the bit below them.
+HWY_INLINE UnsignedVector extend_lane_signs(UnsignedVector vector, int unused_bits) {
+  return shift_right_signed(hn::ShiftLeftSame(vector, unused_bits), unused_bits);
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
