@@ -70,7 +70,7 @@ TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {
 
 TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
   const auto count_datagrams = [](const LinkOptions& link) {
-    SessionCluster cluster(make_spec(kBallCount), 1);
+    SessionCluster cluster(make_spec(2 * kBallCount), 1);
     SessionClient& client = cluster.join_client("alice", link);
     const std::size_t view_count = client.views.size();
     const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 5s);
