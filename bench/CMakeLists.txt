@@ -5,5 +5,5 @@ file(GLOB bench_sources CONFIGURE_DEPENDS *_bench.cpp)
 foreach(source IN LISTS bench_sources)
   cmake_path(GET source STEM name)
   tickwire_add_internal_executable(${name} SOURCES ${source}
-    LIBRARIES arena_game tickwire_scenario benchmark::benchmark_main)
+    LIBRARIES arena_game tickwire_c tickwire_scenario benchmark::benchmark_main)
 endforeach()

@@ -16,6 +16,7 @@ TEST_PACKAGES=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
   git
   shellcheck
+  dpkg-dev file g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime
 )
 
 # Installs those of the named packages that are missing.

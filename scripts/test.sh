@@ -14,3 +14,4 @@ for preset in release asan tsan; do
   "${ctest_command[@]}" --parallel "$(nproc)" --label-exclude end_to_end
   "${ctest_command[@]}" --parallel "$((($(nproc) + 7) / 8))" --label-regex end_to_end
 done
+scripts/test_packaging.sh

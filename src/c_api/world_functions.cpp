@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "c_api/client_handle.h"
+#include "client/field_blender.h"
 
 using namespace tickwire;
 using namespace tickwire::c_api;
@@ -81,20 +82,29 @@ tw_status access_field(tw_client* client, tw_world world_kind, tw_field field, F
   });
 }
 
-template <class Field>
-void read_numbers(tw_client& client, tw_world world_kind, const World& world, Field field,
-                  std::span<const tw_object_id> ids, double* output) {
+void read_numbers(tw_client& handle, tw_world world_kind, const World& world,
+                  const FieldInfo& field, std::span<const tw_object_id> ids, double* output) {
   const auto read_all = [&](auto read) {
     for (const tw_object_id id : ids) {
       *output++ = read(from_c_id(id));
     }
   };
+  const auto read_smoothed = [&](auto typed_field) {
+    read_all(
+        [&](ObjectId id) { return handle.get_client().get_smoothed(id, typed_field, handle.now); });
+  };
   if (world_kind == TW_WORLD_BLENDED) {
-    read_all([&](ObjectId id) { return client.frame->blend(id, field); });
-  } else if (world_kind == TW_WORLD_SMOOTHED) {
-    read_all([&](ObjectId id) { return client.get_client().get_smoothed(id, field, client.now); });
+    read_all(
+        [blender = FieldBlender(*handle.frame, field)](ObjectId id) { return blender.blend(id); });
+  } else if (world_kind != TW_WORLD_SMOOTHED) {
+    const std::span<const std::int32_t> column = world.get_column(field.column);
+    const std::size_t first_index = world.get_range(field.column.type).first_index;
+    read_all(
+        [&](ObjectId id) { return decode_stored_value(field, column[id.index - first_index]); });
+  } else if (field.kind == FieldKind::kFloat) {
+    read_smoothed(FloatField{field.column, field.precision});
   } else {
-    read_all([&](ObjectId id) { return world.get(id, field); });
+    read_smoothed(IntField{field.column});
   }
 }
 
@@ -167,12 +177,7 @@ tw_status tw_world_read_numbers(tw_client* client, tw_world world, tw_field fiel
                                 const tw_object_id* ids, size_t count, double* out_values) {
   const auto read = [&](const World& source, const FieldInfo& info) -> Status {
     TICKWIRE_REQUIRE_POINTER(out_values, count);
-    if (info.kind == FieldKind::kFloat) {
-      read_numbers(*client, world, source, FloatField{info.column, info.precision}, {ids, count},
-                   out_values);
-    } else {
-      read_numbers(*client, world, source, IntField{info.column}, {ids, count}, out_values);
-    }
+    read_numbers(*client, world, source, info, {ids, count}, out_values);
     return {};
   };
   return access_field(client, world, field, FieldKind::kInt, ids, count, read);

@@ -281,9 +281,9 @@ float Client::get_smoothed(ObjectId id, FloatField field, TimePoint now) const {
 
 double Client::get_smoothed(ObjectId id, IntField field, TimePoint now) const {
   const World& world = get_predicted_world();
-  return wrap_value(
-      get_field_info(world, field),
-      world.get(id, field) + implementation_->state->get_smoothing_offset(id, field, now));
+  const double offset = implementation_->state->get_smoothing_offset(id, field, now);
+  const double value = world.get(id, field) + offset;
+  return offset == 0 ? value : wrap_value(get_field_info(world, field), value);
 }
 
 std::optional<RenderFrame> Client::interpolate(TimePoint now) {

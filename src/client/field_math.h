@@ -12,17 +12,21 @@ inline std::int32_t get_stored_value(const World& world, ObjectId id, Column col
   return world.get(id, IntField{column});
 }
 
+// Returns the stored value of an integer or float field in the field's units.
+inline double decode_stored_value(const FieldInfo& field, std::int32_t stored) {
+  return field.kind == FieldKind::kFloat
+             ? double{FloatField{field.column, field.precision}.dequantize(stored)}
+             : stored;
+}
+
 // Returns `to - from` for two stored values of an integer or float field, in the field's units. A
 // wrapped field takes the shorter way round. Returns 0 unless both values are finite.
 inline double subtract_stored_values(const FieldInfo& field, std::int32_t to, std::int32_t from) {
-  if (field.kind == FieldKind::kFloat) {
-    const FloatField float_field{field.column, field.precision};
-    const double difference = double{float_field.dequantize(to)} - float_field.dequantize(from);
-    return std::isfinite(difference) ? difference : 0;
+  const double difference = decode_stored_value(field, to) - decode_stored_value(field, from);
+  if (field.options.wrap_bits != 0) {
+    return std::remainder(difference, get_value_mask(field) + 1.0);
   }
-  const double difference = static_cast<double>(to) - from;
-  return field.options.wrap_bits == 0 ? difference
-                                      : std::remainder(difference, get_value_mask(field) + 1.0);
+  return std::isfinite(difference) ? difference : 0;
 }
 
 // Returns `value`, reduced to the range of `field` if that wraps.

@@ -28,17 +28,6 @@ void for_each_owned_object(const World& world, TypeId type, PlayerIndex player, 
   }
 }
 
-void advance_motion(World& world, ObjectId id, const MotionInfo& motion) {
-  const IntField velocity_field{motion.velocity};
-  const IntField position_field{motion.position};
-  const auto velocity = static_cast<std::int32_t>(std::int64_t{world.get(id, velocity_field)} +
-                                                  motion.options.acceleration);
-  const std::int64_t step =
-      std::int64_t{velocity} * motion.options.numerator / motion.options.denominator;
-  world.set(id, velocity_field, velocity);
-  world.set(id, position_field, static_cast<std::int32_t>(world.get(id, position_field) + step));
-}
-
 }  // namespace
 
 Predictor::Predictor(const ClientOptions& options, const SessionInfo& session, const World& view,
@@ -117,6 +106,18 @@ void Predictor::find_own_objects() {
     ++type.index;
   }
   std::ranges::sort(controlled_objects_);
+  find_spawn_motions();
+}
+
+void Predictor::find_spawn_motions() {
+  spawn_motions_.clear();
+  for (const ObjectId id : spawned_objects_) {
+    const std::size_t slot = world_.get_slot(id);
+    for (const MotionInfo& motion : world_.get_schema().get_type(world_.get_type(id)).motions) {
+      spawn_motions_.push_back({&world_.get_column(motion.position)[slot],
+                                &world_.get_column(motion.velocity)[slot], motion.options});
+    }
+  }
 }
 
 void Predictor::retire_inputs(InputSequence last_applied_input) {
@@ -174,12 +175,12 @@ void Predictor::apply_input(PendingInput& pending) {
 
 // Without this, a predicted projectile would hang in the air until the server confirms it.
 void Predictor::advance_spawned_objects() {
-  for (const ObjectId id : spawned_objects_) {
-    if (world_.contains(id)) {
-      for (const MotionInfo& motion : world_.get_schema().get_type(world_.get_type(id)).motions) {
-        advance_motion(world_, id, motion);
-      }
-    }
+  for (const auto& [position, velocity, options] : spawn_motions_) {
+    *velocity = static_cast<std::int32_t>(std::int64_t{*velocity} + options.acceleration);
+    const std::int64_t step = std::int64_t{*velocity} * options.numerator;
+    // Most games need no division, which would dominate the cost of resimulation.
+    *position = static_cast<std::int32_t>(
+        *position + (options.denominator > 1 ? step / options.denominator : step));
   }
 }
 

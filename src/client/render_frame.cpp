@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "client/field_math.h"
+#include "client/field_blender.h"
 
 namespace tickwire {
 
@@ -12,18 +12,11 @@ bool RenderFrame::is_continuous(ObjectId id) const {
 }
 
 float RenderFrame::blend(ObjectId id, FloatField field) const {
-  const float target = to.get(id, field);
-  return is_continuous(id) ? std::lerp(from.get(id, field), target, fraction) : target;
+  return static_cast<float>(FieldBlender(*this, get_field_info(to, field)).blend(id));
 }
 
 double RenderFrame::blend(ObjectId id, IntField field) const {
-  const std::int32_t target = to.get(id, field);
-  if (!is_continuous(id)) {
-    return target;
-  }
-  const FieldInfo& info = get_field_info(to, field);
-  const std::int32_t start = from.get(id, field);
-  return wrap_value(info, start + fraction * subtract_stored_values(info, target, start));
+  return FieldBlender(*this, get_field_info(to, field)).blend(id);
 }
 
 double RenderFrame::get_render_tick() const {

@@ -1,0 +1,119 @@
+#!/usr/bin/env bash
+# Builds the examples outside the checkout in each supported way, and plays a match with a failover.
+# Requires a finished build/release. The arguments select tests; the default is all of them.
+# shellcheck disable=SC2317  # The functions are called by name.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+source_directory=$PWD
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+# With paths relative to the work directory, ccache serves the next run.
+export CCACHE_BASEDIR=$work_directory CCACHE_NOHASHDIR=1
+export CMAKE_GENERATOR=Ninja CMAKE_CXX_COMPILER_LAUNCHER=ccache
+
+# Prints the output of the command in the arguments only if it fails.
+run_quietly() { "$@" >command.log 2>&1 || { cat command.log >&2 && return 1; }; }
+
+# Configures the project in $1 with the options from $3 on, and builds it in $2.
+build_project() {
+  run_quietly cmake -S "$1" -B "$2" "${@:3}"
+  run_quietly cmake --build "$2"
+}
+
+play_scenario() { run_quietly "$1" scenario run "$source_directory/examples/hockey/failover.toml"; }
+
+play_through_failover() {
+  "$1" schema --output hockey.schema
+  "$source_directory/tests/packaging/play_through_failover.sh" "$@"
+}
+
+# Builds the hockey example of the installation in $1, in $2.
+build_installed_example() {
+  build_project "$1/share/tickwire/examples/hockey" "$2" -DCMAKE_PREFIX_PATH="$PWD/$1"
+}
+
+# Installs into `prefix` and builds the example in `hockey`, unless an earlier test has.
+prepare_installation() {
+  [[ ! -d hockey ]] || return 0
+  run_quietly cmake --install "$source_directory/build/release" --prefix "$PWD/staging"
+  mv staging prefix # An installation must be relocatable.
+  build_installed_example prefix hockey
+}
+
+test_find_package() {
+  prepare_installation
+  play_scenario hockey/hockey
+}
+
+run_cpp_client() { exec stdbuf -oL hockey/hockey_client "$1"; }
+run_c_client() { exec c_client/hockey_c_client hockey.schema "$1"; }
+run_csharp_client() { LD_LIBRARY_PATH=prefix/lib exec mono HockeyClient.exe hockey.schema "$1"; }
+run_client_only_cpp() { exec stdbuf -oL client_project/hockey_client "$1"; }
+run_client_only_c() { exec client_project/c_client/hockey_c_client hockey.schema "$1"; }
+export -f run_cpp_client run_c_client run_csharp_client run_client_only_cpp run_client_only_c
+
+test_c_api() {
+  prepare_installation
+  local declared exported
+  declared=$(grep -oP '^TW_API .*?\Ktw_\w+(?=\()' prefix/include/tickwire/tickwire.h | sort)
+  exported=$(nm --dynamic --defined-only --just-symbols prefix/lib/libtickwire.so | sort)
+  diff <(echo "$declared") <(echo "$exported")
+  build_project prefix/share/tickwire/examples/c_client c_client -DCMAKE_PREFIX_PATH="$PWD/prefix" \
+    -DCMAKE_C_FLAGS="-std=c99 -pedantic -Wall -Wextra -Werror" -DCMAKE_NO_SYSTEM_FROM_IMPORTED=ON
+  mcs -unsafe -warnaserror -out:HockeyClient.exe prefix/share/tickwire/examples/csharp_client/*.cs
+  play_through_failover hockey/hockey run_cpp_client run_c_client run_csharp_client
+}
+
+# This client encrypts with OpenSSL, and on x86-64 the server does not.
+test_client_only() {
+  prepare_installation
+  local disabled=(-DCMAKE_DISABLE_FIND_PACKAGE_{CLI11,CURL,GTest,nlohmann_json,spdlog}"=ON")
+  build_project "$source_directory" client_build -DTICKWIRE_BUILD_SERVER=OFF "${disabled[@]}"
+  run_quietly cmake --install client_build --prefix "$PWD/client_prefix"
+  build_project "$source_directory/tests/packaging/client_only" client_project "${disabled[@]}" \
+    -DCMAKE_PREFIX_PATH="$PWD/client_prefix" -DEXAMPLE_DIRECTORY="$source_directory/examples"
+  play_through_failover hockey/hockey run_client_only_cpp run_client_only_c
+}
+
+# Tests the last commit, not the working tree.
+test_fetch_content() {
+  build_project "$source_directory/tests/packaging/fetch_content" fetched \
+    -DREPOSITORY_URL="file://$source_directory" \
+    -DREVISION="$(git -C "$source_directory" rev-parse HEAD)"
+  play_scenario fetched/hockey/hockey
+}
+
+# Unpacks the package instead of installing it, so that the machine stays unchanged.
+test_deb() {
+  run_quietly cpack --config "$source_directory/build/release/CPackConfig.cmake" -B package
+  run_quietly dpkg-checkbuilddeps -d "$(dpkg-deb --field package/*.deb Depends)" /dev/null
+  dpkg-deb --extract package/*.deb root
+  diff -r "$source_directory/deploy" root/usr/share/tickwire/deploy
+  run_quietly root/usr/bin/tickwire --version
+  build_installed_example root/usr deb_hockey
+  play_scenario deb_hockey/hockey
+}
+
+# Debian has no Windows builds of the dependencies, so this compiles against their portable headers
+# and does not link.
+test_windows_compilation() {
+  mkdir windows_headers
+  ln -s /usr/include/{asio,fmt,hwy,isa-l,xxhash.h} windows_headers
+  cp -rs /usr/include/openssl "/usr/include/$(gcc -dumpmachine)/openssl" windows_headers
+  find "$source_directory"/src/{common,world,snapshot,transport,client,c_api} -name '*.cpp' \
+    ! -name '*_ipsec_mb.cpp' -print0 |
+    xargs -0 -n 1 -P "$(nproc)" ccache x86_64-w64-mingw32-g++-posix -std=c++20 -Wall -Werror \
+      -DTW_BUILDING_LIBRARY -D_WIN32_WINNT=0x0A00 -isystem windows_headers \
+      -I"$source_directory/include" -I"$source_directory/src" -c
+}
+
+tests=("$@")
+((${#tests[@]} > 0)) ||
+  tests=(find_package c_api client_only fetch_content deb windows_compilation)
+for name in "${tests[@]}"; do
+  echo "Packaging test: $name"
+  "test_$name"
+done
+echo "The packaging tests passed in $SECONDS s."
