@@ -203,10 +203,14 @@ bool Worker::is_stopped() const {
 }
 
 void Worker::send_crash_notice() {
-  for (const auto& match : implementation_->matches.get_matches()) {
-    match->send_crash_notice();
+  // Nothing can retransmit the notice, and without it the same input crashes the next primary.
+  constexpr int kCopyCount = 5;
+  for (int copy = 0; copy < kCopyCount; ++copy) {
+    for (const auto& match : implementation_->matches.get_matches()) {
+      match->send_crash_notice();
+    }
+    implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
   }
-  implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
 }
 
 WorkerStats Worker::get_stats() const {

@@ -114,6 +114,7 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
       ++state_.record.schedule_reset_count;
       return;
     case NodeEventKind::kMatchAborted:
+      refresh_match(match);  // For the last members.
       mark_aborted(match, event.detail);
       return;
     default:
@@ -147,6 +148,7 @@ void MatchTracker::handle_creation(TrackedMatch& match, const ControlResponse& r
 void MatchTracker::handle_status(TrackedMatch& match, const MatchStatus& status,
                                  TimePoint send_time) {
   if (status.summary.phase == MatchPhase::kAborted) {
+    update_configuration(match, status.summary);
     mark_aborted(match, status.summary.end_reason);
   } else if (status.summary.phase == MatchPhase::kEnded) {
     mark_ended(match);
@@ -171,12 +173,18 @@ void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary&
   handle_primary_change(match, summary.term, find_node(summary.primary));
 
   ObservedConfiguration configuration{.time = state_.get_now()};
+  // A member that only the final record names was listed at some time after the last observation.
+  TimePoint first_seen_time = configuration.time;
+  if (summary.phase == MatchPhase::kAborted) {
+    first_seen_time =
+        match.configurations.empty() ? state_.start_time : match.configurations.back().time;
+  }
   const auto add_replica = [&](const ReplicaEndpoint& replica) {
     const std::optional<int> node_index = find_node(replica);
     if (!node_index) {
       return;
     }
-    PlacedReplica placed{replica.id, *node_index, configuration.time};
+    PlacedReplica placed{replica.id, *node_index, first_seen_time};
     if (!match.configurations.empty()) {
       const std::vector<PlacedReplica>& earlier = match.configurations.back().replicas;
       const auto known = std::ranges::find(earlier, replica.id, &PlacedReplica::id);
