@@ -15,6 +15,7 @@ BUILD_PACKAGES=(
 TEST_PACKAGES=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
   git
+  openssl prometheus python3-jsonschema
   shellcheck
   dpkg-dev file g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime
 )
@@ -29,12 +30,14 @@ install_packages() {
   ((${#missing[@]} > 0)) || return 0
   ((EUID == 0)) || sudo=(sudo)
   echo "Installing: ${missing[*]}"
-  # etcd-server starts a system service when it is installed. Tickwire starts its own members, so
-  # the service is masked first. `systemctl unmask etcd` undoes this.
-  if [[ " ${missing[*]} " == *" etcd-server "* ]]; then
-    "${sudo[@]}" mkdir -p /etc/systemd/system
-    "${sudo[@]}" ln -sf /dev/null /etc/systemd/system/etcd.service
-  fi
+  # These packages start a system service when they are installed. Tickwire starts its own
+  # processes, so the service is masked first. `systemctl unmask etcd prometheus` undoes this.
+  for package in "${missing[@]}"; do
+    if [[ $package == etcd-server || $package == prometheus ]]; then
+      "${sudo[@]}" mkdir -p /etc/systemd/system
+      "${sudo[@]}" ln -sf /dev/null "/etc/systemd/system/${package%-server}.service"
+    fi
+  done
   "${sudo[@]}" apt-get update -qq
   "${sudo[@]}" env DEBIAN_FRONTEND=noninteractive \
     apt-get install -y -qq --no-install-recommends "${missing[@]}"

@@ -1,0 +1,75 @@
+# Prometheus alert rules. docs/runbook.md has an entry for each; alerts_test.yml tests them.
+groups:
+  - name: tickwire
+    rules:
+      - alert: TickwireNodeDown
+        expr: up{job="tickwire"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Prometheus cannot scrape the node.
+      - alert: TickwireNoPromotableStandby
+        expr: sum by (instance) (tickwire_unprotected_matches) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: A match would not survive the loss of this node.
+      - alert: TickwireMatchAborted
+        expr: increase(tickwire_events_total{kind="match_aborted"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A match was aborted.
+      - alert: TickwireGameCrashed
+        expr: increase(tickwire_events_total{kind="game_crashed"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The game crashed or threw an exception.
+      - alert: TickwireStandbyDiverged
+        expr: increase(tickwire_events_total{kind="standby_diverged"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A standby's state differed from its primary's.
+      - alert: TickwireRepeatedTakeovers
+        expr: increase(tickwire_events_total{kind="takeover_started"}[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Standbys have started takeovers for five minutes.
+      - alert: TickwireJournalUnhealthy
+        expr: tickwire_journal_healthy == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Journal writes fail or the disk is short of space.
+      - alert: TickwireJournalSlow
+        expr: histogram_quantile(0.99, rate(tickwire_journal_commit_seconds_bucket[2m])) > 0.025
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of journal commits take more than 25 ms.
+      - alert: TickwireEtcdUnavailable
+        expr: >-
+          sum by (instance) (rate(tickwire_etcd_requests_total{outcome="failed"}[2m]))
+          / sum by (instance) (rate(tickwire_etcd_requests_total[2m])) > 0.5
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Most etcd requests fail, so matches cannot be created or fail over.
+      - alert: TickwireOverloaded
+        expr: min by (instance) (tickwire_snapshot_rate_limit_hertz) < 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The node has lowered its snapshot rate.
+      - alert: TickwireTicksLate
+        expr: histogram_quantile(0.99, rate(tickwire_tick_start_delay_seconds_bucket[2m])) > 0.005
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of ticks start more than 5 ms late.
+      - alert: TickwireCapacityLow
+        expr: avg(tickwire_worker_spare_capacity_ratio) < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The fleet has less than 10% spare capacity.

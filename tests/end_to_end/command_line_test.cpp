@@ -1,0 +1,171 @@
+// The commands that run and operate nodes, as a user types them.
+#include "runtime/port_reservation.h"
+#include "support/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::HasSubstr;
+
+class CommandLineTest : public ClusterTest {
+ protected:
+  // Returns the first line of the output as JSON.
+  Json start_in_background(std::vector<std::string> arguments) {
+    std::filesystem::remove(get_path("output"));
+    arguments.insert(arguments.begin(), kTestServer);
+    process = *ChildProcess::start({std::move(arguments), get_path("output")});
+    EXPECT_TRUE(
+        wait_until([&] { return read_file(get_path("output"))->find('\n') != std::string::npos; }));
+    return Json::parse(split_text(*read_file(get_path("output")), '\n')[0]);
+  }
+
+  [[nodiscard]] std::vector<std::string> get_standalone_arguments() const {
+    return {"node",
+            "--standalone",
+            "--data-directory",
+            get_path("data"),
+            "--api-bind=127.0.0.1:0",
+            "--client-bind=127.0.0.1:0",
+            "--peer-bind=127.0.0.1:0"};
+  }
+
+  // Runs a line of words that contain no space.
+  static CommandResult run_line(const std::string& line,
+                                const std::vector<std::string>& more = {}) {
+    std::vector<std::string> arguments = split_text(line, ' ');
+    arguments.insert(arguments.begin(), kTestServer);
+    arguments.insert(arguments.end(), more.begin(), more.end());
+    return run_command(std::move(arguments));
+  }
+
+  std::unique_ptr<ChildProcess> process;
+};
+
+TEST_F(CommandLineTest, ClusterUpLeavesNothingRunningAfterCtrlCOrAKill) {
+  for (const int signal_number : {SIGINT, SIGKILL}) {
+    const Json description = start_in_background({"cluster", "up", "--nodes=2", "--json"});
+    std::vector<std::string> urls{description["etcd_endpoints"][0].get<std::string>() + "/version"};
+    for (const Json& node : description["nodes"]) {
+      urls.push_back(node["api_url"].get<std::string>() + "/readyz");
+    }
+    for (const std::string& url : urls) {
+      EXPECT_EQ(http.call({.url = url}).status_code, 200) << url;
+    }
+
+    process->send_signal(signal_number);
+    EXPECT_EQ(process->wait_for_exit(kTestTimeout), signal_number == SIGINT ? 0 : 128 + SIGKILL);
+    for (const std::string& url : urls) {
+      EXPECT_TRUE(wait_until([&] { return !http.call({.url = url}).was_sent; })) << url;
+    }
+    const std::string directory = description["directory"];
+    EXPECT_EQ(std::filesystem::remove_all(directory) > 0, signal_number == SIGKILL);
+  }
+}
+
+TEST_F(CommandLineTest, StandaloneNodeHostsAMatchFromCreationToResult) {
+  const Json started = start_in_background(get_standalone_arguments());
+  const std::vector<std::string> connection{
+      "--api-url=http://" + started["api_address"].get<std::string>(), "--key-directory",
+      started["key_directory"]};
+  const auto run = [&](const std::string& line) { return run_line(line, connection); };
+  ASSERT_TRUE(wait_until(
+      [&] { return run("match create m --players 2 --set ball_count=3").exit_status == 0; }));
+  EXPECT_THAT(run("match create n --set balls=3"), exits_with(2, "balls"));
+  EXPECT_THAT(run("status n"), exits_with(1, "n"));
+
+  const TestPlayer player(split_text(run("match token m p").output, '\n')[0]);
+  ASSERT_TRUE(player.wait_for_progress());
+  EXPECT_EQ(run("status m --json").parse_json()["progress"]["player_count"], 1);
+  EXPECT_THAT(run("status"), exits_with(0, "matches: 1 "));
+  EXPECT_THAT(run("match list"), exits_with(0, "running"));
+  EXPECT_THAT(run("match command m emit"), exits_with(0, "applied at tick"));
+  EXPECT_THAT(run("match kick m p"), exits_with(0));
+  EXPECT_THAT(run("match end m"), exits_with(0));
+
+  process->send_signal(SIGTERM);
+  EXPECT_EQ(process->wait_for_exit(kTestTimeout), 0);
+  EXPECT_THAT(*read_file(get_path("output")), HasSubstr("no failover"));
+}
+
+TEST_F(CommandLineTest, SecondNodeIsRefusedTheDataDirectoryAndThePortOfTheFirst) {
+  const std::string api_address = start_in_background(get_standalone_arguments())["api_address"];
+  std::vector<std::string> arguments = get_standalone_arguments();
+  arguments.insert(arguments.begin(), kTestServer);
+  EXPECT_THAT(run_command(arguments), exits_with(1, "another node uses the data_directory"));
+
+  arguments.insert(arguments.end(),
+                   {"--data-directory", get_path("other"), "--api-bind", api_address});
+  EXPECT_THAT(run_command(arguments), exits_with(1, api_address + ": Address already in use"));
+}
+
+TEST_F(CommandLineTest, BadInputExitsWith2AndNamesTheCause) {
+  EXPECT_THAT(run_command({kTestServer}), exits_with(2, "Subcommands:"));
+  EXPECT_THAT(run_line("keys"), exits_with(2, "generate"));
+  EXPECT_THAT(run_line("node --standalone --thread=2"), exits_with(2, "--thread=2"));
+  EXPECT_THAT(run_line("node --standalone --threads=-1"), exits_with(2, "--threads must be"));
+  EXPECT_THAT(run_line("node --standalone --fault-file=f"),
+              exits_with(2, "--enable-fault-injection"));
+  EXPECT_THAT(run_line("node --config", {write_file("node.toml", "\ntreads = 1")}),
+              exits_with(2, "node.toml:2: unknown key \"treads\""));
+  EXPECT_THAT(run_line("cluster up --nodes=0"), exits_with(2, "--nodes"));
+  EXPECT_THAT(run_line("match create m --set x"), exits_with(2, "NAME=VALUE"));
+  EXPECT_THAT(run_line("status --key-directory", {get_path()}), exits_with(2, "has no credential"));
+  EXPECT_THAT(run_line("keys list", {get_path()}), exits_with(2, "keys generate"));
+}
+
+TEST_F(CommandLineTest, StatusShowsAWorkerThatDoesNotAnswer) {
+  start_cluster({.node_count = 2, .threads_per_node = 2});
+  cluster->signal_node(1, SIGSTOP);
+
+  EXPECT_TRUE(wait_until([&] {
+    return run_api_command(0, {"status"}).output.find("workers: 4 (2 ready, 2 unreachable)") !=
+           std::string::npos;
+  }));
+  EXPECT_EQ(run_api_command(0, {"status", "--json"}).parse_json()["workers"][3]["health"], nullptr);
+}
+
+TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutEtcd) {
+  start_cluster({.node_count = 1});
+  const std::vector<std::string> settings{"--etcd-endpoints", cluster->get_etcd_endpoints()[0],
+                                          "--key-directory",  cluster->get_key_directory(),
+                                          "--data-directory", get_path("not/created")};
+  const CommandResult healthy = run_line("doctor --json", settings);
+  ASSERT_THAT(healthy, exits_with(0));
+  std::map<std::string, std::string> severities;
+  const Json report = healthy.parse_json();
+  for (const Json& finding : report["checks"]) {
+    severities[finding["check"]] = finding["severity"];
+  }
+  for (const char* check : {"etcd_version", "etcd_timeouts", "etcd_compaction", "keys"}) {
+    EXPECT_EQ(severities[check], "ok") << check;
+  }
+  EXPECT_EQ(severities["etcd_members"], "warning");
+  EXPECT_TRUE(severities.contains("udp_gso") && severities.contains("fsync_latency"));
+  EXPECT_FALSE(std::filesystem::exists(get_path("not")));
+
+  cluster->signal_etcd_member(0, SIGKILL);
+  EXPECT_THAT(run_line("doctor", settings), exits_with(1, "etcd_health"));
+}
+
+TEST_F(CommandLineTest, DoctorWarnsOfEtcdsDefaultSettings) {
+  PortReservation ports;
+  const int port = *ports.reserve_ports(2);
+  const std::string url = fmt::format("http://127.0.0.1:{}", port);
+  process = *ChildProcess::start({{"etcd", "--data-dir", get_path("etcd"), "--listen-client-urls",
+                                   url, "--advertise-client-urls", url, "--listen-peer-urls",
+                                   fmt::format("http://127.0.0.1:{}", port + 1)},
+                                  get_path("etcd.log")});
+  ASSERT_THAT(run_line("keys generate", {get_path("keys")}), exits_with(0));
+  CommandResult result;
+  ASSERT_TRUE(wait_until([&] {
+    result = run_line("doctor", {"--etcd-endpoints", url, "--key-directory", get_path("keys"),
+                                 "--data-directory", get_path()});
+    return result.exit_status == 0;
+  }));
+
+  EXPECT_THAT(result.output, HasSubstr("needs --heartbeat-interval=50 --election-timeout=500"));
+  EXPECT_THAT(result.output, HasSubstr("set --auto-compaction-retention"));
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,100 @@
+#include <future>
+
+#include "replication/memory_store.h"
+#include "runtime/etcd_client.h"
+#include "runtime/local_etcd.h"
+#include "support/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using Kind = StoreRequest::Kind;
+
+class EtcdTest : public DirectoryTest {
+ protected:
+  void start_etcd(std::size_t member_count, Duration timeout) {
+    etcd = *LocalEtcd::start({get_path(), member_count});
+    client.emplace(EtcdOptions{.endpoints = etcd->get_endpoints(), .request_timeout = timeout});
+  }
+
+  std::future<StoreResponse> submit(const StoreRequest& request) {
+    const auto promise = std::make_shared<std::promise<StoreResponse>>();
+    std::future<StoreResponse> future = promise->get_future();
+    client->submit(request, [promise](const StoreResponse& value) { promise->set_value(value); });
+    return future;
+  }
+
+  // Repeats the request until it is answered.
+  std::vector<StoreEntry> execute(const StoreRequest& request) {
+    StoreResponse response;
+    EXPECT_TRUE(wait_until([&] { return (response = submit(request).get()).is_answered; }));
+    return response.entries;
+  }
+
+  std::unique_ptr<LocalEtcd> etcd;
+  std::optional<EtcdClient> client;
+};
+
+// The simulator's results hold for production only if the two stores agree.
+TEST_F(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
+  start_etcd(1, kTestTimeout);
+  MemoryStore model;
+  std::vector<Revision> etcd_revisions{0};  // By the model's revision.
+  const std::array<std::string, 4> keys{"a", "a/b", std::string("b\0\xfb\xff", 4), "c"};
+  Random random(1);
+  for (int step = 0; step < 300; ++step) {
+    StoreRequest request{.kind = static_cast<Kind>(random.draw_int(0, 4)),
+                         .key = keys.at(random.draw_int(0, 3)),
+                         .value = std::string(random.draw_int(0, 5), static_cast<char>(step)),
+                         .range_end = random.draw_bool(0.5) ? "c" : "z",
+                         .limit = static_cast<std::size_t>(random.draw_int(0, 3))};
+    const auto current = model.execute({.key = keys.at(random.draw_int(0, 3))}).entries;
+    const auto own = model.execute({.key = request.key}).entries;
+    const auto& compared = random.draw_bool(0.5) ? own : current;
+    request.expected_revision = compared.empty() ? 0 : compared[0].revision;
+    const std::vector<StoreEntry> expected = model.execute(request).entries;
+    request.expected_revision = etcd_revisions.at(request.expected_revision);
+    const std::vector<StoreEntry> actual = execute(request);
+
+    ASSERT_EQ(actual.size(), expected.size()) << "step " << step;
+    for (std::size_t index = 0; index < actual.size(); ++index) {
+      etcd_revisions.resize(std::max(etcd_revisions.size(), expected[index].revision + 1),
+                            actual[index].revision);
+      ASSERT_THAT(actual[index], testing::FieldsAre(expected[index].key, expected[index].value,
+                                                    etcd_revisions[expected[index].revision]));
+    }
+  }
+}
+
+TEST_F(EtcdTest, ExactlyOneOfManyConcurrentWritersWins) {
+  start_etcd(1, kTestTimeout);
+  std::vector<std::future<StoreResponse>> responses;
+  responses.reserve(300);
+  for (int index = 0; index < 300; ++index) {
+    responses.push_back(submit({Kind::kCompareAndSwap, "key", std::to_string(index), 0}));
+  }
+  std::set<std::string> seen_values;
+  for (auto& response : responses) {
+    seen_values.insert(response.get().entries.at(0).value);
+  }
+  EXPECT_EQ(seen_values.size(), 1);
+}
+
+TEST_F(EtcdTest, WritesGoOnAfterTheLeaderIsPausedOrKilled) {
+  start_etcd(3, 200ms);
+  Revision revision = 0;
+  for (const int signal_number : {SIGSTOP, SIGKILL}) {
+    Result<std::size_t> leader = Status(StatusCode::kUnavailable, "not asked yet");
+    ASSERT_TRUE(wait_until([&] { return (leader = etcd->find_leader()).is_ok(); }));
+    etcd->get_members()[*leader].send_signal(signal_number);
+
+    const std::string value = std::to_string(signal_number);
+    const StoreEntry entry = execute({Kind::kCompareAndSwap, "key", value, revision}).at(0);
+    EXPECT_EQ(entry.value, value);
+    revision = entry.revision;
+    etcd->get_members()[*leader].send_signal(SIGCONT);
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,86 @@
+// The metrics and the files in deploy/, checked by the tools that read them.
+#include <regex>
+
+#include "runtime/port_reservation.h"
+#include "support/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr const char* kAlertFile = TICKWIRE_SOURCE_DIRECTORY "/deploy/alerts.yml";
+
+// Returns the first group of each match of `pattern`.
+std::vector<std::string> find_all(const std::string& text, const std::string& pattern) {
+  const std::regex expression(pattern);
+  return {std::sregex_token_iterator(text.begin(), text.end(), expression, 1), {}};
+}
+
+class MonitoringTest : public ClusterTest {
+ protected:
+  void start_prometheus() {
+    const std::string config = fmt::format(
+        "global: {{scrape_interval: 1s, evaluation_interval: 1s}}\nrule_files: ['{}']\n"
+        "scrape_configs: [{{job_name: tickwire, static_configs: [{{targets: ['{}']}}]}}]\n",
+        kAlertFile, get_url(0).substr(std::string_view("http://").size()));
+    prometheus_address = to_string(make_loopback_address(*ports.reserve_ports(1)));
+    prometheus = *ChildProcess::start(
+        {{"prometheus", "--config.file=" + write_file("prometheus.yml", config),
+          "--storage.tsdb.path=" + get_path("tsdb").string(),
+          "--web.listen-address=" + prometheus_address},
+         get_path("prometheus.log")});
+  }
+
+  bool has_samples(const std::string& query) {
+    const Result<Json> reply =
+        decode_json_reply(http.call({.url = "http://" + prometheus_address +
+                                            "/api/v1/query?query=" + escape_url_component(query)}));
+    return reply.is_ok() && !reply->at("data").at("result").empty();
+  }
+
+  PortReservation ports;
+  std::string prometheus_address;
+  std::unique_ptr<ChildProcess> prometheus;
+};
+
+TEST_F(MonitoringTest, EveryAlertFiresInItsTestAndHasARunbookEntry) {
+  const std::string test_file = TICKWIRE_SOURCE_DIRECTORY "/deploy/alerts_test.yml";
+  EXPECT_THAT(run_command({"promtool", "test", "rules", test_file}), exits_with(0));
+
+  const std::vector<std::string> alerts = find_all(*read_file(kAlertFile), "alert: (\\w+)");
+  EXPECT_EQ(find_all(*read_file(TICKWIRE_SOURCE_DIRECTORY "/docs/runbook.md"), "## (Tickwire\\w+)"),
+            alerts);
+  EXPECT_THAT(find_all(*read_file(test_file), "alertname=\"(\\w+)"), testing::IsSupersetOf(alerts));
+}
+
+TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndNoticesAFullDisk) {
+  start_cluster({.node_count = 3, .enable_fault_injection = true});
+  start_prometheus();
+  create_match(0, "secret-match-id");
+  http.call({.url = get_url(0) + "/secret-path"});
+  for (const std::string& selector :
+       find_all(*read_file(kAlertFile), R"((tickwire_\w+(\{[^}]*\})?))")) {
+    ASSERT_TRUE(wait_until([&] { return has_samples(selector); })) << selector;
+  }
+
+  const std::string metrics = http.call({.url = get_url(0) + "/metrics"}).body;
+  EXPECT_THAT(metrics, testing::Not(HasSubstr("secret")));
+  EXPECT_THAT(
+      run_command({"sh", "-c", R"(promtool check metrics <"$0")", write_file("metrics", metrics)}),
+      exits_with(0));
+  const std::string manual = *read_file(TICKWIRE_SOURCE_DIRECTORY "/docs/monitoring.md");
+  for (const std::string& name : find_all(metrics, "# TYPE (\\w+)")) {
+    EXPECT_NE(manual.find(fmt::format("`{}`", name)), std::string::npos)
+        << name << " is not documented";
+  }
+
+  const std::string alert = R"(ALERTS{alertname="TickwireJournalUnhealthy"})";
+  EXPECT_FALSE(has_samples(alert));
+  cluster->set_node_faults(0, {.is_disk_full = true});
+  EXPECT_TRUE(wait_until([&] { return has_samples(alert); }));
+  EXPECT_TRUE(wait_for_log_text(0, "No space left on device"));
+}
+
+}  // namespace
+}  // namespace tickwire::test

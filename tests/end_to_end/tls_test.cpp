@@ -1,0 +1,112 @@
+// A node between an https backend and an etcd that requires client certificates.
+#include "runtime/etcd_gateway.h"
+#include "runtime/local_etcd.h"
+#include "support/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class TlsTest : public DirectoryTest {
+ protected:
+  // Creates NAME.pem and NAME.key for 127.0.0.1. An empty `issuer` makes a certificate authority.
+  void create_certificate(const std::string& name, const std::string& issuer) {
+    std::vector<std::string> command = split_text(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 1 -subj /O=" +
+            name,
+        ' ');
+    command.insert(command.end(),
+                   {"-out", get_path(name + ".pem"), "-keyout", get_path(name + ".key")});
+    if (!issuer.empty()) {
+      command.insert(
+          command.end(),
+          {"-CA", get_path(issuer + ".pem"), "-CAkey", get_path(issuer + ".key"), "-addext",
+           "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:false", "-addext",
+           "extendedKeyUsage=serverAuth,clientAuth"});
+    }
+    ASSERT_THAT(run_command(command), exits_with(0));
+  }
+
+  [[nodiscard]] TlsClientOptions get_tls(const std::string& authority,
+                                         const std::string& name) const {
+    return {get_path(authority + ".pem"), get_path(name + ".pem"), get_path(name + ".key")};
+  }
+
+  void SetUp() override {
+    create_certificate("ca", "");
+    create_certificate("other-ca", "");
+    for (const char* name : {"etcd", "client", "api"}) {
+      create_certificate(name, "ca");
+    }
+    etcd = *LocalEtcd::start({.directory = get_path(), .tls = get_tls("ca", "etcd")});
+    ASSERT_TRUE(generate_key_directory(get_path("keys")).is_ok());
+    const int port = *ports.reserve_ports(1);
+    api_url = fmt::format("https://127.0.0.1:{}", port);
+    write_file(
+        "node.toml",
+        fmt::format(
+            "data_directory = 'data'\nkey_directory = 'keys'\n"
+            "client.bind = '127.0.0.1:0'\npeer.bind = '127.0.0.1:0'\n"
+            "[api]\nbind = '127.0.0.1:{}'\ncertificate_file = 'api.pem'\nkey_file = 'api.key'\n"
+            "[etcd]\nendpoints = ['{}']\nca_file = 'ca.pem'\n"
+            "certificate_file = 'client.pem'\nkey_file = 'client.key'\n",
+            port, etcd->get_endpoints()[0]));
+  }
+
+  void start_node() {
+    node = *ChildProcess::start(
+        {{kTestServer, "node", "--config", get_path("node.toml")}, get_path("node.log")});
+    ASSERT_TRUE(wait_until([&] { return is_ready("ca"); })) << *read_file(get_path("node.log"));
+  }
+
+  [[nodiscard]] bool is_ready(const std::string& authority) const {
+    return HttpClient({get_path(authority + ".pem")})
+               .call({.url = api_url + "/readyz"})
+               .status_code == 200;
+  }
+
+  PortReservation ports;
+  std::string api_url;
+  std::unique_ptr<LocalEtcd> etcd;
+  std::unique_ptr<ChildProcess> node;
+};
+
+TEST_F(TlsTest, EtcdAndItsClientVerifyEachOther) {
+  create_certificate("stranger", "other-ca");
+  const auto can_read_status = [&](TlsClientOptions tls) {
+    HttpClient client(std::move(tls));
+    return fetch_etcd_status(client, etcd->get_endpoints()[0], kTestTimeout).is_ok();
+  };
+
+  EXPECT_TRUE(can_read_status(get_tls("ca", "client")));
+  EXPECT_FALSE(can_read_status({get_path("ca.pem")}));
+  EXPECT_FALSE(can_read_status(get_tls("ca", "stranger")));
+  EXPECT_FALSE(can_read_status(get_tls("other-ca", "client")));
+}
+
+TEST_F(TlsTest, NodeListsItsRecordInEtcdOverHttpsAndSpeaksNoPlainHttp) {
+  start_node();
+
+  EXPECT_THAT(run_command({kTestServer, "status", "--api-url", api_url, "--key-directory",
+                           get_path("keys"), "--ca-file", get_path("ca.pem")}),
+              exits_with(0, "workers: 1 (1 ready"));
+  EXPECT_FALSE(is_ready("other-ca"));
+  EXPECT_EQ(HttpClient().call({.url = "http" + api_url.substr(5) + "/readyz"}).status_code, 0);
+  EXPECT_THAT(run_command({kTestServer, "doctor", "--config", get_path("node.toml")}),
+              exits_with(0, "the election timeout is 500 ms"));
+}
+
+TEST_F(TlsTest, ReloadTakesARenewedCertificateAndSurvivesABrokenOne) {
+  start_node();
+  write_file("api.pem", "not a certificate");
+  node->send_signal(SIGHUP);
+  ASSERT_TRUE(wait_until(
+      [&] { return read_file(get_path("node.log"))->find("reload_failed") != std::string::npos; }));
+  EXPECT_TRUE(is_ready("ca"));
+
+  create_certificate("api", "other-ca");
+  node->send_signal(SIGHUP);
+  EXPECT_TRUE(wait_until([&] { return is_ready("other-ca"); }));
+}
+
+}  // namespace
+}  // namespace tickwire::test
