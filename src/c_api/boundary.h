@@ -46,7 +46,8 @@ tw_status run_guarded(tw_error* error, Body body) noexcept {
 }
 
 // A pointer to `count` elements may be null only if `count` is 0.
-inline Status check_pointer(std::string_view name, const void* pointer, std::size_t count = 1) {
+template <class Element>
+Status check_pointer(std::string_view name, const Element* pointer, std::size_t count = 1) {
   if (pointer == nullptr && count > 0) {
     return make_error(StatusCode::kInvalidArgument, "{} is NULL", name);
   }

@@ -66,8 +66,8 @@ tw_status tw_client_get_state(tw_client* client, tw_client_state* out_state) {
                   .avatar = to_c_id(source.get_avatar()),
                   .acknowledged_sequence = source.get_acknowledged_sequence(),
                   .idle_time_ns = get_idle_time_ns(source, client->now),
-                  .disconnect_reason = reason.data(),
-                  .disconnect_description = description.data()};
+                  .disconnect_reason = &reason.front(),
+                  .disconnect_description = &description.front()};
     return {};
   });
 }
