@@ -3,9 +3,10 @@
 
 # shellcheck disable=SC2034
 BUILD_PACKAGES=(
+  fonts-dejavu-core libsdl2-dev libsdl2-ttf-dev
   ccache cmake etcd-server g++ mold ninja-build pkg-config
   libcivetweb-dev libcli11-dev libmicrohttpd-dev libcurl4-openssl-dev libfmt-dev
-  libhwy-dev libisal-dev libsdl2-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
+  libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev
   libasio-dev libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev
 )

@@ -9,3 +9,8 @@ tickwire_set_warnings(arena_game)
 add_executable(tickwire main.cpp)
 target_link_libraries(tickwire PRIVATE arena_game tickwire::server)
 tickwire_set_warnings(tickwire)
+
+option(TICKWIRE_BUILD_VIEWER "Build the program behind `tickwire play`; requires SDL2" ON)
+if(TICKWIRE_BUILD_VIEWER)
+  add_subdirectory(viewer)
+endif()

@@ -49,8 +49,8 @@ void ArenaBot::predict_input(tickwire::InputContext& context) { apply_player_inp
 tickwire::Input ArenaBot::plan_input(const World& world, PlayerIndex player, int tick_rate) {
   const ArenaSchema& schema = get_schema();
   tickwire::Input input;
-  const ObjectId avatar = world.get_viewer(player).avatar;
-  if (!world.contains(avatar) || world.get_type(avatar) != schema.player.type) {
+  const ObjectId avatar = find_player_avatar(world, player);
+  if (avatar.is_null()) {
     return input;
   }
   if (--remaining_goal_ticks_ <= 0) {

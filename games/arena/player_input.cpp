@@ -74,8 +74,8 @@ Weapon fire_weapon(InputContext& context, ObjectId avatar) {
 Weapon apply_player_input(InputContext& context) {
   const ArenaSchema& schema = get_schema();
   World& world = context.world;
-  const ObjectId avatar = world.get_viewer(context.player).avatar;
-  if (!world.contains(avatar) || world.get_type(avatar) != schema.player.type) {
+  const ObjectId avatar = find_player_avatar(world, context.player);
+  if (avatar.is_null()) {
     return Weapon::kNone;
   }
   world.set(avatar, schema.player.yaw, context.input.get(schema.input.yaw));

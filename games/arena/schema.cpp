@@ -124,4 +124,14 @@ const ArenaSchema& get_schema() {
   return schema;
 }
 
+ObjectId find_player_avatar(const World& world, PlayerIndex player) {
+  if (player == tickwire::kNoPlayer) {
+    return {};
+  }
+  const ObjectId avatar = world.get_viewer(player).avatar;
+  const bool is_player =
+      world.contains(avatar) && world.get_type(avatar) == get_schema().player.type;
+  return is_player ? avatar : ObjectId{};
+}
+
 }  // namespace arena

@@ -142,4 +142,7 @@ struct ArenaSchema {
 
 [[nodiscard]] const ArenaSchema& get_schema();
 
+// Returns null for a spectator, and for a player who is not in `world`.
+[[nodiscard]] ObjectId find_player_avatar(const World& world, PlayerIndex player);
+
 }  // namespace arena
