@@ -15,11 +15,27 @@ using KeyChoices = std::span<const std::string_view>;
 
 inline constexpr auto kLossModelNames =
     std::to_array<std::string_view>({"uniform", "gilbert", "outage", "trace"});
-inline constexpr auto kFaultActionNames = std::to_array<std::string_view>(
-    {"kill", "kill_wipe", "kill_stale", "power_loss", "pause", "isolate", "isolate_from_cluster",
-     "isolate_outbound", "isolate_inbound", "isolate_from_clients", "drain", "slow_disk",
-     "disk_full", "cpu_overload", "clock_jump", "blackout", "rebind", "client_restart",
-     "game_crash", "event_storm", "join_storm"});
+inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill",
+                                                                           "kill_wipe",
+                                                                           "kill_stale",
+                                                                           "power_loss",
+                                                                           "pause",
+                                                                           "isolate",
+                                                                           "isolate_from_cluster",
+                                                                           "isolate_outbound",
+                                                                           "isolate_inbound",
+                                                                           "isolate_from_clients",
+                                                                           "drain",
+                                                                           "slow_disk",
+                                                                           "disk_full",
+                                                                           "cpu_overload",
+                                                                           "clock_jump",
+                                                                           "blackout",
+                                                                           "rebind",
+                                                                           "client_restart",
+                                                                           "game_crash",
+                                                                           "event_storm",
+                                                                           "join_storm"});
 inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(
     {"primary", "standby", "random_node", "random_zone", "all_nodes", "etcd_leader", "etcd_all"});
 inline constexpr auto kFaultTriggerNames =
@@ -53,6 +69,7 @@ void visit_keys(auto& visitor, ClusterSection& cluster) {
 void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("link_jitter_ms", simulation.link_jitter_ms, 0, kMaxLinkRttMs);
   visitor.visit_number("clock_drift_ppm", simulation.clock_drift_ppm, 0, 100'000);
+  visitor.visit_number("etcd_delay_ms", simulation.etcd_delay_ms, 0, 180);
   visitor.visit_number("etcd_timeout_percent", simulation.etcd_timeout_percent, 0, 50);
   visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);
 }

@@ -7,7 +7,8 @@ namespace {
 
 class StoreFixture {
  public:
-  explicit StoreFixture(double timeout_share = 0) : store(queue, 3, timeout_share, 1) {}
+  explicit StoreFixture(double timeout_percent = 0)
+      : store(queue, 3, {.etcd_timeout_percent = timeout_percent}, 1) {}
 
   // Returns whether the write was answered.
   bool put(const std::string& key, std::size_t endpoint_index = 1) {
@@ -69,7 +70,7 @@ TEST(SimulatedStoreTest, SomeWritesCommitWhenThePausedLeaderResumes) {
 
 TEST(SimulatedStoreTest, TimedOutWritesCommitEarlyLateOrNever) {
   constexpr std::size_t kWriteCount = 30;
-  StoreFixture fixture(1);
+  StoreFixture fixture(100);
   std::size_t early_count = 0;
   for (std::size_t index = 0; index < kWriteCount; ++index) {
     const std::size_t count_before = fixture.count_keys();

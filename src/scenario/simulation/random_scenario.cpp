@@ -33,7 +33,7 @@ class ScenarioGenerator {
     scenario_.warmup_s = 0.5;
     double time_s = draw_number(0, 0.4);
     for (int count = choose<int>({{1, 3}, {2, 3}, {3, 2}, {5, 1}}); count > 0; --count) {
-      add_episode(time_s);
+      random_.draw_bool(0.7) ? add_random_episode(time_s) : add_uneven_takeover(time_s);
       time_s = round_number(time_s + draw_number(0.15, 1));
     }
     // Long enough to notice a client that does not resume within 2 s.
@@ -76,6 +76,7 @@ class ScenarioGenerator {
     SimulationSection& simulation = scenario_.simulation;
     simulation.link_jitter_ms = draw_or_zero(0.5, choose<double>({{1, 1}, {20, 1}}));
     simulation.clock_drift_ppm = draw_or_zero(0.5, 1000);
+    simulation.etcd_delay_ms = random_.draw_bool(0.4) ? draw_number(20, 150) : 0;
     simulation.etcd_timeout_percent = draw_or_zero(0.4, 15);
   }
 
@@ -95,7 +96,7 @@ class ScenarioGenerator {
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.
-  void add_episode(double time_s) {
+  void add_random_episode(double time_s) {
     if (random_.draw_bool(0.3)) {
       add_client_fault(round_number(std::max(0.0, time_s + draw_number(-0.05, 0.15))));
     }
@@ -107,6 +108,28 @@ class ScenarioGenerator {
         add_node_fault(round_number(time_s + draw_number(0, 0.3)));
       }
     }
+  }
+
+  // Loses the primary while its standbys hold logs of different lengths and the set of standbys is
+  // changing. Independent faults rarely coincide like this.
+  void add_uneven_takeover(double time_s) {
+    const auto add_fault = [&](FaultAction action, FaultTarget target, double delay_s,
+                               double duration_s) {
+      time_s = round_number(time_s + delay_s);
+      scenario_.faults.push_back(
+          {.at_s = time_s, .action = action, .targets = {target}, .duration_s = duration_s});
+    };
+    const auto cause =
+        choose<FaultAction>({{kPause, 2}, {kIsolateOutbound, 3}, {kDrain, 2}, {kDiskFull, 1}});
+    const double cause_duration_s = draw_number(0.11, 0.2);
+    add_fault(cause, kStandby, 0, cause_duration_s);
+    const double lag_delay_s = draw_number(cause == kDrain ? 0 : 0.03, 0.18);
+    const double lag_duration_s = draw_number(0.06, 0.2);
+    add_fault(kIsolateInbound, choose<FaultTarget>({{kStandby, 4}, {kRandomNode, 1}}), lag_delay_s,
+              lag_duration_s);
+    const auto loss = choose<FaultAction>({{kKill, 2}, {kPause, 1}, {kIsolateFromCluster, 1}});
+    const double loss_delay_s = draw_number(0.02, lag_duration_s);
+    add_fault(loss, kPrimary, loss_delay_s, draw_number(0.3, 0.8));
   }
 
   FaultTrigger choose_trigger(const Fault& cause) {

@@ -19,11 +19,12 @@ constexpr Duration kMaxLateCommitDelay = 1s;
 
 }  // namespace
 
-SimulatedStore::SimulatedStore(EventQueue& queue, int member_count, double timeout_share,
-                               std::uint64_t seed)
+SimulatedStore::SimulatedStore(EventQueue& queue, int member_count,
+                               const SimulationSection& conditions, std::uint64_t seed)
     : queue_(queue),
       random_(seed),
-      timeout_share_(timeout_share),
+      timeout_share_(conditions.etcd_timeout_percent / 100),
+      max_leg_time_(kMaxLegTime + from_milliseconds(conditions.etcd_delay_ms / 2)),
       members_(static_cast<std::size_t>(member_count)),
       election_timer_(queue, [this] { finish_election(); }) {}
 
@@ -74,7 +75,7 @@ void SimulatedStore::receive_attempt(std::size_t member_index, const AttemptPoin
     leader.held_attempts.push_back(attempt);
   } else if (is_available_) {
     busy_until_ = std::max(busy_until_, now) + kServiceTime;
-    queue_.post(busy_until_ + draw_duration(random_, kMinLegTime, kMaxLegTime),
+    queue_.post(busy_until_ + draw_duration(random_, kMinLegTime, max_leg_time_),
                 [this, attempt] { execute_attempt(attempt); });
   }
 }
@@ -84,7 +85,7 @@ void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
   // A leader that has failed since it proposed the write leaves it committed and unanswered.
   if (is_available_) {
     answer_attempt(attempt, std::move(response),
-                   queue_.get_time() + draw_duration(random_, kMinLegTime, kMaxLegTime));
+                   queue_.get_time() + draw_duration(random_, kMinLegTime, max_leg_time_));
   }
 }
 

@@ -19,8 +19,8 @@ class SimulatedStore {
   // The client's timeout for one attempt, as in the runtime's etcd client.
   static constexpr Duration kRequestTimeout = 200ms;
 
-  // `timeout_share` of all requests time out on a healthy store, and may still commit.
-  SimulatedStore(EventQueue& queue, int member_count, double timeout_share, std::uint64_t seed);
+  SimulatedStore(EventQueue& queue, int member_count, const SimulationSection& conditions,
+                 std::uint64_t seed);
 
   // Makes one attempt through member `endpoint_index` modulo the member count. Calls `callback`
   // exactly once, later.
@@ -54,6 +54,7 @@ class SimulatedStore {
   EventQueue& queue_;
   Random random_;
   double timeout_share_;
+  Duration max_leg_time_;
   MemoryStore data_;
   std::vector<Member> members_;
   int leader_index_ = 0;

@@ -154,7 +154,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
                 fmt::format("{} {} term={} tick={} {}", to_string(event.kind), event.match_id,
                             event.term, event.tick, event.detail));
     const Duration max_delay =
-        kStoreWriteTime + from_milliseconds(2 * scenario_.cluster.link_rtt_ms);
+        kStoreWriteTime + from_milliseconds(2 * scenario_.cluster.link_rtt_ms +
+                                            scenario_.simulation.etcd_delay_ms / 2);
     last_event_time_ =
         std::max(last_event_time_, get_time() + draw_duration(random_, {}, max_delay));
     cluster_.get_queue().post(last_event_time_, [this, node_index, event] {
