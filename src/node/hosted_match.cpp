@@ -289,18 +289,32 @@ bool HostedMatch::has_unsimulated_frame() const {
   return runner_ && !has_failed_ && runner_->get_tick() < replica_.get_last_tick();
 }
 
+TimePoint HostedMatch::get_release_time() {
+  const EventLog& log = runner_->get_match().get_event_log();
+  return event_hold_.get_release_time(log.count_events_through(replica_.get_replicated_tick()) >
+                                          log.count_events_through(replica_.get_saved_tick()),
+                                      context_.get_now());
+}
+
 void HostedMatch::select_next_task() {
   using Kind = MatchTask::Kind;
   const TimePoint now = context_.get_now();
   // A tick that has been simulated is sent before any match starts another.
-  if (is_encode_pending_ || is_release_pending_) {
-    next_task_ = {is_encode_pending_ ? Kind::kEncode : Kind::kRelease, now, TimePoint::min()};
+  if (is_encode_pending_) {
+    next_task_ = {Kind::kEncode, now, TimePoint::min()};
     return;
   }
   const TimePoint deadline =
       std::min(is_closed_ ? kNever : replica_.get_next_deadline(),
                runner_ ? runner_->get_sessions().get_next_deadline() : kNever);
   next_task_ = {Kind::kTimeout, deadline, deadline};
+  if (is_release_pending_) {
+    if (const TimePoint release_time = get_release_time();
+        release_time <= std::max(deadline, now)) {
+      next_task_ = {Kind::kRelease, release_time, TimePoint::min()};
+    }
+    return;
+  }
   if (deadline <= now) {
     return;
   }

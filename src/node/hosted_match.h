@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "node/control/placement.h"
+#include "node/event_hold.h"
 #include "node/load_controller.h"
 #include "node/match_runner.h"
 #include "replication/replica.h"
@@ -92,6 +93,7 @@ class HostedMatch final : private ReplicaHost {
   void handle_crash_notice(ByteSpan notice_bytes);
   void close();
   void select_next_task();
+  TimePoint get_release_time();
   [[nodiscard]] bool has_unsimulated_frame() const;
 
   void run_tick();
@@ -115,6 +117,7 @@ class HostedMatch final : private ReplicaHost {
   Term leading_term_ = 0;  // The term in which the sessions act as primary, or 0.
   Tick released_tick_ = 0;
   EventSequence released_event_count_ = 0;
+  EventHold event_hold_;
   TimePoint last_replication_time_;
   TimePoint last_encode_time_;
   bool is_encode_pending_ = false;

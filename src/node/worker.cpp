@@ -56,6 +56,25 @@ class Worker::Implementation final : private PeerReceiver {
     }
   }
 
+  // Starts a drain or a cordon, according to `flag`.
+  void start_stopping(bool& flag) {
+    const bool was_stopping = is_cordoned || is_draining;
+    flag = true;
+    update_hosting_policy();
+    if (!was_stopping) {
+      stop_when_vacated();
+    }
+  }
+
+  void stop_when_vacated() {
+    if (matches.is_vacated() && router.is_idle()) {
+      start_stopping(is_draining);  // No further replica may arrive.
+      directory.deregister([this] { is_stopped = true; });
+    } else {
+      context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_vacated(); });
+    }
+  }
+
   WorkerContext context;
   WorkerDirectory directory;
   MatchTable matches;
@@ -63,11 +82,13 @@ class Worker::Implementation final : private PeerReceiver {
   RequestRouter router;
   bool is_cordoned = false;
   bool is_draining = false;
+  bool is_stopped = false;
   bool is_disk_healthy = true;
   std::uint64_t malformed_message_count = 0;
 
  private:
   static constexpr Duration kTimerSlack = 5ms;
+  static constexpr Duration kStopCheckInterval = 50ms;
 
   void handle_peer_message(const Peer& source, ByteSpan bytes) override {
     PeerMessage message;
@@ -178,18 +199,13 @@ void Worker::set_keyring(std::shared_ptr<const Keyring> keyring) {
 }
 
 void Worker::start_cordon(TimePoint now) {
-  implementation_->run_call(now, [&] {
-    implementation_->is_cordoned = true;
-    implementation_->update_hosting_policy();
-  });
+  implementation_->run_call(now,
+                            [&] { implementation_->start_stopping(implementation_->is_cordoned); });
 }
 
 void Worker::start_drain(TimePoint now) {
-  implementation_->run_call(now, [&] {
-    implementation_->is_draining = true;
-    implementation_->directory.deregister();
-    implementation_->update_hosting_policy();
-  });
+  implementation_->run_call(now,
+                            [&] { implementation_->start_stopping(implementation_->is_draining); });
 }
 
 bool Worker::is_ready() const {
@@ -197,10 +213,7 @@ bool Worker::is_ready() const {
          !implementation_->is_draining;
 }
 
-bool Worker::is_stopped() const {
-  return (implementation_->is_cordoned || implementation_->is_draining) &&
-         implementation_->matches.is_vacated() && implementation_->router.is_idle();
-}
+bool Worker::is_stopped() const { return implementation_->is_stopped; }
 
 void Worker::send_crash_notice() {
   // Nothing can retransmit the notice, and without it the same input crashes the next primary.

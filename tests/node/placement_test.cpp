@@ -92,6 +92,7 @@ TEST_F(PlacementTest, CordonedNodeTakesNoNewMatchAndStopsAfterItsLast) {
   EXPECT_EQ(cordoned.get_worker_stats().standby_count, 0U);
   call<AppliedTick>(EndMatchRequest{"first"}, node_index);
   EXPECT_TRUE(cluster->run_until([&] { return !cordoned.is_running(); }, 10s));
+  EXPECT_EQ(call<WorkerPage>(ListWorkersRequest{}, node_index).workers.size(), 3U);
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
 }
 

@@ -12,6 +12,8 @@ constexpr std::uint8_t kRecordFormatVersion = 1;
 constexpr std::size_t kSampleSize = 32;
 constexpr double kMaxWorkerCount = 100'000;
 constexpr Duration kSampleLifetime = 1s;
+// In a small cluster, a node that has just started may be the only one that can take a replica.
+constexpr Duration kCompleteSampleLifetime = 50ms;
 constexpr Duration kRegistrationRetryDelay = 100ms;
 constexpr Duration kVerificationInterval = 60s;
 constexpr Duration kSilenceBeforeDeletion = 10min;
@@ -96,11 +98,11 @@ void WorkerDirectory::register_worker() {
                         });
 }
 
-void WorkerDirectory::deregister() {
+void WorkerDirectory::deregister(std::function<void()> callback) {
   is_deregistered_ = true;
   context_.store.submit(
       {.kind = StoreRequest::Kind::kCompareAndDelete, .key = key_, .expected_revision = revision_},
-      [](const StoreResponse&, TimePoint) {});
+      [callback = std::move(callback)](const StoreResponse&, TimePoint) { callback(); });
 }
 
 void WorkerDirectory::get_sample(const std::string& build, Callback<Sample> callback) {
@@ -136,8 +138,9 @@ void WorkerDirectory::list_workers(const std::string& build, const std::string& 
         list_workers(build, make_key(build, 0), first_key, std::move(workers));  // Wraps around.
         return;
       }
+      samples_[build].expiry_time =
+          now + (workers.size() < kSampleSize ? kCompleteSampleLifetime : kSampleLifetime);
       samples_[build].workers = std::move(workers);
-      samples_[build].expiry_time = now + kSampleLifetime;
     }
     answer_callbacks(build);
   });

@@ -33,8 +33,8 @@ class WorkerDirectory {
   explicit WorkerDirectory(WorkerContext& context);
 
   [[nodiscard]] bool is_registered() const { return is_registered_; }
-  // Makes one attempt to delete this worker's record.
-  void deregister();
+  // Makes one attempt to delete this worker's record, and then calls `callback`.
+  void deregister(std::function<void()> callback);
 
   // Calls `callback` once, after returning, with workers of `build` in random order: all of them in
   // a small cluster. Some may be dead. While the store is unavailable the last sample is reused.

@@ -1,0 +1,37 @@
+// A tick with events is replicated shortly before it is saved. Sending its snapshots at the first
+// moment and its events at the second takes two datagrams per client, so the snapshots wait for the
+// fsync if that is usually quick. See journal/tick-cost.md.
+#pragma once
+
+#include <cmath>
+
+#include "common/time.h"
+
+namespace tickwire {
+
+class EventHold {
+ public:
+  static constexpr Duration kMaxHold = 1500us;
+
+  // Call when output is ready to be released. Returns the time at which to release it, which is
+  // `now` unless `has_unsaved_events`: the replicated ticks have events that are not saved yet.
+  TimePoint get_release_time(bool has_unsaved_events, TimePoint now) {
+    if (!has_unsaved_events) {
+      if (deadline_ != kNever) {
+        quick_share_ = std::lerp(quick_share_, now <= deadline_ ? 1.0 : 0.0, kSampleWeight);
+      }
+      deadline_ = kNever;
+      return now;
+    }
+    deadline_ = std::min(deadline_, now + kMaxHold);
+    return quick_share_ >= 0.5 ? std::max(deadline_, now) : now;
+  }
+
+ private:
+  static constexpr double kSampleWeight = 1.0 / 16;
+
+  TimePoint deadline_ = kNever;
+  double quick_share_ = 1;  // Of recent events, those that were saved within kMaxHold.
+};
+
+}  // namespace tickwire
