@@ -6,6 +6,17 @@
 
 namespace tickwire {
 
+// The defaults reach `node --standalone` when it runs in the same directory.
+struct ApiAccess {
+  std::string key_directory = "tickwire-data/keys";
+  std::string ca_file;
+};
+
+// --key-directory and --ca-file.
+void add_api_access_options(CLI::App& command, ApiAccess& access);
+Result<ApiClientOptions> load_api_client_options(const ApiAccess& access);
+Status validate_api_url(const std::string& url);
+
 // One node's API, with the credentials for it.
 class ApiConnection {
  public:

@@ -19,6 +19,8 @@ void add_doctor_commands(CommandLine& command_line);
 void add_journal_commands(CommandLine& command_line);
 void add_replay_commands(CommandLine& command_line);
 void add_determinism_commands(CommandLine& command_line);
+// `bots` and `check`.
+void add_bots_commands(CommandLine& command_line);
 // The studio's own commands, from Application::extra_commands.
 void add_extra_commands(CommandLine& command_line);
 

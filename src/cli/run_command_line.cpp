@@ -8,6 +8,7 @@ int run_command_line(const Application& application, int argc, char** argv) {
   add_cluster_commands(command_line);
   add_simulation_commands(command_line);
   add_scenario_run_commands(command_line);
+  add_bots_commands(command_line);
   add_schema_commands(command_line);
   add_fleet_commands(command_line);
   add_match_api_commands(command_line);

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "runtime/system.h"
+#include "scenario/report_page.h"
 
 namespace tickwire {
 namespace {
@@ -54,6 +55,8 @@ void add_input_options(CLI::App& command, ScenarioInput& input) {
 void add_output_options(CLI::App& command, ReportOutput& output) {
   command.add_option("--report", output.report_file, "Writes the report as JSON")
       ->type_name("FILE");
+  command.add_option("--html", output.html_file, "Writes a self-contained page with plots")
+      ->type_name("FILE");
   command.add_flag("--json", output.prints_json, "Prints the report instead of the summary");
 }
 
@@ -70,15 +73,29 @@ Status validate_output(const ReportOutput& output) {
   return validate_output_file("--html", output.html_file);
 }
 
+RunObserver create_terminal_observer(bool is_quiet) {
+  if (is_quiet) {
+    return {};
+  }
+  return {.print_progress = [](std::string_view line) { fmt::print(stderr, "{}\n", line); }};
+}
+
+int report_result(const Result<int>& result) {
+  return result.is_ok() ? *result : report_status(result.get_status());
+}
+
 int publish_report(const ReportOutput& output, const Scenario& scenario, RunMode mode,
                    const RunRecord& record, const CheckResult& check_result) {
   const Report report = build_report(scenario, mode, record, check_result);
   const std::string json = report.dump(2, ' ', false, Report::error_handler_t::replace) + "\n";
   fmt::print("{}", output.prints_json ? json : format_summary(report));
-  if (!output.report_file.empty()) {
-    if (const Status status = write_output_file(output.report_file, json); !status.is_ok()) {
-      return report_status(status);
-    }
+  Status status =
+      output.report_file.empty() ? Status() : write_output_file(output.report_file, json);
+  if (status.is_ok() && !output.html_file.empty()) {
+    status = write_output_file(output.html_file, format_report_page(scenario, record, report));
+  }
+  if (!status.is_ok()) {
+    return report_status(status);
   }
   return report["passed"].get<bool>() ? kExitSuccess : kExitFailure;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cli/command_line.h"
+#include "scenario/real_time_host.h"
 #include "scenario/report.h"
 
 namespace tickwire {
@@ -32,6 +33,10 @@ void add_output_options(CLI::App& command, ReportOutput& output);
 Result<Scenario> load_scenario(const ScenarioInput& input, const Application& application);
 // Fails before a run, and not after it, if an output file cannot be written.
 Status validate_output(const ReportOutput& output);
+// Prints the progress to standard error, unless `is_quiet`.
+[[nodiscard]] RunObserver create_terminal_observer(bool is_quiet);
+// Returns the exit status that `result` holds, or reports its error.
+int report_result(const Result<int>& result);
 // Writes the files, prints the summary or the report, and returns the exit status.
 int publish_report(const ReportOutput& output, const Scenario& scenario, RunMode mode,
                    const RunRecord& record, const CheckResult& check_result);

@@ -21,12 +21,8 @@ Result<int> run_scenario(const RunArguments& arguments, const Application& appli
   TICKWIRE_RETURN_IF_ERROR(validate_output(arguments.output));
   const SignalReceiver signals({SIGINT, SIGTERM, SIGHUP});
   ProcessRunOptions options{.node_arguments = arguments.node_arguments,
-                            .observer = {.signals = &signals}};
-  if (!arguments.is_quiet) {
-    options.observer.print_progress = [](std::string_view line) {
-      fmt::print(stderr, "{}\n", line);
-    };
-  }
+                            .observer = create_terminal_observer(arguments.is_quiet)};
+  options.observer.signals = &signals;
   const std::filesystem::path& directory = arguments.history_directory;
   if (!directory.empty()) {
     TICKWIRE_RETURN_IF_ERROR(prepare_run_directory(directory));
@@ -50,8 +46,7 @@ void add_scenario_run_commands(CommandLine& command_line) {
       get_scenario_group(command_line), "run",
       "Play a scenario on real processes, sockets, disks and etcd, and check the result",
       [arguments, &command_line] {
-        const Result<int> exit_status = run_scenario(*arguments, command_line.get_application());
-        return exit_status.is_ok() ? *exit_status : report_status(exit_status.get_status());
+        return report_result(run_scenario(*arguments, command_line.get_application()));
       });
   add_input_options(command, arguments->input);
   add_output_options(command, arguments->output);

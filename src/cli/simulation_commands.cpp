@@ -62,7 +62,8 @@ Result<int> run_sim_command(const SimArguments& arguments, const Application& ap
   const SimulationResult result = simulate_scenario(*scenario, application, options);
   if (!directory.empty()) {
     TICKWIRE_RETURN_IF_ERROR(disk_status);
-    TICKWIRE_RETURN_IF_ERROR(write_run_directory(directory, *scenario, result.record));
+    TICKWIRE_RETURN_IF_ERROR(
+        write_run_directory(directory, *scenario, result.record, RunMode::kSimulated));
   }
   return publish_report(arguments.output, *scenario, RunMode::kSimulated, result.record,
                         result.check_result);

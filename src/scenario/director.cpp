@@ -41,9 +41,11 @@ class Director::Implementation {
                            [this, number] { matches_.create_match(number); });
     }
     state_.timers.run_at(state_.measured_interval.end, [this] { start_drain(); });
-    state_.timers.run_at(
-        state_.options.is_cluster_external ? start_time : state_.measured_interval.end + 1s,
-        [this] { poll_matches(); });
+    if (state_.options.is_cluster_external) {
+      state_.timers.run_at(state_.measured_interval.end, [this] { refresh_matches(); });
+    }
+    state_.timers.run_at(state_.measured_interval.end + kStatusPollInterval,
+                         [this] { poll_matches(); });
   }
 
   RunState& advance_to(TimePoint now) {
@@ -98,12 +100,16 @@ class Director::Implementation {
     }
   }
 
-  void poll_matches() {
+  void refresh_matches() {
     for (TrackedMatch& match : state_.matches) {
       if (match.state == MatchState::kRunning) {
         matches_.refresh_match(match);
       }
     }
+  }
+
+  void poll_matches() {
+    refresh_matches();
     state_.timers.run_after(kStatusPollInterval, [this] { poll_matches(); });
   }
 

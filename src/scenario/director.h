@@ -16,9 +16,10 @@ struct DirectorOptions {
   std::size_t shard_count = 1;
   // The content of views is checked for one match in this many.
   std::size_t view_check_stride = 1;
-  // The nodes have clocks of their own and report no events, so the director polls the matches.
+  // The nodes have clocks of their own and report no events.
   bool is_cluster_external = false;
-  Duration path_delay{};  // Half the round trip of the real network.
+  bool allows_aborts = false;  // For external faults that may take two replicas at once.
+  Duration path_delay{};       // Half the round trip of the real network.
 };
 
 struct DirectorProgress {

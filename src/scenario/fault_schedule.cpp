@@ -69,8 +69,7 @@ void FaultSchedule::handle_node_exit(int node_index) {
   if (!state_.faults.handle_node_exit(node_index, restart_time)) {
     return;
   }
-  // One crashing input may take one node: the next primary must not run it again.
-  if (std::exchange(last_game_crash_, nullptr) == nullptr) {
+  if (!consume_game_crash()) {
     state_.record.failures.push_back(fmt::format(
         "{} exited {:.3f} s after the start, and no fault explains it",
         state_.host.get_node_name(node_index), to_seconds(state_.get_now() - state_.start_time)));
@@ -80,6 +79,17 @@ void FaultSchedule::handle_node_exit(int node_index) {
       handle_primary_fault(match, FaultAction::kKill, restart_time);
     }
   }
+}
+
+// One crashing input may take one node, because the next primary evicts the player. It takes more
+// only if a fault or a lossy link kept the crash notice from that primary.
+bool FaultSchedule::consume_game_crash() {
+  if (pending_game_crash_count_ > 0) {
+    --pending_game_crash_count_;
+    return true;
+  }
+  return last_game_crash_ != nullptr && (state_.scenario.cluster.link_loss_percent > 0 ||
+                                         last_node_fault_end_time_ > first_game_crash_time_);
 }
 
 void FaultSchedule::schedule_fault(const Fault& fault, TimePoint time) {
@@ -126,6 +136,7 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
     if (state_.faults.start_node_fault(node, fault, end_time)) {
       names.push_back(state_.host.get_node_name(node));
       hit_nodes.insert(node);
+      last_node_fault_end_time_ = std::max(last_node_fault_end_time_, end_time);
     }
   }
   for (TrackedMatch& match : state_.matches) {
@@ -183,6 +194,8 @@ std::string FaultSchedule::start_match_fault(const Fault& fault) {
   state_.clients[*player].crashes_game = true;
   match->has_crashed_game = true;
   last_game_crash_ = &fault;
+  first_game_crash_time_ = std::min(first_game_crash_time_, state_.get_now());
+  ++pending_game_crash_count_;
   roster_.send_command(*player, CrashGame{});
   return state_.clients[*player].start.player_id;
 }

@@ -24,6 +24,8 @@ class FaultSchedule {
     std::set<int> store_members;
   };
 
+  // Returns true if a crash of the game explains the exit of a node.
+  bool consume_game_crash();
   void schedule_fault(const Fault& fault, TimePoint time);
   // `trigger_node` reported the event that the fault waited for.
   void start_fault(const Fault& fault, std::optional<int> trigger_node);
@@ -46,6 +48,9 @@ class FaultSchedule {
   std::vector<const Fault*> waiting_faults_;
   std::size_t next_match_number_;
   const Fault* last_game_crash_ = nullptr;
+  int pending_game_crash_count_ = 0;
+  TimePoint first_game_crash_time_ = kNever;
+  TimePoint last_node_fault_end_time_;
 };
 
 }  // namespace tickwire

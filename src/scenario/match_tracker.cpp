@@ -8,6 +8,8 @@ namespace {
 using State = TrackedMatch::State;
 
 constexpr int kClockSampleCount = 8;
+// No drift of a clock moves a start time this far.
+constexpr Duration kMinScheduleReset = 1s;
 constexpr Duration kStatusRetryDelay = 50ms;
 // A fault explains the loss of a replica that is detected up to this long after it has ended.
 constexpr Duration kMaxLossDetectionDelay = 1s;
@@ -34,6 +36,9 @@ void MatchTracker::create_match(std::size_t number, int generation) {
                    .generation = generation});
   matches_by_id_[match.id] = &match;
   const Scenario& scenario = state_.scenario;
+  if (generation == 0 && number < static_cast<std::size_t>(scenario.match.count)) {
+    ++state_.record.requested_match_count;
+  }
   MatchSpec spec{.match_id = match.id,
                  .seed = state_.random.draw_bits() | 1,
                  .player_capacity = static_cast<std::size_t>(scenario.match.player_count),
@@ -147,6 +152,11 @@ void MatchTracker::handle_creation(TrackedMatch& match, const ControlResponse& r
 
 void MatchTracker::handle_status(TrackedMatch& match, const MatchStatus& status,
                                  TimePoint send_time) {
+  // Without the nodes' events, each new term counts as one change of the primary.
+  if (state_.options.is_cluster_external && status.summary.term > std::max<Term>(match.term, 1)) {
+    state_.record.primary_change_count += status.summary.term - std::max<Term>(match.term, 1);
+    match.term = status.summary.term;
+  }
   if (status.summary.phase == MatchPhase::kAborted) {
     update_configuration(match, status.summary);
     mark_aborted(match, status.summary.end_reason);
@@ -165,10 +175,6 @@ void MatchTracker::handle_status(TrackedMatch& match, const MatchStatus& status,
 void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary& summary) {
   if (summary.term < match.term) {
     return;
-  }
-  // Without the nodes' events, each new term counts as one change of the primary.
-  if (state_.options.is_cluster_external && match.term > 0) {
-    state_.record.primary_change_count += summary.term - match.term;
   }
   handle_primary_change(match, summary.term, find_node(summary.primary));
 
@@ -210,11 +216,19 @@ void MatchTracker::update_start_time(TrackedMatch& match, const MatchProgress& p
     return;
   }
   const Duration elapsed = progress.report_time - progress.start_time;
-  const TimeInterval sample{send_time - elapsed, state_.get_now() - elapsed};
+  const Duration offset = elapsed + match.schedule_shift;
+  const TimeInterval sample{send_time - offset, state_.get_now() - offset};
   if (match.state == State::kRunning) {
+    if (sample.start - match.start_time > kMinScheduleReset) {
+      ++state_.record.schedule_reset_count;
+      match.schedule_shift += sample.start - match.start_time;
+      match.start_time_bounds.reset();
+      return;
+    }
     // A sample that misses the start time shows drift between the clocks.
-    TimeInterval& bounds = *match.start_time_bounds;
-    bounds = {std::min(bounds.start, sample.end), std::max(bounds.end, sample.start)};
+    if (std::optional<TimeInterval>& bounds = match.start_time_bounds) {
+      bounds = {std::min(bounds->start, sample.end), std::max(bounds->end, sample.start)};
+    }
     return;
   }
   const TimeInterval bounds = match.start_time_bounds.value_or(sample).intersect(sample);

@@ -85,6 +85,9 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
   TrackedClient& client = state_.clients.at(notice.client);
   const std::string& player_id = client.start.player_id;
   if (notice.kind == kResumeMissed || notice.kind == kRateMissed) {
+    if (client.crashes_game) {
+      return;
+    }
     state_.incidents.push_back(
         {notice.kind == kRateMissed ? Incident::Kind::kRateMissed : Incident::Kind::kResumeMissed,
          client.match, notice.interval, player_id});

@@ -85,6 +85,9 @@ class ProcessHost final : public RealTimeHost {
       for (const WorkerReport& report : cluster_.read_node_reports(index)) {
         meter_.record_report(report);
       }
+      // A later `check` would take it for a further copy.
+      std::error_code error;
+      fs::remove_all(get_backup_directory(cluster_.get_nodes()[index]), error);
     }
     return meter_.finish();
   }
@@ -248,6 +251,10 @@ Result<std::unique_ptr<LocalCluster>> start_cluster(const Scenario& scenario,
   if (std::ranges::count(scenario.faults, FaultAction::kPowerLoss, &Fault::action) > 0) {
     return Status(StatusCode::kInvalidArgument,
                   "fault.action is \"power_loss\", which only `scenario sim` supports");
+  }
+  if (scenario.simulation != SimulationSection{}) {
+    return Status(StatusCode::kInvalidArgument,
+                  "the scenario sets keys of [simulation], which only `scenario sim` supports");
   }
   const ClusterSection& cluster = scenario.cluster;
   return LocalCluster::start(

@@ -13,7 +13,7 @@ constexpr Duration kProgressDelay = 50ms;
 class ProgressPrinter {
  public:
   ProgressPrinter(const Scenario& scenario, const RunObserver& observer, TimePoint start_time)
-      : print_(observer.print_progress),
+      : observer_(observer),
         start_time_(start_time),
         end_time_(get_measured_interval(scenario, start_time).end),
         step_(get_timeline_step(scenario)),
@@ -40,12 +40,10 @@ class ProgressPrinter {
 
  private:
   void print_line(Duration time, std::string_view text) const {
-    if (print_) {
-      print_(fmt::format("{:7.2f} s  {}", to_seconds(time), text));
-    }
+    observer_.report_progress(fmt::format("{:7.2f} s  {}", to_seconds(time), text));
   }
 
-  const std::function<void(std::string_view)>& print_;
+  const RunObserver& observer_;
   TimePoint start_time_;
   TimePoint end_time_;
   Duration step_;

@@ -16,6 +16,12 @@ struct RunObserver {
   std::function<void(std::string_view line)> print_progress{};
   // A signal from it ends the run with an error. May be null.
   const SignalReceiver* signals = nullptr;
+
+  void report_progress(std::string_view line) const {
+    if (print_progress) {
+      print_progress(line);
+    }
+  }
 };
 
 // A subclass supplies the nodes' names and faults.

@@ -120,6 +120,7 @@ void add_director_record(const DirectorRecord& record, Report& report) {
   }
   if (record.clock_error_ms.get_count() > 0) {
     report["clock_error_ms"] = to_json(record.clock_error_ms);
+    report["path_round_trip_ms"] = to_json(record.path_round_trip_ms);
   }
 }
 

@@ -31,6 +31,9 @@ std::string format_checks(const Report& report) {
     violation_count += count.get<std::uint64_t>();
   }
   const Report& checked = report["checked"];
+  if (checked["inputs"] == 0 && checked["snapshots"] == 0 && violation_count == 0) {
+    return format_line("checked", "nothing was compared with a journal");
+  }
   return format_line("checked", fmt::format("{} inputs, {} events, {} snapshots: {} violations",
                                             checked["inputs"].dump(), checked["events"].dump(),
                                             checked["snapshots"].dump(), violation_count));

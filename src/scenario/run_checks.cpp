@@ -77,8 +77,9 @@ TimeInterval extend_start(const TimeInterval& interval, Duration duration) {
 
 bool was_cluster_up(const RunState& state, const TimeInterval& interval, int machine_count) {
   const TimeInterval extended = extend_start(interval, kRecoveryTime);
-  return state.faults.had_store_majority(extended) &&
-         state.faults.count_healthy_machines(extended) >= machine_count;
+  return state.options.is_cluster_external ||
+         (state.faults.had_store_majority(extended) &&
+          state.faults.count_healthy_machines(extended) >= machine_count);
 }
 
 // True if no design could have kept the match playing during `interval`. Without the store's
@@ -150,7 +151,7 @@ std::string_view describe_check(Incident::Kind kind) {
 }
 
 bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
-  return match.has_crashed_game ||
+  return state.options.allows_aborts || match.has_crashed_game ||
          has_lost_two_replicas(
              state, match, extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
 }

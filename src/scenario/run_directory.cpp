@@ -90,12 +90,13 @@ Status prepare_run_directory(const fs::path& directory) {
 }
 
 Status write_run_directory(const fs::path& directory, const Scenario& scenario,
-                           const RunRecord& record) {
+                           const RunRecord& record, RunMode mode) {
   const PlayerRecord& players = record.players;
   RunFile file{.scenario_text = format_scenario(scenario),
                .record = {record.director,
                           {players.by_link, players.timeline, players.bot_send_delay_ms},
-                          record.servers}};
+                          record.servers},
+               .is_simulated = mode == RunMode::kSimulated};
   for (auto& [link_name, figures] : file.record.players.by_link) {
     figures.input_lag_ms = {};  // Every check derives it anew.
   }

@@ -5,9 +5,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "scenario/checker.h"
-#include "scenario/run_record.h"
-#include "scenario/scenario.h"
+#include "scenario/report.h"
 
 namespace tickwire {
 
@@ -18,7 +16,9 @@ struct RunFile {
   std::string scenario_text;
   RunRecord record;  // Without the clients' histories.
   std::optional<CheckResult> check_result{};
-  TICKWIRE_FIELDS(scenario_text, record, check_result)
+  std::uint64_t played_match_count = 0;  // With `check_result`: checked or not, over all shards.
+  bool is_simulated = false;
+  TICKWIRE_FIELDS(scenario_text, record, check_result, played_match_count, is_simulated)
 };
 
 [[nodiscard]] Bytes encode_run_file(const RunFile& file);
@@ -30,7 +30,7 @@ Result<RunFile> read_run_file(const std::filesystem::path& path);
 // Creates `directory`. Fails if it cannot be written or already holds a run.
 Status prepare_run_directory(const std::filesystem::path& directory);
 Status write_run_directory(const std::filesystem::path& directory, const Scenario& scenario,
-                           const RunRecord& record);
+                           const RunRecord& record, RunMode mode = RunMode::kReal);
 Result<MatchHistory> read_match_history(const std::filesystem::path& directory,
                                         const std::string& match_id);
 

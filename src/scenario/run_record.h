@@ -95,19 +95,21 @@ struct DirectorRecord {
   std::vector<std::string> failures;
   std::vector<FaultMark> faults;
   std::vector<std::string> aborted_match_ids;
+  std::uint64_t requested_match_count = 0;  // Of MatchSection::count.
   std::uint64_t primary_change_count = 0;
   std::uint64_t schedule_reset_count = 0;
   Histogram standby_rebuild_ms;
-  Histogram clock_error_ms;  // Across machines: the uncertainty of each match's start time.
+  Histogram clock_error_ms;      // Across machines: the uncertainty of each match's start time.
+  Histogram path_round_trip_ms;  // Across machines: the real network, per machine of bots.
   ReasonCounts matches_refused;
   ReasonCounts joins_refused;
   ReasonCounts matches_aborted;
   ReasonCounts clients_disconnected;
 
   void merge(const DirectorRecord& other);
-  TICKWIRE_FIELDS(failures, faults, aborted_match_ids, primary_change_count, schedule_reset_count,
-                  standby_rebuild_ms, clock_error_ms, matches_refused, joins_refused,
-                  matches_aborted, clients_disconnected)
+  TICKWIRE_FIELDS(failures, faults, aborted_match_ids, requested_match_count, primary_change_count,
+                  schedule_reset_count, standby_rebuild_ms, clock_error_ms, path_round_trip_ms,
+                  matches_refused, joins_refused, matches_aborted, clients_disconnected)
 };
 
 // Filled by the host.

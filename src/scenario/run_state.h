@@ -42,6 +42,7 @@ struct TrackedMatch {
   std::vector<TimePoint> primary_fault_times{};
   std::optional<TimePoint> replica_loss_time{};
   std::optional<TimeInterval> start_time_bounds{};  // With a foreign clock.
+  Duration schedule_shift{};  // With a foreign clock: the sum of the schedule's resets.
   std::vector<TimeInterval> exclusions{};
   std::vector<ClientIndex> clients{};
   std::size_t player_count = 0;  // Including those who have left.

@@ -42,6 +42,8 @@ struct SimulationSection {
   double etcd_delay_ms = 0;         // At most; half before a request commits, half after.
   double etcd_timeout_percent = 0;  // Requests that time out, and may commit at once or later.
   double failure_timeout_ms = 100;  // WorkerOptions::failure_timeout.
+
+  bool operator==(const SimulationSection&) const = default;
 };
 
 struct MatchSection {

@@ -1,0 +1,367 @@
+#include "scenario/director.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "common/overloaded.h"
+
+namespace tickwire {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+using Kind = PlayerNotice::Kind;
+
+constexpr TimePoint kStartTime{1h};
+constexpr std::string_view kKillPrimary = "[[fault]]\nat_s = 2\n";
+
+// A cluster that answers at once, with every match on nodes 0 (the primary), 1 and 2, and clients
+// that do as they are told. Tests add the misbehaviour.
+class DirectorTest : public testing::Test, public ScenarioHost {
+ protected:
+  void start_run(std::string_view text, std::vector<std::string> overrides = {}) {
+    overrides.insert(overrides.begin(), {"warmup_s=0", "duration_s=10", "match.player_count=4"});
+    scenario = *parse_scenario(text, "test.toml", {}, overrides);
+    director.emplace(scenario, *this, kStartTime);
+  }
+
+  void run_until(Duration time) {
+    while (!director->is_finished()) {
+      for (; !replies_.empty(); replies_.pop_front()) {
+        replies_.front()();
+      }
+      if (director->get_next_deadline() > kStartTime + time) {
+        now = kStartTime + time;
+        return;
+      }
+      now = std::max(now, director->get_next_deadline());
+      director->handle_timeout(now);
+    }
+  }
+
+  DirectorRecord finish_run() {
+    run_until(1h);
+    return director->finish();
+  }
+
+  void report_event(int node, NodeEventKind kind, const std::string& detail = {}) {
+    director->handle_node_event(
+        node, {.kind = kind, .time = now, .match_id = "match-0", .term = 2, .detail = detail}, now);
+  }
+
+  void send_notice(PlayerNotice notice) {
+    if (notice.interval.is_empty()) {
+      notice.interval = TimeInterval::of_instant(now);
+    }
+    replies_.emplace_back([this, notice] { director->handle_player_notice(notice, now); });
+  }
+
+  template <class Body>
+  std::vector<Body> list_commands() {
+    std::vector<Body> bodies;
+    for (const PlayerCommand& command : commands) {
+      if (const Body* body = std::get_if<Body>(&command.body)) {
+        bodies.push_back(*body);
+      }
+    }
+    return bodies;
+  }
+
+  Scenario scenario;
+  std::optional<Director> director;
+  TimePoint now = kStartTime;
+  std::vector<std::string> actions;
+  std::vector<PlayerCommand> commands;
+  Status creation_status;
+  bool acknowledges_inputs = true;
+  std::map<int, NodeConditions> conditions;
+
+ private:
+  [[nodiscard]] std::string get_node_name(int node_index) const override {
+    return fmt::format("node-{}", node_index);
+  }
+
+  [[nodiscard]] MatchStatus get_status(const std::string& match_id) const {
+    const auto place_replica = [&](int node) {
+      return ReplicaEndpoint{static_cast<ReplicaId>(node + 1), {.node = get_node_name(node)}};
+    };
+    return {{.match_id = match_id,
+             .term = 1,
+             .primary = place_replica(0),
+             .standbys = {place_replica(1), place_replica(2)}},
+            MatchProgress{.start_time = kStartTime}};
+  }
+
+  void end_match(const std::string& match_id) {
+    for (const PlayerCommand& command : commands) {
+      if (const auto* start = std::get_if<StartClient>(&command.body);
+          start != nullptr && start->match_id == match_id) {
+        send_notice({.client = command.client, .kind = Kind::kMatchEnded});
+      }
+    }
+  }
+
+  void submit_control_request(std::uint64_t request_id, int /*node_index*/,
+                              ControlRequest request) override {
+    ControlResponse response;
+    std::visit(
+        Overloaded{[&](const CreateMatchRequest& create) {
+                     response.status = creation_status;
+                     if (creation_status.is_ok()) {
+                       response.body = get_status(create.spec.match_id);
+                     }
+                   },
+                   [&](const GetMatchRequest& get) { response.body = get_status(get.match_id); },
+                   [&](const IssueTokenRequest&) { response.body = IssuedToken{"token"}; },
+                   [&](const EndMatchRequest& end) { end_match(end.match_id); },
+                   [](const auto&) {}},
+        request);
+    replies_.emplace_back(
+        [=, this] { director->handle_control_response(request_id, response, now); });
+  }
+
+  void send_player_command(PlayerCommand command) override {
+    if (std::holds_alternative<StartClient>(command.body)) {
+      send_notice({.client = command.client, .kind = Kind::kJoined});
+    } else if (std::holds_alternative<StopInputs>(command.body) && acknowledges_inputs) {
+      send_notice({.client = command.client, .kind = Kind::kInputsDrained});
+    } else if (std::holds_alternative<LeaveMatch>(command.body)) {
+      send_notice({.client = command.client, .kind = Kind::kLeft});
+    }
+    commands.push_back(std::move(command));
+  }
+
+  void record_action(std::string_view action, int index) {
+    actions.push_back(fmt::format("{:g} {} {}", to_seconds(now - kStartTime), action, index));
+  }
+  void set_node_conditions(int node_index, const NodeConditions& value) override {
+    conditions[node_index] = value;
+  }
+  void stop_node(int node_index, FaultAction action) override {
+    record_action(to_string(action), node_index);
+  }
+  void restart_node(int node_index, FaultAction /*action*/) override {
+    record_action("restart", node_index);
+  }
+  int find_store_leader() override { return 0; }
+  void set_store_member_state(int member_index, StoreMemberState state) override {
+    record_action(state == StoreMemberState::kRunning ? "start_etcd" : "stop_etcd", member_index);
+  }
+
+  std::deque<std::function<void()>> replies_;
+};
+
+TEST_F(DirectorTest, HealthyRunFillsEveryMatchByLinkSharesAndDrains) {
+  start_run("[[link]]\nshare = 3\n[[link]]\nshare = 1", {"match.count=2"});
+
+  EXPECT_THAT(finish_run().failures, IsEmpty());
+  EXPECT_LT(now, kStartTime + 11s);
+  const std::vector<StartClient> starts = list_commands<StartClient>();
+  EXPECT_EQ(starts.size(), 8);
+  EXPECT_EQ(std::ranges::count(starts, 1, &StartClient::link_index), 2);
+}
+
+TEST_F(DirectorTest, ChurnReplacesPlayersAtTheConfiguredRate) {
+  start_run("", {"players.churn_per_minute=60"});
+
+  EXPECT_THAT(finish_run().failures, IsEmpty());
+  EXPECT_EQ(list_commands<LeaveMatch>().size(), 10);
+  EXPECT_EQ(list_commands<StartClient>().size(), 14);
+}
+
+TEST_F(DirectorTest, FaultHitsTheWholeMachineAndRepeatsAndIsUndone) {
+  start_run(kKillPrimary, {"cluster.nodes_per_machine=2", "fault.duration_s=1",
+                           "fault.repeat_every_s=5", "fault.target=['primary', 'etcd_leader']"});
+  run_until(7s);
+
+  EXPECT_THAT(actions,
+              ElementsAre("2 stop_etcd 0", "2 kill 0", "2 kill 1", "3 start_etcd 0", "3 restart 0",
+                          "3 restart 1", "7 stop_etcd 0", "7 kill 0", "7 kill 1"));
+}
+
+TEST_F(DirectorTest, OverlappingFaultsOfANodeCombineAndEndSeparately) {
+  start_run(
+      "[[fault]]\nat_s = 1\naction = 'isolate_inbound'\nduration_s = 2\n"
+      "[[fault]]\nat_s = 2\naction = 'isolate_from_clients'\nduration_s = 2");
+
+  run_until(2s);
+  EXPECT_EQ(conditions[0], (NodeConditions{.blocks_cluster_input = true,
+                                           .blocks_client_input = true,
+                                           .blocks_client_output = true}));
+  run_until(3s);
+  EXPECT_EQ(conditions[0],
+            (NodeConditions{.blocks_client_input = true, .blocks_client_output = true}));
+  run_until(4s);
+  EXPECT_EQ(conditions[0], NodeConditions{});
+}
+
+TEST_F(DirectorTest, TriggeredFaultWaitsForTheNextEventOfItsKindAndHitsTheCandidate) {
+  start_run(kKillPrimary, {"fault.on=takeover", "fault.target=standby"});
+  run_until(1s);
+  report_event(1, NodeEventKind::kTakeoverStarted);
+  run_until(3s);
+  report_event(1, NodeEventKind::kHandoverStarted);
+  run_until(4s);
+  report_event(2, NodeEventKind::kTakeoverStarted);
+  report_event(1, NodeEventKind::kTakeoverStarted);
+
+  EXPECT_THAT(actions, ElementsAre("4 kill 2"));
+}
+
+TEST_F(DirectorTest, ExcludesOnlyTheClientsThatAFaultHitsDirectly) {
+  const auto get_exclusions = [&](const std::vector<std::string>& overrides) {
+    commands.clear();
+    now = kStartTime;
+    start_run("[[fault]]\nat_s = 2\nduration_s = 3\nshare = 0.5", overrides);
+    finish_run();
+    std::vector<double> seconds;
+    for (const ExcludeInterval& exclusion : list_commands<ExcludeInterval>()) {
+      EXPECT_EQ(exclusion.interval.start, kStartTime + 2s);
+      seconds.push_back(to_seconds(exclusion.interval.get_duration()));
+    }
+    return seconds;
+  };
+
+  EXPECT_THAT(get_exclusions({"fault.action=pause"}), ElementsAre(2, 2, 2, 2));
+  EXPECT_THAT(get_exclusions({"fault.action=cpu_overload"}), ElementsAre(5, 5, 5, 5));
+  EXPECT_THAT(get_exclusions({"fault.action=blackout"}), ElementsAre(5, 5));
+  EXPECT_THAT(get_exclusions({"fault.action=rebind"}), ElementsAre(1.5, 1.5));
+  EXPECT_THAT(get_exclusions({"fault.action=client_restart"}), ElementsAre(1.5, 1.5));
+  for (const char* harmless :
+       {"fault.target=standby", "fault.target=etcd_all", "fault.action=slow_disk",
+        "fault.action=disk_full", "fault.action=event_storm", "fault.action=join_storm"}) {
+    EXPECT_THAT(get_exclusions({harmless}), IsEmpty()) << harmless;
+  }
+}
+
+TEST_F(DirectorTest, JoinStormAddsMatchesAndThenAtMostSixtyFourSpectatorsToEach) {
+  start_run(kKillPrimary, {"fault.action=join_storm", "fault.count=2"});
+  run_until(2s);
+  EXPECT_EQ(list_commands<StartClient>().size(), 12);
+  run_until(3s);
+  EXPECT_EQ(std::ranges::count(list_commands<StartClient>(), true, &StartClient::is_spectator),
+            3 * 64);
+}
+
+TEST_F(DirectorTest, MatchThatItsGameEndsIsReplaced) {
+  start_run("");
+  run_until(1s);
+  for (ClientIndex client = 0; client < 4; ++client) {
+    send_notice({.client = client, .kind = Kind::kMatchEnded});
+  }
+
+  EXPECT_THAT(finish_run().failures, IsEmpty());
+  EXPECT_EQ(list_commands<StartClient>().back().match_id, "match-0.1");
+}
+
+TEST_F(DirectorTest, StandbyRebuildIsMeasuredFromTheFault) {
+  start_run(kKillPrimary, {"fault.target=standby"});
+  run_until(2100ms);
+  report_event(0, NodeEventKind::kStandbyRemoved);
+  run_until(2400ms);
+  report_event(0, NodeEventKind::kStandbySetComplete);
+
+  EXPECT_EQ(finish_run().standby_rebuild_ms.get_max(), 400);
+}
+
+TEST_F(DirectorTest, AbortAfterOneLostReplicaFails) {
+  start_run(kKillPrimary);
+  run_until(3s);
+  report_event(1, NodeEventKind::kMatchAborted, "lost");
+  const DirectorRecord record = finish_run();
+
+  EXPECT_THAT(record.matches_aborted, ElementsAre(Pair("lost", 1)));
+  EXPECT_THAT(record.failures, ElementsAre(HasSubstr("match-0 aborted")));
+}
+
+TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExcusesItsClients) {
+  start_run(kKillPrimary, {"fault.target=['primary', 'standby']", "fault.duration_s=1"});
+  run_until(4s);
+  report_event(1, NodeEventKind::kMatchAborted, "lost");
+  send_notice({.kind = Kind::kDisconnected, .reason = "match_aborted"});
+
+  EXPECT_THAT(finish_run().failures, IsEmpty());
+}
+
+TEST_F(DirectorTest, DisconnectFailsUnlessTheLinkWasDown) {
+  start_run("");
+  run_until(1s);
+  send_notice({.client = 0, .kind = Kind::kDisconnected, .reason = "a", .was_link_down = true});
+  send_notice({.client = 1, .kind = Kind::kDisconnected, .reason = "b"});
+  const DirectorRecord record = finish_run();
+
+  EXPECT_EQ(record.clients_disconnected.size(), 2);
+  EXPECT_THAT(record.failures,
+              ElementsAre(AllOf(HasSubstr("1 clients"), HasSubstr("player-1: b"))));
+}
+
+TEST_F(DirectorTest, LateResumptionFailsOnlyWhileEtcdHasAMajority) {
+  for (const int member_count : {1, 3}) {
+    now = kStartTime;
+    start_run(kKillPrimary, {"fault.target=['primary', 'etcd_leader']",
+                             fmt::format("cluster.etcd_member_count={}", member_count)});
+    run_until(4s);
+    send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
+
+    EXPECT_EQ(finish_run().failures.size(), member_count == 3 ? 1 : 0);
+  }
+}
+
+TEST_F(DirectorTest, LowSnapshotRateFails) {
+  start_run("");
+  run_until(4s);
+  send_notice({.kind = Kind::kRateMissed});
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("fewer than 20 snapshots")));
+}
+
+TEST_F(DirectorTest, RefusalFailsUnlessTheRateWasLoweredToTwenty) {
+  for (const int rate : {30, 20}) {
+    now = kStartTime;
+    creation_status = {};
+    start_run(kKillPrimary, {"fault.action=join_storm"});
+    run_until(1s);
+    report_event(0, NodeEventKind::kSnapshotRateChanged, fmt::format("{} snapshots/s", rate));
+    creation_status = {StatusCode::kResourceExhausted, "overloaded"};
+    const DirectorRecord record = finish_run();
+
+    EXPECT_THAT(record.matches_refused, ElementsAre(Pair("resource_exhausted", 1)));
+    EXPECT_EQ(record.failures.size(), rate == 20 ? 0 : 1);
+  }
+}
+
+TEST_F(DirectorTest, RequestThatStaysUnavailableIsRetriedAndFails) {
+  creation_status = {StatusCode::kUnavailable, "no answer"};
+  start_run("");
+  EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("neither created nor refused")));
+
+  now = kStartTime;
+  start_run("");
+  run_until(5s);
+  creation_status = {};
+  EXPECT_THAT(finish_run().failures, IsEmpty());
+}
+
+TEST_F(DirectorTest, UnacknowledgedInputsFailTheDrain) {
+  acknowledges_inputs = false;
+  start_run("");
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("unacknowledged inputs")));
+}
+
+TEST_F(DirectorTest, GameCrashExplainsTheExitOfOneNodeOnly) {
+  start_run(kKillPrimary, {"fault.action=game_crash"});
+  run_until(3s);
+  director->handle_node_exit(0, now);
+  director->handle_node_exit(3, now);
+
+  EXPECT_EQ(list_commands<CrashGame>().size(), 1);
+  EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("node-3 exited")));
+}
+
+}  // namespace
+}  // namespace tickwire
