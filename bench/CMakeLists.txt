@@ -7,3 +7,8 @@ foreach(source IN LISTS bench_sources)
   tickwire_add_internal_executable(${name} SOURCES ${source}
     LIBRARIES arena_game tickwire_c tickwire_scenario benchmark::benchmark_main)
 endforeach()
+
+file(GLOB codec_sources CONFIGURE_DEPENDS codec/*.cpp)
+target_sources(codec_bench PRIVATE ${codec_sources})
+target_include_directories(codec_bench PRIVATE .)
+target_link_libraries(codec_bench PRIVATE tickwire_cli)

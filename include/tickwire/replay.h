@@ -72,6 +72,7 @@ class Replay {
   // These describe the current tick. The reference is valid until the next `seek` or `advance`.
   [[nodiscard]] const World& get_world() const;
   [[nodiscard]] std::uint64_t get_state_hash() const;
+  [[nodiscard]] std::shared_ptr<const RelevanceRule> get_relevance_rule() const;
   // Returns what the server sent to `viewer`, which must be the index of a player or spectator.
   [[nodiscard]] World project_view(PlayerIndex viewer) const;
   [[nodiscard]] std::vector<ReplayPlayer> list_players() const;

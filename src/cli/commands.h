@@ -18,6 +18,7 @@ void add_doctor_commands(CommandLine& command_line);
 // `match export` and `journal list`.
 void add_journal_commands(CommandLine& command_line);
 void add_replay_commands(CommandLine& command_line);
+void add_bandwidth_commands(CommandLine& command_line);
 void add_determinism_commands(CommandLine& command_line);
 // `bots` and `check`.
 void add_bots_commands(CommandLine& command_line);

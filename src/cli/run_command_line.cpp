@@ -16,6 +16,7 @@ int run_command_line(const Application& application, int argc, char** argv) {
   add_doctor_commands(command_line);
   add_journal_commands(command_line);
   add_replay_commands(command_line);
+  add_bandwidth_commands(command_line);
   add_determinism_commands(command_line);
   add_extra_commands(command_line);
   return command_line.parse_and_run(argc, argv);

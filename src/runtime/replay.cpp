@@ -64,11 +64,15 @@ const World& Replay::get_world() const { return state_->replay.get_match().get_w
 
 std::uint64_t Replay::get_state_hash() const { return state_->replay.get_match().get_state_hash(); }
 
+std::shared_ptr<const RelevanceRule> Replay::get_relevance_rule() const {
+  return state_->replay.get_match().get_relevance_rule();
+}
+
 World Replay::project_view(PlayerIndex viewer) const {
   const World& world = get_world();
   check(viewer < world.get_layout().viewer_capacity, "viewer exceeds the match's capacity");
   World view(world.share_layout());
-  tickwire::project_view(world, *state_->replay.get_match().get_relevance_rule(), viewer, view);
+  tickwire::project_view(world, *get_relevance_rule(), viewer, view);
   return view;
 }
 

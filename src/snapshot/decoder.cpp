@@ -21,8 +21,12 @@ void clear_view(World& view) {
 }  // namespace
 
 struct SnapshotDecoder::State {
-  State(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer_index)
-      : plan(std::move(layout)), viewer(viewer_index), views(plan.layout), notes(*plan.layout) {}
+  State(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer_index,
+        std::size_t min_view_count)
+      : plan(std::move(layout)),
+        viewer(viewer_index),
+        views(plan.layout, min_view_count),
+        notes(*plan.layout) {}
 
   // Completes `view`, the prediction, and adopts the payload's tables if the result is valid.
   Status apply_payload(ByteSpan payload, Word age, World& view) {
@@ -66,8 +70,9 @@ struct SnapshotDecoder::State {
   BitUsage* usage = nullptr;
 };
 
-SnapshotDecoder::SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer)
-    : state_(std::make_unique<State>(std::move(layout), viewer)) {
+SnapshotDecoder::SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer,
+                                 std::size_t min_view_count)
+    : state_(std::make_unique<State>(std::move(layout), viewer, min_view_count)) {
   check(viewer < state_->plan.layout->viewer_capacity, "the viewer is out of range");
 }
 
@@ -117,6 +122,6 @@ const World* SnapshotDecoder::get_newest_view() const {
 
 std::span<const ViewChange> SnapshotDecoder::get_changes() const { return state_->changes; }
 
-void SnapshotDecoder::set_bit_usage(BitUsage& usage) { state_->usage = &usage; }
+void SnapshotDecoder::set_bit_usage(BitUsage* usage) { state_->usage = usage; }
 
 }  // namespace tickwire

@@ -13,8 +13,10 @@ struct BitUsage;
 
 class SnapshotDecoder {
  public:
-  // Requires `viewer < layout->viewer_capacity`.
-  SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer);
+  // Requires `viewer < layout->viewer_capacity`. Retains the views that fit 3 MiB, and at least
+  // `min_view_count`.
+  SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer,
+                  std::size_t min_view_count = 0);
   SnapshotDecoder(const SnapshotDecoder&) = delete;
   SnapshotDecoder& operator=(const SnapshotDecoder&) = delete;
   ~SnapshotDecoder();
@@ -39,8 +41,8 @@ class SnapshotDecoder {
   // have entered or left, unless their index was reused.
   [[nodiscard]] std::span<const ViewChange> get_changes() const;
 
-  // Makes `decode` add the bits that it reads to `usage`, which must outlive the decoder.
-  void set_bit_usage(BitUsage& usage);
+  // While `usage` is not null, `decode` adds the bits that it reads to it.
+  void set_bit_usage(BitUsage* usage);
 
  private:
   struct State;

@@ -19,8 +19,8 @@ std::size_t compute_view_capacity(const WorldLayout& layout) {
 
 }  // namespace
 
-ViewStore::ViewStore(const std::shared_ptr<const WorldLayout>& layout)
-    : view_capacity_(compute_view_capacity(*layout)),
+ViewStore::ViewStore(const std::shared_ptr<const WorldLayout>& layout, std::size_t min_view_count)
+    : view_capacity_(std::max(compute_view_capacity(*layout), min_view_count)),
       recent_count_(view_capacity_ / 3),
       draft_(&worlds_.emplace_back(layout)) {
   views_.reserve(view_capacity_ + 1);

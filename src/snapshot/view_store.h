@@ -13,7 +13,7 @@ namespace tickwire {
 // every n-th view, so that each acknowledged one is still retained when the server refers to it.
 class ViewStore {
  public:
-  explicit ViewStore(const std::shared_ptr<const WorldLayout>& layout);
+  ViewStore(const std::shared_ptr<const WorldLayout>& layout, std::size_t min_view_count);
 
   // The world to decode into. Its content is unspecified.
   [[nodiscard]] World& get_draft() { return *draft_; }

@@ -1,0 +1,22 @@
+// Runs the production codec and the plain baseline over a sequence of worlds.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "codec/world_source.h"
+
+namespace tickwire {
+
+struct MeasurementOptions {
+  std::size_t client_count = 64;
+  // The clients are dealt to these ages in turn.
+  Tick min_age = 8;
+  Tick max_age = 8;
+  bool prints_breakdown = false;  // To standard error. Counting bits slows decoding.
+};
+
+// Returns an error if any decoded view differs from the projected one.
+Result<nlohmann::ordered_json> measure_codec(WorldSource& source,
+                                             const MeasurementOptions& options);
+
+}  // namespace tickwire
