@@ -89,22 +89,22 @@ void read_numbers(tw_client& handle, tw_world world_kind, const World& world,
       *output++ = read(from_c_id(id));
     }
   };
-  const auto read_smoothed = [&](auto typed_field) {
-    read_all(
-        [&](ObjectId id) { return handle.get_client().get_smoothed(id, typed_field, handle.now); });
-  };
   if (world_kind == TW_WORLD_BLENDED) {
     read_all(
         [blender = FieldBlender(*handle.frame, field)](ObjectId id) { return blender.blend(id); });
-  } else if (world_kind != TW_WORLD_SMOOTHED) {
+  } else if (world_kind != TW_WORLD_SMOOTHED || !field.options.predicted) {
     const std::span<const std::int32_t> column = world.get_column(field.column);
     const std::size_t first_index = world.get_range(field.column.type).first_index;
     read_all(
         [&](ObjectId id) { return decode_stored_value(field, column[id.index - first_index]); });
   } else if (field.kind == FieldKind::kFloat) {
-    read_smoothed(FloatField{field.column, field.precision});
+    const FloatField float_field{field.column, field.precision};
+    read_all(
+        [&](ObjectId id) { return handle.get_client().get_smoothed(id, float_field, handle.now); });
   } else {
-    read_smoothed(IntField{field.column});
+    read_all([&](ObjectId id) {
+      return handle.get_client().get_smoothed(id, IntField{field.column}, handle.now);
+    });
   }
 }
 

@@ -28,6 +28,18 @@ void for_each_owned_object(const World& world, TypeId type, PlayerIndex player, 
   }
 }
 
+void advance_motion(World& world, ObjectId id, const MotionInfo& motion, std::int64_t tick_count) {
+  const IntField position{motion.position};
+  const IntField velocity{motion.velocity};
+  const std::int64_t start_velocity = world.get(id, velocity);
+  const std::int64_t velocity_change = motion.options.acceleration * tick_count;
+  const std::int64_t velocity_sum = static_cast<std::int32_t>(
+      start_velocity * tick_count + velocity_change * (tick_count + 1) / 2);
+  const std::int64_t travel = velocity_sum * motion.options.numerator / motion.options.denominator;
+  world.set(id, position, static_cast<std::int32_t>(world.get(id, position) + travel));
+  world.set(id, velocity, static_cast<std::int32_t>(start_velocity + velocity_change));
+}
+
 }  // namespace
 
 Predictor::Predictor(const ClientOptions& options, const SessionInfo& session, const World& view,
@@ -55,6 +67,7 @@ bool Predictor::add_input(InputSequence sequence, const Input& input, const View
     return false;
   }
   apply_input(pending_inputs_.back());
+  advance_spawned_objects();
   smoother_.record_input(world_, input_time);
   return true;
 }
@@ -72,6 +85,7 @@ bool Predictor::reconcile(const World& view, InputSequence last_applied_input, T
   for (PendingInput& pending : std::span(pending_inputs_).first(input_count)) {
     apply_input(pending);
   }
+  advance_spawned_objects();
   if (was_paused) {
     // The old prediction lacks inputs that the new one has, so the two are not comparable.
     smoother_.reset();
@@ -96,28 +110,20 @@ void Predictor::find_own_objects() {
   TypeId type;
   for (const TypeInfo& info : world_.get_schema().get_types()) {
     if (info.owner_field) {
-      auto& objects = info.spawn_key_field ? spawned_objects_ : controlled_objects_;
       for_each_owned_object(world_, type, session_.player, [&](ObjectId id) {
-        if (id != avatar) {
-          objects.push_back(id);
+        if (id == avatar) {
+          return;
+        }
+        if (info.spawn_key_field) {
+          spawned_objects_.push_back({id});
+        } else {
+          controlled_objects_.push_back(id);
         }
       });
     }
     ++type.index;
   }
   std::ranges::sort(controlled_objects_);
-  find_spawn_motions();
-}
-
-void Predictor::find_spawn_motions() {
-  spawn_motions_.clear();
-  for (const ObjectId id : spawned_objects_) {
-    const std::size_t slot = world_.get_slot(id);
-    for (const MotionInfo& motion : world_.get_schema().get_type(world_.get_type(id)).motions) {
-      spawn_motions_.push_back({&world_.get_column(motion.position)[slot],
-                                &world_.get_column(motion.velocity)[slot], motion.options});
-    }
-  }
 }
 
 void Predictor::retire_inputs(InputSequence last_applied_input) {
@@ -141,15 +147,16 @@ void Predictor::retire_inputs(InputSequence last_applied_input) {
 }
 
 ObjectId Predictor::find_spawned_object(std::int32_t spawn_key) const {
-  for (const auto* objects : {&spawned_objects_, &controlled_objects_}) {
-    for (const ObjectId id : *objects) {
-      const auto& field = world_.get_schema().get_type(world_.get_type(id)).spawn_key_field;
-      if (field && world_.get(id, *field) == spawn_key) {
-        return id;
-      }
-    }
+  const auto has_key = [&](ObjectId id) {
+    const auto& field = world_.get_schema().get_type(world_.get_type(id)).spawn_key_field;
+    return field && world_.get(id, *field) == spawn_key;
+  };
+  if (const auto spawned = std::ranges::find_if(spawned_objects_, has_key, &SpawnedObject::id);
+      spawned != spawned_objects_.end()) {
+    return spawned->id;
   }
-  return {};
+  const auto controlled = std::ranges::find_if(controlled_objects_, has_key);
+  return controlled == controlled_objects_.end() ? ObjectId{} : *controlled;
 }
 
 void Predictor::apply_input(PendingInput& pending) {
@@ -162,25 +169,43 @@ void Predictor::apply_input(PendingInput& pending) {
                                                                         : InputMode::kResimulation,
                        .tick_rate = session_.tick_rate,
                        .view_time = pending.view_time};
+  alive_before_input_ = world_.get_alive_mask();
   options_.predict_input(context);
   last_predicted_input_ = std::max(last_predicted_input_, pending.sequence);
   pending.spawn_count = std::max(pending.spawn_count, context.spawn_count);
-  ++applied_count_;
   if (context.spawn_count > 0) {
-    find_own_objects();
+    find_new_spawns();
   }
-  advance_spawned_objects();
+  ++applied_count_;
   wrap_predicted_fields();
 }
 
-// Without this, a predicted projectile would hang in the air until the server confirms it.
+// Adds the objects that the last input has spawned.
+void Predictor::find_new_spawns() {
+  const std::span<const std::uint64_t> alive_words = world_.get_alive_mask().get_words();
+  for (std::size_t block = 0; block < alive_words.size(); ++block) {
+    for (std::uint64_t bits = alive_words[block] & ~alive_before_input_.get_words()[block];
+         bits != 0; bits &= bits - 1) {
+      const ObjectId id =
+          world_.get_id(block * 64 + static_cast<std::size_t>(std::countr_zero(bits)));
+      if (world_.get_owner(id) == session_.player) {
+        spawned_objects_.push_back({id, applied_count_});
+      }
+    }
+  }
+}
+
+// Without this, a predicted projectile would hang in the air until the server confirms it. One step
+// for all resimulated inputs keeps the cost independent of their number.
 void Predictor::advance_spawned_objects() {
-  for (const auto& [position, velocity, options] : spawn_motions_) {
-    *velocity = static_cast<std::int32_t>(std::int64_t{*velocity} + options.acceleration);
-    const std::int64_t step = std::int64_t{*velocity} * options.numerator;
-    // Most games need no division, which would dominate the cost of resimulation.
-    *position = static_cast<std::int32_t>(
-        *position + (options.denominator > 1 ? step / options.denominator : step));
+  for (auto& [id, advanced_count] : spawned_objects_) {
+    const auto tick_count = static_cast<std::int64_t>(applied_count_ - advanced_count);
+    advanced_count = applied_count_;
+    if (world_.contains(id)) {
+      for (const MotionInfo& motion : world_.get_schema().get_type(world_.get_type(id)).motions) {
+        advance_motion(world_, id, motion, tick_count);
+      }
+    }
   }
 }
 

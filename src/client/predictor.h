@@ -13,8 +13,6 @@ class Predictor {
   // `view` is the first view. `options` must outlive the predictor and have a `predict_input`.
   Predictor(const ClientOptions& options, const SessionInfo& session, const World& view,
             TimePoint now);
-  Predictor(const Predictor&) = delete;
-  Predictor& operator=(const Predictor&) = delete;
 
   // Queues an input that was due at `input_time`. Returns true if it was also applied, which it is
   // unless `max_predicted_input_count` inputs are waiting.
@@ -40,14 +38,13 @@ class Predictor {
     std::int32_t spawn_key = 0;
     ObjectId id;  // Null if rejected.
   };
-  struct SpawnMotion {
-    std::int32_t* position = nullptr;  // Both point into `world_`.
-    std::int32_t* velocity = nullptr;
-    MotionOptions options;
+  struct SpawnedObject {
+    ObjectId id;
+    std::size_t advanced_count = 0;  // The inputs before it existed, or for which it has moved.
   };
 
   void find_own_objects();
-  void find_spawn_motions();
+  void find_new_spawns();
   void retire_inputs(InputSequence last_applied_input);
   [[nodiscard]] ObjectId find_spawned_object(std::int32_t spawn_key) const;
   void apply_input(PendingInput& pending);
@@ -66,9 +63,9 @@ class Predictor {
   InputSequence last_dropped_input_ = 0;
   InputSequence last_applied_input_ = 0;
   std::vector<ObjectId>
-      controlled_objects_;                 // The avatar and the owned objects that are no spawns.
-  std::vector<ObjectId> spawned_objects_;  // The owned objects of `predicted_spawn` types.
-  std::vector<SpawnMotion> spawn_motions_;
+      controlled_objects_;  // The avatar and the owned objects that are no spawns.
+  std::vector<SpawnedObject> spawned_objects_;  // The owned objects of `predicted_spawn` types.
+  ObjectMask alive_before_input_;
   std::vector<SpawnOutcome> spawn_outcomes_;
   std::vector<std::int32_t> dropped_spawn_keys_;
 };
