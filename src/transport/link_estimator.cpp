@@ -7,8 +7,8 @@ namespace {
 
 constexpr Duration kSampleDuration = 100ms;
 constexpr Duration kInitialRoundTripTime = 250ms;
-// Per sample. Follows clock drift of up to 0.5%.
-constexpr Duration kBaseDelayRise = 500us;
+// The base delay rises by 1 / kBaseDelayRiseDivisor of the time that passes, to follow clock drift.
+constexpr int kBaseDelayRiseDivisor = 128;
 
 // Returns the time from `earlier` to `later`, which are in kReportTimeUnit and wrap after 16 s.
 Duration get_elapsed(std::uint16_t earlier, std::uint16_t later) {
@@ -115,7 +115,8 @@ LinkSample LinkEstimator::finish_interval() {
       static_cast<double>(interval_.received_count) / static_cast<double>(interval_.sent_count);
   loss_rate_ = std::clamp(loss_rate_ + (1 - received_share - loss_rate_) / 16, 0.0, 1.0);
   sample_delay_ = interval_.min_delay;
-  base_delay_ = std::min(base_delay_, sample_delay_ - kBaseDelayRise) + kBaseDelayRise;
+  const Duration rise = interval_.duration / kBaseDelayRiseDivisor;
+  base_delay_ = std::min(base_delay_, sample_delay_ - rise) + rise;
   const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{
       .queue_delay = sample_delay_ - base_delay_,
