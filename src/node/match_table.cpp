@@ -245,7 +245,8 @@ HostedMatch* MatchTable::find_replica(ReplicaId id) const {
 HostedMatch* MatchTable::find_match(std::string_view match_id) const {
   const auto match = std::ranges::find_if(matches_, [&](const auto& hosted) {
     return hosted->is_active() && hosted->get_spec().match_id == match_id &&
-           (hosted->is_primary() || hosted->get_replica().get_config().has_member(hosted->get_id()));
+           (hosted->is_primary() ||
+            hosted->get_replica().get_config().has_member(hosted->get_id()));
   });
   return match == matches_.end() ? nullptr : match->get();
 }

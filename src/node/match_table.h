@@ -35,7 +35,7 @@ class MatchTable {
   // clients of its last matches to their new replicas.
   [[nodiscard]] bool is_vacated() const;
   [[nodiscard]] HostedMatch* find_replica(ReplicaId id) const;
-  // Returns the active replica of the match, or null.
+  // Returns the active replica of the match that is its primary or a listed standby, or null.
   [[nodiscard]] HostedMatch* find_match(std::string_view match_id) const;
   ClientGateway& get_gateway() { return gateway_; }
   LoadController& get_load_controller() { return load_; }

@@ -41,12 +41,15 @@ class Follower {
   void handle_ack(const AckMessage& ack, Revision revision, TimePoint now);
   void handle_seed_ack(const SeedAckMessage& ack, TimePoint now);
   void set_gone() { is_gone_ = true; }
+  void set_listing_time(TimePoint time) { listing_time_ = time; }
 
   [[nodiscard]] const ReplicaEndpoint& get_endpoint() const { return endpoint_; }
   [[nodiscard]] ReplicaId get_id() const { return endpoint_.id; }
   [[nodiscard]] const FollowerProgress& get_progress() const { return progress_; }
   // The tick of its seed. It cannot serve earlier frames to another standby.
   [[nodiscard]] Tick get_seed_tick() const { return seed_tick_; }
+  // When this primary added it to the configuration, or the distant past.
+  [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
   // True if it is gone or silent, or needs frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;
@@ -73,6 +76,7 @@ class Follower {
   Term term_ = 0;
   Revision known_revision_ = 0;
   FollowerProgress progress_;
+  TimePoint listing_time_ = TimePoint::min();
 
   LogOffset sent_offset_ = 0;
   std::optional<LogOffset> acknowledged_offset_;  // Unknown before the term's first answer.

@@ -13,6 +13,8 @@ constexpr Duration kMaxUnreplicatedTimeWhileProbed = 200ms;
 // A proposal stops the match until the store answers, so the store must have just answered a read.
 constexpr Duration kMaxStoreAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
+// From a standby's listing until distant clients have heard of it and have connected to it.
+constexpr Duration kClientHandshakeTime = 700ms;
 
 bool is_probed(const Follower& follower) {
   return follower.is_fit() && follower.get_progress().health.is_probed_by_clients;
@@ -52,6 +54,11 @@ std::string_view Handover::update_reason(TimePoint now) {
   if (state_.is_diverged) {
     return "the primary has diverged";
   }
+  // The first frame carries what only this primary knows, such as an eviction after a crash.
+  if (const LogPosition last = state_.log.get_last_position();
+      last.tick == inherited_tick_ && !last.is_final) {
+    return {};
+  }
   if (state_.is_leaving) {
     return "the primary is leaving";
   }
@@ -65,9 +72,10 @@ std::string_view Handover::update_reason(TimePoint now) {
 }
 
 bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
+  const bool is_known_to_clients = follower.get_listing_time() <= now - kClientHandshakeTime;
   return followers_.is_listed(follower) && follower.is_responsive(now) &&
          !follower.get_progress().seal_time &&
-         (state_.is_diverged ? follower.is_promotable() : follower.is_fit());
+         (state_.is_diverged ? follower.is_promotable() : follower.is_fit() && is_known_to_clients);
 }
 
 // Prefers a standby that the clients reach, and then the longest-serving one, which they know.

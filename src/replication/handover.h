@@ -9,7 +9,8 @@ namespace tickwire::replication {
 // if it is still leaving or unfit.
 class Handover {
  public:
-  Handover(ReplicaState& state, FollowerSet& followers) : state_(state), followers_(followers) {}
+  Handover(ReplicaState& state, FollowerSet& followers)
+      : state_(state), followers_(followers), inherited_tick_(state.log.get_last_tick()) {}
 
   void update(TimePoint now);
 
@@ -29,6 +30,7 @@ class Handover {
 
   ReplicaState& state_;
   FollowerSet& followers_;
+  Tick inherited_tick_;  // The last one that this primary did not run itself.
   EventBacklog unsaved_events_;
   std::optional<TimePoint> probed_since_;
   ReplicaId successor_id_ = 0;  // Set while the successor catches up.

@@ -8,7 +8,8 @@
 
 namespace tickwire::replication {
 
-Primary::Primary(ReplicaState& state, FollowerSet& followers, TimePoint now)
+Primary::Primary(ReplicaState& state, FollowerSet& followers, const MatchConfig& previous,
+                 TimePoint now)
     : state_(state),
       followers_(followers),
       reconfiguration_(state, followers),
@@ -16,6 +17,7 @@ Primary::Primary(ReplicaState& state, FollowerSet& followers, TimePoint now)
       update_time_(now) {
   state_.log.drop_incomplete_frames();
   followers_.apply_config(now);
+  record_listings(previous, now);
 }
 
 void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
@@ -31,6 +33,16 @@ void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
   followers_.dismiss_spares(
       [&](const Follower& follower) { return previous.has_member(follower.get_id()); }, now);
   followers_.apply_config(now);
+  record_listings(previous, now);
+}
+
+void Primary::record_listings(const MatchConfig& previous, TimePoint now) {
+  for (Follower& follower : followers_) {
+    if (followers_.is_listed(follower) && previous.term != 0 &&
+        !previous.has_member(follower.get_id())) {
+      follower.set_listing_time(now);
+    }
+  }
 }
 
 void Primary::update(TimePoint now) {

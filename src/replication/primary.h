@@ -8,8 +8,9 @@ namespace tickwire::replication {
 
 class Primary {
  public:
-  // Starts to lead in the term of `state.config`. Both references must outlive the role.
-  Primary(ReplicaState& state, FollowerSet& followers, TimePoint now);
+  // Starts to lead in the term of `state.config`, which follows `previous`. `state` and `followers`
+  // must outlive the role.
+  Primary(ReplicaState& state, FollowerSet& followers, const MatchConfig& previous, TimePoint now);
 
   // Continues under `state.config`, which names this primary again and follows `previous`.
   void handle_config(const MatchConfig& previous, TimePoint now);
@@ -22,6 +23,7 @@ class Primary {
   [[nodiscard]] bool has_promotable_standby() const;
 
  private:
+  void record_listings(const MatchConfig& previous, TimePoint now);
   void propose_finish_if_due(TimePoint now);
   void check_for_successor(TimePoint now);
   void report_protection();

@@ -206,7 +206,8 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
     return;
   }
   const MatchConfig* const proposal = state_.store.get_proposal();
-  const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id && proposal->primary == config.primary;
+  const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id &&
+                               proposal->primary == config.primary;
   const MatchConfig previous = std::exchange(state_.config, config);
   state_.revision = revision;
   state_.store.set_revision(revision);
@@ -278,7 +279,7 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
     if (!config.has_member(previous.primary.id)) {
       followers_.exclude_worker(previous.primary.worker.id, now);
     }
-    role_.emplace<Primary>(state_, followers_, now);
+    role_.emplace<Primary>(state_, followers_, previous, now);
     state_.host.report_event(
         ReplicaEventKind::kPrimaryChanged,
         fmt::format("{} from node {}", is_own_proposal ? "takeover" : "handover",
@@ -286,7 +287,7 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
   } else {
     state_.start_time = now;
     ++state_.schedule_version;
-    role_.emplace<Primary>(state_, followers_, now);
+    role_.emplace<Primary>(state_, followers_, previous, now);
     return;
   }
   if (config.standbys != previous.standbys && std::ssize(config.standbys) == config.standby_count) {

@@ -101,6 +101,10 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
     return;
   }
   TrackedMatch& match = *entry->second;
+  if (event.kind == NodeEventKind::kMatchStarted || event.kind == NodeEventKind::kPrimaryChanged ||
+      event.kind == NodeEventKind::kReconfigurationStarted) {
+    match.last_proposal_time = state_.get_now();
+  }
   switch (event.kind) {
     case NodeEventKind::kPrimaryChanged:
       record_replica_loss(match, event.time);
@@ -179,12 +183,8 @@ void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary&
   handle_primary_change(match, summary.term, find_node(summary.primary));
 
   ObservedConfiguration configuration{.time = state_.get_now()};
-  // A member that only the final record names was listed at some time after the last observation.
-  TimePoint first_seen_time = configuration.time;
-  if (summary.phase == MatchPhase::kAborted) {
-    first_seen_time =
-        match.configurations.empty() ? state_.start_time : match.configurations.back().time;
-  }
+  // A proposal can commit after its proposer has died, and is then observed late.
+  const TimePoint first_seen_time = match.last_proposal_time.value_or(configuration.time);
   const auto add_replica = [&](const ReplicaEndpoint& replica) {
     const std::optional<int> node_index = find_node(replica);
     if (!node_index) {
