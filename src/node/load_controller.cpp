@@ -57,10 +57,12 @@ void LoadController::record_busy_time(Duration duration) { busy_time_ += duratio
 void LoadController::update(const Demand& current, const Demand& promised, TimePoint now) {
   const double elapsed_seconds = to_seconds(now - last_update_time_);
   // A much longer interval was idle or paused, and says nothing about the cost of messages.
-  if (elapsed_seconds > 0 && now - last_update_time_ < 3 * kUpdateInterval) {
+  if (current.session_ticks > 0 && now - last_update_time_ < 3 * kUpdateInterval) {
+    // With few sessions this time is mostly the seeding of new matches, so it gets little weight.
+    const double weight = current.session_ticks / count_messages(current);
     message_cost_.seconds +=
-        to_seconds(std::clamp(busy_time_ - activity_time_, Duration(0), kMaxSample));
-    message_cost_.unit_count += count_messages(current) * elapsed_seconds;
+        weight * to_seconds(std::clamp(busy_time_ - activity_time_, Duration(0), kMaxSample));
+    message_cost_.unit_count += current.session_ticks * elapsed_seconds;
   }
   const double decay = std::exp(-elapsed_seconds / kAveragingSeconds);
   if (elapsed_seconds > 0) {

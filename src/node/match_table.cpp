@@ -12,6 +12,8 @@ constexpr Duration kSeatPromiseDuration = 60s;
 constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
+constexpr Duration kCalibrationPollInterval = 10ms;
+constexpr Duration kCalibrationTimeout = 1s;
 
 Demand get_demand(const ReplicaDescription& replica) {
   Demand demand;
@@ -38,7 +40,7 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory)
       });
   context_.rpc.serve<HostReplicaRequest>(
       [this](const HostReplicaRequest& request, const Callback<HostReplicaResponse>& respond) {
-        host_replica(request, respond);
+        host_after_calibration(request, respond, context_.get_now() + kCalibrationTimeout);
       });
 }
 
@@ -51,19 +53,31 @@ void MatchTable::set_hosting_policy(HostingPolicy policy) {
 }
 
 bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
-  if (policy_ == HostingPolicy::kNone ||
-      (policy_ == HostingPolicy::kRunningMatchesOnly && replica.is_new_match) ||
-      replica.spec.build != context_.game.build || find_match(replica.spec.match_id) != nullptr) {
-    return false;
-  }
-  return !replica.is_primary || load_.is_calibrated() ||
-         std::ranges::count_if(matches_, &HostedMatch::is_primary) < kMaxUncalibratedPrimaryCount;
+  const bool is_allowed = policy_ == HostingPolicy::kAll ||
+                          (policy_ == HostingPolicy::kRunningMatchesOnly && !replica.is_new_match);
+  return is_allowed && replica.spec.build == context_.game.build &&
+         find_match(replica.spec.match_id) == nullptr;
 }
 
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   return {.is_eligible = is_eligible(replica),
           .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica)),
           .load = load_.get_promised_load()};
+}
+
+// Declining instead would send a whole burst of requests to the first worker that is calibrated.
+void MatchTable::host_after_calibration(const HostReplicaRequest& request,
+                                        const Callback<HostReplicaResponse>& respond,
+                                        TimePoint deadline) {
+  if (!request.replica.is_primary || load_.is_calibrated() ||
+      std::ranges::count_if(matches_, &HostedMatch::is_primary) < kMaxUncalibratedPrimaryCount) {
+    host_replica(request, respond);
+  } else if (context_.get_now() >= deadline) {
+    respond({.outcome = HostReplicaResponse::Outcome::kDeclined});
+  } else {
+    context_.scheduler.run_after(kCalibrationPollInterval,
+                                 [=, this] { host_after_calibration(request, respond, deadline); });
+  }
 }
 
 void MatchTable::host_replica(const HostReplicaRequest& request,

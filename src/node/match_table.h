@@ -44,6 +44,8 @@ class MatchTable {
  private:
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
+  void host_after_calibration(const HostReplicaRequest& request,
+                              const Callback<HostReplicaResponse>& respond, TimePoint deadline);
   void host_replica(const HostReplicaRequest& request,
                     const Callback<HostReplicaResponse>& respond);
   Status admit_replica(const ReplicaDescription& replica);
