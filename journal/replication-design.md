@@ -30,7 +30,7 @@ slices of up to 4 KiB. Streaming, retransmission and the fetch during a takeover
 `FrameLog::append_slice`.
 
 The first version dropped slices that arrived past a gap, on the guess that links between servers do
-not reorder. The randomized test found 2 seeds in its first 12,000 in which a match never recovered: with 10%
+not reorder. The randomized test found two seeds in which a match never recovered: with 10%
 loss, 20 ms of reordering and a frame of up to 90 kB every 50 ticks, each round trip delivered too
 few slices in order. The replicated tick stalled, the standbys sealed, the primary re-elected itself,
 and the cycle repeated every 550 ms. Keeping up to 64 early slices fixed both seeds.

@@ -41,6 +41,8 @@ struct TrackedMatch {
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};
   std::optional<TimePoint> replica_loss_time{};
+  // Every member that a later observation names existed at this time.
+  std::optional<TimePoint> last_proposal_time;
   std::optional<TimeInterval> start_time_bounds{};  // With a foreign clock.
   Duration schedule_shift{};  // With a foreign clock: the sum of the schedule's resets.
   std::vector<TimeInterval> exclusions{};
