@@ -143,8 +143,8 @@ bool LoadController::is_calibrated() const {
   return simulation_cost_.unit_count >= kCalibrationTickCount;
 }
 
-double LoadController::get_promised_load() const {
-  return project_load(promised_, kSnapshotRateLimits.size() - 1);
+double LoadController::get_full_rate_load(const Demand& demand) const {
+  return project_load(demand, kSnapshotRateLimits.size() - 1);
 }
 
 double LoadController::get_spare_capacity() const {

@@ -55,8 +55,9 @@ class LoadController {
   [[nodiscard]] bool is_calibrated() const;
   [[nodiscard]] int get_snapshot_rate_limit() const { return kSnapshotRateLimits[rate_index_]; }
   [[nodiscard]] double get_measured_load() const { return measured_load_; }
+  [[nodiscard]] double get_full_rate_load(const Demand& demand) const;
   // The load at the full snapshot rate once all promised work has arrived.
-  [[nodiscard]] double get_promised_load() const;
+  [[nodiscard]] double get_promised_load() const { return get_full_rate_load(promised_); }
   // The load that new matches can add before snapshot rates fall.
   [[nodiscard]] double get_spare_capacity() const;
 

@@ -59,10 +59,22 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
          find_match(replica.spec.match_id) == nullptr;
 }
 
+// A standby costs little until it is promoted. Ranked by load alone, standbys would gather on the
+// worker with the fewest primaries, and one failure would promote them all.
+double MatchTable::get_placement_load(const ReplicaDescription& replica) const {
+  Demand promotions;
+  for (const auto& match : matches_) {
+    if (!replica.is_primary && match->is_active() && !match->is_primary()) {
+      promotions.add_sessions(match->get_spec().tick_rate, match->get_spec().player_capacity);
+    }
+  }
+  return load_.get_promised_load() + load_.get_full_rate_load(promotions) / kMaxStandbyCount;
+}
+
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   return {.is_eligible = is_eligible(replica),
           .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica)),
-          .load = load_.get_promised_load()};
+          .load = get_placement_load(replica)};
 }
 
 // Declining instead would send a whole burst of requests to the first worker that is calibrated.
@@ -97,8 +109,8 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     respond({.outcome = Outcome::kFailed, .status = status});
     return;
   }
-  if (load_.get_promised_load() > request.load_limit) {
-    respond({.outcome = Outcome::kLoadChanged, .load = load_.get_promised_load()});
+  if (const double load = get_placement_load(replica); load > request.load_limit) {
+    respond({.outcome = Outcome::kLoadChanged, .load = load});
     return;
   }
   if (status = admit_replica(replica); !status.is_ok()) {

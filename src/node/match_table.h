@@ -42,6 +42,7 @@ class MatchTable {
   [[nodiscard]] WorkerStats get_stats() const;
 
  private:
+  [[nodiscard]] double get_placement_load(const ReplicaDescription& replica) const;
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
   void host_after_calibration(const HostReplicaRequest& request,

@@ -41,6 +41,7 @@ TEST_F(PlacementTest, BurstOfCreatesSpreadsEvenly) {
   create_concurrently(40, 64);
   for (int index = 0; index < 5; ++index) {
     EXPECT_NEAR(cluster->get_node(index).get_worker_stats().primary_count, 8, 2);
+    EXPECT_NEAR(cluster->get_node(index).get_worker_stats().standby_count, 16, 3);
   }
 }
 
