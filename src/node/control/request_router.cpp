@@ -240,20 +240,22 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
 void RequestRouter::locate_match(
     const std::string& match_id,
     std::function<void(std::optional<MatchLocation>, TimePoint)> respond) {
-  configs_.read_config(
-      match_id, [this, respond = std::move(respond)](const Result<StoredConfig>& stored) {
-        std::optional<MatchLocation> location;
-        if (stored.get_status().get_code() == StatusCode::kNotFound) {
-          location = {.refusal = DisconnectReason::kMatchNotFound};
-        } else if (stored.is_ok() && stored->config.phase == MatchPhase::kRunning) {
-          location = {.replicas = get_members(stored->config)};
-        } else if (stored.is_ok()) {
-          location = {.refusal = stored->config.phase == MatchPhase::kEnded
-                                     ? DisconnectReason::kMatchEnded
-                                     : DisconnectReason::kMatchAborted};
-        }
-        respond(std::move(location), context_.get_now());
-      });
+  configs_.read_config(match_id,
+                       [this, respond = std::move(respond)](const Result<StoredConfig>& stored) {
+                         std::optional<MatchLocation> location;
+                         if (stored.get_status().get_code() == StatusCode::kNotFound) {
+                           location = {.refusal = DisconnectReason::kMatchNotFound};
+                         } else if (stored.is_ok()) {
+                           // The members of a finished match may still have events for the client.
+                           location = {.replicas = get_members(stored->config)};
+                           if (stored->config.phase != MatchPhase::kRunning) {
+                             location->refusal = stored->config.phase == MatchPhase::kEnded
+                                                     ? DisconnectReason::kMatchEnded
+                                                     : DisconnectReason::kMatchAborted;
+                           }
+                         }
+                         respond(std::move(location), context_.get_now());
+                       });
 }
 
 }  // namespace tickwire

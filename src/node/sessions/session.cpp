@@ -229,7 +229,8 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   if (!must_send) {
     return;
   }
-  if (update.tick >= status_tick_ + context_.count_ticks(kLinkStatusInterval)) {
+  if (update.tick >= status_tick_ + context_.count_ticks(kLinkStatusInterval) &&
+      link_.get_estimator().get_round_trip_time() > 0s) {
     status_tick_ = update.tick;
     message.link_status = link_.get_status();
   }
