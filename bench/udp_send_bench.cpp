@@ -5,6 +5,8 @@
 #include <liburing.h>
 #include <netinet/udp.h>
 
+#include <functional>
+
 #include "runtime/port_reservation.h"
 #include "runtime/udp_socket.h"
 
@@ -96,12 +98,14 @@ void send_without_gso(benchmark::State& state) {
 }
 
 // With GRO at the receivers, loopback passes each message whole, as to a device that segments it.
-void send_with_gso(benchmark::State& state, bool receivers_use_gro) {
+void send_with_gso(benchmark::State& state, int mtu_discovery, bool receivers_use_gro) {
   SendFixture fixture(state);
   for (const UdpSocket& client : fixture.get_clients()) {
     set_udp_option(client, UDP_GRO, receivers_use_gro ? 1 : 0);
   }
   const UdpSocket socket = *UdpSocket::open(make_loopback_address(0));
+  setsockopt(socket.get_descriptor(), IPPROTO_IP, IP_MTU_DISCOVER, &mtu_discovery,
+             sizeof mtu_discovery);
   SendBatch batch;
   fixture.measure([&] {
     for (const UdpSocket& client : fixture.get_clients()) {
@@ -156,8 +160,11 @@ void configure_benchmark(benchmark::internal::Benchmark* benchmark) {
 }
 
 BENCHMARK(send_without_gso)->Apply(configure_benchmark);
-BENCHMARK_CAPTURE(send_with_gso, plain_receivers, false)->Apply(configure_benchmark);
-BENCHMARK_CAPTURE(send_with_gso, gro_receivers, true)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(send_with_gso, fragmentable, IP_PMTUDISC_WANT, false)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(send_with_gso, as_in_a_node, IP_PMTUDISC_PROBE, false)
+    ->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(send_with_gso, gro_receivers, IP_PMTUDISC_PROBE, true)
+    ->Apply(configure_benchmark);
 BENCHMARK(send_connected)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(send_with_io_uring, one_socket, false)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(send_with_io_uring, connected, true)->Apply(configure_benchmark);

@@ -44,6 +44,11 @@ class FileSystem {
 
   // Fails with kAlreadyExists if `name` exists.
   virtual Result<std::unique_ptr<WritableFile>> create_file(const std::string& name) = 0;
+  // The same, for a file that is synced after each small append. While it is open, and after a
+  // crash, zeros may follow its content, and appends may be invisible until the next sync.
+  virtual Result<std::unique_ptr<WritableFile>> create_log_file(const std::string& name) {
+    return create_file(name);
+  }
   // Atomic; replaces `new_name` if it exists.
   virtual Status rename_file(const std::string& name, const std::string& new_name) = 0;
   virtual Status remove_file(const std::string& name) = 0;

@@ -81,7 +81,7 @@ Status JournalWriter::start_segment() {
   const SegmentHeader header{salt_source_.draw_bits(), file_index_, synced_size_,
                              std::min(find_oldest_open_index(), next_index_)};
   const SegmentIndex index = next_index_++;
-  auto file = files_.create_file(make_segment_name(index));
+  auto file = files_.create_log_file(make_segment_name(index));
   TICKWIRE_RETURN_IF_ERROR(file);
   segments_.push_back({index, kSegmentHeaderBytes});
   // The header is synced by itself, so a longer file with an invalid header is corrupt, not torn.

@@ -139,7 +139,8 @@ SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt, std::uint64_t s
   const auto tail = std::ranges::lower_bound(invalid_offsets, synced_size);
   content.corrupt_offsets.assign(invalid_offsets.begin(), tail);
   if (tail != invalid_offsets.end() && *tail < bytes.size()) {
-    content.torn_bytes = bytes.size() - *tail;
+    // Trailing zeros are the padding of FileSystem::create_log_file.
+    content.torn_bytes = to_string_view(bytes.subspan(*tail)).find_last_not_of('\0') + 1;
     std::erase_if(content.records,
                   [&](const SegmentRecord& record) { return record.payload_offset > *tail; });
   }

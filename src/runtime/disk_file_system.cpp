@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "common/error.h"
-#include "runtime/system.h"
+#include "runtime/direct_log_file.h"
 
 namespace tickwire {
 namespace {
@@ -31,23 +31,39 @@ void inject_sync_delay(const FaultFile* faults) {
   }
 }
 
-class DiskFile final : public WritableFile {
+class BufferedFile final : public WritableFile {
  public:
-  DiskFile(FileDescriptor file, std::string path, const FaultFile* faults)
-      : file_(std::move(file)), path_(std::move(path)), faults_(faults) {}
+  BufferedFile(FileDescriptor file, std::string path)
+      : file_(std::move(file)), path_(std::move(path)) {}
 
-  Status append(ByteSpan bytes) override {
-    TICKWIRE_RETURN_IF_ERROR(inject_write_fault(faults_, path_));
-    return write_all(file_, bytes, path_);
-  }
+  Status append(ByteSpan bytes) override { return write_all(file_, bytes, path_); }
 
   Status sync() override {
-    inject_sync_delay(faults_);
     return fdatasync(file_.get()) == 0 ? Status() : make_system_error("cannot fsync " + path_);
   }
 
  private:
   FileDescriptor file_;
+  std::string path_;
+};
+
+class FaultInjectingFile final : public WritableFile {
+ public:
+  FaultInjectingFile(std::unique_ptr<WritableFile> file, std::string path, const FaultFile* faults)
+      : file_(std::move(file)), path_(std::move(path)), faults_(faults) {}
+
+  Status append(ByteSpan bytes) override {
+    TICKWIRE_RETURN_IF_ERROR(inject_write_fault(faults_, path_));
+    return file_->append(bytes);
+  }
+
+  Status sync() override {
+    inject_sync_delay(faults_);
+    return file_->sync();
+  }
+
+ private:
+  std::unique_ptr<WritableFile> file_;
   std::string path_;
   const FaultFile* faults_;
 };
@@ -106,14 +122,29 @@ Result<std::uint64_t> DiskFileSystem::get_free_bytes() const {
 
 std::string DiskFileSystem::get_path(const std::string& name) const { return directory_ / name; }
 
-Result<std::unique_ptr<WritableFile>> DiskFileSystem::create_file(const std::string& name) {
+template <class File>
+Result<std::unique_ptr<WritableFile>> DiskFileSystem::open_new_file(const std::string& name,
+                                                                    int flags) {
   const std::string path = get_path(name);
   TICKWIRE_RETURN_IF_ERROR(inject_write_fault(faults_, path));
-  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640));
-  if (!file.is_open()) {
+  FileDescriptor descriptor(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC | flags, 0640));
+  if (!descriptor.is_open()) {
     return make_system_error("cannot create " + path);
   }
-  return std::unique_ptr<WritableFile>(std::make_unique<DiskFile>(std::move(file), path, faults_));
+  std::unique_ptr<WritableFile> file = std::make_unique<File>(std::move(descriptor), path);
+  if (faults_ != nullptr) {
+    file = std::make_unique<FaultInjectingFile>(std::move(file), path, faults_);
+  }
+  return file;
+}
+
+Result<std::unique_ptr<WritableFile>> DiskFileSystem::create_file(const std::string& name) {
+  return open_new_file<BufferedFile>(name, 0);
+}
+
+Result<std::unique_ptr<WritableFile>> DiskFileSystem::create_log_file(const std::string& name) {
+  return open_new_file<DirectLogFile>(name, O_DSYNC);
 }
 
 Status DiskFileSystem::rename_file(const std::string& name, const std::string& new_name) {

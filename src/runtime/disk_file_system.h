@@ -20,11 +20,15 @@ class DiskFileSystem final : public FileSystem {
   [[nodiscard]] Result<std::uint64_t> get_free_bytes() const override;
   [[nodiscard]] std::string get_path(const std::string& name) const override;
   Result<std::unique_ptr<WritableFile>> create_file(const std::string& name) override;
+  Result<std::unique_ptr<WritableFile>> create_log_file(const std::string& name) override;
   Status rename_file(const std::string& name, const std::string& new_name) override;
   Status remove_file(const std::string& name) override;
   Status sync_directory() override;
 
  private:
+  template <class File>
+  Result<std::unique_ptr<WritableFile>> open_new_file(const std::string& name, int flags);
+
   std::filesystem::path directory_;
   const FaultFile* faults_;
 };

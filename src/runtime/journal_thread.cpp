@@ -1,6 +1,14 @@
 #include "runtime/journal_thread.h"
 
 namespace tickwire {
+namespace {
+
+// A commit costs about 100 us of CPU time. Up to 250 a second and worker start at once; beyond that
+// they are spaced, so that each takes several matches' events (journal/journal-sync.md).
+constexpr Duration kCommitSpacingPerWorker = 4ms;
+constexpr int kCommitBurstCount = 4;
+
+}  // namespace
 
 void JournalQueue::append_record(ByteSpan record, bool is_urgent) {
   batches_.produce([&](Batch& batch) {
@@ -35,6 +43,7 @@ void JournalThread::run_loop() {
   set_thread_name("journal");
   for (bool is_last_commit = false; !is_last_commit;) {
     std::ignore = wakeup_.wait_until(read_monotonic_clock() + kBackgroundCommitInterval);
+    wait_for_commit_allowance();
     is_last_commit = is_stopping_;
     for (JournalQueue& queue : queues_) {
       collect_records(queue);
@@ -45,6 +54,17 @@ void JournalThread::run_loop() {
       std::this_thread::sleep_for(kBackgroundCommitInterval);
       wakeup_.notify();
     }
+  }
+}
+
+void JournalThread::wait_for_commit_allowance() {
+  const Duration spacing = kCommitSpacingPerWorker / std::ssize(queues_);
+  const TimePoint now = read_monotonic_clock();
+  commit_allowance_time_ =
+      std::max(commit_allowance_time_, now - kCommitBurstCount * spacing) + spacing;
+  if (commit_allowance_time_ > now) {
+    std::this_thread::sleep_until(commit_allowance_time_);
+    wakeup_.reset();
   }
 }
 

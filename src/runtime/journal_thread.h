@@ -66,6 +66,7 @@ class JournalThread {
 
  private:
   void run_loop();
+  void wait_for_commit_allowance();
   void collect_records(JournalQueue& queue);
   Status commit_records();
 
@@ -73,6 +74,7 @@ class JournalThread {
   Observer observer_;
   WakeupEvent wakeup_;
   std::deque<JournalQueue> queues_;
+  TimePoint commit_allowance_time_;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

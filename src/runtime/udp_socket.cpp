@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 
 namespace tickwire {
 namespace {
@@ -17,14 +18,22 @@ void set_socket_option(const FileDescriptor& socket, int level, int name, int va
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
-Duration get_datagram_age(const msghdr& header, WallTime wall_time) {
-  const cmsghdr* const control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) {
-    return {};
+template <class Value>
+std::optional<Value> find_control_value(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == level && control->cmsg_type == type) {
+      Value value{};
+      std::memcpy(&value, CMSG_DATA(control), sizeof value);
+      return value;
+    }
   }
-  timespec timestamp{};
-  std::memcpy(&timestamp, CMSG_DATA(control), sizeof timestamp);
-  const Duration age = wall_time.time_since_epoch() - from_timespec(timestamp);
+  return std::nullopt;
+}
+
+Duration get_datagram_age(msghdr& header, WallTime wall_time) {
+  const auto timestamp = find_control_value<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
+  const Duration age = wall_time.time_since_epoch() - from_timespec(timestamp.value_or(timespec{}));
   return age >= Duration::zero() && age <= kMaxDatagramAge ? age : Duration::zero();
 }
 
@@ -68,6 +77,8 @@ Result<UdpSocket> UdpSocket::open(const Address& bind_address, int buffer_bytes)
   set_socket_option(result.descriptor_, SOL_SOCKET, SO_RCVBUF, buffer_bytes);
   set_socket_option(result.descriptor_, SOL_SOCKET, SO_SNDBUF, buffer_bytes);
   set_socket_option(result.descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  // No datagram needs fragmenting, and the kernel computes no IP id for one that forbids it.
+  set_socket_option(result.descriptor_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
 
   SocketAddress address = SocketAddress::from_address(bind_address, family);
   socklen_t size = address.get_size();
@@ -79,16 +90,21 @@ Result<UdpSocket> UdpSocket::open(const Address& bind_address, int buffer_bytes)
   return result;
 }
 
-ReceiveBatch::ReceiveBatch(std::size_t capacity) : slots_(capacity), headers_(capacity) {
+void UdpSocket::enable_gro() const { set_socket_option(descriptor_, SOL_UDP, UDP_GRO, 1); }
+
+ReceiveBatch::ReceiveBatch(std::size_t capacity, std::size_t message_bytes)
+    : payload_(std::make_unique_for_overwrite<std::byte[]>(capacity * message_bytes)),
+      slots_(capacity),
+      headers_(capacity) {
   datagrams_.reserve(capacity);
   for (std::size_t index = 0; index < capacity; ++index) {
+    slots_[index].vector = {&payload_[index * message_bytes], message_bytes};
     reset_header(index);
   }
 }
 
 void ReceiveBatch::reset_header(std::size_t index) {
   Slot& slot = slots_[index];
-  slot.vector = {slot.payload.data(), slot.payload.size()};
   headers_[index].msg_hdr = {.msg_name = &slot.source,
                              .msg_namelen = sizeof slot.source,
                              .msg_iov = &slot.vector,
@@ -99,20 +115,34 @@ void ReceiveBatch::reset_header(std::size_t index) {
 
 std::span<const ReceivedDatagram> ReceiveBatch::receive(const UdpSocket& socket) {
   datagrams_.clear();
-  const int count =
-      recvmmsg(socket.get_descriptor(), headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
-  if (count <= 0) {
+  message_count_ = std::max(
+      recvmmsg(socket.get_descriptor(), headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr),
+      0);
+  if (message_count_ == 0) {
     return {};
   }
   const TimePoint now = read_monotonic_clock();
   const WallTime wall_time = read_wall_clock();
-  for (int index = 0; index < count; ++index) {
-    datagrams_.push_back({slots_[index].source.to_address(),
-                          std::span(slots_[index].payload).first(headers_[index].msg_len),
-                          now - get_datagram_age(headers_[index].msg_hdr, wall_time)});
+  for (std::size_t index = 0; index < message_count_; ++index) {
+    add_datagrams(index, now, wall_time);
     reset_header(index);
   }
   return datagrams_;
+}
+
+void ReceiveBatch::add_datagrams(std::size_t index, TimePoint now, WallTime wall_time) {
+  msghdr& header = headers_[index].msg_hdr;
+  std::span message(static_cast<std::byte*>(slots_[index].vector.iov_base),
+                    headers_[index].msg_len);
+  const std::size_t segment_bytes =
+      find_control_value<int>(header, SOL_UDP, UDP_GRO).value_or(message.size());
+  const Address source = slots_[index].source.to_address();
+  const TimePoint receive_time = now - get_datagram_age(header, wall_time);
+  do {
+    datagrams_.push_back(
+        {source, message.first(std::min(segment_bytes, message.size())), receive_time});
+    message = message.subspan(datagrams_.back().bytes.size());
+  } while (!message.empty());
 }
 
 bool SendBatch::can_extend_last_message(const Address& destination, std::size_t size) const {

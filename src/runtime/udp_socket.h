@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <memory>
 #include <vector>
 
 #include "common/datagram_sink.h"
@@ -13,6 +14,7 @@
 namespace tickwire {
 
 inline constexpr int kServerSocketBufferBytes = 4 << 20;
+inline constexpr std::size_t kMaxGroMessageBytes = 65536;
 
 // An Address in the form of the socket API.
 struct SocketAddress {
@@ -39,6 +41,10 @@ class UdpSocket {
   static Result<UdpSocket> open(const Address& bind_address,
                                 int buffer_bytes = kServerSocketBufferBytes);
 
+  // Lets the kernel pass a run of datagrams from one source as one message. Read such a socket only
+  // with a ReceiveBatch whose `message_bytes` is kMaxGroMessageBytes.
+  void enable_gro() const;
+
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] const Address& get_local_address() const { return local_address_; }
 
@@ -55,26 +61,32 @@ struct ReceivedDatagram {
 
 class ReceiveBatch {
  public:
-  explicit ReceiveBatch(std::size_t capacity = 64);
+  // `capacity` is in messages.
+  explicit ReceiveBatch(std::size_t capacity = 64,
+                        std::size_t message_bytes = kMaxDatagramBytes + 1);
   ReceiveBatch(const ReceiveBatch&) = delete;
   ReceiveBatch& operator=(const ReceiveBatch&) = delete;
 
-  // Returns what one system call reads, valid until the next call. Does not block. A datagram over
-  // kMaxDatagramBytes is cut to kMaxDatagramBytes + 1, so that its parser rejects and counts it.
+  // Returns what one system call reads, valid until the next call. Does not block. An oversized
+  // datagram may be cut, but stays over kMaxDatagramBytes, so that its parser rejects and counts
+  // it.
   std::span<const ReceivedDatagram> receive(const UdpSocket& socket);
   // True if the last `receive` filled the batch, so that the socket may hold more.
-  [[nodiscard]] bool is_full() const { return datagrams_.size() == slots_.size(); }
+  [[nodiscard]] bool is_full() const { return message_count_ == slots_.size(); }
 
  private:
   struct Slot {
     SocketAddress source;
     iovec vector{};
-    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
-    std::array<std::byte, kMaxDatagramBytes + 1> payload{};
+    alignas(cmsghdr)
+        std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control{};
   };
 
   void reset_header(std::size_t index);
+  void add_datagrams(std::size_t index, TimePoint now, WallTime wall_time);
 
+  std::unique_ptr<std::byte[]> payload_;  // Not initialized, so that unused pages cost no memory.
+  std::size_t message_count_ = 0;
   std::vector<Slot> slots_;
   std::vector<mmsghdr> headers_;
   std::vector<ReceivedDatagram> datagrams_;

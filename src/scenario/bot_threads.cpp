@@ -72,6 +72,8 @@ class BotThreads::Thread final : private PlayerHost {
   Result<std::unique_ptr<PlayerSocket>> open_socket() override {
     Result<UdpSocket> socket = UdpSocket::open(bind_address_, kSocketBufferBytes);
     TICKWIRE_RETURN_IF_ERROR(socket);
+    // Otherwise loopback splits each GSO message on the server's time, which is a device's work.
+    socket->enable_gro();
     return {std::make_unique<UdpPlayerSocket>(std::move(*socket), receive_batch_, send_batch_)};
   }
 
@@ -112,7 +114,7 @@ class BotThreads::Thread final : private PlayerHost {
   TimePoint bin_end_time_;
   std::size_t bin_index_ = 0;
   SystemEntropy entropy_;
-  ReceiveBatch receive_batch_{kReceiveBatchCapacity};
+  ReceiveBatch receive_batch_{kReceiveBatchCapacity, kMaxGroMessageBytes};
   SendBatch send_batch_;
   Mailbox<PlayerCommand> commands_;
   WakeupEvent wakeup_;

@@ -1,5 +1,9 @@
 #include "runtime/disk_file_system.h"
 
+#include <sys/resource.h>
+
+#include <csignal>
+
 #include "common/byte_stream.h"
 #include "support/runtime_fixture.h"
 
@@ -28,6 +32,43 @@ TEST_F(DiskFileSystemTest, ReadsWhatWasAppendedUpToTheEnd) {
   EXPECT_EQ(read_text("a", 1, 3), "ell");
   EXPECT_EQ(read_text("a", 6, std::size_t{1} << 40), "world");
   EXPECT_EQ(read_text("a", 99, 10), "");
+}
+
+TEST_F(DiskFileSystemTest, LogFileHoldsItsContentAndZerosAfterEachSyncAndNoZerosWhenClosed) {
+  std::unique_ptr<WritableFile> file = *files.create_log_file("log");
+  std::string expected;
+  for (const std::size_t size : {48, 4048, 0, 4096, 1, 8191, 300000, 3000, 262144, 5}) {
+    const std::string batch(size, static_cast<char>('a' + expected.size() % 26));
+    expected += batch;
+    ASSERT_TRUE(file->append(to_byte_span(batch).first(size / 2)).is_ok());
+    ASSERT_TRUE(file->append(to_byte_span(batch).subspan(size / 2)).is_ok());
+    ASSERT_TRUE(file->sync().is_ok());
+    const std::string content = read_text("log", 0, 1 << 30);
+    ASSERT_TRUE(content.starts_with(expected)) << size;
+    ASSERT_EQ(content.find_first_not_of('\0', expected.size()), std::string::npos) << size;
+  }
+  ASSERT_TRUE(file->append(to_byte_span("marker")).is_ok());
+  file.reset();
+
+  EXPECT_TRUE(read_text("log", 0, 1 << 30) == expected + "marker");
+}
+
+TEST_F(DiskFileSystemTest, LogFileNeverSucceedsAfterAFailedWriteAndKeepsWhatWasSynced) {
+  std::unique_ptr<WritableFile> file = *files.create_log_file("log");
+  ASSERT_TRUE(file->append(to_byte_span("synced")).is_ok() && file->sync().is_ok());
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit small_limit{.rlim_cur = 1 << 19, .rlim_max = limit.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small_limit);
+  std::ignore = file->append(Bytes(1 << 20, std::byte{1}));
+  const Status status = file->sync();
+  setrlimit(RLIMIT_FSIZE, &limit);
+
+  EXPECT_THAT(status, is_error(StatusCode::kInternal, "File too large"));
+  EXPECT_FALSE(file->sync().is_ok());
+  file.reset();
+  EXPECT_EQ(read_text("log", 0, 1 << 30), "synced");
 }
 
 TEST_F(DiskFileSystemTest, ListsRegularFilesByName) {

@@ -17,8 +17,9 @@ void add_datagrams(SendBatch& batch, const Address& destination,
 }
 
 // Returns the sizes, and expects the contents that add_datagrams wrote.
-std::vector<std::size_t> receive_sizes(const UdpSocket& socket, std::size_t count) {
-  ReceiveBatch batch(16);
+std::vector<std::size_t> receive_sizes(const UdpSocket& socket, std::size_t count,
+                                       std::size_t message_bytes = kMaxDatagramBytes + 1) {
+  ReceiveBatch batch(16, message_bytes);
   std::vector<std::size_t> sizes;
   EXPECT_TRUE(wait_until([&] {
     for (const ReceivedDatagram& datagram : batch.receive(socket)) {
@@ -46,6 +47,15 @@ TEST_F(UdpSocketTest, KeepsTheBoundariesOfDatagramsOfAnySizes) {
   EXPECT_EQ(receive_sizes(receiver, sizes.size()), sizes);
   EXPECT_TRUE(batch.is_gso_enabled());
   EXPECT_EQ(batch.get_counters().datagram_count, sizes.size());
+}
+
+TEST_F(UdpSocketTest, GroMessagesAreSplitIntoTheirDatagrams) {
+  receiver.enable_gro();
+  const std::vector<std::size_t> sizes{1200, 1200, 700, 30, 0, 31, 31, 31};
+  add_datagrams(batch, receiver.get_local_address(), sizes);
+  batch.flush(sender);
+
+  EXPECT_EQ(receive_sizes(receiver, sizes.size(), kMaxGroMessageBytes), sizes);
 }
 
 TEST_F(UdpSocketTest, SplitsARunThatExceedsOneGsoMessage) {

@@ -1,0 +1,74 @@
+#include "runtime/direct_log_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+// 256 KiB. Only one sync in about 50 then changes the file's size, and that one stays short.
+constexpr std::size_t kPaddingBlockCount = 64;
+
+}  // namespace
+
+DirectLogFile::DirectLogFile(FileDescriptor file, std::string path)
+    : file_(std::move(file)), path_(std::move(path)) {
+  // A file system without direct I/O refuses this, and the same writes then use the page cache.
+  fcntl(file_.get(), F_SETFL, O_DIRECT);
+}
+
+DirectLogFile::~DirectLogFile() {
+  std::ignore = sync();
+  std::ignore = ftruncate(file_.get(), static_cast<off_t>(synced_size_));
+}
+
+Status DirectLogFile::append(ByteSpan bytes) {
+  const std::size_t start = size_ - buffer_offset_;
+  blocks_.resize((start + bytes.size()) / kBlockBytes + 1);
+  std::ranges::copy(bytes, std::as_writable_bytes(std::span(blocks_)).subspan(start).begin());
+  size_ += bytes.size();
+  return {};
+}
+
+// The last, partial block is written again by the next sync. That is safe on a disk that writes a
+// sector atomically, and the page cache does the same.
+Status DirectLogFile::sync() {
+  if (has_failed_) {
+    return make_error(StatusCode::kInternal, "an earlier write of {} failed", path_);
+  }
+  if (size_ == synced_size_) {
+    return {};
+  }
+  const std::size_t used_count = blocks_.size();
+  const bool needs_padding = buffer_offset_ + used_count * kBlockBytes > padded_size_;
+  Status status = write_blocks(used_count + (needs_padding ? kPaddingBlockCount : 0));
+  has_failed_ = !status.is_ok();
+  if (status.is_ok()) {
+    synced_size_ = size_;
+    buffer_offset_ += (used_count - 1) * kBlockBytes;
+    blocks_.front() = blocks_[used_count - 1];
+    blocks_.resize(1);
+  }
+  return status;
+}
+
+Status DirectLogFile::write_blocks(std::size_t count) {
+  blocks_.resize(count);
+  const ByteSpan bytes = std::as_bytes(std::span(blocks_));
+  for (std::size_t done = 0; done < bytes.size();) {
+    const ssize_t size = pwrite(file_.get(), &bytes[done], bytes.size() - done,
+                                static_cast<off_t>(buffer_offset_ + done));
+    if (size < 0) {
+      return make_system_error("cannot write " + path_);
+    }
+    done += size;
+  }
+  padded_size_ = std::max(padded_size_, buffer_offset_ + bytes.size());
+  return {};
+}
+
+}  // namespace tickwire
