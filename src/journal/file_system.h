@@ -44,8 +44,8 @@ class FileSystem {
 
   // Fails with kAlreadyExists if `name` exists.
   virtual Result<std::unique_ptr<WritableFile>> create_file(const std::string& name) = 0;
-  // The same, for a file that is synced after each small append. While it is open, and after a
-  // crash, zeros may follow its content, and appends may be invisible until the next sync.
+  // The same, for a file that is synced after each small append. Appends may be invisible until the
+  // next sync. From the second sync until it is closed, zeros may follow its content.
   virtual Result<std::unique_ptr<WritableFile>> create_log_file(const std::string& name) {
     return create_file(name);
   }

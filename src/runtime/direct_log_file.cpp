@@ -16,10 +16,7 @@ constexpr std::size_t kPaddingBlockCount = 64;
 }  // namespace
 
 DirectLogFile::DirectLogFile(FileDescriptor file, std::string path)
-    : file_(std::move(file)), path_(std::move(path)) {
-  // A file system without direct I/O refuses this, and the same writes then use the page cache.
-  fcntl(file_.get(), F_SETFL, O_DIRECT);
-}
+    : file_(std::move(file)), path_(std::move(path)) {}
 
 DirectLogFile::~DirectLogFile() {
   std::ignore = sync();
@@ -44,8 +41,7 @@ Status DirectLogFile::sync() {
     return {};
   }
   const std::size_t used_count = blocks_.size();
-  const bool needs_padding = buffer_offset_ + used_count * kBlockBytes > padded_size_;
-  Status status = write_blocks(used_count + (needs_padding ? kPaddingBlockCount : 0));
+  Status status = synced_size_ == 0 ? write_first_batch() : write_padded_batch();
   has_failed_ = !status.is_ok();
   if (status.is_ok()) {
     synced_size_ = size_;
@@ -56,9 +52,22 @@ Status DirectLogFile::sync() {
   return status;
 }
 
-Status DirectLogFile::write_blocks(std::size_t count) {
-  blocks_.resize(count);
-  const ByteSpan bytes = std::as_bytes(std::span(blocks_));
+Status DirectLogFile::write_first_batch() {
+  TICKWIRE_RETURN_IF_ERROR(write_buffer(size_));
+  // A file system without direct I/O refuses this, and the same writes then use the page cache.
+  fcntl(file_.get(), F_SETFL, O_DIRECT);
+  return {};
+}
+
+Status DirectLogFile::write_padded_batch() {
+  if (buffer_offset_ + blocks_.size() * kBlockBytes > padded_size_) {
+    blocks_.resize(blocks_.size() + kPaddingBlockCount);
+  }
+  return write_buffer(blocks_.size() * kBlockBytes);
+}
+
+Status DirectLogFile::write_buffer(std::size_t byte_count) {
+  const ByteSpan bytes = std::as_bytes(std::span(blocks_)).first(byte_count);
   for (std::size_t done = 0; done < bytes.size();) {
     const ssize_t size = pwrite(file_.get(), &bytes[done], bytes.size() - done,
                                 static_cast<off_t>(buffer_offset_ + done));

@@ -26,7 +26,9 @@ class DirectLogFile final : public WritableFile {
     std::array<std::byte, kBlockBytes> bytes{};
   };
 
-  Status write_blocks(std::size_t count);
+  Status write_first_batch();
+  Status write_padded_batch();
+  Status write_buffer(std::size_t byte_count);
 
   FileDescriptor file_;
   std::string path_;

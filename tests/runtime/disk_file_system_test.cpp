@@ -45,6 +45,7 @@ TEST_F(DiskFileSystemTest, LogFileHoldsItsContentAndZerosAfterEachSyncAndNoZeros
     ASSERT_TRUE(file->sync().is_ok());
     const std::string content = read_text("log", 0, 1 << 30);
     ASSERT_TRUE(content.starts_with(expected)) << size;
+    ASSERT_EQ(content == expected, size == 48) << "only the first sync adds no padding";
     ASSERT_EQ(content.find_first_not_of('\0', expected.size()), std::string::npos) << size;
   }
   ASSERT_TRUE(file->append(to_byte_span("marker")).is_ok());
