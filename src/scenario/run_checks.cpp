@@ -5,6 +5,8 @@
 #include <array>
 #include <ranges>
 
+#include "tickwire/connection_status.h"
+
 namespace tickwire {
 namespace {
 
@@ -58,17 +60,27 @@ bool has_two_hits(const RunState& state, const ObservedConfiguration& configurat
   return false;
 }
 
-bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
-                  ActionFilter filter) {
+// Calls `predicate(configuration, part)` with the part of `interval` in which each may have
+// applied.
+bool holds_in_any_configuration(const TrackedMatch& match, const TimeInterval& interval,
+                                const auto& predicate) {
   TimePoint end_time = kNever;
   for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
     const TimeInterval validity{configuration.time - kObservationDelay, end_time};
-    if (has_two_hits(state, configuration, validity.intersect(interval), filter)) {
+    if (predicate(configuration, validity.intersect(interval))) {
       return true;
     }
     end_time = configuration.time;
   }
   return false;
+}
+
+bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
+                  ActionFilter filter) {
+  return holds_in_any_configuration(
+      match, interval, [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
+        return has_two_hits(state, configuration, part, filter);
+      });
 }
 
 TimeInterval extend_start(const TimeInterval& interval, Duration duration) {
@@ -98,6 +110,34 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
           (healthy_count < 2 || !state.faults.had_store_majority(extended)));
 }
 
+// Nothing is released from one copy, so a match stalls while its only standby is replaced.
+bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
+                          const TimeInterval& interval) {
+  const auto is_hit = [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
+    return configuration.replicas.size() == 2 &&
+           part.overlaps_any(list_hits(state, configuration.replicas.back(), disables_replicas));
+  };
+  return holds_in_any_configuration(match, interval, is_hit);
+}
+
+// Token expiry compares the wall clocks of two nodes.
+bool was_token_refused_for_clock_jump(const RunState& state, const Incident& incident) {
+  const bool is_about_time =
+      incident.description.ends_with(to_string(DisconnectReason::kTokenExpired)) ||
+      incident.description.ends_with(to_string(DisconnectReason::kTokenIssuedInFuture));
+  const TimeInterval join_interval = extend_start(incident.interval, kSessionTimeout);
+  const auto has_clock_jump = [&](int node_index) {
+    return std::ranges::any_of(state.faults.get_faults(node_index),
+                               [&](const AppliedFault& applied) {
+                                 return applied.fault.action == FaultAction::kClockJump &&
+                                        applied.interval.overlaps(join_interval);
+                               });
+  };
+  return is_about_time &&
+         std::ranges::any_of(std::views::iota(0, state.scenario.cluster.node_count),
+                             has_clock_jump);
+}
+
 bool had_lowest_rate(const RunState& state, const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kRecoveryTime).extend_end(kObservationDelay);
   return state.scenario.match.tick_rate == kMinTickRate ||
@@ -124,6 +164,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
     case Incident::Kind::kOtherRefusal:
     case Incident::Kind::kUnanswered:
       return match.state == TrackedMatch::State::kAborted || match.has_ended_early ||
+             was_token_refused_for_clock_jump(state, incident) ||
              !was_cluster_up(state, interval, replica_count) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
@@ -134,6 +175,8 @@ bool is_excused(const RunState& state, const Incident& incident) {
     case Incident::Kind::kResumeMissed:
       return has_later_primary_fault(match, interval) || was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
+      return was_only_standby_hit(state, match, interval) ||
+             was_match_disabled(state, match, interval);
     case Incident::Kind::kNotDrained:
       return was_match_disabled(state, match, interval);
   }

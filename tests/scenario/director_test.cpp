@@ -92,7 +92,9 @@ class DirectorTest : public testing::Test, public ScenarioHost {
     return {{.match_id = match_id,
              .term = 1,
              .primary = place_replica(0),
-             .standbys = {place_replica(1), place_replica(2)}},
+             .standbys = scenario.cluster.standby_count == 1
+                             ? std::vector{place_replica(1)}
+                             : std::vector{place_replica(1), place_replica(2)}},
             MatchProgress{.start_time = kStartTime}};
   }
 
@@ -317,6 +319,31 @@ TEST_F(DirectorTest, LowSnapshotRateFails) {
   send_notice({.kind = Kind::kRateMissed});
 
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("fewer than 20 snapshots")));
+}
+
+TEST_F(DirectorTest, LostStandbyExcusesALowRateOnlyIfItWasTheOnlyOne) {
+  for (const int standby_count : {1, 2}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary,
+              {"fault.target=standby", fmt::format("cluster.standby_count={}", standby_count)});
+    run_until(2100ms);
+    send_notice({.kind = Kind::kRateMissed});
+
+    EXPECT_EQ(finish_run().failures.size(), standby_count - 1);
+  }
+}
+
+TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {
+  for (const std::string reason : {"token_expired", "invalid_token"}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {"fault.action=clock_jump", "fault.offset_ms=3600000"});
+    run_until(3s);
+    send_notice({.kind = Kind::kRefused, .reason = reason});
+
+    EXPECT_EQ(finish_run().failures.size(), reason == "token_expired" ? 0 : 1);
+  }
 }
 
 TEST_F(DirectorTest, RefusalFailsUnlessTheRateWasLoweredToTwenty) {
