@@ -108,13 +108,13 @@ void LoadController::raise_rate_if_stable(TimePoint now) {
   }
 }
 
-bool LoadController::has_capacity(const Demand& addition, WorkPriority priority) const {
-  return project_load(promised_, 0) + project_load(addition, 0) <=
+bool LoadController::has_capacity(const Demand& addition, WorkPriority priority, const Demand& reserve) const {
+  return project_load(promised_, 0) + project_load(addition, 0) + project_load(reserve, 0) <=
          (priority == WorkPriority::kNewWork ? kNormalLoad : kMaxLoad);
 }
 
-bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePoint now) {
-  if (!has_capacity(addition, priority)) {
+bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePoint now, const Demand& reserve) {
+  if (!has_capacity(addition, priority, reserve)) {
     refuse(now);
     return false;
   }

@@ -71,9 +71,27 @@ double MatchTable::get_placement_load(const ReplicaDescription& replica) const {
   return load_.get_promised_load() + load_.get_full_rate_load(promotions) / kMaxStandbyCount;
 }
 
+// In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
+// all were full of primaries by then, every creation would fail.
+Demand MatchTable::get_standby_reserve(const ReplicaDescription& replica) const {
+  int unplaced_count = std::clamp(replica.spec.standby_count, 0, kMaxStandbyCount);
+  int deficit = unplaced_count;
+  for (const auto& match : matches_) {
+    if (match->is_primary()) {
+      const bool is_creating = match->get_replica().get_role() == ReplicaRole::kCreating;
+      unplaced_count += is_creating ? match->get_spec().standby_count : 0;
+      deficit += match->get_spec().standby_count;
+    } else if (match->is_active()) {
+      --deficit;
+    }
+  }
+  const int count = replica.is_primary ? std::max(std::min(deficit, unplaced_count), 0) : 0;
+  return {.replica_ticks = static_cast<double>(count) * replica.spec.tick_rate};
+}
+
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   return {.is_eligible = is_eligible(replica),
-          .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica)),
+          .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica), get_standby_reserve(replica)),
           .load = get_placement_load(replica)};
 }
 
@@ -139,7 +157,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
 
 Status MatchTable::admit_replica(const ReplicaDescription& replica) {
   const bool is_admitted =
-      load_.admit(get_demand(replica), get_priority(replica), context_.get_now());
+      load_.admit(get_demand(replica), get_priority(replica), context_.get_now(), get_standby_reserve(replica));
   apply_snapshot_rate_limit();
   if (is_admitted) {
     return {};

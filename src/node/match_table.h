@@ -43,6 +43,7 @@ class MatchTable {
 
  private:
   [[nodiscard]] double get_placement_load(const ReplicaDescription& replica) const;
+  [[nodiscard]] Demand get_standby_reserve(const ReplicaDescription& replica) const;
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
   void host_after_calibration(const HostReplicaRequest& request,

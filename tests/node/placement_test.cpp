@@ -82,6 +82,15 @@ TEST_F(PlacementTest, BurstOnAColdClusterDoesNotOvershootWithAHeavyGame) {
   EXPECT_EQ(count_events(NodeEventKind::kScheduleReset), 0);
 }
 
+TEST_F(PlacementTest, BurstOnAWarmClusterLeavesRoomForStandbys) {
+  // Each match takes 3% of each of the three workers, and its players another 0.7%.
+  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 440us});
+  create_match("first");
+  cluster->run_for(2s);
+  create_concurrently(80, 64);
+  EXPECT_THAT(list_matches().size(), testing::AllOf(testing::Ge(17U), testing::Le(22U)));
+}
+
 TEST_F(PlacementTest, CordonedNodeTakesNoNewMatchAndStopsAfterItsLast) {
   start_cluster();
   const MatchSummary first = create_match("first");

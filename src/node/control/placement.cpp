@@ -13,9 +13,9 @@ constexpr Duration kProbeTimeout = 150ms;
 constexpr Duration kProbeGracePeriod = 8ms;
 constexpr Duration kStandbyCallTimeout = 200ms;
 constexpr Duration kCreationTimeout = 3s;
-// Less than the load of a match, so that workers take turns.
+// Less than the load of a match, so that workers take turns. It grows with every attempt, so that
+// a placement ends however many others compete.
 constexpr double kLoadTolerance = 0.002;
-constexpr int kMaxLoadChangeCount = 12;
 
 class Placement : public std::enable_shared_from_this<Placement> {
  public:
@@ -119,9 +119,8 @@ class Placement : public std::enable_shared_from_this<Placement> {
     const Candidate best = candidates_.front();
     candidates_.erase(candidates_.begin());
     HostReplicaRequest request{replica_};
-    if (!candidates_.empty() && candidates_.front().get_class() == best.get_class() &&
-        load_change_count_ < kMaxLoadChangeCount) {
-      request.load_limit = candidates_.front().load + kLoadTolerance;
+    if (!candidates_.empty() && candidates_.front().get_class() == best.get_class()) {
+      request.load_limit = candidates_.front().load + kLoadTolerance * (load_change_count_ + 1);
     }
     context_.rpc.call(
         best.worker, request,
