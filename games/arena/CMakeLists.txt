@@ -4,6 +4,8 @@ add_library(arena_game STATIC
   player_input.cpp projectiles.cpp schema.cpp scoreboard.cpp settings.cpp)
 target_include_directories(arena_game PUBLIC ${PROJECT_SOURCE_DIR}/games)
 target_link_libraries(arena_game PUBLIC tickwire::client)
+# Lets std::sqrt be one instruction, also in vectorized loops. It changes no result.
+target_compile_options(arena_game PRIVATE -fno-math-errno)
 tickwire_set_warnings(arena_game)
 
 add_executable(tickwire main.cpp)

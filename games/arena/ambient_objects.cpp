@@ -4,7 +4,6 @@
 
 #include "arena/physics.h"
 #include "arena/placement.h"
-#include "arena/player_input.h"
 
 namespace arena {
 namespace {
@@ -53,7 +52,16 @@ void steer_drones(const TickState& tick) {
   const BodyColumns drone(tick.world, type);
   const std::span<std::int32_t> goal_x = tick.world.get_column(type.goal.x);
   const std::span<std::int32_t> goal_y = tick.world.get_column(type.goal.y);
-  for (std::size_t slot = 0; slot < tick.settings.drone_count; ++slot) {
+  const std::size_t count = tick.settings.drone_count;
+  for (std::size_t slot = 0; slot < count; ++slot) {
+    const Vector2 desired = scale_to_length(
+        Vector2{goal_x[slot], goal_y[slot]} - drone.get_position(slot), kDroneSpeed);
+    const Vector2 velocity = steer_towards(drone.get_velocity(slot), desired);
+    drone.velocity_x[slot] = velocity.x;
+    drone.velocity_y[slot] = velocity.y;
+  }
+  // The random changes have a loop of their own, so that the compiler can vectorize the first.
+  for (std::size_t slot = 0; slot < count; ++slot) {
     // One draw supplies the four 16-bit random numbers that a drone needs.
     std::uint64_t bits = tick.random.draw_bits();
     const auto draw_below = [&bits](std::uint32_t limit) {
@@ -65,13 +73,11 @@ void steer_drones(const TickState& tick) {
       goal_x[slot] = goal.x;
       goal_y[slot] = goal.y;
     }
-    const Vector2 desired = scale_to_length(
-        Vector2{goal_x[slot], goal_y[slot]} - drone.get_position(slot), kDroneSpeed);
     const Vector2 turbulence{draw_below(3) - 1, draw_below(3) - 1};
     const std::int32_t lift = (drone.z[slot] < kMinDroneHeight ? 1 : 0) -
                               (drone.z[slot] > kMaxDroneHeight ? 1 : 0) + draw_below(3) - 1;
     drone.set_velocity(
-        slot, steer_towards(drone.get_velocity(slot), desired) + turbulence,
+        slot, drone.get_velocity(slot) + turbulence,
         std::clamp(drone.velocity_z[slot] + lift, -kMaxDroneClimbSpeed, kMaxDroneClimbSpeed));
   }
 }

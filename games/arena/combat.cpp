@@ -12,6 +12,8 @@ namespace {
 constexpr double kRespawnDelaySeconds = 1;
 // Also bounds mispredictions: a client can predict neither its death nor its respawn.
 constexpr double kSpawnProtectionSeconds = 3;
+// Twice as far as a player runs in the 300 ms of rewind history. Others need no rewind.
+constexpr std::int32_t kMaxRewindDistance = 6 * kMeter;
 constexpr std::int32_t kPointsPerKill = 10;
 
 std::int32_t get_damage(Weapon weapon) { return weapon == Weapon::kRailgun ? 50 : 35; }
@@ -63,7 +65,9 @@ void fire_railgun(const TickState& tick, const tickwire::InputContext& input) {
   ObjectId victim;
   std::int32_t victim_distance = kRailgunRange + 1;
   tick.world.for_each(player.type, [&](ObjectId target) {
-    if (target == shooter || tick.world.get(target, player.health) == 0) {
+    const Vector2 offset = player.position.get(tick.world, target) - muzzle.position;
+    if (compute_line_distance(ray, kRailgunRange, offset) > kMaxRewindDistance ||
+        target == shooter || tick.world.get(target, player.health) == 0) {
       return;
     }
     const auto x = tick.context.rewind(input.view_time, target, player.position.x);

@@ -2,6 +2,7 @@
 // operations that IEEE 754 rounds exactly (+, -, *, / and square root).
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <cstdint>
 
@@ -52,8 +53,22 @@ inline Vector2 make_polar_vector(std::int32_t angle, double length) {
 
 // Returns a vector in the direction of `offset` that is at most `length` long.
 inline Vector2 scale_to_length(Vector2 offset, std::int32_t length) {
-  const double scale = length / (std::sqrt(static_cast<double>(compute_dot(offset, offset))) + 1);
-  return {static_cast<std::int32_t>(offset.x * scale), static_cast<std::int32_t>(offset.y * scale)};
+  const auto x = static_cast<float>(offset.x);
+  const auto y = static_cast<float>(offset.y);
+  const float scale = static_cast<float>(length) / (std::sqrt(x * x + y * y) + 1);
+  return {static_cast<std::int32_t>(x * scale), static_cast<std::int32_t>(y * scale)};
+}
+
+// Returns `velocity`, changed towards `desired` by no more than the steering limit on each axis.
+inline Vector2 steer_towards(Vector2 velocity, Vector2 desired) {
+  constexpr std::int32_t kMaxSteering = 4;
+  return velocity + Vector2{std::clamp(desired.x - velocity.x, -kMaxSteering, kMaxSteering),
+                            std::clamp(desired.y - velocity.y, -kMaxSteering, kMaxSteering)};
+}
+
+// Returns the distance of `offset` from the line through `ray`, which is `range` long.
+inline std::int64_t compute_line_distance(Vector2 ray, std::int32_t range, Vector2 offset) {
+  return std::abs(compute_dot({-ray.y, ray.x}, offset)) / range;
 }
 
 // Returns the distance along the ray at which it passes within `radius` of a target, or -1 if it
@@ -61,8 +76,8 @@ inline Vector2 scale_to_length(Vector2 offset, std::int32_t length) {
 inline std::int32_t intersect_ray(Vector2 ray, std::int32_t range, Vector2 target_offset,
                                   std::int32_t radius) {
   const std::int64_t along = compute_dot(ray, target_offset) / range;
-  const std::int64_t across = compute_dot({-ray.y, ray.x}, target_offset) / range;
-  const bool is_hit = along >= 0 && along <= range && across >= -radius && across <= radius;
+  const bool is_hit =
+      along >= 0 && along <= range && compute_line_distance(ray, range, target_offset) <= radius;
   return is_hit ? static_cast<std::int32_t>(along) : -1;
 }
 

@@ -11,7 +11,6 @@ using tickwire::InputContext;
 
 constexpr std::int32_t kRunSpeed = 36;
 constexpr std::int32_t kJumpSpeed = 22;
-constexpr std::int32_t kMaxSteering = 4;
 constexpr std::int32_t kMuzzleHeight = 400;
 constexpr std::int32_t kRocketSpeed = 110;
 constexpr std::int32_t kGrenadeSpeed = 70;
@@ -107,11 +106,6 @@ void launch_projectile(World& world, const ProjectileType& type, ObjectId projec
                     make_polar_vector(yaw, is_ballistic ? kGrenadeSpeed : kRocketSpeed));
   world.set(projectile, type.vertical_velocity,
             is_ballistic ? kGrenadeVerticalSpeed : make_polar_vector(pitch, kRocketSpeed).y);
-}
-
-Vector2 steer_towards(Vector2 velocity, Vector2 desired) {
-  return velocity + Vector2{std::clamp(desired.x - velocity.x, -kMaxSteering, kMaxSteering),
-                            std::clamp(desired.y - velocity.y, -kMaxSteering, kMaxSteering)};
 }
 
 }  // namespace arena

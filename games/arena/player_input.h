@@ -28,7 +28,4 @@ struct Muzzle {
 void launch_projectile(World& world, const ProjectileType& type, ObjectId projectile,
                        const Muzzle& muzzle, tickwire::Random& random);
 
-// Returns `velocity`, changed towards `desired` by no more than the steering limit on each axis.
-[[nodiscard]] Vector2 steer_towards(Vector2 velocity, Vector2 desired);
-
 }  // namespace arena

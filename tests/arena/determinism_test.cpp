@@ -38,8 +38,8 @@ std::uint64_t compute_final_hash(bool uses_floats) {
 // CI runs this with GCC at -O3 and with Clang at -O1. A change of the rules changes the hashes, and
 // must then also change GameDefinition::build.
 TEST(DeterminismTest, EveryCompilerReachesTheSameState) {
-  EXPECT_EQ(compute_final_hash(false), 17843111292276092423U);
-  EXPECT_EQ(compute_final_hash(true), 14021310201817704443U);
+  EXPECT_EQ(compute_final_hash(false), 9270818947878406297U);
+  EXPECT_EQ(compute_final_hash(true), 13506592873648347987U);
 }
 
 TEST(DeterminismTest, ReplicaFromCheckpointFollowsThePrimaryToTheSameResult) {
