@@ -1,0 +1,176 @@
+// Whole workers and clients through divergence, late promotions, returning primaries and drains.
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using enum NodeEventKind;
+
+constexpr const char* kMatchId = "match-1";
+
+// The instance that `faulty_instance` names flips one bit of the world in every step.
+class BitFlipGame : public TestGame {
+ public:
+  static inline int instance_count = 0;
+  static inline int faulty_instance = 0;
+
+  using TestGame::TestGame;
+
+  void step(TickContext& context) override {
+    TestGame::step(context);
+    if (instance_ == faulty_instance) {
+      World& world = context.get_world();
+      const IntField field = get_test_schema().total_hit_count;
+      world.for_each(get_test_schema().scoreboard,
+                     [&](ObjectId id) { world.set(id, field, world.get(id, field) ^ 1); });
+    }
+  }
+
+ private:
+  int instance_ = ++instance_count;
+};
+
+class FailoverTest : public ClusterTest {
+ protected:
+  SimulatedClient& start_playing() {
+    start_cluster({.cluster = {.node_count = 5}});
+    match = create_match(kMatchId);
+    SimulatedClient& player = join_match({kMatchId, "player"});
+    player.set_input_source([] { return Input{}; });
+    cluster->run_for(1s);
+    return player;
+  }
+
+  SimulatedNode& get_node(const ReplicaEndpoint& replica) {
+    return cluster->find_node(replica.worker.node);
+  }
+
+  MatchSummary get_summary() {
+    return call<MatchStatus>(GetMatchRequest{kMatchId}, find_uninvolved_node(match)).summary;
+  }
+
+  // The first player is in the audience of every periodic event, one of which is emitted per five
+  // ticks.
+  void expect_uninterrupted_play(SimulatedClient& player) {
+    const InputSequence acknowledged = player.get_client().get_acknowledged_sequence();
+    const std::size_t event_count = player.get_events().size();
+    cluster->run_for(1s);
+    EXPECT_GE(player.get_client().get_acknowledged_sequence(), acknowledged + 55);
+    ASSERT_GE(player.get_events().size(), event_count + 11);
+    const Event& first = player.get_events().front();
+    for (std::size_t index = 0; index < player.get_events().size(); ++index) {
+      ASSERT_EQ(player.get_events()[index].sequence, first.sequence + index);
+      ASSERT_EQ(player.get_events()[index].read_payload<Tick>(), first.tick + 5 * index);
+    }
+  }
+
+  MatchSummary match;
+};
+
+TEST_F(FailoverTest, StandbyWithOneFlippedBitIsReplacedAndNeverPromoted) {
+  game = make_test_game<BitFlipGame>();
+  BitFlipGame::faulty_instance = 0;
+  SimulatedClient& player = start_playing();
+  // The standby that was seeded last is the newest instance.
+  BitFlipGame::faulty_instance = BitFlipGame::instance_count;
+  ASSERT_TRUE(cluster->run_until([&] { return count_events(kStandbyDiverged) == 1; }, 50ms));
+  get_node(match.primary).kill();
+  cluster->run_for(1s);
+
+  const MatchSummary summary = get_summary();
+  EXPECT_EQ(summary.primary, match.standbys.at(0));
+  EXPECT_THAT(summary.standbys, testing::SizeIs(2));
+  EXPECT_THAT(summary.standbys, testing::Not(testing::Contains(match.standbys.at(1))));
+  expect_uninterrupted_play(player);
+  EXPECT_EQ(count_events(kStandbyDiverged), 1);
+}
+
+TEST_F(FailoverTest, PromotionThatIsEightSecondsLateLosesNoEventAndNoSession) {
+  SimulatedClient& player = start_playing();
+  // The second standby lacks the last frames, whose events the player already has.
+  get_node(match.standbys.at(1)).set_conditions({.blocks_cluster_input = true});
+  cluster->run_for(90ms);
+  get_node(match.primary).kill();
+  get_node(match.standbys.at(1)).set_conditions({});
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  cluster->run_for(8s);
+  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  cluster->run_for(4s);
+
+  EXPECT_EQ(get_summary().primary, match.standbys.at(1));
+  EXPECT_EQ(count_events(kScheduleReset), 1);
+  expect_uninterrupted_play(player);
+}
+
+TEST_F(FailoverTest, PausedPrimaryThatResumesStepsDownAndDisturbsNoClient) {
+  SimulatedClient& player = start_playing();
+  SimulatedNode& old_primary = get_node(match.primary);
+  old_primary.set_conditions({.is_paused = true});
+  cluster->run_for(1s);
+  old_primary.set_conditions({});
+  expect_uninterrupted_play(player);
+  EXPECT_EQ(old_primary.get_worker_stats().primary_count, 0);
+  EXPECT_EQ(player.get_client().get_stats(cluster->get_time()).primary_change_count, 1);
+}
+
+TEST_F(FailoverTest, StandbyThatIsStoppedForThirtySecondsCostsThePlayerNothing) {
+  SimulatedClient& player = start_playing();
+  SimulatedNode& standby = get_node(match.standbys.at(0));
+  standby.set_conditions({.is_paused = true});
+  for (int second = 0; second < 30; ++second) {
+    expect_uninterrupted_play(player);
+  }
+  standby.set_conditions({});
+  expect_uninterrupted_play(player);
+  EXPECT_EQ(standby.get_worker_stats().standby_count, 0);
+  EXPECT_EQ(count_events(kPrimaryChanged), 0);
+  EXPECT_EQ(count_events(kStandbySetComplete), 1);
+}
+
+TEST_F(FailoverTest, TenJoinsThatRaceForTheLastSeatAdmitOnePlayer) {
+  start_cluster();
+  MatchSpec spec = make_test_spec(kMatchId);
+  spec.player_capacity = 1;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  std::vector<std::string> tokens(10);
+  for (std::size_t index = 0; index < tokens.size(); ++index) {
+    tokens[index] = call<IssuedToken>(IssueTokenRequest{kMatchId, std::to_string(index)}).token;
+  }
+  for (const std::string& token : tokens) {
+    players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token);
+  }
+  cluster->run_for(1s);
+  const auto count_players = [&](DisconnectReason reason) {
+    return std::ranges::count(players, reason, [](SimulatedClient& player) {
+      return player.get_client().get_disconnect_reason();
+    });
+  };
+  EXPECT_EQ(count_players(DisconnectReason::kNone), 1);
+  EXPECT_EQ(count_players(DisconnectReason::kMatchFull), 9);
+}
+
+TEST_F(FailoverTest, DrainThatRacesWithCreatesMovesEveryMatchAndExits) {
+  SimulatedClient& player = start_playing();
+  SimulatedNode& node = get_node(match.primary);
+  std::vector<ControlRequest> requests;
+  for (int index = 0; index < 10; ++index) {
+    requests.emplace_back(CreateMatchRequest{make_test_spec("racing-" + std::to_string(index))});
+  }
+  cluster->get_queue().post(cluster->get_time() + 2ms, [&] { node.start_drain(); });
+  for (const ControlResponse& response : call_concurrently(requests)) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+  EXPECT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 3s));
+  expect_uninterrupted_play(player);
+  EXPECT_EQ(count_events(kTakeoverStarted), 0);
+  const auto page = call<MatchPage>(ListMatchesRequest{}, find_uninvolved_node(match));
+  EXPECT_THAT(page.matches, testing::SizeIs(11));
+  for (const MatchSummary& summary : page.matches) {
+    EXPECT_EQ(summary.phase, MatchPhase::kRunning);
+    EXPECT_NE(summary.primary.worker.node, match.primary.worker.node);
+    EXPECT_THAT(summary.standbys, testing::SizeIs(2));
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test

@@ -1,0 +1,62 @@
+// The fault scenarios of scenarios/ with their bounds, and a fixed range of the sweep.
+#include <gmock/gmock.h>
+
+#include "arena/bot.h"
+#include "arena/game.h"
+#include "scenario/report.h"
+#include "scenario/simulation/simulation.h"
+#include "scenario/simulation/sweep.h"
+
+namespace tickwire {
+namespace {
+
+#ifdef NDEBUG
+constexpr bool kIsOptimized = true;
+#else
+constexpr bool kIsOptimized = false;  // The sanitizer presets.
+#endif
+
+const Application& get_arena() {
+  static const Application application{arena::make_game_definition(), arena::create_bot};
+  return application;
+}
+
+class FaultScenarioTest : public testing::TestWithParam<const char*> {};
+
+// Under a sanitizer the cluster and the faults stay the same, with fewer players and objects.
+TEST_P(FaultScenarioTest, PassesWithItsBounds) {
+  std::vector<std::string> overrides;
+  if (!kIsOptimized) {
+    overrides = {"match.player_count=2", "world.projectile_count=12", "world.bouncing_count=4",
+                 "world.steered_count=2"};
+  }
+  const Result<Scenario> scenario = read_scenario_file(
+      std::string(TICKWIRE_SOURCE_DIRECTORY "/scenarios/") + GetParam() + ".toml",
+      get_arena().game.parameters, overrides);
+  ASSERT_TRUE(scenario.is_ok()) << scenario.get_status().get_message();
+  const SimulationResult result = simulate_scenario(*scenario, get_arena());
+  const Report report =
+      build_report(*scenario, RunMode::kSimulated, result.record, result.check_result);
+  EXPECT_THAT(report.at("failures").get<std::vector<std::string>>(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
+                         testing::Values("failover", "standby_faults", "primary_and_etcd_leader",
+                                         "gray_failures", "rolling_drain", "power_loss"),
+                         [](const auto& test) { return std::string(test.param); });
+
+TEST(QuickSweepTest, EverySeedKeepsThePromises) {
+  const std::uint64_t seed_count = kIsOptimized ? 2000 : 50;
+  const SweepSummary summary =
+      run_sweep(get_arena(),
+                {.seed_count = seed_count, .handle_failure = [](const SweepFailure& failure) {
+                   ADD_FAILURE() << testing::PrintToString(failure.messages) << '\n'
+                                 << format_scenario(failure.scenario);
+                 }});
+  EXPECT_EQ(summary.seed_count, seed_count);
+  EXPECT_GT(summary.primary_change_count, seed_count / 2);
+  EXPECT_GT(summary.checked.events, seed_count);
+}
+
+}  // namespace
+}  // namespace tickwire
