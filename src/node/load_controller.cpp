@@ -108,12 +108,14 @@ void LoadController::raise_rate_if_stable(TimePoint now) {
   }
 }
 
-bool LoadController::has_capacity(const Demand& addition, WorkPriority priority, const Demand& reserve) const {
+bool LoadController::has_capacity(const Demand& addition, WorkPriority priority,
+                                  const Demand& reserve) const {
   return project_load(promised_, 0) + project_load(addition, 0) + project_load(reserve, 0) <=
          (priority == WorkPriority::kNewWork ? kNormalLoad : kMaxLoad);
 }
 
-bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePoint now, const Demand& reserve) {
+bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePoint now,
+                           const Demand& reserve) {
   if (!has_capacity(addition, priority, reserve)) {
     refuse(now);
     return false;

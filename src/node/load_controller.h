@@ -44,7 +44,8 @@ class LoadController {
   // `promised` adds the seats of new matches whose players have not joined yet.
   void update(const Demand& current, const Demand& promised, TimePoint now);
 
-  [[nodiscard]] bool has_capacity(const Demand& addition, WorkPriority priority, const Demand& reserve = {}) const;
+  [[nodiscard]] bool has_capacity(const Demand& addition, WorkPriority priority,
+                                  const Demand& reserve = {}) const;
   // Counts `addition` until the next update and returns true, or lowers the rate limit to its
   // minimum and returns false. `reserve` must fit too, but is not counted.
   bool admit(const Demand& addition, WorkPriority priority, TimePoint now,

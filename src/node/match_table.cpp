@@ -91,7 +91,8 @@ Demand MatchTable::get_standby_reserve(const ReplicaDescription& replica) const 
 
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   return {.is_eligible = is_eligible(replica),
-          .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica), get_standby_reserve(replica)),
+          .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica),
+                                             get_standby_reserve(replica)),
           .load = get_placement_load(replica)};
 }
 
@@ -156,8 +157,8 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
 }
 
 Status MatchTable::admit_replica(const ReplicaDescription& replica) {
-  const bool is_admitted =
-      load_.admit(get_demand(replica), get_priority(replica), context_.get_now(), get_standby_reserve(replica));
+  const bool is_admitted = load_.admit(get_demand(replica), get_priority(replica),
+                                       context_.get_now(), get_standby_reserve(replica));
   apply_snapshot_rate_limit();
   if (is_admitted) {
     return {};
