@@ -34,8 +34,8 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
 
 SimulatedWorker::~SimulatedWorker() {
   worker_.reset();
-  for (auto& [request_id, callback] : control_callbacks_) {
-    environment_.queue.post(environment_.queue.get_time(), [callback = std::move(callback)] {
+  for (auto& entry : control_callbacks_) {
+    environment_.queue.post(environment_.queue.get_time(), [callback = std::move(entry.second)] {
       callback({.status = {StatusCode::kUnavailable, "the node has closed the connection"}});
     });
   }
