@@ -66,7 +66,7 @@ class ScenarioGenerator {
     ClusterSection& cluster = scenario_.cluster;
     cluster.standby_count = choose<int>({{2, 7}, {1, 3}});
     cluster.nodes_per_machine = choose<int>({{1, 9}, {2, 1}});
-    const int machine_count = cluster.standby_count + choose<int>({{1, 1}, {2, 4}, {3, 4}, {4, 1}});
+    const int machine_count = cluster.standby_count + choose<int>({{1, 3}, {2, 4}, {3, 3}, {4, 1}});
     cluster.node_count = machine_count * cluster.nodes_per_machine;
     cluster.threads_per_node = choose<int>({{1, 9}, {2, 1}});
     cluster.zone_count = choose<int>({{1, 1}, {3, 1}});
@@ -113,23 +113,27 @@ class ScenarioGenerator {
   // Loses the primary while its standbys hold logs of different lengths and the set of standbys is
   // changing. Independent faults rarely coincide like this.
   void add_uneven_takeover(double time_s) {
-    const auto add_fault = [&](FaultAction action, FaultTarget target, double delay_s,
+    const auto add_fault = [&](FaultAction action, FaultTarget target, double at_s,
                                double duration_s) {
-      time_s = round_number(time_s + delay_s);
-      scenario_.faults.push_back(
-          {.at_s = time_s, .action = action, .targets = {target}, .duration_s = duration_s});
+      scenario_.faults.push_back({.at_s = round_number(at_s),
+                                  .action = action,
+                                  .targets = {target},
+                                  .duration_s = duration_s});
     };
+    // A standby that is silent is removed after the failure timeout, and one that is leaving as
+    // soon as possible. Another one starts to miss frames just before or after that.
     const auto cause =
-        choose<FaultAction>({{kPause, 2}, {kIsolateOutbound, 3}, {kDrain, 2}, {kDiskFull, 1}});
-    const double cause_duration_s = draw_number(0.11, 0.2);
-    add_fault(cause, kStandby, 0, cause_duration_s);
-    const double lag_delay_s = draw_number(cause == kDrain ? 0 : 0.03, 0.18);
-    const double lag_duration_s = draw_number(0.06, 0.2);
-    add_fault(kIsolateInbound, choose<FaultTarget>({{kStandby, 4}, {kRandomNode, 1}}), lag_delay_s,
+        choose<FaultAction>({{kPause, 2}, {kIsolateOutbound, 3}, {kDrain, 4}, {kDiskFull, 1}});
+    const double cause_time_s = time_s + 0.06;
+    add_fault(cause, kStandby, cause_time_s, draw_number(0.11, 0.2));
+    const double lag_time_s =
+        cause_time_s + (cause == kDrain ? draw_number(-0.06, 0.05) : draw_number(0.03, 0.18));
+    const double lag_duration_s = draw_number(0.08, 0.2);
+    add_fault(kIsolateInbound, choose<FaultTarget>({{kStandby, 4}, {kRandomNode, 1}}), lag_time_s,
               lag_duration_s);
     const auto loss = choose<FaultAction>({{kKill, 2}, {kPause, 1}, {kIsolateFromCluster, 1}});
-    const double loss_delay_s = draw_number(0.02, lag_duration_s);
-    add_fault(loss, kPrimary, loss_delay_s, draw_number(0.3, 0.8));
+    const double loss_time_s = lag_time_s + draw_number(0.02, lag_duration_s);
+    add_fault(loss, kPrimary, loss_time_s, draw_number(0.3, 0.8));
   }
 
   FaultTrigger choose_trigger(const Fault& cause) {
