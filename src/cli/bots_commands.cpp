@@ -115,6 +115,7 @@ Result<int> run_check(const CheckArguments& arguments, const Application& applic
   Result<Scenario> scenario =
       parse_scenario(file->scenario_text, options.inputs.front(), application.game.parameters);
   TICKWIRE_RETURN_IF_ERROR(scenario);
+  std::ranges::stable_sort(file->record.director.faults, {}, &FaultMark::time);
   if (arguments.partial_result_file.empty()) {
     check_coverage(*scenario, *file);
   } else {

@@ -272,7 +272,8 @@ void BotPlayer::check_snapshot_rate() {
                                       previous_second_->interval.end == second->interval.start &&
                                       previous_second_->snapshot_count < kMinSnapshotRate;
     if (second->snapshot_count < kMinSnapshotRate - (follows_short_second ? 0 : 1)) {
-      send_notice(PlayerNotice::Kind::kRateMissed, second->interval);
+      send_notice(PlayerNotice::Kind::kRateMissed, second->interval,
+                  fmt::format("was sent {} snapshots", second->snapshot_count));
     }
     previous_second_ = second;
   }
@@ -315,8 +316,10 @@ void BotPlayer::stop_with_notice(PlayerNotice::Kind kind, std::string reason) {
        .was_link_down = monitor_.get_longest_outage() >= kMinDisconnectingOutage});
 }
 
-void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interval) {
-  context_.host.send_notice({.client = index_, .kind = kind, .interval = interval});
+void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interval,
+                            std::string reason) {
+  context_.host.send_notice(
+      {.client = index_, .kind = kind, .interval = interval, .reason = std::move(reason)});
 }
 
 TimePoint BotPlayer::get_client_time() const {

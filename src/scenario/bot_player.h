@@ -54,7 +54,7 @@ class BotPlayer final : private ClientListener {
   void advance_drain();
   void handle_disconnect();
   void stop_with_notice(PlayerNotice::Kind kind, std::string reason = {});
-  void send_notice(PlayerNotice::Kind kind, const TimeInterval& interval);
+  void send_notice(PlayerNotice::Kind kind, const TimeInterval& interval, std::string reason = {});
   [[nodiscard]] TimePoint get_client_time() const;
 
   PlayerContext& context_;

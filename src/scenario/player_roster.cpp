@@ -90,7 +90,8 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
     }
     state_.incidents.push_back(
         {notice.kind == kRateMissed ? Incident::Kind::kRateMissed : Incident::Kind::kResumeMissed,
-         client.match, notice.interval, player_id});
+         client.match, notice.interval,
+         notice.reason.empty() ? player_id : player_id + " " + notice.reason});
     return;
   }
   if (client.state == ClientState::kGone) {

@@ -30,7 +30,7 @@ constexpr double kLeft = 56;
 constexpr double kRight = 944;
 constexpr double kTop = 20;
 constexpr double kBottom = 220;
-constexpr std::size_t kMaxLabelledFaultCount = 30;
+constexpr double kMaxPlottedValue = 1e12;
 
 struct Series {
   std::string_view name;
@@ -67,7 +67,7 @@ class Plot {
       : scenario_(scenario), record_(record), series_(std::move(series)) {
     for (const Series& one : series_) {
       for (const TimelineBin& bin : record.players.timeline) {
-        max_value_ = std::fmax(max_value_, one.get_value(bin));
+        max_value_ = std::min(std::fmax(max_value_, one.get_value(bin)), kMaxPlottedValue);
       }
     }
     value_step_ = choose_axis_step(max_value_, 5);
@@ -115,21 +115,20 @@ class Plot {
     return svg + "\n";
   }
 
-  // Faults that would overlap share the first one's number.
+  // Faults that are too close for a label each share one, such as "3-5".
   [[nodiscard]] std::string format_faults() const {
-    constexpr double kMinLabelDistance = 16;
+    constexpr double kMinLabelDistance = 36;
     const std::vector<FaultMark>& faults = record_.director.faults;
+    const auto get_x = [&](std::size_t index) { return to_x(to_seconds(faults[index].time)); };
     std::string svg;
-    double last_label_x = 0;
-    for (std::size_t index = 0; index < faults.size(); ++index) {
-      const double x = to_x(to_seconds(faults[index].time));
-      svg += fmt::format(R"(<path class="fault" d="M{:.1f} {}V{}"><title>{}</title></path>)", x,
-                         kTop, kBottom, escape_html(faults[index].description));
-      if (index < kMaxLabelledFaultCount && std::abs(x - last_label_x) >= kMinLabelDistance) {
+    for (std::size_t first = 0, index = 0; index < faults.size(); ++index) {
+      svg += fmt::format(R"(<path class="fault" d="M{:.1f} {}V{}"><title>{}</title></path>)",
+                         get_x(index), kTop, kBottom, escape_html(faults[index].description));
+      if (index + 1 == faults.size() || get_x(index + 1) - get_x(first) >= kMinLabelDistance) {
         svg += fmt::format(
-            R"(<text class="fault-label" x="{:.1f}" y="{}" dy="-6" text-anchor="middle">{}</text>)",
-            x, kTop, index + 1);
-        last_label_x = x;
+            R"(<text class="fault-label" x="{:.1f}" y="{}" dy="-6" text-anchor="middle">{}{}</text>)",
+            get_x(first), kTop, first + 1, first == index ? "" : fmt::format("-{}", index + 1));
+        first = index + 1;
       }
     }
     return svg + "\n";

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/temporary_directory.h"
+#include "scenario/report_page.h"
 #include "scenario/run_directory.h"
 
 namespace tickwire {
@@ -77,6 +78,20 @@ TEST(ReportTest, ViolationsAndFailedChecksFailTheRunAndAppearInTheSummary) {
   EXPECT_EQ(report["violations"]["event_lost"], 1);
   EXPECT_THAT(format_summary(report),
               AllOf(HasSubstr("FAILED"), HasSubstr("event 7"), HasSubstr("a node exited?[2J")));
+}
+
+TEST(ReportPageTest, PlotsTheTimelineAndKeepsNamesAsText) {
+  const Scenario scenario{.name = "<script>"};
+  RunRecord record = make_record();
+  record.director.faults = {{5s, "kill: <b>"}, {5s, "pause"}};
+  record.players.timeline.resize(3);
+  record.players.timeline[2].view_lag_ms.record(42);
+  const std::string page =
+      format_report_page(scenario, record, build_report(scenario, RunMode::kReal, record, {}));
+
+  EXPECT_THAT(page, AllOf(HasSubstr("p99 from 2 s: 42.0"), HasSubstr(">1-2<"),
+                          HasSubstr("kill: &#60;b&#62;")));
+  EXPECT_THAT(page, Not(AnyOf(HasSubstr("<script"), HasSubstr("nan"), HasSubstr("http"))));
 }
 
 TEST(RunRecordTest, MergeAddsFiguresAndJoinsTheClientsOfAMatch) {
