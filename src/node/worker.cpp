@@ -67,6 +67,8 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   void stop_when_vacated() {
+    // A steady flow of requests would otherwise keep the router busy forever.
+    is_refusing_requests |= matches.is_vacated();
     if (matches.is_vacated() && router.is_idle()) {
       start_stopping(is_draining);  // No further replica may arrive.
       directory.deregister([this] { is_stopped = true; });
@@ -82,6 +84,7 @@ class Worker::Implementation final : private PeerReceiver {
   RequestRouter router;
   bool is_cordoned = false;
   bool is_draining = false;
+  bool is_refusing_requests = false;
   bool is_stopped = false;
   bool is_disk_healthy = true;
   std::uint64_t malformed_message_count = 0;
@@ -173,6 +176,11 @@ void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint 
 
 void Worker::handle_control_request(std::uint64_t request_id, ControlRequest request,
                                     TimePoint now) {
+  if (implementation_->is_refusing_requests) {
+    implementation_->context.io.complete_control_request(
+        request_id, {.status = {StatusCode::kUnavailable, "the node is stopping; use another"}});
+    return;
+  }
   implementation_->run_call(
       now, [&] { implementation_->router.handle_request(request_id, std::move(request)); });
 }

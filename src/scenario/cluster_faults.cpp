@@ -94,6 +94,12 @@ bool ClusterFaults::had_store_majority(const TimeInterval& interval) const {
   return true;
 }
 
+bool ClusterFaults::had_store_fault(const TimeInterval& interval) const {
+  return std::ranges::any_of(store_members_, [&](const StoreMember& member) {
+    return has_fault_during(member.faults, interval);
+  });
+}
+
 int ClusterFaults::count_healthy_machines(const TimeInterval& interval) const {
   std::set<int> faulty_machines;
   for (int node_index = 0; node_index < cluster_.node_count; ++node_index) {

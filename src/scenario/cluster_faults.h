@@ -40,6 +40,7 @@ class ClusterFaults {
   // True unless the node is draining or a fault takes its replicas.
   [[nodiscard]] bool is_serving(int node_index) const;
   [[nodiscard]] bool had_store_majority(const TimeInterval& interval) const;
+  [[nodiscard]] bool had_store_fault(const TimeInterval& interval) const;
   // Returns the number of machines without any fault during `interval`.
   [[nodiscard]] int count_healthy_machines(const TimeInterval& interval) const;
 

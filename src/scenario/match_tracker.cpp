@@ -35,6 +35,9 @@ void MatchTracker::create_match(std::size_t number, int generation) {
                    .number = number,
                    .generation = generation});
   matches_by_id_[match.id] = &match;
+  if (!state_.options.is_cluster_external) {
+    match.last_proposal_time = state_.get_now();
+  }
   const Scenario& scenario = state_.scenario;
   if (generation == 0 && number < static_cast<std::size_t>(scenario.match.count)) {
     ++state_.record.requested_match_count;

@@ -120,6 +120,35 @@ bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
   return holds_in_any_configuration(match, interval, is_hit);
 }
 
+// A primary does not tick while its handover is undecided, which lasts through an election.
+bool was_handover_hit_by_election(const RunState& state, const TrackedMatch& match,
+                                  const TimeInterval& interval) {
+  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
+  return state.faults.had_store_fault(extended) &&
+         std::ranges::any_of(match.primary_fault_times,
+                             [&](TimePoint time) { return extended.contains(time); });
+}
+
+// A client knows only the members that it last heard of. If all their machines stay down, it needs
+// a new token, even if the match has survived on members that were added in between.
+bool were_known_members_down(const RunState& state, const TrackedMatch& match,
+                             TimePoint disconnect_time) {
+  const TimePoint silence_start = disconnect_time - kSessionTimeout;
+  const auto is_down = [&](const PlacedReplica& replica) {
+    return std::ranges::any_of(
+        state.faults.get_faults(replica.node_index), [&](const AppliedFault& applied) {
+          return takes_replicas(applied.fault.action) &&
+                 applied.interval.contains(silence_start + kObservationDelay) &&
+                 applied.interval.contains(disconnect_time);
+        });
+  };
+  return holds_in_any_configuration(
+      match, {silence_start - kObservationDelay, silence_start},
+      [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
+        return !part.is_empty() && std::ranges::all_of(configuration.replicas, is_down);
+      });
+}
+
 // Token expiry compares the wall clocks of two nodes.
 bool was_token_refused_for_clock_jump(const RunState& state, const Incident& incident) {
   const bool is_about_time =
@@ -169,6 +198,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
       return match.state == TrackedMatch::State::kAborted ||
+             were_known_members_down(state, match, interval.start) ||
              (was_match_disabled(state, match, TimeInterval::of_instant(interval.start)) &&
               was_match_disabled(state, match,
                                  TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
@@ -176,6 +206,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
       return has_later_primary_fault(match, interval) || was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
       return was_only_standby_hit(state, match, interval) ||
+             was_handover_hit_by_election(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kNotDrained:
       return was_match_disabled(state, match, interval);

@@ -172,5 +172,17 @@ TEST_F(FailoverTest, DrainThatRacesWithCreatesMovesEveryMatchAndExits) {
   }
 }
 
+TEST_F(FailoverTest, DrainedNodeExitsWhileRequestsKeepArriving) {
+  start_cluster();
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  cluster->submit_request(0, GetMatchRequest{kMatchId}, [](const ControlResponse&) {});
+  cluster->run_for(10ms);
+  cluster->get_node(0).start_drain();
+  cluster->run_for(10ms);
+  EXPECT_THAT(get_error(GetMatchRequest{kMatchId}), is_error(StatusCode::kUnavailable, "stopping"));
+  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  EXPECT_TRUE(cluster->run_until([&] { return !cluster->get_node(0).is_running(); }, 2s));
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -47,12 +47,11 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
 
 TEST(QuickSweepTest, EverySeedKeepsThePromises) {
   const std::uint64_t seed_count = kIsOptimized ? 2000 : 50;
-  const SweepSummary summary =
-      run_sweep(get_arena(),
-                {.seed_count = seed_count, .handle_failure = [](const SweepFailure& failure) {
-                   ADD_FAILURE() << testing::PrintToString(failure.messages) << '\n'
-                                 << format_scenario(failure.scenario);
-                 }});
+  const SweepSummary summary = run_sweep(
+      get_arena(), {.seed_count = seed_count, .handle_failure = [](const SweepFailure& failure) {
+                      ADD_FAILURE() << testing::PrintToString(failure.messages) << '\n'
+                                    << format_scenario(failure.scenario);
+                    }});
   EXPECT_EQ(summary.seed_count, seed_count);
   EXPECT_GT(summary.primary_change_count, seed_count / 2);
   EXPECT_GT(summary.checked.events, seed_count);
