@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -15,6 +16,8 @@
 
 namespace tickwire {
 namespace {
+
+constexpr unsigned kShutdownTimeoutSeconds = 10;
 
 class StandaloneStore final : public StoreService {
  public:
@@ -327,8 +330,7 @@ Status NodeProcess::supervise() {
         signals_.wait_for_signal(kWorkerReportInterval, &wakeup_);
     collect_output();
     // A standalone node has no other node to drain to.
-    if (signal_number == SIGINT ||
-        (signal_number == SIGTERM && (mode_ == NodeMode::kDraining || config_.is_standalone))) {
+    if (signal_number == SIGINT || (signal_number == SIGTERM && config_.is_standalone)) {
       break;
     }
     if (signal_number == SIGTERM) {
@@ -397,9 +399,14 @@ Json NodeProcess::describe_node() const {
 }  // namespace
 
 Status run_node(NodeConfig config, const GameDefinition& game) {
-  NodeProcess node(std::move(config), game);
-  TICKWIRE_RETURN_IF_ERROR(node.start());
-  return node.supervise();
+  std::optional<NodeProcess> node(std::in_place, std::move(config), game);
+  TICKWIRE_RETURN_IF_ERROR(node->start());
+  Status status = node->supervise();
+  // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
+  alarm(kShutdownTimeoutSeconds);
+  node.reset();
+  alarm(0);
+  return status;
 }
 
 }  // namespace tickwire
