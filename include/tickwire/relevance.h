@@ -24,7 +24,7 @@ class RelevanceRule {
 
 // Selects the objects within `radius` of the viewer's avatar on the first two position axes, and
 // the objects of types without a position. `radius` is in the units of those fields. A viewer
-// without an avatar receives no object that has a position.
+// without an avatar receives no object that has a position. Distances have single precision.
 [[nodiscard]] std::shared_ptr<const RelevanceRule> make_radius_rule(double radius);
 
 }  // namespace tickwire

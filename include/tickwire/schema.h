@@ -78,6 +78,8 @@ struct FieldOptions {
 
 // Each tick: velocity += acceleration, then position += velocity * numerator / denominator, in
 // stored units. The model only predicts: an object that moves otherwise costs bytes, not accuracy.
+// Drag needs no declaration, because the encoder learns it. Both fields must be Visibility::kAll
+// for the model to apply.
 struct MotionOptions {
   std::int32_t numerator = 1;
   std::int32_t denominator = 1;
@@ -105,7 +107,8 @@ struct TypeInfo {
   TypeOptions options;
   std::vector<FieldInfo> fields;  // Includes the built-in fields below; their names start with "$".
   std::vector<MotionInfo> motions;
-  std::vector<Column> position;  // The axes given to set_position.
+  std::vector<Column> position;            // The axes given to set_position.
+  std::vector<float> position_precisions;  // By axis, as in FloatField; 1 for an integer.
   std::size_t column_count = 0;
   std::optional<IntField> owner_field;      // PlayerIndex + 1, or 0.
   std::optional<IntField> group_field;      // GroupId.

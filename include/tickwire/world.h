@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "tickwire/aligned_vector.h"
 #include "tickwire/schema.h"
 #include "tickwire/types.h"
 
@@ -174,7 +175,7 @@ class World {
   Tick tick_ = 0;
   ObjectMask alive_;
   std::vector<std::uint16_t> generations_;
-  std::vector<std::int32_t> words_;
+  AlignedVector<std::int32_t> words_;
   std::vector<Viewer> viewers_;
 };
 

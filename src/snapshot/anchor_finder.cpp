@@ -18,7 +18,7 @@ void AnchorFinder::find_anchors(const ChangeWindow& window, std::size_t age) {
   const ConstMaskSpan replaced = window.get_replaced(age);
   std::ranges::fill(anchored_, 0);
   for (std::size_t block = 0; block < plan_.block_count; ++block) {
-    if (plan_.get_type_at(block * 64).axes.empty()) {
+    if (!plan_.get_type_at(block * 64).has_axes) {
       continue;
     }
     const std::uint64_t spawned = replaced[block] & world_.get_alive_mask().get_words()[block];
@@ -53,8 +53,9 @@ ObjectId AnchorFinder::select_avatar(std::size_t index, Word spawn_age) const {
     const TypePlan& type = plan_.get_type_at(viewer.avatar.index);
     std::int64_t distance = 0;
     for (std::size_t axis = 0; axis < 2; ++axis) {
-      const Word position =
-          type.get_word(world_, type.axes[axis], viewer.avatar.index - type.range.first_index);
+      const std::size_t slot = viewer.avatar.index - type.range.first_index;
+      const auto position =
+          static_cast<Word>(world_.get_words()[type.axes[axis].first_value_word + slot]);
       distance +=
           std::abs(std::int64_t{static_cast<std::int32_t>(position - origin.position[axis])});
     }
@@ -67,7 +68,7 @@ ObjectId AnchorFinder::select_avatar(std::size_t index, Word spawn_age) const {
 }
 
 bool AnchorFinder::has_position(ObjectId id) const {
-  return world_.contains(id) && !plan_.get_type_at(id.index).axes.empty();
+  return world_.contains(id) && plan_.get_type_at(id.index).has_axes;
 }
 
 }  // namespace tickwire

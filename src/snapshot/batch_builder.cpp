@@ -116,6 +116,7 @@ BatchBuilder::BatchBuilder(const TickHistory& history, const ChangeWindow& windo
     size = std::max(size, (column_count + 2) * type.range.stride);
   }
   scratch_.resize(size);
+  spawns_.reserve(plan_.layout->index_count);
 }
 
 const RecordBatch& BatchBuilder::build_absolutes(const TypePlan& type) {
@@ -161,38 +162,47 @@ const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpa
   add_generations(type);
   add_columns(type, world_.get_words(), batch_);
   batch_.sources[kContextValue].values = anchor_indices.data() + type.range.first_index;
+  spawns_.clear();
   std::int32_t* keys = allocate_column(type);
-  std::array<std::int32_t*, kMaxColumnsPerType> spawn_values{};
-  for (const std::uint8_t index : type.public_columns) {
-    const ColumnPlan& column = type.columns[index];
-    ValueSource& source = get_source(batch_, type, index);
-    if (column.role == ColumnRole::kPlain && !column.axis) {
-      source.regressors = keys;
-      source.expected_slope = 1;
-    } else {
-      source.values = spawn_values[index] = allocate_column(type);
-    }
-    if (column.role == ColumnRole::kPosition) {
-      source.regressors = spawn_values[column.motion.velocity_column];
-      source.expected_slope = column.motion.get_scale();
-    }
-  }
   for_each_bit(batch_.slots, [&](std::size_t slot) {
     const std::size_t index = type.range.first_index + slot;
     const Word age = window_.get_spawn_ages()[index];
     const Anchor anchor =
         read_anchor(plan_, world_, static_cast<std::size_t>(anchor_indices[index]), age);
     keys[slot] = static_cast<std::int32_t>(anchor.key);
-    for (const std::uint8_t column : type.public_columns) {
-      if (spawn_values[column] != nullptr) {
-        const std::optional axis = type.columns[column].axis;
-        spawn_values[column][slot] =
-            static_cast<std::int32_t>(extrapolate_back(world_, type, column, slot, age) -
-                                      (axis ? anchor.position[*axis] : 0));
-      }
-    }
+    spawns_.push_back({static_cast<std::uint32_t>(slot), age, anchor.position});
   });
+  for (const std::uint8_t column : type.public_columns) {
+    add_spawn_column(type, column, keys);
+  }
   return batch_;
+}
+
+// Requires that the velocities are added first.
+void BatchBuilder::add_spawn_column(const TypePlan& type, std::uint8_t index,
+                                    const std::int32_t* keys) {
+  const ColumnPlan column = type.columns[index];
+  ValueSource& source = get_source(batch_, type, index);
+  if (column.role == ColumnRole::kPosition) {
+    source.regressors = get_source(batch_, type, column.motion.velocity_column).values;
+    source.expected_slope = column.motion.get_scale();
+  } else if (column.role == ColumnRole::kPlain && !column.axis) {
+    source.regressors = keys;
+    source.expected_slope = 1;
+    return;
+  } else if (column.role == ColumnRole::kVelocity && column.motion.acceleration == 0) {
+    return;
+  }
+  const std::int32_t* words = world_.get_words().data();
+  std::int32_t* values = allocate_column(type);
+  for (const auto& [slot, age, origin] : spawns_) {
+    const Word value =
+        column.role == ColumnRole::kVelocity
+            ? static_cast<Word>(source.values[slot]) - column.motion.acceleration * age
+            : column.trajectory.extrapolate_back(words, slot, age);
+    values[slot] = static_cast<std::int32_t>(value - (column.axis ? origin[*column.axis] : 0));
+  }
+  source.values = values;
 }
 
 void BatchBuilder::start_batch(const TypePlan& type, ConstMaskSpan objects) {

@@ -22,18 +22,26 @@ class BatchBuilder {
                                   std::span<const std::int32_t> anchor_indices);
 
  private:
+  struct Spawn {
+    std::uint32_t slot;
+    Word age;
+    std::array<Word, 3> origin;
+  };
+
   void start_batch(const TypePlan& type, ConstMaskSpan objects);
   void add_generations(const TypePlan& type);
   // Returns uninitialized memory for one value of each slot.
   std::int32_t* allocate_column(const TypePlan& type);
+  void add_spawn_column(const TypePlan& type, std::uint8_t index, const std::int32_t* keys);
   void add_motion_updates(const TypePlan& type, const Motion& motion, const std::int32_t* weights);
 
   const CodecPlan& plan_;
   const World& world_;
   const ChangeWindow& window_;
   RecordBatch batch_;
-  std::vector<std::int32_t> scratch_;
+  AlignedVector<std::int32_t> scratch_;
   std::size_t used_scratch_ = 0;
+  std::vector<Spawn> spawns_;
 };
 
 }  // namespace tickwire

@@ -31,6 +31,20 @@ struct BitUsage {
     }
   }
 
+  // The records took `record_bits`, of which `column_bits[n]` belong to `columns[n]`.
+  void add_records(TypeId type, RecordKind kind, std::size_t record_count,
+                   std::uint64_t record_bits, std::span<const std::uint8_t> columns,
+                   std::span<const std::uint64_t> column_bits) {
+    TypeUsage& usage = types[type.index];
+    const auto kind_index = static_cast<std::size_t>(kind);
+    for (std::size_t entry = 0; entry < columns.size(); ++entry) {
+      usage.column_bits[columns[entry]][kind_index] += column_bits[entry];
+      record_bits -= column_bits[entry];
+    }
+    usage.record_counts[kind_index] += record_count;
+    usage.overhead_bits[kind_index] += record_bits;
+  }
+
   std::uint64_t snapshot_count = 0;
   std::uint64_t total_bits = 0;
   std::uint64_t codebook_bits = 0;

@@ -52,9 +52,9 @@ class ChangeWindow {
   const CodecPlan& plan_;
   std::vector<Coupling> couplings_;  // By word index / 64.
   std::size_t age_ = 0;
-  std::vector<std::int32_t> residuals_;
+  AlignedVector<std::int32_t> residuals_;
   std::array<std::vector<std::uint64_t>, kOwnershipChanges + 1> changes_;
-  std::vector<std::int32_t> change_ages_;
+  AlignedVector<std::int32_t> change_ages_;
   std::vector<Viewer> viewers_;
   std::size_t scanned_age_ = 0;
   std::vector<std::uint64_t> replaced_;  // One mask per age.

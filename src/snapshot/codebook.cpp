@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "snapshot/payload_format.h"
+
 namespace tickwire {
 namespace {
 
@@ -12,7 +14,6 @@ constexpr unsigned kShapeBits = 6;
 constexpr unsigned kScaleOrder = 1;
 constexpr unsigned kShiftBits = 5;
 constexpr unsigned kSlopeOrder = 4;
-constexpr unsigned kTableGapOrder = 1;
 constexpr int kSlopeMantissaBits = 8;
 constexpr std::size_t kMaxCodeBytes = 20;
 constexpr std::size_t kMaxTableHeaderBytes = 4;
@@ -129,23 +130,14 @@ bool read_codebook_changes(BitReader& reader, const Codebook& defaults, const Co
     return false;
   }
   updated = reader.read_bool() ? defaults : current;
-  std::size_t next_index = 0;
-  while (const std::uint64_t gap = reader.read_golomb(kTableGapOrder)) {
-    next_index += gap;
-    if (next_index > updated.size()) {
-      reader.fail();
-      break;
-    }
-    read_table(reader, updated[next_index - 1]);
+  while (const std::optional index = read_listed_index(reader, updated.size())) {
+    read_table(reader, updated[*index]);
   }
   return true;
 }
 
 CodebookSender::CodebookSender(const CodecPlan& plan, Tick first_tick)
-    : tables_(make_default_codebook(plan)),
-      changes_(tables_.size()),
-      first_tick_(first_tick),
-      last_change_tick_(first_tick) {
+    : tables_(make_default_codebook(plan)), first_tick_(first_tick) {
   for (const RecordTable& table : tables_) {
     max_size_ += kMaxTableHeaderBytes + table.codes.size() * kMaxCodeBytes;
   }
@@ -153,8 +145,14 @@ CodebookSender::CodebookSender(const CodecPlan& plan, Tick first_tick)
 
 void CodebookSender::set_table(std::size_t index, const RecordTable& table, Tick tick) {
   tables_[index] = table;
-  Change& change = changes_[index];
-  change.tick = last_change_tick_ = tick;
+  if (const auto old = std::ranges::find(changes_, index, &Change::table_index);
+      old != changes_.end()) {
+    std::rotate(old, old + 1, changes_.end());
+  } else {
+    changes_.push_back({index});
+  }
+  Change& change = changes_.back();
+  change.tick = tick;
   change.encoded.clear();
   BitWriter writer(change.encoded);
   write_table(writer, table);
@@ -165,27 +163,24 @@ void CodebookSender::set_table(std::size_t index, const RecordTable& table, Tick
 // A table can change between the payloads of one tick, so the baseline's own tick counts too.
 void CodebookSender::write_changes(std::optional<Tick> baseline, BitCursor& cursor) const {
   const Tick first_unknown_tick = baseline.value_or(0);
-  cursor.write_bool(last_change_tick_ >= first_unknown_tick);
-  if (last_change_tick_ < first_unknown_tick) {
+  const bool has_changes =
+      (changes_.empty() ? first_tick_ : changes_.back().tick) >= first_unknown_tick;
+  cursor.write_bool(has_changes);
+  if (!has_changes) {
     return;
   }
   cursor.write_bool(first_tick_ >= first_unknown_tick);
-  std::size_t next_index = 0;
-  for (std::size_t index = 0; index < changes_.size(); ++index) {
-    const Change& change = changes_[index];
-    if (change.tick < first_unknown_tick) {
-      continue;
-    }
-    cursor.write_golomb(index + 1 - next_index, kTableGapOrder);
-    next_index = index + 1;
-    BitReader reader(change.encoded);
-    while (const std::size_t remaining = change.bit_count - reader.get_bit_count()) {
+  for (auto change = changes_.rbegin();
+       change != changes_.rend() && change->tick >= first_unknown_tick; ++change) {
+    write_listed_index(cursor, change->table_index, tables_.size());
+    BitReader reader(change->encoded);
+    while (const std::size_t remaining = change->bit_count - reader.get_bit_count()) {
       const auto bit_count =
           static_cast<unsigned>(std::min<std::size_t>(remaining, kMaxBitsPerCall));
       cursor.write_bits(reader.read_bits(bit_count), bit_count);
     }
   }
-  cursor.write_golomb(0, kTableGapOrder);
+  end_index_list(cursor);
 }
 
 }  // namespace tickwire

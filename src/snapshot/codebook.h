@@ -38,15 +38,16 @@ class CodebookSender {
 
  private:
   struct Change {
-    std::optional<Tick> tick;
+    std::size_t table_index = 0;
+    Tick tick = 0;
     Bytes encoded;
     std::size_t bit_count = 0;
   };
 
   Codebook tables_;
-  std::vector<Change> changes_;  // Parallel to `tables_`.
+  std::vector<Change> changes_;  // The last one of each table that has changed, the newest last.
   Tick first_tick_;
-  Tick last_change_tick_;
+
   std::size_t max_size_ = 1;
 };
 

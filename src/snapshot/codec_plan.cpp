@@ -33,6 +33,8 @@ void plan_columns(const TypeInfo& info, TypePlan& plan) {
       plan.columns.push_back({plan.range.first_word + column * plan.range.stride,
                               get_value_mask(field), visibility,
                               column == plan.owner_column || column == plan.group_column});
+      ColumnPlan& added = plan.columns.back();
+      added.trajectory = {added.first_word, added.first_word, added.value_mask};
       if (visibility != Visibility::kServer) {
         (visibility == Visibility::kAll ? plan.public_columns : plan.private_columns)
             .push_back(column);
@@ -49,6 +51,8 @@ void plan_motions(const TypeInfo& info, TypePlan& plan) {
       position.role = ColumnRole::kPosition;
       velocity.role = ColumnRole::kVelocity;
       position.motion = velocity.motion = make_motion(declared, ~velocity.value_mask != 0);
+      position.trajectory = {position.first_word, velocity.first_word, position.value_mask,
+                             position.motion};
       plan.motions.push_back(position.motion);
     }
   }
@@ -61,11 +65,11 @@ void plan_axes(const TypeInfo& info, TypePlan& plan) {
   const auto is_usable = [&](Column axis) {
     return is_public(plan, axis) && plan.columns[axis.index].role != ColumnRole::kVelocity;
   };
-  if (std::ranges::all_of(info.position, is_usable)) {
-    for (const Column axis : info.position) {
-      plan.columns[axis.index].axis = plan.axes.size();
-      plan.axes.push_back(axis.index);
-    }
+  plan.has_axes = !info.position.empty() && std::ranges::all_of(info.position, is_usable);
+  for (std::size_t axis = 0; plan.has_axes && axis < info.position.size(); ++axis) {
+    ColumnPlan& column = plan.columns[info.position[axis].index];
+    column.axis = axis;
+    plan.axes[axis] = column.trajectory;
   }
 }
 

@@ -43,6 +43,22 @@ struct Motion {
   }
 };
 
+// One column and its motion, by word index, for code that must not branch on a column's role.
+struct Trajectory {
+  std::size_t first_value_word = 0;
+  std::size_t first_velocity_word = 0;
+  Word value_mask = 0;             // 0 for an axis that the type lacks.
+  Motion motion{.multiplier = 0};  // This one stands still.
+
+  // The value `age` ticks ago, if the object has followed the motion model since.
+  [[nodiscard]] Word extrapolate_back(const std::int32_t* words, std::size_t slot, Word age) const {
+    const Word velocity =
+        static_cast<Word>(words[first_velocity_word + slot]) - motion.acceleration * age;
+    return (static_cast<Word>(words[first_value_word + slot]) & value_mask) -
+           motion.compute_travel(velocity, age);
+  }
+};
+
 enum class ColumnRole : std::uint8_t { kPlain, kVelocity, kPosition };
 
 struct ColumnPlan {
@@ -52,6 +68,7 @@ struct ColumnPlan {
   bool controls_visibility = false;  // The object's owner or group.
   ColumnRole role = ColumnRole::kPlain;
   Motion motion;                    // Unless kPlain.
+  Trajectory trajectory;            // Unless kVelocity.
   std::optional<std::size_t> axis;  // The index in TypePlan::axes.
 
   [[nodiscard]] bool has_linear_role(ColumnRole expected) const {
@@ -66,7 +83,8 @@ struct TypePlan {
   std::vector<std::uint8_t> public_columns;   // In record order: velocities come first.
   std::vector<std::uint8_t> private_columns;  // Visible to an owner or a group.
   std::vector<Motion> motions;
-  std::vector<std::uint8_t> axes;  // The position columns, if all of them are public.
+  bool has_axes = false;  // The type has a position, and all of it is public.
+  std::array<Trajectory, 3> axes;
   std::optional<std::uint8_t> owner_column;
   std::optional<std::uint8_t> group_column;
 

@@ -43,8 +43,8 @@ struct SnapshotDecoder::State {
       const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(reader.read_bits(kAvatarBits)));
       view.set_viewer(viewer, {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))});
     }
-    read_object_sections(reader,
-                         {plan, has_new_tables ? new_codebook : codebook, age, view, notes, usage});
+    read_object_sections(reader, {plan, has_new_tables ? new_codebook : codebook, age, view, notes,
+                                  index_storage, usage});
     if (!reader.is_complete()) {
       return make_error(StatusCode::kDataLoss, "the snapshot of tick {} ({} bytes) is malformed",
                         view.get_tick(), payload.size());
@@ -66,6 +66,7 @@ struct SnapshotDecoder::State {
   Codebook default_codebook = make_default_codebook(plan);
   Codebook codebook = default_codebook;
   Codebook new_codebook = default_codebook;
+  std::vector<std::uint32_t> index_storage = std::vector<std::uint32_t>(plan.layout->index_count);
   std::vector<ViewChange> changes;
   BitUsage* usage = nullptr;
 };

@@ -8,14 +8,16 @@ namespace tickwire {
 struct SnapshotEncoder::State {
   explicit State(const TickHistory& history)
       : epoch(history.get_epoch()),
-        records(history),
-        masks(history),
+        window(history),
+        records(history, window),
+        masks(history, window),
         hashes(history.get_plan()),
         scratch(history.get_plan()),
         entitled(history.get_plan().block_count) {}
 
   std::uint64_t epoch;
   std::optional<Tick> prepared_tick;
+  ChangeWindow window;
   SharedRecords records;
   MaskCache masks;
   ObjectHashes hashes;
@@ -42,17 +44,17 @@ void SnapshotEncoder::encode(PlayerIndex viewer, std::optional<Tick> baseline, B
   if (state.prepared_tick != world.get_tick()) {
     state.prepared_tick = world.get_tick();
     state.hashes.update(world);
+    state.window.reset();
     state.records.start_tick();
   }
   const std::size_t age = baseline ? world.get_tick() - *baseline : 0;
   if (baseline) {
     state.records.prepare_updates(age);
   }
-  const MaskCache::Masks masks = state.masks.prepare_masks(viewer, baseline);
+  const ViewerMasks masks = state.masks.prepare_masks(viewer, baseline);
   const Word checksum = state.hashes.sum_view(world, viewer, masks.newest, state.entitled);
-  const PayloadRequest request{
-      history_.get_plan(), world,   state.records, state.masks, viewer, age, masks,
-      state.entitled,      checksum};
+  const PayloadRequest request{history_.get_plan(), world,   state.records, viewer, age, masks,
+                               state.entitled,      checksum};
   if (const std::size_t max_size = get_max_payload_size(request); max_size > state.buffer_size) {
     state.buffer = std::make_unique_for_overwrite<std::byte[]>(max_size);
     state.buffer_size = max_size;

@@ -9,53 +9,96 @@ namespace {
 
 // Two doublings of this cover the whole history.
 constexpr std::size_t kMinRingLength = kMaxBaselineAge / 4 + 1;
+constexpr std::size_t kMinDepartureCapacity = 256;
 
 }  // namespace
 
-MaskCache::MaskCache(const TickHistory& history)
+MaskCache::MaskCache(const TickHistory& history, ChangeWindow& window)
     : history_(history),
+      window_(window),
       block_count_(history.get_plan().block_count),
-      rings_(history.get_plan().layout->viewer_capacity),
-      selected_(*history.get_plan().layout) {}
+      logs_(history.get_plan().layout->viewer_capacity),
+      selection_(*history.get_plan().layout) {}
 
-MaskCache::Masks MaskCache::prepare_masks(PlayerIndex viewer, std::optional<Tick> baseline) {
+ViewerMasks MaskCache::prepare_masks(PlayerIndex viewer, std::optional<Tick> baseline) {
   const World& world = history_.get_newest_world();
   const Tick tick = world.get_tick();
   const Tick oldest_needed_tick = baseline.value_or(tick - std::min(tick, kMaxBaselineAge));
-  if (baseline && !find_mask(viewer, *baseline)) {
-    store_mask(rewind_to(*baseline), viewer, oldest_needed_tick);
+  ViewerLog& log = logs_[viewer];
+  if (log.ticks.empty()) {
+    grow_ring(log, oldest_needed_tick);
+    log.departures.reserve(kMinDepartureCapacity);
   }
-  store_mask(world, viewer, oldest_needed_tick);
-  return {*find_mask(viewer, tick), baseline ? *find_mask(viewer, *baseline) : ConstMaskSpan()};
+  if (baseline && !find_mask(log, *baseline)) {
+    select_view_objects(rewind_to(*baseline), history_.get_rule(), viewer, selection_);
+    store_selection(log, *baseline, oldest_needed_tick);
+  }
+  select_view_objects(world, history_.get_rule(), viewer, selection_);
+  log_departures(log, oldest_needed_tick);
+  store_selection(log, tick, oldest_needed_tick);
+  log.newest_tick = tick;
+  return {selection_.get_words(), baseline ? *find_mask(log, *baseline) : ConstMaskSpan(),
+          log.departures};
 }
 
-void MaskCache::store_mask(const World& world, PlayerIndex viewer, Tick oldest_needed_tick) {
-  Ring& ring = rings_[viewer];
-  const Tick tick = world.get_tick();
-  const auto is_entry_needed = [&] {
-    const Tick stored_tick = ring.ticks[ring.locate_entry(tick)];
+std::optional<ConstMaskSpan> MaskCache::find_mask(const ViewerLog& log, Tick tick) const {
+  const std::size_t entry = log.locate_entry(tick);
+  if (log.ticks[entry] != tick) {
+    return std::nullopt;
+  }
+  return std::span(log.words).subspan(entry * block_count_, block_count_);
+}
+
+void MaskCache::store_selection(ViewerLog& log, Tick tick, Tick oldest_needed_tick) {
+  const auto is_needed = [&](Tick stored_tick) {
     return stored_tick != kNoTick && stored_tick != tick && stored_tick >= oldest_needed_tick;
   };
-  while (ring.ticks.size() < kMinRingLength || is_entry_needed()) {
-    grow_ring(ring, oldest_needed_tick);
+  while (is_needed(log.ticks[log.locate_entry(tick)])) {
+    grow_ring(log, oldest_needed_tick);
   }
-  select_view_objects(world, history_.get_rule(), viewer, selected_);
-  const std::size_t entry = ring.locate_entry(tick);
-  ring.ticks[entry] = tick;
-  std::ranges::copy(selected_.get_words(), ring.words.data() + entry * block_count_);
+  const std::size_t entry = log.locate_entry(tick);
+  log.ticks[entry] = tick;
+  std::ranges::copy(selection_.get_words(), log.words.data() + entry * block_count_);
 }
 
-void MaskCache::grow_ring(Ring& ring, Tick oldest_needed_tick) const {
-  const std::size_t length = std::max(kMinRingLength, 2 * ring.ticks.size());
-  Ring grown{std::vector(length, kNoTick), std::vector<std::uint64_t>(length * block_count_)};
-  for (std::size_t entry = 0; entry < ring.ticks.size(); ++entry) {
-    if (const Tick tick = ring.ticks[entry]; tick != kNoTick && tick >= oldest_needed_tick) {
-      grown.ticks[grown.locate_entry(tick)] = tick;
-      std::copy_n(ring.words.data() + entry * block_count_, block_count_,
-                  grown.words.data() + grown.locate_entry(tick) * block_count_);
+void MaskCache::grow_ring(ViewerLog& log, Tick oldest_needed_tick) const {
+  const std::size_t length = std::max(kMinRingLength, 2 * log.ticks.size());
+  const std::vector ticks = std::exchange(log.ticks, std::vector(length, kNoTick));
+  const std::vector words =
+      std::exchange(log.words, std::vector<std::uint64_t>(length * block_count_));
+  for (std::size_t entry = 0; entry < ticks.size(); ++entry) {
+    if (const Tick tick = ticks[entry]; tick != kNoTick && tick >= oldest_needed_tick) {
+      log.ticks[log.locate_entry(tick)] = tick;
+      std::copy_n(words.data() + entry * block_count_, block_count_,
+                  log.words.data() + log.locate_entry(tick) * block_count_);
     }
   }
-  ring = std::move(grown);
+}
+
+// Compares the selection with the viewer's previous view.
+void MaskCache::log_departures(ViewerLog& log, Tick oldest_needed_tick) {
+  log.departures.erase(log.departures.begin(),
+                       std::ranges::find_if(log.departures, [&](const Departure& departure) {
+                         return departure.last_seen_tick > oldest_needed_tick;
+                       }));
+  if (!history_.has_baseline(log.newest_tick)) {
+    return;
+  }
+  const std::optional previous = find_mask(log, log.newest_tick);
+  if (!previous) {
+    return;
+  }
+  const World& world = history_.get_newest_world();
+  const std::size_t age = world.get_tick() - log.newest_tick;
+  window_.scan_identities(age);
+  const ConstMaskSpan replaced = window_.get_replaced(age);
+  const ConstMaskSpan selected = selection_.get_words();
+  for (std::size_t block = 0; block < block_count_; ++block) {
+    for_each_bit((*previous)[block] & ~selected[block] & ~replaced[block], block * 64,
+                 [&](std::size_t index) {
+                   log.departures.push_back({log.newest_tick, world.get_id(index)});
+                 });
+  }
 }
 
 const World& MaskCache::rewind_to(Tick tick) {

@@ -1,54 +1,55 @@
 // The sets of objects that each viewer received at recent ticks.
 #pragma once
 
-#include "snapshot/tick_history.h"
-#include "world/bit_set.h"
+#include "snapshot/change_window.h"
 
 namespace tickwire {
 
+// A live object that was in one view of a viewer and not in the next.
+struct Departure {
+  Tick last_seen_tick;
+  ObjectId id;
+};
+
+struct ViewerMasks {
+  ConstMaskSpan newest;
+  ConstMaskSpan baseline;                 // Empty without a baseline.
+  std::span<const Departure> departures;  // From the views after the baseline that this cache saw.
+};
+
 class MaskCache {
  public:
-  explicit MaskCache(const TickHistory& history);
-
-  struct Masks {
-    ConstMaskSpan newest;
-    ConstMaskSpan baseline;  // Empty without a baseline.
-  };
+  MaskCache(const TickHistory& history, ChangeWindow& window);
 
   // Evaluates the relevance rule for the newest tick. If the mask of `baseline` is not stored, as
   // on a promoted standby, it rewinds a copy of the world and evaluates the rule for that too. The
   // result is valid until the next call.
-  Masks prepare_masks(PlayerIndex viewer, std::optional<Tick> baseline);
-
-  // Returns nullopt unless the mask is stored.
-  [[nodiscard]] std::optional<ConstMaskSpan> find_mask(PlayerIndex viewer, Tick tick) const {
-    const Ring& ring = rings_[viewer];
-    const std::size_t entry = ring.locate_entry(tick);
-    if (ring.ticks[entry] != tick) {
-      return std::nullopt;
-    }
-    return std::span(ring.words).subspan(entry * block_count_, block_count_);
-  }
+  ViewerMasks prepare_masks(PlayerIndex viewer, std::optional<Tick> baseline);
 
  private:
   static constexpr Tick kNoTick = ~Tick{0};
 
-  // Grows when a viewer's baseline is older than it is long.
-  struct Ring {
-    std::vector<Tick> ticks{kNoTick};
+  // A ring of masks, which grows when the viewer's baseline is older than it is long.
+  struct ViewerLog {
+    std::vector<Tick> ticks;
     std::vector<std::uint64_t> words;
+    Tick newest_tick = kNoTick;
+    std::vector<Departure> departures;  // The oldest first.
 
     [[nodiscard]] std::size_t locate_entry(Tick tick) const { return tick % ticks.size(); }
   };
 
-  void store_mask(const World& world, PlayerIndex viewer, Tick oldest_needed_tick);
-  void grow_ring(Ring& ring, Tick oldest_needed_tick) const;
+  [[nodiscard]] std::optional<ConstMaskSpan> find_mask(const ViewerLog& log, Tick tick) const;
+  void store_selection(ViewerLog& log, Tick tick, Tick oldest_needed_tick);
+  void grow_ring(ViewerLog& log, Tick oldest_needed_tick) const;
+  void log_departures(ViewerLog& log, Tick oldest_needed_tick);
   const World& rewind_to(Tick tick);
 
   const TickHistory& history_;
+  ChangeWindow& window_;
   std::size_t block_count_;
-  std::vector<Ring> rings_;  // By viewer.
-  ObjectMask selected_;
+  std::vector<ViewerLog> logs_;
+  ObjectMask selection_;
   std::optional<World> rewound_;
 };
 

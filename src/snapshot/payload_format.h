@@ -1,8 +1,9 @@
 // The constants of a snapshot payload. docs/snapshots.md describes the layout.
 #pragma once
 
-#include <bit>
-#include <cstddef>
+#include <optional>
+
+#include "common/bit_stream.h"
 
 namespace tickwire {
 
@@ -23,6 +24,26 @@ inline unsigned get_gap_bits(std::size_t set_size, std::size_t listed_count) {
 // The width of the age of a spawn after a baseline of `baseline_age`.
 inline unsigned get_spawn_age_bits(std::size_t baseline_age) {
   return static_cast<unsigned>(std::bit_width(baseline_age - 1));
+}
+
+// A short list has a 1 bit and an index below `limit` before each entry, and a 0 bit at its end.
+inline void write_listed_index(BitCursor& cursor, std::size_t index, std::size_t limit) {
+  cursor.write_bits(index * 2 + 1, static_cast<unsigned>(std::bit_width(limit)) + 1);
+}
+
+inline void end_index_list(BitCursor& cursor) { cursor.write_bool(false); }
+
+// Returns nullopt at the end of the list, and after failing `reader` for an index out of range.
+inline std::optional<std::size_t> read_listed_index(BitReader& reader, std::size_t limit) {
+  if (!reader.read_bool()) {
+    return std::nullopt;
+  }
+  const std::size_t index = reader.read_bits(static_cast<unsigned>(std::bit_width(limit)));
+  if (index >= limit) {
+    reader.fail();
+    return std::nullopt;
+  }
+  return index;
 }
 
 }  // namespace tickwire

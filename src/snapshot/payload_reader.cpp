@@ -3,14 +3,13 @@
 #include <algorithm>
 
 #include "snapshot/payload_format.h"
+#include "snapshot/record_application.h"
+#include "snapshot/record_reader.h"
 #include "snapshot/subset_reader.h"
 #include "world/world_access.h"
 
 namespace tickwire {
 namespace {
-
-using MaskStorage = std::array<std::uint64_t, kMaxBlockCount>;
-using Remainders = std::array<Word, kMaxValueCount>;
 
 class SectionReader {
  public:
@@ -20,6 +19,7 @@ class SectionReader {
         plan_(target.plan),
         view_(target.view),
         words_(WorldAccess::get_words(target.view)),
+        generations_(WorldAccess::get_generations(target.view)),
         alive_(WorldAccess::get_alive_mask(target.view).get_words()) {}
 
   void read_sections() {
@@ -27,14 +27,13 @@ class SectionReader {
     std::ranges::fill(target_.notes.spawned.get_words(), 0);
     std::ranges::fill(target_.notes.departed.get_words(), 0);
     if (target_.age == 0) {
-      read_absolutes();
+      read_additions();
     } else {
       read_removals();
       for (const TypePlan& type : plan_.types) {
         read_updates(type);
       }
-      read_absolutes();
-      read_spawns();
+      read_additions();
       read_departures();
     }
     if (plan_.has_private_columns) {
@@ -44,70 +43,32 @@ class SectionReader {
 
  private:
   // The result is valid until the next call.
-  ConstMaskSpan read_members(ConstMaskSpan set) {
+  std::span<const std::uint32_t> read_members(ConstMaskSpan set) {
     const std::size_t start = reader_.get_bit_count();
-    const MaskSpan subset = std::span(subset_).first(set.size());
-    read_subset(reader_, set, subset);
+    const std::span members = read_subset(reader_, set, target_.index_storage);
     if (target_.usage != nullptr) {
       target_.usage->index_bits += reader_.get_bit_count() - start;
     }
-    return reader_.is_ok() ? subset : ConstMaskSpan();
+    return members;
   }
 
-  ConstMaskSpan read_members_outside_view() {
-    MaskStorage set;
-    std::ranges::transform(alive_, set.begin(), std::bit_not());
-    return read_members(std::span(set).first(alive_.size()));
-  }
-
-  // Reads a flag, an age or a generation that is not part of a record.
-  Word read_note(const TypePlan& type, RecordKind kind, unsigned bit_count) {
-    if (target_.usage != nullptr) {
-      target_.usage->types[type.id.index].overhead_bits[static_cast<std::size_t>(kind)] +=
-          bit_count;
-    }
-    return static_cast<Word>(reader_.read_bits(bit_count));
-  }
-
-  // Calls `on_value(index, bit_count)` after each value that the record spells out.
-  template <class Observer>
-  void read_values(const RecordTable& table, bool has_rare_symbols, Remainders& remainders,
-                   Observer on_value) {
-    const Usage least_usage = has_rare_symbols ? Usage::kRare : Usage::kFrequent;
-    BitReader reader = reader_;
-    for (std::size_t index = 0; index < table.codes.size(); ++index) {
-      const std::size_t start = reader.get_bit_count();
-      remainders[index] =
-          table.codes[index].usage >= least_usage ? read_remainder(reader, table.codes[index]) : 0;
-      on_value(index, reader.get_bit_count() - start);
-    }
-    reader_ = reader;
-  }
-
-  void read_record(const TypePlan& type, RecordKind kind, const RecordTable& table,
-                   Remainders& remainders) {
-    const bool has_rare_symbols = read_note(type, kind, table.has_rare_values() ? 1 : 0) != 0;
+  // The bits from `start` on that no column takes count as the records' overhead.
+  void read_records(const TypePlan& type, RecordKind kind, const RecordReader& records,
+                    std::size_t start, std::size_t record_count, Word* remainders,
+                    std::size_t stride) {
     if (target_.usage == nullptr) {
-      read_values(table, has_rare_symbols, remainders, [](std::size_t, std::size_t) {});
+      records.read_records(reader_, record_count, remainders, stride, nullptr);
       return;
     }
-    BitUsage::TypeUsage& usage = target_.usage->types[type.id.index];
-    const auto kind_index = static_cast<std::size_t>(kind);
-    ++usage.record_counts[kind_index];
-    read_values(table, has_rare_symbols, remainders, [&](std::size_t index, std::size_t bit_count) {
-      (index < kFirstColumnValue
-           ? usage.overhead_bits
-           : usage.column_bits[type.public_columns[index - kFirstColumnValue]])[kind_index] +=
-          bit_count;
-    });
+    std::array<std::uint64_t, kMaxValueCount> bit_counts{};
+    records.read_records(reader_, record_count, remainders, stride, bit_counts.data());
+    target_.usage->add_records(type.id, kind, record_count, reader_.get_bit_count() - start,
+                               type.public_columns,
+                               std::span(bit_counts).subspan(kFirstColumnValue));
   }
 
   [[nodiscard]] const RecordTable& get_table(const TypePlan& type, std::size_t table) const {
     return target_.codebook[locate_table(type, table)];
-  }
-
-  void set_word(const ColumnPlan& column, std::size_t slot, Word value) {
-    words_[column.first_word + slot] = static_cast<std::int32_t>(value & column.value_mask);
   }
 
   void note_departure(std::size_t index, std::uint16_t generation) {
@@ -115,150 +76,130 @@ class SectionReader {
     target_.notes.departed_generations[index] = generation;
   }
 
-  void note_spawn(const TypePlan& type, RecordKind kind, std::size_t index) {
-    target_.notes.spawned.set(index);
-    target_.notes.spawn_ages[index] =
-        static_cast<std::uint8_t>(read_note(type, kind, get_spawn_age_bits(target_.age)));
-  }
-
   void read_removals() {
-    for_each_bit(read_members(alive_), [&](std::size_t index) {
+    for (const std::uint32_t index : read_members(alive_)) {
       const TypePlan& type = plan_.get_type_at(index);
       const bool is_despawned = reader_.read_bool();
-      const std::uint16_t generation = std::exchange(WorldAccess::get_generations(view_)[index], 0);
-      note_departure(index, is_despawned ? 0 : generation);
+      note_departure(index, is_despawned ? 0 : generations_[index]);
+      generations_[index] = 0;
       WorldAccess::get_alive_mask(view_).reset(index);
       for (const ColumnPlan& column : type.columns) {
-        set_word(column, index - type.range.first_index, 0);
+        words_[column.first_word + index - type.range.first_index] = 0;
       }
-    });
+    }
   }
 
   void read_updates(const TypePlan& type) {
+    std::span slots = read_members(get_blocks(alive_, type.range));
+    if (slots.empty()) {
+      return;
+    }
     const RecordTable& table = get_table(type, get_update_table(target_.age));
-    for_each_bit(read_members(get_blocks(alive_, type.range)), [&](std::size_t slot) {
-      Remainders remainders;
-      read_record(type, RecordKind::kUpdate, table, remainders);
-      const Word change_age =
-          remainders[kContextValue] + table.codes[kContextValue].predictor.predict(0);
-      const Word weight = get_velocity_weight(table.timing, target_.age, change_age);
-      std::array<Word, kMaxColumnsPerType> position_regressors;
-      std::size_t value_index = kFirstColumnValue;
-      for (const std::uint8_t index : type.public_columns) {
-        const ColumnPlan& column = type.columns[index];
-        const auto predicted = static_cast<Word>(words_[column.first_word + slot]);
-        const Predictor& predictor = table.codes[value_index].predictor;
-        Word residual = remainders[value_index++];
-        if (column.role == ColumnRole::kVelocity) {
-          residual += predictor.predict(predicted * target_.age);
-          position_regressors[column.motion.position_column] =
-              static_cast<Word>(extend_sign(residual, column.value_mask)) * weight;
-        } else {
-          residual += predictor.predict(
-              column.role == ColumnRole::kPosition ? position_regressors[index] : 0);
-        }
-        set_word(column, slot, predicted + residual);
-      }
-    });
+    const RecordReader records(table);
+    UpdateRows rows;
+    while (!slots.empty()) {
+      const std::size_t count = std::min(slots.size(), kUpdateRowCount);
+      std::fill_n(rows.begin(), table.codes.size() * kUpdateRowCount, 0);
+      read_records(type, RecordKind::kUpdate, records, reader_.get_bit_count(), count, rows.data(),
+                   kUpdateRowCount);
+      apply_updates(type, table, target_.age, slots.first(count), rows, view_);
+      slots = slots.subspan(count);
+    }
   }
 
-  // Reads the record of a new object, and adds the object with all columns zero.
-  void add_object(const TypePlan& type, RecordKind kind, const RecordTable& table,
-                  std::size_t index, Remainders& remainders) {
-    read_record(type, kind, table, remainders);
-    const auto generation = static_cast<std::uint16_t>(
-        remainders[kGenerationValue] + table.codes[kGenerationValue].predictor.predict(0));
-    if (generation == 0 || index - type.range.first_index >= type.range.capacity) {
-      reader_.fail();
+  void read_additions() {
+    std::array<std::uint64_t, kMaxBlockCount> vacant;
+    std::ranges::transform(alive_, vacant.begin(), std::bit_not());
+    std::span indices = read_members(std::span(vacant).first(alive_.size()));
+    while (!indices.empty()) {
+      const TypePlan& type = plan_.get_type_at(indices.front());
+      const RecordReader absolutes(get_table(type, kAbsoluteTable));
+      const RecordReader spawns(get_table(type, kSpawnTable));
+      for (; !indices.empty() && indices.front() < type.range.first_index + type.range.stride;
+           indices = indices.subspan(1)) {
+        read_addition(type, indices.front(), absolutes, spawns);
+      }
     }
-    WorldAccess::get_generations(view_)[index] = generation;
+  }
+
+  // Returns true if a spawn record follows.
+  bool read_addition_flags(std::size_t index) {
+    const bool is_anchored = reader_.read_bool();
+    if (is_anchored || reader_.read_bool()) {
+      target_.notes.spawned.set(index);
+      target_.notes.spawn_ages[index] =
+          static_cast<std::uint8_t>(reader_.read_bits(get_spawn_age_bits(target_.age)));
+    }
+    return is_anchored;
+  }
+
+  void read_addition(const TypePlan& type, std::size_t index, const RecordReader& absolutes,
+                     const RecordReader& spawns) {
+    const std::size_t start = reader_.get_bit_count();
+    const bool is_anchored = target_.age != 0 && read_addition_flags(index);
+    const RecordTable& table = get_table(type, is_anchored ? kSpawnTable : kAbsoluteTable);
+    RecordValues remainders{};
+    read_records(type, is_anchored ? RecordKind::kSpawn : RecordKind::kAbsolute,
+                 is_anchored ? spawns : absolutes, start, 1, remainders.data(), 1);
+    const auto get_value = [&](std::size_t value) {
+      return remainders[value] + table.codes[value].predictor.predict(0);
+    };
+    const std::size_t slot = index - type.range.first_index;
+    const Word anchor_index = get_value(kContextValue);
+    generations_[index] = static_cast<std::uint16_t>(get_value(kGenerationValue));
     set_bit(alive_, index);
-  }
-
-  void read_absolutes() {
-    for_each_bit(read_members_outside_view(), [&](std::size_t index) {
-      const TypePlan& type = plan_.get_type_at(index);
-      const RecordTable& table = get_table(type, kAbsoluteTable);
-      if (target_.age != 0 && read_note(type, RecordKind::kAbsolute, 1) != 0) {
-        note_spawn(type, RecordKind::kAbsolute, index);
-      }
-      Remainders remainders;
-      add_object(type, RecordKind::kAbsolute, table, index, remainders);
-      std::size_t value_index = kFirstColumnValue;
-      for (const std::uint8_t column : type.public_columns) {
-        set_word(type.columns[column], index - type.range.first_index,
-                 remainders[value_index] + table.codes[value_index].predictor.predict(0));
-        ++value_index;
-      }
-    });
-  }
-
-  // The inverse of BatchBuilder::build_spawns.
-  void apply_spawn(const TypePlan& type, std::size_t slot, Word age, const Anchor& anchor,
-                   const Remainders& remainders) {
-    const RecordTable& table = get_table(type, kSpawnTable);
-    std::size_t value_index = kFirstColumnValue;
-    for (const std::uint8_t index : type.public_columns) {
-      const ColumnPlan& column = type.columns[index];
-      const Predictor& predictor = table.codes[value_index].predictor;
-      Word value = remainders[value_index++] + (column.axis ? anchor.position[*column.axis] : 0);
-      if (column.role == ColumnRole::kPosition) {
-        const Word velocity =
-            extrapolate_back(view_, type, column.motion.velocity_column, slot, age);
-        value += predictor.predict(velocity) + column.motion.compute_travel(velocity, age);
-      } else if (column.role == ColumnRole::kVelocity) {
-        value += predictor.predict(0) + column.motion.acceleration * age;
-      } else {
-        value += predictor.predict(anchor.key);
-      }
-      set_word(column, slot, value);
+    if (generations_[index] == 0 || slot >= type.range.capacity ||
+        (is_anchored && !can_be_anchor(anchor_index))) {
+      reader_.fail();
+    } else if (is_anchored) {
+      const Word age = target_.notes.spawn_ages[index];
+      apply_spawn(type, table, slot, age, read_anchor(plan_, view_, anchor_index, age), remainders,
+                  view_);
+    } else {
+      apply_absolute(type, table, slot, remainders, view_);
     }
   }
 
-  void read_spawns() {
-    for_each_bit(read_members_outside_view(), [&](std::size_t index) {
-      const TypePlan& type = plan_.get_type_at(index);
-      const RecordTable& table = get_table(type, kSpawnTable);
-      note_spawn(type, RecordKind::kSpawn, index);
-      Remainders remainders;
-      add_object(type, RecordKind::kSpawn, table, index, remainders);
-      const Word anchor_index =
-          remainders[kContextValue] + table.codes[kContextValue].predictor.predict(0);
-      if (anchor_index >= plan_.layout->index_count) {
-        reader_.fail();
-        return;
-      }
-      const Word age = target_.notes.spawn_ages[index];
-      apply_spawn(type, index - type.range.first_index, age,
-                  read_anchor(plan_, view_, anchor_index, age), remainders);
-    });
+  [[nodiscard]] bool can_be_anchor(std::size_t index) const {
+    return index < generations_.size() && plan_.get_type_at(index).has_axes;
   }
 
   void read_departures() {
-    for_each_bit(read_members_outside_view(), [&](std::size_t index) {
-      note_departure(index, static_cast<std::uint16_t>(reader_.read_golomb(kGenerationOrder)));
-    });
+    while (const std::optional index = read_listed_index(reader_, generations_.size())) {
+      note_departure(*index, static_cast<std::uint16_t>(reader_.read_golomb(kGenerationOrder)));
+    }
   }
 
   void read_private_columns() {
-    constexpr auto kKind = static_cast<std::size_t>(RecordKind::kPrivate);
-    for_each_bit(read_members(alive_), [&](std::size_t index) {
-      const TypePlan& type = plan_.get_type_at(index);
-      const std::size_t slot = index - type.range.first_index;
-      BitUsage::TypeUsage* usage =
-          target_.usage != nullptr ? &target_.usage->types[type.id.index] : nullptr;
-      for (const std::uint8_t column : type.private_columns) {
-        const std::size_t start = reader_.get_bit_count();
-        const std::int64_t change =
-            reader_.read_bool() ? reader_.read_signed_golomb(kPrivateValueOrder) : 0;
-        set_word(type.columns[column], slot,
-                 type.get_word(view_, column, slot) + static_cast<Word>(change));
-        if (usage != nullptr) {
-          usage->column_bits[column][kKind] += reader_.get_bit_count() - start;
-          usage->record_counts[kKind] += column == type.private_columns.front() ? 1 : 0;
-        }
+    std::size_t start = reader_.get_bit_count();
+    while (const std::optional index = read_listed_index(reader_, generations_.size())) {
+      if (!test_bit(alive_, *index)) {
+        reader_.fail();
+        return;
       }
-    });
+      const TypePlan& type = plan_.get_type_at(*index);
+      std::array<std::uint64_t, kMaxColumnsPerType> bit_counts;
+      for (std::size_t entry = 0; entry < type.private_columns.size(); ++entry) {
+        bit_counts[entry] = read_private_value(type.columns[type.private_columns[entry]],
+                                               *index - type.range.first_index);
+      }
+      if (target_.usage != nullptr) {
+        target_.usage->add_records(type.id, RecordKind::kPrivate, 1,
+                                   reader_.get_bit_count() - start, type.private_columns,
+                                   bit_counts);
+      }
+      start = reader_.get_bit_count();
+    }
+  }
+
+  // Returns the number of bits read.
+  std::size_t read_private_value(const ColumnPlan& column, std::size_t slot) {
+    const std::size_t start = reader_.get_bit_count();
+    const std::int64_t change =
+        reader_.read_bool() ? reader_.read_signed_golomb(kPrivateValueOrder) : 0;
+    std::int32_t& value = words_[column.first_word + slot];
+    value = static_cast<std::int32_t>((value + change) & column.value_mask);
+    return reader_.get_bit_count() - start;
   }
 
   BitReader& reader_;
@@ -266,8 +207,8 @@ class SectionReader {
   const CodecPlan& plan_;
   World& view_;
   std::span<std::int32_t> words_;
+  std::span<std::uint16_t> generations_;
   MaskSpan alive_;
-  MaskStorage subset_;
 };
 
 }  // namespace

@@ -13,7 +13,8 @@ struct PayloadTarget {
   Word age;     // 0 without a baseline.
   World& view;  // The baseline after advance_view, or an empty world.
   LifetimeNotes& notes;
-  BitUsage* usage;  // Optional.
+  std::span<std::uint32_t> index_storage;  // One entry per object index.
+  BitUsage* usage;                         // Optional.
 };
 
 // Malformed input fails `reader`, and leaves the target's content unspecified.

@@ -6,29 +6,40 @@
 
 namespace tickwire {
 
+// A block of 64 objects in which a subset has members.
+struct OccupiedBlock {
+  std::uint64_t members;
+  std::uint64_t set;
+  std::uint32_t first_index;
+  std::uint32_t first_rank;  // The size of the set below this block.
+};
+
 // Memory that writing reuses.
 struct PayloadScratch {
-  explicit PayloadScratch(const CodecPlan& plan);
+  explicit PayloadScratch(const CodecPlan& plan)
+      : kept(plan.block_count + 1),
+        blocks(plan.block_count + 1),
+        indices(plan.layout->index_count) {}
 
-  std::vector<std::uint64_t> kept;      // In the baseline and in the new view.
-  std::vector<std::uint64_t> set;       // The enclosing set of the section being written.
-  std::vector<std::uint64_t> subset;    // Its members.
-  std::vector<std::uint64_t> anchored;  // Sent as spawn records.
-  std::vector<std::uint32_t> indices;   // `subset` as a list.
-  std::vector<std::uint32_t> rank_bases;
-  std::vector<std::uint64_t> listed;
+  // The objects that are in the baseline and in the new view. The last word is always zero.
+  std::vector<std::uint64_t> kept;
+  std::vector<OccupiedBlock> blocks;
+  std::vector<std::uint32_t> indices;
 };
 
 struct PayloadRequest {
   const CodecPlan& plan;
   const World& world;
   const SharedRecords& records;  // Prepared for `age`.
-  const MaskCache& mask_cache;
   PlayerIndex viewer;
   std::size_t age;  // 0 without a baseline.
-  MaskCache::Masks masks;
+  ViewerMasks masks;
   ConstMaskSpan entitled;  // The objects of which the viewer receives private columns.
   Word checksum;
+
+  [[nodiscard]] Viewer get_baseline_viewer() const {
+    return age == 0 ? Viewer{} : records.get_window().get_baseline_viewer(viewer);
+  }
 };
 
 // An upper bound for the memory that write_payload touches.

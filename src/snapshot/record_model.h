@@ -59,27 +59,13 @@ inline std::size_t get_update_table(std::size_t age) {
   return kFirstUpdateTable + (age == 1 ? 0 : 2 * width - 3 + (clamped >> (width - 2) & 1));
 }
 
-// The value that `column` had `age` ticks ago, if the object has followed the motion model since.
-inline Word extrapolate_back(const World& world, const TypePlan& type, std::size_t column,
-                             std::size_t slot, Word age) {
-  const ColumnPlan& plan = type.columns[column];
-  const Word value = type.get_word(world, column, slot);
-  if (plan.role == ColumnRole::kPlain) {
-    return value;
-  }
-  const Motion& motion = plan.motion;
-  const Word velocity =
-      type.get_word(world, motion.velocity_column, slot) - motion.acceleration * age;
-  return plan.role == ColumnRole::kVelocity ? velocity
-                                            : value - motion.compute_travel(velocity, age);
-}
-
 // An older object near which another spawned, such as the player who fired a projectile.
 struct Anchor {
   std::array<Word, 3> position{};  // At the tick of the spawn.
   Word key = 0;                    // Its owner, or its slot if its type has no owner.
 };
 
+// Requires that the object's type has axes.
 inline Anchor read_anchor(const CodecPlan& plan, const World& world, std::size_t index,
                           Word spawn_age) {
   const TypePlan& type = plan.get_type_at(index);
@@ -87,7 +73,8 @@ inline Anchor read_anchor(const CodecPlan& plan, const World& world, std::size_t
   Anchor anchor{.key = type.owner_column ? type.get_word(world, *type.owner_column, slot)
                                          : static_cast<Word>(slot)};
   for (std::size_t axis = 0; axis < type.axes.size(); ++axis) {
-    anchor.position[axis] = extrapolate_back(world, type, type.axes[axis], slot, spawn_age);
+    anchor.position[axis] =
+        type.axes[axis].extrapolate_back(world.get_words().data(), slot, spawn_age);
   }
   return anchor;
 }

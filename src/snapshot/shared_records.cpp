@@ -25,19 +25,20 @@ bool has_isolated_changes(const RecordBatch& batch, const ChangeWindow& window) 
 
 }  // namespace
 
-SharedRecords::SharedRecords(const TickHistory& history)
+SharedRecords::SharedRecords(const TickHistory& history, ChangeWindow& window)
     : history_(history),
       plan_(history.get_plan()),
       world_(history.get_newest_world()),
-      window_(history),
+      window_(window),
       anchors_(history),
       builder_(history, window_),
       codebook_(plan_, world_.get_tick()),
       schedules_(plan_.types.size() * kTablesPerType),
+      packer_(plan_),
       absolutes_(plan_.layout->index_count),
       spawns_(plan_.layout->index_count),
       updates_(plan_.layout->index_count),
-      anchored_(plan_.block_count),
+      usable_anchors_(plan_.layout->index_count),
       updated_(plan_.block_count) {
   fitted_table_.codes.reserve(kMaxValueCount);
   trial_table_.codes.reserve(kMaxValueCount);
@@ -45,7 +46,7 @@ SharedRecords::SharedRecords(const TickHistory& history)
 
 void SharedRecords::start_tick() {
   remaining_fit_count_ = kMaxFitsPerTick;
-  window_.reset();
+
   for (const TypePlan& type : plan_.types) {
     encode_batch(builder_.build_absolutes(type), locate_table(type, kAbsoluteTable), absolutes_);
   }
@@ -73,10 +74,10 @@ void SharedRecords::encode_spawns() {
           locate_table(type, kSpawnTable), spawns_);
     }
   }
-  std::ranges::fill(anchored_, 0);
+  std::ranges::fill(usable_anchors_, static_cast<std::uint16_t>(plan_.layout->index_count));
   for_each_bit(anchors_.get_anchored(), [&](std::size_t index) {
     if (spawns_.count_bits(index) < absolutes_.count_bits(index)) {
-      set_bit(anchored_, index);
+      usable_anchors_[index] = static_cast<std::uint16_t>(anchors_.get_anchor_indices()[index]);
     }
   });
 }
@@ -85,6 +86,10 @@ void SharedRecords::encode_updates(const TypePlan& type) {
   const std::size_t table_index = locate_table(type, get_update_table(window_.get_age()));
   const RecordTable& table = codebook_.get_table(table_index);
   const RecordBatch& batch = builder_.build_updates(type, table.timing, updated_);
+  updated_types_[type.id.index] = !is_empty(batch.slots);
+  if (!has_updates(type)) {
+    return;
+  }
   if (is_fit_due(batch, table_index)) {
     fit_update_table(type, table_index);
     builder_.build_updates(type, table.timing, updated_);
@@ -103,7 +108,8 @@ void SharedRecords::encode_batch(const RecordBatch& batch, std::size_t table_ind
 
 void SharedRecords::pack_batch(const RecordBatch& batch, std::size_t table_index,
                                PackedRecords& records) {
-  while (const auto varying = pack_records(batch, codebook_.get_table(table_index), records)) {
+  while (const auto varying =
+             packer_.pack_records(batch, codebook_.get_table(table_index), records)) {
     fitted_table_ = codebook_.get_table(table_index);
     fitted_table_.codes[*varying] = {fitted_table_.codes[*varying].predictor};
     codebook_.set_table(table_index, fitted_table_, world_.get_tick());

@@ -1,9 +1,12 @@
 // The records of the newest tick, which are encoded once and then copied into many payloads.
 #pragma once
 
+#include <bitset>
+
 #include "snapshot/anchor_finder.h"
 #include "snapshot/batch_builder.h"
 #include "snapshot/codebook.h"
+#include "snapshot/record_packer.h"
 #include "snapshot/table_fitter.h"
 
 namespace tickwire {
@@ -12,9 +15,9 @@ namespace tickwire {
 // intervals for as long as fitting gains little.
 class SharedRecords {
  public:
-  explicit SharedRecords(const TickHistory& history);
+  SharedRecords(const TickHistory& history, ChangeWindow& window);
 
-  // Encodes the absolute and the spawn records. Call it when the history has recorded a tick.
+  // Encodes the absolute and the spawn records. Call it once per tick, after resetting the window.
   void start_tick();
   // Encodes the update records for baselines of `age`, unless they are the current ones.
   void prepare_updates(std::size_t age);
@@ -24,14 +27,15 @@ class SharedRecords {
   // Of all live objects.
   [[nodiscard]] const PackedRecords& get_absolutes() const { return absolutes_; }
 
+  [[nodiscard]] bool has_updates(const TypePlan& type) const {
+    return updated_types_[type.id.index];
+  }
   [[nodiscard]] ConstMaskSpan get_updated() const { return updated_; }
   [[nodiscard]] const PackedRecords& get_updates() const { return updates_; }
 
-  // The objects whose spawn record is shorter than their absolute record.
-  [[nodiscard]] ConstMaskSpan get_anchored() const { return anchored_; }
-  [[nodiscard]] std::span<const std::int32_t> get_anchor_indices() const {
-    return anchors_.get_anchor_indices();
-  }
+  // By object index: the index of the anchor, if the object has a spawn record that is shorter than
+  // its absolute record, and otherwise WorldLayout::index_count.
+  [[nodiscard]] std::span<const std::uint16_t> get_anchors() const { return usable_anchors_; }
   [[nodiscard]] const PackedRecords& get_spawns() const { return spawns_; }
 
  private:
@@ -52,7 +56,7 @@ class SharedRecords {
   const TickHistory& history_;
   const CodecPlan& plan_;
   const World& world_;
-  ChangeWindow window_;
+  ChangeWindow& window_;
   AnchorFinder anchors_;
   BatchBuilder builder_;
   CodebookSender codebook_;
@@ -60,11 +64,13 @@ class SharedRecords {
   int remaining_fit_count_ = 0;         // In this tick.
   RecordTable fitted_table_;
   RecordTable trial_table_;
+  RecordPacker packer_;
   PackedRecords absolutes_;
   PackedRecords spawns_;
   PackedRecords updates_;
-  std::vector<std::uint64_t> anchored_;
+  std::vector<std::uint16_t> usable_anchors_;
   std::vector<std::uint64_t> updated_;
+  std::bitset<kMaxTypeCount> updated_types_;
 };
 
 }  // namespace tickwire

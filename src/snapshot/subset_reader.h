@@ -6,8 +6,9 @@
 
 namespace tickwire {
 
-// Overwrites `subset`, which has the length of `set`, with members of `set` only. Fails `reader` if
-// the input is malformed.
-void read_subset(BitReader& reader, ConstMaskSpan set, MaskSpan subset);
+// Returns members of `set`, in ascending order, in `storage`, which can hold all of them. If the
+// input is malformed, it fails `reader` and returns none.
+std::span<const std::uint32_t> read_subset(BitReader& reader, ConstMaskSpan set,
+                                           std::span<std::uint32_t> storage);
 
 }  // namespace tickwire

@@ -13,77 +13,93 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// Lists the set bits in `indices`, which has 64 spare entries. Writing whole groups of entries and
-// then discarding the excess avoids a mispredicted branch per word.
-inline std::span<const std::uint32_t> list_bits(ConstMaskSpan mask,
-                                                std::uint32_t* HWY_RESTRICT indices) {
-  constexpr int kGroupSize = 8;
-  std::uint32_t* end = indices;
-  for (std::uint32_t block = 0; block < mask.size(); ++block) {
-    std::uint64_t bits = mask[block];
-    std::uint32_t* group = end;
-    end += std::popcount(bits);
-    for (; bits != 0; group += kGroupSize) {
-      for (int entry = 0; entry < kGroupSize; ++entry) {
-        group[entry] = block * 64 + static_cast<std::uint32_t>(std::countr_zero(bits));
-        bits &= bits - 1;
-      }
-    }
+// One block of a set and of its subset.
+struct SubsetWords {
+  std::uint64_t set;
+  std::uint64_t members;
+};
+
+struct SubsetSizes {
+  std::uint32_t set_size = 0;
+  std::uint32_t member_count = 0;
+};
+
+// Lists the blocks in which `get_words(block)` has members.
+template <class GetWords>
+HWY_INLINE SubsetSizes scan_blocks(std::size_t first_block, std::size_t end_block,
+                                   GetWords get_words, OccupiedBlock* HWY_RESTRICT blocks) {
+  SubsetSizes sizes;
+  for (std::size_t block = first_block; block < end_block; ++block) {
+    const SubsetWords words = get_words(block);
+    *blocks = {words.members, words.set, static_cast<std::uint32_t>(block * 64), sizes.set_size};
+    blocks += words.members != 0 ? 1 : 0;
+    sizes.set_size += static_cast<std::uint32_t>(std::popcount(words.set));
+    sizes.member_count += static_cast<std::uint32_t>(std::popcount(words.members));
   }
-  return {indices, end};
+  return sizes;
 }
 
-inline void write_rank_gaps(ConstMaskSpan set, const std::uint32_t* rank_bases,
-                            std::span<const std::uint32_t> indices, unsigned gap_bits,
-                            BitCursor& output) {
+// Writes the gaps between the ranks of the members, and stores their indices. This is one loop
+// without a branch per block, because with few members per block that branch is unpredictable.
+HWY_INLINE void write_rank_gaps(const OccupiedBlock* block, SubsetSizes sizes,
+                                std::uint32_t* HWY_RESTRICT indices, BitCursor& cursor) {
   constexpr unsigned kMaxZeroCount = 32;
-  BitCursor cursor = output;
-  std::uint32_t next_rank = 0;
-  for (const std::uint32_t index : indices) {
+  const unsigned gap_bits = get_gap_bits(sizes.set_size, sizes.member_count);
+  const std::uint64_t gap_mask = make_low_mask(gap_bits);
+  std::uint64_t members = block->members;
+  std::uint32_t previous_rank = ~0U;
+  for (const std::uint32_t* end = indices + sizes.member_count; indices != end; ++indices) {
+    const std::uint64_t others = members & (members - 1);
+    const std::uint64_t lower_bits = (members - 1) ^ others;
+    *indices = block->first_index + static_cast<std::uint32_t>(std::popcount(lower_bits));
     const std::uint32_t rank =
-        rank_bases[index / 64] +
-        static_cast<std::uint32_t>(std::popcount(set[index / 64] & make_low_mask(index % 64)));
-    const std::uint32_t gap = rank - next_rank;
-    next_rank = rank + 1;
+        block->first_rank + static_cast<std::uint32_t>(std::popcount(block->set & lower_bits));
+    const std::uint64_t is_last = others == 0 ? 1 : 0;
+    members = others | (block[1].members & (0 - is_last));
+    block += is_last;
+
+    const std::uint32_t gap = rank + ~std::exchange(previous_rank, rank);
     unsigned zero_count = gap >> gap_bits;
     for (; HWY_UNLIKELY(zero_count > kMaxZeroCount); zero_count -= kMaxZeroCount) {
       cursor.write_bits(0, kMaxZeroCount);
     }
-    cursor.write_bits(((gap & make_low_mask(gap_bits)) * 2 + 1) << zero_count,
-                      zero_count + 1 + gap_bits);
+    cursor.write_bits(((gap & gap_mask) * 2 + 1) << zero_count, zero_count + 1 + gap_bits);
   }
-  output = cursor;
 }
 
-// Returns the members of `subset` in ascending order, in `scratch`.
-inline std::span<const std::uint32_t> write_subset(ConstMaskSpan set, ConstMaskSpan subset,
-                                                   PayloadScratch& scratch, BitCursor& cursor) {
-  const std::size_t member_count = count_bits(subset);
-  cursor.write_bool(member_count != 0);
-  if (member_count == 0) {
+// Writes the subset that `get_words(block)` describes, and returns its object indices in ascending
+// order, in `scratch`.
+template <class GetWords>
+HWY_INLINE std::span<const std::uint32_t> write_subset(std::size_t first_block,
+                                                       std::size_t end_block, GetWords get_words,
+                                                       PayloadScratch& scratch, BitCursor& cursor) {
+  OccupiedBlock* blocks = scratch.blocks.data();
+  std::uint32_t* indices = scratch.indices.data();
+  const SubsetSizes sizes = scan_blocks(first_block, end_block, get_words, blocks);
+  cursor.write_bool(sizes.member_count != 0);
+  if (sizes.member_count == 0) {
     return {};
   }
-  std::uint32_t set_size = 0;
-  for (std::size_t block = 0; block < set.size(); ++block) {
-    scratch.rank_bases[block] = set_size;
-    set_size += static_cast<std::uint32_t>(std::popcount(set[block]));
-  }
-  const bool is_inverted = 2 * member_count > set_size;
-  const std::size_t listed_count = is_inverted ? set_size - member_count : member_count;
+  const auto get_missing_words = [&](std::size_t block) {
+    const SubsetWords words = get_words(block);
+    return SubsetWords{words.set, words.set ^ words.members};
+  };
+  const bool is_inverted = 2 * sizes.member_count > sizes.set_size;
+  const SubsetSizes listed =
+      is_inverted ? scan_blocks(first_block, end_block, get_missing_words, blocks) : sizes;
   cursor.write_bool(is_inverted);
-  cursor.write_golomb(listed_count, kSubsetSizeOrder);
-  if (is_inverted && listed_count > 0) {
-    const MaskSpan missing = std::span(scratch.listed).first(set.size());
-    std::ranges::transform(set, subset, missing.begin(), std::bit_xor());
-    write_rank_gaps(set, scratch.rank_bases.data(), list_bits(missing, scratch.indices.data()),
-                    get_gap_bits(set_size, listed_count), cursor);
+  cursor.write_golomb(listed.member_count, kSubsetSizeOrder);
+  if (listed.member_count > 0) {
+    write_rank_gaps(blocks, listed, indices, cursor);
   }
-  const std::span members = list_bits(subset, scratch.indices.data());
-  if (!is_inverted) {
-    write_rank_gaps(set, scratch.rank_bases.data(), members, get_gap_bits(set_size, listed_count),
-                    cursor);
+  if (is_inverted) {
+    std::uint32_t* next = indices;
+    for (std::size_t block = first_block; block < end_block; ++block) {
+      for_each_bit(get_words(block).members, block * 64,
+                   [&](std::size_t index) { *next++ = static_cast<std::uint32_t>(index); });
+    }
   }
-  return members;
+  return {indices, sizes.member_count};
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "world/bit_set.h"
+#include "world/block_comparison.h"
 #include "world/world_access.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -122,17 +123,6 @@ void record_column(const TypePlan& type, const ColumnPlan& column, const World& 
   }
 }
 
-// Returns the objects of one block whose generation differs.
-HWY_INLINE std::uint64_t compare_generations(const std::uint16_t* left,
-                                             const std::uint16_t* right) {
-  const hn::CappedTag<std::uint16_t, 32> tag;
-  std::uint64_t bits = 0;
-  for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
-    bits |= to_bits(tag, hn::LoadU(tag, left + lane) != hn::LoadU(tag, right + lane)) << lane;
-  }
-  return bits;
-}
-
 // Subtracts the one-tick prediction from the columns with `role`.
 void undo_step(const TypePlan& type, ColumnRole role, World& world) {
   const ConstMaskSpan was_alive = get_blocks(world.get_alive_mask().get_words(), type.range);
@@ -174,7 +164,7 @@ void record_objects(const CodecPlan& plan, const World& world, World& previous, 
   const ConstMaskSpan was_alive = previous.get_alive_mask().get_words();
   for (std::size_t block = 0; block < plan.block_count; ++block) {
     replaced[block] = (world.get_alive_mask().get_words()[block] ^ was_alive[block]) |
-                      compare_generations(&generations[block * 64], &old_generations[block * 64]);
+                      find_differences(&generations[block * 64], &old_generations[block * 64]);
     for_each_bit(replaced[block], block * 64, [&](std::size_t index) {
       draft[kOldIdentities].push_back(std::bit_cast<std::uint64_t>(OldIdentity{
           static_cast<std::uint32_t>(index), old_generations[index], test_bit(was_alive, index)}));

@@ -65,9 +65,12 @@ constexpr Word reverse_bits(Word value, unsigned bit_count) {
 constexpr void assign_prefix(CodeShape& shape, std::size_t symbol_class, Word prefix) {
   const std::uint8_t length = shape.lengths[symbol_class];
   shape.prefixes[symbol_class] = prefix << 8 | length;
-  CodeShape::Match match{static_cast<std::uint8_t>(symbol_class), length, length, 0};
-  if (symbol_class != kZeroClass && symbol_class != kEscapeClass) {
-    match.length = static_cast<std::uint8_t>(length + get_offset_bits(symbol_class));
+  CodeShape::Match match{.prefix_length = length};
+  if (symbol_class == kEscapeClass) {
+    match.base = CodeShape::kEscapeBase;
+  } else if (symbol_class != kZeroClass) {
+    match.nonzero_mask = 0xff;
+    match.offset_bits = static_cast<std::uint8_t>(get_offset_bits(symbol_class));
     match.base = static_cast<std::uint8_t>(get_class_base(symbol_class));
     shape.scaled_limit = std::max(shape.scaled_limit, get_class_base(symbol_class + 1));
   }

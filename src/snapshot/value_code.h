@@ -37,11 +37,13 @@ constexpr Word get_class_base(std::size_t symbol_class) {
 // A prefix code over the classes. Shapes are those of common distributions; the encoder selects
 // one.
 struct CodeShape {
+  static constexpr std::uint8_t kEscapeBase = 0xff;
+
   struct Match {
-    std::uint8_t symbol_class;
-    std::uint8_t length;  // Of the prefix and the offset, at scale 0.
     std::uint8_t prefix_length;
-    std::uint8_t base;
+    std::uint8_t offset_bits;   // At scale 0.
+    std::uint8_t base;          // The least scaled value of the class, or kEscapeBase.
+    std::uint8_t nonzero_mask;  // 0 for the zero class, else all ones.
   };
 
   std::array<std::uint8_t, kClassCount> lengths;    // 0 for a class that this shape escapes.
@@ -87,25 +89,6 @@ struct ValueCode {
 
 inline Word to_symbol(Word remainder, Word value_mask) {
   return static_cast<Word>(encode_zigzag(extend_sign(remainder, value_mask)));
-}
-
-// Reads one symbol, and returns the remainder that it stands for.
-inline Word read_remainder(BitReader& reader, const ValueCode& code) {
-  const CodeShape& shape = kCodeShapes[code.shape];
-  const std::uint64_t bits = reader.peek_bits();
-  const CodeShape::Match match = shape.matches[bits & make_low_mask(kMaxPrefixBits)];
-  const std::uint64_t suffix = bits >> match.prefix_length;
-  if (match.symbol_class == kEscapeClass) [[unlikely]] {
-    const auto width = static_cast<unsigned>(suffix & make_low_mask(kNibbleCountBits)) * 4 + 4;
-    reader.skip_bits(match.prefix_length + kNibbleCountBits + width);
-    return static_cast<Word>(decode_zigzag(suffix >> kNibbleCountBits & make_low_mask(width)));
-  }
-  const unsigned nonzero_mask = match.symbol_class == kZeroClass ? 0 : ~0U;
-  const unsigned length = match.length + (code.scale & nonzero_mask);
-  reader.skip_bits(length);
-  const std::uint64_t offset = suffix & make_low_mask(length - match.prefix_length);
-  return static_cast<Word>(decode_zigzag((Word{match.base} << code.scale) + offset +
-                                         (shape.zero_offset & nonzero_mask)));
 }
 
 }  // namespace tickwire

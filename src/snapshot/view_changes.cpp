@@ -1,6 +1,7 @@
 #include "snapshot/view_changes.h"
 
 #include "world/bit_set.h"
+#include "world/block_comparison.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -15,16 +16,22 @@ class ChangeLister {
   void list_type(const TypePlan& type) {
     const std::optional<IntField>& teleport_field =
         view_.get_schema().get_type(type.id).teleport_field;
-    const std::span generations = WorldAccess::get_generations(view_);
-    const std::span old_generations = WorldAccess::get_generations(previous_);
-    for (std::size_t slot = 0; slot < type.range.capacity; ++slot) {
-      const std::size_t index = type.range.first_index + slot;
-      if (generations[index] != old_generations[index]) {
-        list_replacement(previous_.get_id(index), view_.get_id(index));
-      } else if (teleport_field && view_.get_column(*teleport_field)[slot] !=
-                                       previous_.get_column(*teleport_field)[slot]) {
-        changes_.push_back({view_.get_id(index), ChangeKind::kTeleported});
-      }
+    for (std::size_t slot = 0; slot < type.range.stride; slot += 64) {
+      const std::size_t first_index = type.range.first_index + slot;
+      const std::uint64_t replaced =
+          find_differences(&WorldAccess::get_generations(view_)[first_index],
+                           &WorldAccess::get_generations(previous_)[first_index]);
+      const std::uint64_t teleported =
+          teleport_field ? find_differences(&view_.get_column(*teleport_field)[slot],
+                                            &previous_.get_column(*teleport_field)[slot])
+                         : 0;
+      for_each_bit(replaced | teleported, first_index, [&](std::size_t index) {
+        if (previous_.get_id(index) == view_.get_id(index)) {
+          changes_.push_back({view_.get_id(index), ChangeKind::kTeleported});
+        } else {
+          list_replacement(previous_.get_id(index), view_.get_id(index));
+        }
+      });
     }
   }
 

@@ -85,7 +85,7 @@ Word sum_selected(const std::int32_t* hashes, ConstMaskSpan selected) {
   for (std::size_t block = 0; block < selected.size(); ++block) {
     UnsignedVector block_sum = broadcast(0);
     for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
-      block_sum = block_sum + hn::IfThenElseZero(to_lane_mask(tag, selected[block] >> lane),
+      block_sum = block_sum + hn::IfThenElseZero(load_lane_mask(tag, &selected[block], lane),
                                                  load_words(hashes + block * 64 + lane));
     }
     sum = sum + block_sum;
@@ -102,7 +102,7 @@ Word sum_matching(const std::int32_t* hashes, ConstMaskSpan selected, const std:
     std::uint64_t bits = 0;
     for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
       const std::size_t slot = block * 64 + lane;
-      const auto is_match = hn::And(to_lane_mask(tag, selected[block] >> lane),
+      const auto is_match = hn::And(load_lane_mask(tag, &selected[block], lane),
                                     load_words(keys + slot) == broadcast(key));
       sum = sum + hn::IfThenElseZero(is_match, load_words(hashes + slot));
       bits |= to_bits(tag, is_match) << lane;
@@ -144,7 +144,7 @@ Word compute_view_checksum(const World& view, PlayerIndex viewer) {
 }
 
 ObjectHashes::ObjectHashes(const CodecPlan& plan) : plan_(plan) {
-  hashes_.fill(std::vector<std::int32_t>(plan.layout->index_count));
+  hashes_.fill(AlignedVector<std::int32_t>(plan.layout->index_count));
 }
 
 void ObjectHashes::update(const World& world) {

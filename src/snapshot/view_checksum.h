@@ -23,7 +23,7 @@ class ObjectHashes {
  private:
   const CodecPlan& plan_;
   // By object index, for Visibility::kAll, kOwner and kGroup.
-  std::array<std::vector<std::int32_t>, 3> hashes_;
+  std::array<AlignedVector<std::int32_t>, 3> hashes_;
 };
 
 }  // namespace tickwire

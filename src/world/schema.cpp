@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "common/serialization.h"
+#include "world/fields.h"
 
 namespace tickwire {
 namespace {
@@ -148,6 +149,12 @@ void Schema::set_position(std::vector<Column> axes) {
   }
   TypeInfo& type = types_[axes.front().type.index];
   type.position = std::move(axes);
+  type.position_precisions.clear();
+  for (const Column axis : type.position) {
+    const FieldInfo* field = find_field(type, axis);
+    const bool is_float = field != nullptr && field->kind == FieldKind::kFloat;
+    type.position_precisions.push_back(is_float ? field->precision : 1);
+  }
 }
 
 InputField Schema::add_input(std::string name, std::int32_t min, std::int32_t max) {

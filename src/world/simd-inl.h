@@ -36,6 +36,16 @@ HWY_INLINE std::uint64_t to_bits(Tag tag, hn::Mask<Tag> mask) {
   return bits;
 }
 
+// Selects the lanes of the vector at `lane` of a block, whose mask is `*word`.
+template <class Tag>
+HWY_INLINE hn::Mask<Tag> load_lane_mask(Tag tag, const std::uint64_t* word, std::size_t lane) {
+  if constexpr (hn::MaxLanes(Tag()) >= 8 && !HWY_HAVE_SCALABLE) {
+    return hn::LoadMaskBits(tag, reinterpret_cast<const std::uint8_t*>(word) + lane / 8);
+  } else {
+    return to_lane_mask(tag, *word >> lane);
+  }
+}
+
 // Arithmetic on stored values wraps, so it is done on unsigned lanes.
 HWY_INLINE UnsignedVector load_words(const std::int32_t* words) {
   return hn::BitCast(UnsignedTag(), hn::LoadU(IntTag(), words));
@@ -47,13 +57,15 @@ HWY_INLINE void store_words(UnsignedVector vector, std::int32_t* words) {
 
 HWY_INLINE UnsignedVector broadcast(std::uint32_t value) { return hn::Set(UnsignedTag(), value); }
 
-HWY_INLINE UnsignedVector shift_right_signed(UnsignedVector vector, int bit_count) {
-  return hn::BitCast(UnsignedTag(), hn::ShiftRightSame(hn::BitCast(IntTag(), vector), bit_count));
+HWY_INLINE UnsignedVector shift_right_signed(UnsignedVector vector, UnsignedVector bit_counts) {
+  return hn::BitCast(UnsignedTag(),
+                     hn::BitCast(IntTag(), vector) >> hn::BitCast(IntTag(), bit_counts));
 }
 
 // Replaces the top `unused_bits` bits with copies of the bit below them.
 HWY_INLINE UnsignedVector extend_lane_signs(UnsignedVector vector, int unused_bits) {
-  return shift_right_signed(hn::ShiftLeftSame(vector, unused_bits), unused_bits);
+  const UnsignedVector bit_counts = broadcast(static_cast<std::uint32_t>(unused_bits));
+  return shift_right_signed(vector << bit_counts, bit_counts);
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

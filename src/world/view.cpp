@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "world/bit_set.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -46,10 +47,14 @@ void select_view_objects(const World& world, const RelevanceRule& rule, PlayerIn
   std::ranges::fill(words, 0);
   rule.select_objects(world, viewer, mask);
   const std::span alive = world.get_alive_mask().get_words();
-  for (std::size_t block = 0; block < words.size(); ++block) {
-    const TypeInfo& type = world.get_schema().get_type(world.get_layout().block_types[block]);
-    words[block] = type.options.always_relevant ? alive[block] : words[block] & alive[block];
+  const TypeRange* range = world.get_layout().ranges.data();
+  for (const TypeInfo& type : world.get_schema().get_types()) {
+    if (type.options.always_relevant) {
+      std::ranges::fill(get_blocks(words, *range), ~std::uint64_t{0});
+    }
+    ++range;
   }
+  std::ranges::transform(words, alive, words.begin(), std::bit_and());
   if (const ObjectId avatar = world.get_viewer(viewer).avatar; world.contains(avatar)) {
     mask.set(avatar.index);
   }
