@@ -13,11 +13,17 @@
 namespace tickwire {
 namespace {
 
-Status replay_match(JournalReplay& replay, const MatchJournal& journal, ViewCheck& views,
-                    SessionTracker& sessions) {
+// All replicas of an aborted match may have died with its last frames in memory. The newest log can
+// then end in frames that a deposed primary never replicated, of ticks that clients saw otherwise.
+Tick find_last_authoritative_tick(const MatchHistory& history, const MatchJournal& journal) {
+  return history.is_aborted ? journal.get_saved_tick() : journal.get_last_tick();
+}
+
+Status replay_match(JournalReplay& replay, const MatchJournal& journal,
+                    Tick last_authoritative_tick, ViewCheck& views, SessionTracker& sessions) {
   TICKWIRE_RETURN_IF_ERROR(replay.seek(journal.get_first_tick()));
   while (true) {
-    views.check_tick(replay.get_match());
+    views.check_tick(replay.get_match(), replay.get_match().get_tick() <= last_authoritative_tick);
     sessions.record_tick(replay.get_match(), replay.get_frame());
     if (replay.is_at_end()) {
       return {};
@@ -41,14 +47,17 @@ std::optional<Tick> find_session_tick(const ClientHistory& client, const EventLo
 void check_clients(const MatchHistory& history, const MatchJournal& journal, const EventLog& events,
                    const SessionTracker& sessions, MatchCheckResult& output) {
   CheckResult& result = output.result;
+  const Tick last_authoritative_tick = find_last_authoritative_tick(history, journal);
   for (std::size_t index = 0; index < history.clients.size(); ++index) {
     const ClientHistory& client = history.clients[index];
-    const std::optional<Tick> tick = find_session_tick(client, events);
+    std::optional<Tick> tick = find_session_tick(client, events);
+    if (tick > last_authoritative_tick) {
+      tick.reset();
+    }
     const ReplayedSession* const session =
         tick ? sessions.find_session(client.player_id, *tick) : nullptr;
     const Tick required_tick =
-        std::min(client.expects_events_through_tick,
-                 history.is_aborted ? journal.get_saved_tick() : journal.get_last_tick());
+        std::min(client.expects_events_through_tick, last_authoritative_tick);
     check_client_events(client, session, events,
                         required_tick == 0 ? 0 : events.count_events_through(required_tick),
                         result);
@@ -108,7 +117,9 @@ struct Checker::State {
     check_log_agreement(journal, copies, result);
     JournalReplay replay(game, journal);
     SessionTracker sessions;
-    if (const Status status = replay_match(replay, journal, views, sessions); !status.is_ok()) {
+    if (const Status status = replay_match(
+            replay, journal, find_last_authoritative_tick(history, journal), views, sessions);
+        !status.is_ok()) {
       result.add_violation(ViolationKind::kHistoryForked,
                            fmt::format("the replay failed: {}", status.get_message()));
       return;

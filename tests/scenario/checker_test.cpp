@@ -295,17 +295,37 @@ class CheckerTailTest : public CheckerTest {
     const Bytes checkpoint = *primary.get_match().save_checkpoint();
     ScriptedMatch deposed(*Match::load(game, checkpoint), term);
     deposed.get_next_frame().backend_commands = {"emit"};
-    nodes[0].append_frame(1, deposed.run_tick());
+    deposed_frame = deposed.run_tick();
+    nodes[0].append_frame(1, deposed_frame);
     ASSERT_TRUE(nodes[0].commit());
     primary = ScriptedMatch(*Match::load(game, checkpoint), 2);
     journaling_nodes.erase(journaling_nodes.begin());
     play_ticks(10);
   }
+
+  Frame deposed_frame;
 };
 
 TEST_F(CheckerTailTest, UnsavedFrameOfADeposedPrimaryIsNoFork) {
   fork_history(1);
   EXPECT_THAT(find_violations(), IsEmpty());
+}
+
+TEST_F(CheckerTailTest, UnsavedTailOfAnAbortedMatchNeedNotBeWhatClientsSaw) {
+  journaling_nodes.resize(1);
+  fork_history(1);
+  for (ClientHistory& client : history.clients) {
+    // Real clients repeat an input to the next primary, but the script draws another.
+    client.inputs[59].content_hash =
+        hash_input(deposed_frame.inputs[&client - history.clients.data()].input);
+    std::erase_if(client.events,
+                  [](const EventRecord& event) { return event.delivery_time > get_tick_time(61); });
+  }
+  EXPECT_THAT(find_violations(), Contains(kSnapshotMismatch));
+  history.is_aborted = true;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  get_client().views[50].content_hash ^= 1;
+  EXPECT_THAT(find_violations(), ElementsAre(kSnapshotMismatch));
 }
 
 TEST_F(CheckerTailTest, SavedFrameOfADeposedPrimaryIsAFork) {

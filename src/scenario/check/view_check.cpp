@@ -57,7 +57,7 @@ ViewCheck::ViewCheck(const MatchHistory& history, CheckResult& result)
                            [](const PendingView& pending) { return pending.view->tick; });
 }
 
-void ViewCheck::check_tick(const Match& match) {
+void ViewCheck::check_tick(const Match& match, bool is_authoritative) {
   count_moving_objects(match.get_world());
   bool is_hasher_ready = false;
   for (; !pending_views_.empty() && pending_views_.back().view->tick <= match.get_tick();
@@ -70,7 +70,7 @@ void ViewCheck::check_tick(const Match& match) {
     if (!std::exchange(is_hasher_ready, true)) {
       hasher_.set_world(match.get_world());
     }
-    compare_view(match, pending);
+    compare_view(match, pending, is_authoritative);
   }
 }
 
@@ -87,18 +87,19 @@ void ViewCheck::check_remaining_views() {
   pending_views_.clear();
 }
 
-void ViewCheck::compare_view(const Match& match, const PendingView& pending) {
+void ViewCheck::compare_view(const Match& match, const PendingView& pending,
+                             bool is_authoritative) {
   const ViewRecord& view = *pending.view;
   const std::string& player_id = pending.client->player_id;
-  ++result_.checked.snapshots;
   const std::optional<PlayerIndex> viewer = find_viewer(match, player_id);
-  if (!viewer) {
-    result_.add_violation(
-        ViolationKind::kSnapshotMismatch,
-        fmt::format("player \"{}\" saw tick {}, in which it has no seat", player_id, view.tick));
+  // A player without a seat must see nothing.
+  const ViewRecord expected =
+      viewer ? hasher_.hash_expected_view(*match.get_relevance_rule(), *viewer) : ViewRecord{};
+  if (view != expected && !is_authoritative) {
+    ++result_.unchecked.snapshots;
     return;
   }
-  const ViewRecord expected = hasher_.hash_expected_view(*match.get_relevance_rule(), *viewer);
+  ++result_.checked.snapshots;
   result_.received_object_count += view.object_count;
   result_.relevant_object_count += expected.object_count;
   result_.visible_object_count.record(expected.object_count);

@@ -14,8 +14,9 @@ class ViewCheck {
   // Checks the order of each client's views. Both arguments must outlive this object.
   ViewCheck(const MatchHistory& history, CheckResult& result);
 
-  // Call for each tick of the replay, in order.
-  void check_tick(const Match& match);
+  // Call for each tick of the replay, in order. Unless `is_authoritative`, clients may have seen
+  // another version of the tick, and a view that differs counts as unchecked.
+  void check_tick(const Match& match, bool is_authoritative);
   // Accounts for the views after the last replayed tick.
   void check_remaining_views();
 
@@ -25,7 +26,7 @@ class ViewCheck {
     const ClientHistory* client;
   };
 
-  void compare_view(const Match& match, const PendingView& pending);
+  void compare_view(const Match& match, const PendingView& pending, bool is_authoritative);
   void count_moving_objects(const World& world);
 
   const MatchHistory& history_;
