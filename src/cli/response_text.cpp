@@ -110,6 +110,7 @@ std::string format_body(const EventPage& page) {
 std::string format_body(const MatchResult& result) {
   return format_table({{"phase", format_phase(result.phase, result.end_reason)},
                        {"last tick", std::to_string(result.last_tick)},
+                       {"saved tick", std::to_string(result.saved_tick)},
                        {"result", escape_text(result.result)}});
 }
 

@@ -8,6 +8,8 @@
 namespace tickwire {
 namespace {
 
+constexpr int kMaxReadCount = 5;
+
 // After a failed write or sync, the writer repeats records in a new segment. A repeated record
 // replaces the location of the first, which was never synced.
 class JournalScanner {
@@ -17,47 +19,62 @@ class JournalScanner {
 
   void scan_segments(std::span<const SegmentFile> segments) {
     // Headers first: each says how much of its predecessor was synced.
-    std::map<SegmentIndex, std::uint64_t> salts;
+    std::vector<Result<SegmentHeader>> headers;
     std::map<SegmentIndex, std::uint64_t> synced_sizes;
     for (const SegmentFile& segment : segments) {
-      const Result<SegmentHeader> header = read_segment_header(files_, segment.index);
-      if (header.is_ok()) {
-        salts[segment.index] = header->salt;
+      if (const auto& header = headers.emplace_back(read_segment_header(files_, segment.index));
+          header.is_ok()) {
         synced_sizes[header->previous_index] = header->previous_synced_size;
-      } else if (segment.size > kSegmentHeaderBytes) {
-        report_read_error(header.get_status());
       }
     }
-    for (const SegmentFile& segment : segments) {
-      segment_index_ = segment.index;
-      if (salts.contains(segment.index)) {
-        scan_segment(segment.size, salts[segment.index], synced_sizes[segment.index]);
-      } else if (segment.size <= kSegmentHeaderBytes &&
-                 synced_sizes[segment.index] > kSegmentHeaderBytes) {
-        report_corruption(segment.size, "the segment is truncated");
-      }
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      scan_segment(segments[index], headers[index], synced_sizes[segments[index].index]);
     }
   }
 
   JournalIndex take_index() { return std::move(index_); }
 
  private:
-  void scan_segment(std::uint64_t listed_size, std::uint64_t salt, std::uint64_t synced_size) {
-    const Status status = files_.read_file(make_segment_name(segment_index_), 0,
-                                           std::max(listed_size, synced_size), bytes_);
-    if (!status.is_ok()) {
-      report_read_error(status);
+  void scan_segment(const SegmentFile& segment, const Result<SegmentHeader>& header,
+                    std::uint64_t synced_size) {
+    segment_index_ = segment.index;
+    const Result<SegmentContent> content = read_segment(segment, header, synced_size);
+    if (!content.is_ok()) {
+      report_read_error(content.get_status());
       return;
     }
-    const SegmentContent content = parse_segment(bytes_, salt, synced_size);
-    index_.torn_bytes += content.torn_bytes;
-    for (const std::uint64_t offset : content.corrupt_offsets) {
+    index_.torn_bytes += content->torn_bytes;
+    for (const std::uint64_t offset : content->corrupt_offsets) {
       report_corruption(offset, "a synced record is corrupt or missing");
     }
-    for (const SegmentRecord& record : content.records) {
+    for (const SegmentRecord& record : content->records) {
       if (!record.payload.empty() && !index_record(record.payload)) {
         report_corruption(record.payload_offset - kRecordHeaderBytes, "the record is malformed");
       }
+    }
+  }
+
+  // A running node fills a preallocated segment while it is read, so one read can see a record
+  // and miss the one before it. Only damage that a second read confirms is corruption.
+  Result<SegmentContent> read_segment(const SegmentFile& segment,
+                                      const Result<SegmentHeader>& header,
+                                      std::uint64_t synced_size) {
+    std::vector<std::uint64_t> suspected_offsets;
+    for (int read_count = 1;; ++read_count) {
+      TICKWIRE_RETURN_IF_ERROR(files_.read_file(make_segment_name(segment.index), 0,
+                                                std::max(segment.size, synced_size), bytes_));
+      if (!header.is_ok()) {
+        // No record is written before the header is synced.
+        const bool has_records =
+            std::max<std::uint64_t>(find_written_size(bytes_), synced_size) > kSegmentHeaderBytes;
+        return has_records ? Result<SegmentContent>(header.get_status()) : SegmentContent();
+      }
+      SegmentContent content = parse_segment(bytes_, header->salt, synced_size);
+      if (content.corrupt_offsets.empty() || content.corrupt_offsets == suspected_offsets ||
+          read_count == kMaxReadCount) {
+        return content;
+      }
+      suspected_offsets = content.corrupt_offsets;
     }
   }
 
@@ -155,6 +172,7 @@ class JournalScanner {
     // A running node may have deleted the segment since it was listed.
     if (status.get_code() != StatusCode::kNotFound) {
       index_.corruptions.push_back(status.get_message());
+      index_.has_read_error |= status.get_code() != StatusCode::kDataLoss;
     }
   }
 
@@ -202,10 +220,10 @@ Status ReplicaLog::read_frame(Tick tick, Frame& frame, Bytes& buffer) const {
 JournalIndex scan_journal(const FileSystem& files, const ScanOptions& options) {
   auto segments = list_segments(files);
   if (!segments.is_ok()) {
-    return {.corruptions = {segments.get_status().get_message()}};
+    return {.corruptions = {segments.get_status().get_message()}, .has_read_error = true};
   }
   std::erase_if(*segments, [&](const SegmentFile& segment) {
-    return segment.index < options.first_index || segment.index > options.last_index;
+    return segment.index < options.segments.first || segment.index > options.segments.last;
   });
   JournalScanner scanner(files, options);
   scanner.scan_segments(*segments);

@@ -25,15 +25,6 @@ struct TickVersion {
   bool operator==(const TickVersion&) const = default;
 };
 
-// The end of a log. Of two logs of a match, the greater has every event that either had saved.
-struct LogPosition {
-  Term term = 0;
-  Tick tick = 0;
-
-  TICKWIRE_FIELDS(term, tick)
-  auto operator<=>(const LogPosition&) const = default;
-};
-
 struct FrameEntry {
   JournalLocation location;
   TickVersion version;
@@ -70,15 +61,14 @@ struct ReplicaLog {
 struct ScanOptions {
   std::string match_id;  // Empty: every match.
   bool indexes_frames = true;
-  // Other segments are skipped.
-  SegmentIndex first_index = 0;
-  SegmentIndex last_index = ~SegmentIndex{0};
+  SegmentRange segments;
 };
 
 struct JournalIndex {
   std::vector<ReplicaLog> logs;  // In the order of their starts.
   // Each names a file and an offset. The logs end before their first affected frame.
   std::vector<std::string> corruptions;
+  bool has_read_error = false;   // The scan is incomplete, and another may find more.
   std::uint64_t torn_bytes = 0;  // Of writes that were never synced; they are ignored.
 };
 

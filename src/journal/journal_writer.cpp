@@ -27,11 +27,26 @@ Result<std::unique_ptr<JournalWriter>> JournalWriter::open(FileSystem& files,
   const auto segments = list_segments(files);
   TICKWIRE_RETURN_IF_ERROR(segments);
   std::unique_ptr<JournalWriter> writer(new JournalWriter(files, options, entropy.draw_id()));
-  writer->segments_.assign(segments->begin(), segments->end());
-  writer->next_index_ = segments->empty() ? 1 : segments->back().index + 1;
+  writer->adopt_segments(*segments);
   // An error shows in `is_healthy`, and the next commit tries again.
   static_cast<void>(writer->commit());
   return writer;
+}
+
+void JournalWriter::adopt_segments(const std::vector<SegmentFile>& segments) {
+  if (segments.empty()) {
+    return;
+  }
+  segments_.assign(segments.begin(), segments.end());
+  next_index_ = segments.back().index + 1;
+  recovery_range_.last = segments.back().index;
+  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
+    if (const auto header = read_segment_header(files_, segment->index); header.is_ok()) {
+      recovery_range_.first = header->oldest_open_index;
+      break;
+    }
+  }
+  open_replica_indices_[kEarlierRunsId] = recovery_range_.first;
 }
 
 JournalWriter::~JournalWriter() {

@@ -42,12 +42,15 @@ class JournalWriter {
   [[nodiscard]] std::size_t get_buffered_bytes() const { return buffer_.size(); }
   // False after a failed commit, and while the disk is short of space.
   [[nodiscard]] bool is_healthy() const { return is_healthy_; }
+  // The segments in which earlier runs may have left replicas open. See kEarlierRunsId.
+  [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }
   // The size of all segments.
   [[nodiscard]] std::uint64_t get_disk_bytes() const;
 
  private:
   JournalWriter(FileSystem& files, JournalOptions options, std::uint64_t salt);
 
+  void adopt_segments(const std::vector<SegmentFile>& segments);
   Status write_buffered_records();
   Status start_segment();
   // Writes and syncs the records that fit the segment, and at least one.
@@ -64,6 +67,7 @@ class JournalWriter {
   Random salt_source_;
   std::deque<SegmentFile> segments_;
   SegmentIndex next_index_ = 1;
+  SegmentRange recovery_range_{.last = 0};
   std::map<ReplicaId, SegmentIndex> open_replica_indices_;  // The segment of each start record.
 
   // The last segment that this run has written to. `file_` is null after an error.

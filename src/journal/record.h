@@ -11,6 +11,19 @@
 
 namespace tickwire {
 
+// The end of a log. Of two logs of a match, the greater has every event that either had saved.
+struct LogPosition {
+  Term term = 0;
+  Tick tick = 0;
+
+  TICKWIRE_FIELDS(term, tick)
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// Stands for all replicas that earlier runs of the node left open. The writer keeps their segments
+// until a ReplicaCloseRecord with this id says that their events are in archive files.
+inline constexpr ReplicaId kEarlierRunsId = 0;
+
 struct ReplicaStartRecord {
   WallTime wall_time;
   ByteSpan checkpoint;  // From Match::save_checkpoint. It contains the spec and the build.

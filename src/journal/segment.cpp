@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "common/byte_stream.h"
@@ -109,11 +110,25 @@ void seal_record(std::span<std::byte> record, std::uint64_t salt, std::uint64_t 
   std::memcpy(&record[sizeof header], &checksum, sizeof checksum);
 }
 
+std::size_t find_written_size(ByteSpan bytes) {
+  constexpr std::array<std::byte, 256> kZeros{};
+  std::size_t size = bytes.size();
+  while (size >= kZeros.size() &&
+         std::memcmp(&bytes[size - kZeros.size()], kZeros.data(), kZeros.size()) == 0) {
+    size -= kZeros.size();
+  }
+  while (size > 0 && bytes[size - 1] == std::byte{0}) {
+    --size;
+  }
+  return size;
+}
+
 SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt, std::uint64_t synced_size) {
   SegmentContent content;
   std::vector<std::uint64_t> invalid_offsets;
   std::uint64_t valid_end = kSegmentHeaderBytes;
-  for (std::uint64_t offset = valid_end; offset < bytes.size();) {
+  const std::uint64_t written_size = find_written_size(bytes);
+  for (std::uint64_t offset = valid_end; offset < written_size;) {
     const std::optional<RecordHeader> header = parse_record_header(bytes, salt, offset);
     if (!header) {
       ++offset;
@@ -138,9 +153,8 @@ SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt, std::uint64_t s
   // first invalid byte of a torn tail. They are cut with it.
   const auto tail = std::ranges::lower_bound(invalid_offsets, synced_size);
   content.corrupt_offsets.assign(invalid_offsets.begin(), tail);
-  if (tail != invalid_offsets.end() && *tail < bytes.size()) {
-    // Trailing zeros are the padding of FileSystem::create_log_file.
-    content.torn_bytes = to_string_view(bytes.subspan(*tail)).find_last_not_of('\0') + 1;
+  if (tail != invalid_offsets.end() && *tail < written_size) {
+    content.torn_bytes = written_size - *tail;
     std::erase_if(content.records,
                   [&](const SegmentRecord& record) { return record.payload_offset > *tail; });
   }

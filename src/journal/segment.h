@@ -18,6 +18,12 @@ inline constexpr std::size_t kRecordHeaderBytes = 20;
 // Increases with each segment of a directory, from 1.
 using SegmentIndex = std::uint64_t;
 
+// Inclusive.
+struct SegmentRange {
+  SegmentIndex first = 0;
+  SegmentIndex last = ~SegmentIndex{0};
+};
+
 [[nodiscard]] std::string make_segment_name(SegmentIndex index);
 
 struct SegmentFile {
@@ -58,6 +64,9 @@ struct SegmentContent {
   std::vector<std::uint64_t> corrupt_offsets;
   std::uint64_t torn_bytes = 0;
 };
+
+// Returns the size without trailing zeros. A file system may pad or preallocate a segment.
+[[nodiscard]] std::size_t find_written_size(ByteSpan bytes);
 
 // `synced_size` is what a later segment's header says about this one, or 0.
 [[nodiscard]] SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt,

@@ -162,7 +162,9 @@ struct MatchResult {
   std::string end_reason;
   std::string result;  // From TickContext::finish.
   Tick last_tick = 0;
-  TICKWIRE_FIELDS(phase, end_reason, result, last_tick)
+  // Below `last_tick` only after an abort. Clients may or may not have received later events.
+  Tick saved_tick = 0;
+  TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick)
 };
 
 // What a worker says about itself.

@@ -29,10 +29,11 @@ NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
 }  // namespace
 
 HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
-                         MatchSpec spec)
+                         ArchiveKeeper& keeper, MatchSpec spec)
     : context_(context),
       gateway_(gateway),
       directory_(directory),
+      keeper_(keeper),
       id_(context.io.get_entropy().draw_id()),
       spec_(std::move(spec)),
       replica_({.match_id = spec_.match_id,
@@ -278,8 +279,8 @@ void HostedMatch::close() {
   runner_->get_backend_queue().cancel_requests();
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
-  runner_->get_journal().append_close(has_ended ? CloseKind::kEnded : CloseKind::kAborted,
-                                      config.end_reason);
+  keeper_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(),
+                          {has_ended ? CloseKind::kEnded : CloseKind::kAborted, config.end_reason});
   runner_->get_sessions().close(
       has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
       context_.get_now());

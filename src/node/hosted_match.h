@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "node/archive/archive_keeper.h"
 #include "node/control/placement.h"
 #include "node/event_hold.h"
 #include "node/load_controller.h"
@@ -30,7 +31,7 @@ class HostedMatch final : private ReplicaHost {
  public:
   // An empty replica that waits for its seed.
   HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
-              MatchSpec spec);
+              ArchiveKeeper& keeper, MatchSpec spec);
 
   // Makes this the first primary. `choose_start_time` staggers the match when it has been created,
   // and `callback` then gets the outcome.
@@ -104,6 +105,7 @@ class HostedMatch final : private ReplicaHost {
   WorkerContext& context_;
   ClientGateway& gateway_;
   WorkerDirectory& directory_;
+  ArchiveKeeper& keeper_;
   MatchTask next_task_;
   ReplicaId id_;
   MatchSpec spec_;

@@ -27,9 +27,10 @@ WorkPriority get_priority(const ReplicaDescription& replica) {
 
 }  // namespace
 
-MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory)
+MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper)
     : context_(context),
       directory_(directory),
+      keeper_(keeper),
       gateway_(context.game, context.options.keyring, context.io),
       load_(context.get_now()),
       snapshot_rate_limit_(load_.get_snapshot_rate_limit()) {
@@ -138,7 +139,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   }
 
   HostedMatch& match = *matches_.emplace_back(
-      std::make_unique<HostedMatch>(context_, gateway_, directory_, replica.spec));
+      std::make_unique<HostedMatch>(context_, gateway_, directory_, keeper_, replica.spec));
   match.set_snapshot_rate_limit(snapshot_rate_limit_);
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + LoadController::kUpdateInterval);

@@ -17,7 +17,7 @@ enum class HostingPolicy : std::uint8_t {
 class MatchTable {
  public:
   // Serves the placement calls of other workers.
-  MatchTable(WorkerContext& context, WorkerDirectory& directory);
+  MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper);
 
   void set_hosting_policy(HostingPolicy policy);
 
@@ -58,6 +58,7 @@ class MatchTable {
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
+  ArchiveKeeper& keeper_;
   ClientGateway gateway_;
   LoadController load_;
   std::vector<std::unique_ptr<HostedMatch>> matches_;

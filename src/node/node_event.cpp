@@ -10,7 +10,7 @@ std::string_view to_string(NodeEventKind kind) {
                               "reconfiguration_started", "handover_started",     "primary_changed",
                               "standby_removed",         "standby_set_complete", "standby_diverged",
                               "no_promotable_standby",   "schedule_reset",       "game_crashed",
-                              "snapshot_rate_changed"};
+                              "archive_error",           "snapshot_rate_changed"};
   static_assert(kNames.size() == kNodeEventKindCount);
   return kNames.at(static_cast<std::size_t>(kind));
 }

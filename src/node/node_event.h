@@ -25,6 +25,7 @@ enum class NodeEventKind : std::uint8_t {
   kNoPromotableStandby,
   kScheduleReset,
   kGameCrashed,
+  kArchiveError,  // A finished match's copy or a journal could not be written, or is corrupt.
   kSnapshotRateChanged,
 };
 inline constexpr std::size_t kNodeEventKindCount =

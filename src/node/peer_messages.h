@@ -31,6 +31,11 @@ enum class RpcMethod : std::uint8_t {
   kFindReplica,
   kProbeMembers,
   kGetHealth,
+  kDescribeCopy,
+  kCheckCopy,
+  kFetchCopy,
+  kReadCopyChunk,
+  kReadCopy,
 };
 
 struct RpcRequestMessage {

@@ -1,5 +1,6 @@
 #include "node/worker.h"
 
+#include "node/archive/copy_service.h"
 #include "node/control/listing.h"
 #include "node/control/primary_service.h"
 #include "node/control/request_router.h"
@@ -11,7 +12,9 @@ class Worker::Implementation final : private PeerReceiver {
   Implementation(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
       : context(std::move(options), game, io, now),
         directory(context),
-        matches(context, directory),
+        keeper(context, directory),
+        copy_service(context, keeper),
+        matches(context, directory, keeper),
         sweeper(context, directory, matches),
         router(context, directory, matches, sweeper) {
     serve_primary_requests(context, matches);
@@ -48,6 +51,7 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   void update_hosting_policy() {
+    keeper.set_accepting(is_disk_healthy && !is_draining && !is_cordoned);
     if (is_draining || !is_disk_healthy) {
       matches.set_hosting_policy(HostingPolicy::kNone);
     } else {
@@ -69,7 +73,10 @@ class Worker::Implementation final : private PeerReceiver {
   void stop_when_vacated() {
     // A steady flow of requests would otherwise keep the router busy forever.
     is_refusing_requests |= matches.is_vacated();
-    if (matches.is_vacated() && router.is_idle()) {
+    if (matches.get_matches().empty()) {
+      keeper.start_evacuation();
+    }
+    if (matches.is_vacated() && router.is_idle() && keeper.is_evacuated()) {
       start_stopping(is_draining);  // No further replica may arrive.
       directory.deregister([this] { is_stopped = true; });
     } else {
@@ -79,6 +86,8 @@ class Worker::Implementation final : private PeerReceiver {
 
   WorkerContext context;
   WorkerDirectory directory;
+  ArchiveKeeper keeper;
+  CopyService copy_service;
   MatchTable matches;
   MatchSweeper sweeper;
   RequestRouter router;
@@ -172,6 +181,11 @@ void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint 
       match->handle_durable_records(progress.durable_record_count);
     }
   });
+}
+
+void Worker::handle_archive_completion(std::uint64_t task_id, TimePoint now) {
+  implementation_->run_call(now,
+                            [&] { implementation_->context.archive.handle_completion(task_id); });
 }
 
 void Worker::handle_control_request(std::uint64_t request_id, ControlRequest request,

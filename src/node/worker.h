@@ -50,6 +50,7 @@ class Worker {
   void handle_store_response(std::uint64_t request_id, const StoreResponse& response,
                              TimePoint now);
   void handle_journal_progress(const JournalProgress& progress, TimePoint now);
+  void handle_archive_completion(std::uint64_t task_id, TimePoint now);
   // Answered exactly once, within 5 s, through WorkerIo::complete_control_request.
   void handle_control_request(std::uint64_t request_id, ControlRequest request, TimePoint now);
 

@@ -1,6 +1,7 @@
 // The services that all parts of one worker share.
 #pragma once
 
+#include "node/archive/archive_dispatcher.h"
 #include "node/rpc.h"
 #include "node/store_dispatcher.h"
 #include "node/worker.h"
@@ -16,6 +17,7 @@ struct WorkerContext {
         io(worker_io),
         scheduler(now),
         store(io),
+        archive(io),
         link(to_peer(options.endpoint), options.keyring),
         sender(link, scheduler),
         rpc(sender, scheduler) {}
@@ -35,6 +37,7 @@ struct WorkerContext {
   WorkerIo& io;
   Scheduler scheduler;
   StoreDispatcher store;
+  ArchiveDispatcher archive;
   PeerLink link;
   PeerSender sender;
   Rpc rpc;

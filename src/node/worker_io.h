@@ -3,6 +3,7 @@
 
 #include "common/datagram_sink.h"
 #include "common/entropy.h"
+#include "journal/archive_store.h"
 #include "node/control.h"
 #include "node/node_event.h"
 #include "replication/config_store.h"
@@ -27,6 +28,9 @@ class WorkerIo {
   // Appends one encoded record to the node's journal. If `is_urgent`, an fsync starts at once.
   // Answered through Worker::handle_journal_progress.
   virtual void append_journal_record(ByteSpan record, bool is_urgent) = 0;
+  // Runs `task` on another thread, after the node's earlier tasks. Answered through
+  // Worker::handle_archive_completion.
+  virtual void submit_archive_task(std::uint64_t task_id, ArchiveTask task) = 0;
   virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
 
   virtual void report_event(const NodeEvent& event) = 0;

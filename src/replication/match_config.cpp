@@ -21,15 +21,28 @@ constexpr std::array<std::string_view, 3> kPhaseNames{"running", "ended", "abort
 // Ids use all 64 bits, so they are stored as hexadecimal strings.
 std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
-Json format_endpoint(const ReplicaEndpoint& endpoint) {
-  const WorkerEndpoint& worker = endpoint.worker;
-  return {{"replica_id", format_id(endpoint.id)},
-          {"worker_id", format_id(worker.id)},
+Json format_worker(const WorkerEndpoint& worker) {
+  return {{"worker_id", format_id(worker.id)},
           {"peer_address", to_string(worker.peer_address)},
           {"client_address", to_string(worker.client_address)},
           {"node", worker.node},
           {"machine", worker.machine},
           {"zone", worker.zone}};
+}
+
+Json format_endpoint(const ReplicaEndpoint& endpoint) {
+  Json object = format_worker(endpoint.worker);
+  object["replica_id"] = format_id(endpoint.id);
+  return object;
+}
+
+Json format_archive_copies(const std::vector<ArchiveCopy>& copies) {
+  Json array = Json::array();
+  for (const auto& [worker, position] : copies) {
+    array.emplace_back(format_worker(worker))
+        .update({{"last_term", position.term}, {"last_tick", position.tick}});
+  }
+  return array;
 }
 
 // The parse functions below throw, as nlohmann::json does; parse_match_config catches both kinds.
@@ -72,15 +85,19 @@ MatchPhase parse_phase(const Json& object) {
   return static_cast<MatchPhase>(name - kPhaseNames.begin());
 }
 
+WorkerEndpoint parse_worker(const Json& object) {
+  WorkerEndpoint worker;
+  worker.id = parse_id(object, "worker_id");
+  worker.peer_address = parse_address_field(object, "peer_address");
+  worker.client_address = parse_address_field(object, "client_address");
+  object.at("node").get_to(worker.node);
+  object.at("machine").get_to(worker.machine);
+  object.at("zone").get_to(worker.zone);
+  return worker;
+}
+
 ReplicaEndpoint parse_endpoint(const Json& object) {
-  ReplicaEndpoint endpoint{.id = parse_id(object, "replica_id")};
-  endpoint.worker.id = parse_id(object, "worker_id");
-  endpoint.worker.peer_address = parse_address_field(object, "peer_address");
-  endpoint.worker.client_address = parse_address_field(object, "client_address");
-  object.at("node").get_to(endpoint.worker.node);
-  object.at("machine").get_to(endpoint.worker.machine);
-  object.at("zone").get_to(endpoint.worker.zone);
-  return endpoint;
+  return {parse_id(object, "replica_id"), parse_worker(object)};
 }
 
 MatchConfig parse_record(const Json& record) {
@@ -105,6 +122,10 @@ MatchConfig parse_record(const Json& record) {
   config.end_time =
       WallTime(std::chrono::milliseconds(parse_counter(record, "end_time_ms", kMaxMilliseconds)));
   record.at("is_result_acknowledged").get_to(config.is_result_acknowledged);
+  for (const Json& copy : record.value("archive_copies", Json::array_t())) {
+    config.archive_copies.push_back(
+        {parse_worker(copy), {parse_counter(copy, "last_term"), parse_counter(copy, "last_tick")}});
+  }
   return config;
 }
 
@@ -176,7 +197,8 @@ std::string format_match_config(const MatchConfig& config) {
                     {"phase", to_string(config.phase)},
                     {"end_reason", config.end_reason.substr(0, kMaxEndReasonBytes)},
                     {"end_time_ms", end_time.time_since_epoch().count()},
-                    {"is_result_acknowledged", config.is_result_acknowledged}};
+                    {"is_result_acknowledged", config.is_result_acknowledged},
+                    {"archive_copies", format_archive_copies(config.archive_copies)}};
   // An end reason may quote a game's exception, which need not be UTF-8.
   return record.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/endpoints.h"
+#include "journal/record.h"
 #include "replication/config_store.h"
 
 namespace tickwire {
@@ -23,6 +24,17 @@ enum class MatchPhase : std::uint8_t { kRunning, kEnded, kAborted };
 // Returns "running", "ended" or "aborted".
 [[nodiscard]] std::string_view to_string(MatchPhase phase);
 
+inline constexpr std::size_t kMaxArchiveCopyCount = 8;
+
+// A worker whose node has the events and the result of a finished match on disk.
+struct ArchiveCopy {
+  WorkerEndpoint worker;
+  LogPosition position;
+
+  TICKWIRE_FIELDS(worker, position)
+  bool operator==(const ArchiveCopy&) const = default;
+};
+
 struct MatchConfig {
   // Fixed at creation.
   std::string build;
@@ -30,7 +42,7 @@ struct MatchConfig {
   int standby_count = 0;
 
   Term term = 0;
-  // A finished match keeps its last members, whose journals hold its events and its result.
+  // A finished match keeps its last members.
   ReplicaEndpoint primary;
   std::vector<ReplicaEndpoint> standbys;  // The longest-serving one first.
   // No replica with a shorter log may become primary. In phase kEnded, the match's last tick.
@@ -40,14 +52,15 @@ struct MatchConfig {
   MatchPhase phase = MatchPhase::kRunning;
   std::string end_reason;
   WallTime end_time;
-  bool is_result_acknowledged = false;  // The backend has allowed the deletion of the journals.
+  bool is_result_acknowledged = false;      // The backend has allowed the deletion of the copies.
+  std::vector<ArchiveCopy> archive_copies;  // Each holder lists itself.
 
   // Returns the standby with `id`, or nullptr.
   [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;
   [[nodiscard]] bool has_member(ReplicaId id) const;
 
   TICKWIRE_FIELDS(build, spec_hash, standby_count, term, primary, standbys, min_tick, attempt_id,
-                  phase, end_reason, end_time, is_result_acknowledged)
+                  phase, end_reason, end_time, is_result_acknowledged, archive_copies)
   bool operator==(const MatchConfig&) const = default;
 };
 

@@ -164,6 +164,7 @@ inline void map_fields(JsonMapper& mapper, MatchResult& result) {
   mapper.map("end_reason", result.end_reason);
   mapper.map_bytes("result", result.result);
   mapper.map_required("last_tick", result.last_tick);
+  mapper.map("saved_tick", result.saved_tick);
 }
 
 }  // namespace tickwire

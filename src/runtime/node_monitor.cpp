@@ -17,6 +17,7 @@ LogLevel get_log_level(NodeEventKind kind) {
     case NodeEventKind::kStandbyDiverged:
     case NodeEventKind::kNoPromotableStandby:
     case NodeEventKind::kGameCrashed:
+    case NodeEventKind::kArchiveError:
       return LogLevel::kError;
     case NodeEventKind::kMatchRefused:
     case NodeEventKind::kJoinRefused:

@@ -117,6 +117,7 @@ class NodeProcess {
   std::unique_ptr<JournalThread> journal_;
   std::vector<WorkerEndpoint> endpoints_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::unique_ptr<ArchiveThread> archive_;
   std::unique_ptr<StoreService> store_;
   std::jthread etcd_check_thread_;
   std::size_t control_request_count_ = 0;  // Used on the HTTP server's thread.
@@ -204,6 +205,8 @@ Status NodeProcess::start_journal() {
   SystemEntropy entropy;
   auto writer = JournalWriter::open(*journal_files_, config_.journal, entropy);
   TICKWIRE_RETURN_IF_ERROR(writer);
+  archive_ = std::make_unique<ArchiveThread>(
+      ArchiveStore(*journal_files_, (*writer)->get_recovery_range()));
   journal_ = std::make_unique<JournalThread>(
       std::move(*writer), config_.thread_count,
       [this](const JournalCommit& commit) { monitor_.handle_journal_commit(commit); });
@@ -242,7 +245,8 @@ Status NodeProcess::start_workers() {
                           .allows_fault_injection = config_.enables_fault_injection};
     workers_.push_back(std::make_unique<WorkerThread>(
         std::move(options), std::move(sockets[index].first), std::move(sockets[index].second),
-        WorkerServices{game_, *store_, journal_->get_queue(index), wakeup_, faults_.get()}));
+        WorkerServices{game_, *store_, journal_->get_queue(index), *archive_, wakeup_,
+                       faults_.get()}));
   }
   return {};
 }

@@ -63,6 +63,15 @@ void WorkerThread::append_journal_record(ByteSpan record, bool is_urgent) {
   services_.journal.append_record(record, is_urgent);
 }
 
+void WorkerThread::submit_archive_task(std::uint64_t task_id, ArchiveTask task) {
+  services_.archive.submit([this, task_id, task = std::move(task)](ArchiveStore& store) {
+    task(store);
+    post_task([task_id](Worker& worker, TimePoint now) {
+      worker.handle_archive_completion(task_id, now);
+    });
+  });
+}
+
 void WorkerThread::complete_control_request(std::uint64_t request_id, ControlResponse response) {
   const auto entry = control_callbacks_.extract(request_id);
   check(!entry.empty(), "the worker answered a control request twice");

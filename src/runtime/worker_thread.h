@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "runtime/archive_thread.h"
 #include "runtime/etcd_client.h"
 #include "runtime/journal_thread.h"
 #include "runtime/worker_network.h"
@@ -16,6 +17,7 @@ struct WorkerServices {
   const GameDefinition& game;
   StoreService& store;
   JournalQueue& journal;
+  ArchiveThread& archive;
   // Notified when a report holds an event, and when the state changes.
   const WakeupEvent& supervisor_wakeup;
   const FaultFile* faults = nullptr;
@@ -32,7 +34,7 @@ class WorkerThread final : private WorkerIo {
 
   WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
                const WorkerServices& services);
-  // Requires that the StoreService holds no callback of this worker.
+  // Requires that the StoreService and the ArchiveThread hold no callback of this worker.
   ~WorkerThread() override;
 
   // Returns when the thread has published its last report and ended. Later tasks do not run.
@@ -51,6 +53,7 @@ class WorkerThread final : private WorkerIo {
   WallTime get_wall_time() override { return read_wall_clock() + faults_.wall_clock_offset; }
   void submit_store_request(std::uint64_t request_id, StoreRequest request) override;
   void append_journal_record(ByteSpan record, bool is_urgent) override;
+  void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override { report_.events.push_back(event); }
   void record_tick_start_delay(Duration delay) override;

@@ -7,18 +7,6 @@ namespace {
 
 constexpr std::size_t kMaxConfigCount = 1024;
 
-Result<StoredConfig> parse_response(const std::string& match_id, const StoreResponse& response) {
-  if (!response.is_answered) {
-    return Status(StatusCode::kUnavailable, "the configuration store did not answer");
-  }
-  if (response.entries.empty()) {
-    return make_error(StatusCode::kNotFound, R"(match "{}" does not exist)", match_id);
-  }
-  Result<MatchConfig> config = parse_match_config(response.entries.front().value);
-  TICKWIRE_RETURN_IF_ERROR(config);
-  return StoredConfig{*std::move(config), response.entries.front().revision};
-}
-
 }  // namespace
 
 const MatchConfig* ConfigCache::find_config(const std::string& match_id) const {
@@ -44,7 +32,7 @@ void ConfigCache::start_read(const std::string& match_id) {
       {.key = get_match_key(match_id)},
       [this, match_id, callbacks = std::exchange(waiting_callbacks_[match_id], {})](
           const StoreResponse& response, TimePoint) {
-        const Result<StoredConfig> stored = parse_response(match_id, response);
+        const Result<StoredConfig> stored = parse_stored_config(match_id, response);
         if (stored.is_ok()) {
           store_config(match_id, *stored);
         } else if (response.is_answered) {

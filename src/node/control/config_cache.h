@@ -5,14 +5,10 @@
 #include <string>
 #include <vector>
 
+#include "node/control/stored_config.h"
 #include "node/match_table.h"
 
 namespace tickwire {
-
-struct StoredConfig {
-  MatchConfig config;
-  Revision revision = 0;
-};
 
 class ConfigCache {
  public:

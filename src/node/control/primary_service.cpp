@@ -1,14 +1,11 @@
 #include "node/control/primary_service.h"
 
 #include "common/overloaded.h"
+#include "node/event_page.h"
 #include "transport/connect_token.h"
 
 namespace tickwire {
 namespace {
-
-// Well within kMaxPeerMessageBytes.
-constexpr std::size_t kMaxEventPageBytes = 64 * 1024;
-constexpr std::size_t kEventOverheadBytes = 24;
 
 MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner, TimePoint now) {
   const Replica& replica = match.get_replica();
@@ -48,18 +45,13 @@ ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig&
 }
 
 EventPage read_events(const ReadEventsRequest& request, const EventLog& log, Tick saved_tick) {
-  EventPage page;
-  std::size_t page_bytes = 0;
+  EventPageBuilder builder(request.limit);
   const EventSequence last_sequence = log.count_events_through(saved_tick);
-  for (EventSequence sequence = request.first_sequence;
-       sequence <= last_sequence && page.events.size() < request.limit &&
-       page_bytes < kMaxEventPageBytes;
-       ++sequence) {
-    const EventView event = log.get_event(sequence);
-    page.events.push_back({event.to_event(), event.audience});
-    page_bytes += event.payload.size() + kEventOverheadBytes;
+  EventSequence sequence = request.first_sequence;
+  while (sequence <= last_sequence && builder.add_event(log.get_event(sequence))) {
+    ++sequence;
   }
-  return page;
+  return builder.take_page();
 }
 
 void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,

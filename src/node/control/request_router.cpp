@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "node/archive/archive_requests.h"
 #include "node/control/listing.h"
 #include "node/control/placement.h"
 #include "node/control/primary_service.h"
@@ -74,11 +75,7 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
   const MatchConfig* const cached = configs_.find_config(match_id);
   const bool is_first_attempt = operation->attempt_count++ == 0;
   const auto finish_listing = [this, operation](ControlResponse response) {
-    if (response.status.get_code() == StatusCode::kUnavailable) {
-      retry(operation, response.status);
-    } else {
-      finish(operation, std::move(response));
-    }
+    finish_or_retry(operation, std::move(response));
   };
   if (const auto* const matches = std::get_if<ListMatchesRequest>(&operation->request)) {
     list_matches(context_, *matches, finish_listing);
@@ -107,6 +104,14 @@ void RequestRouter::finish(const OperationPointer& operation, ControlResponse re
   if (!std::exchange(operation->is_finished, true)) {
     --operation_count_;
     context_.io.complete_control_request(operation->request_id, std::move(response));
+  }
+}
+
+void RequestRouter::finish_or_retry(const OperationPointer& operation, ControlResponse response) {
+  if (response.status.get_code() == StatusCode::kUnavailable) {
+    retry(operation, response.status);
+  } else {
+    finish(operation, std::move(response));
   }
 }
 
@@ -231,6 +236,11 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
     finish(operation, {.body = MatchStatus{summarize_match(match_id, stored.config)}});
   } else if (std::holds_alternative<EndMatchRequest>(operation->request)) {
     finish(operation, {.body = AppliedTick{stored.config.min_tick}});
+  } else if (is_archive_request(operation->request)) {
+    serve_archive_request(context_, operation->request, stored, operation->attempt_count,
+                          [this, operation](ControlResponse response) {
+                            finish_or_retry(operation, std::move(response));
+                          });
   } else {
     finish(operation, {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is over ({}))",
                                   match_id, to_string(stored.config.phase))});

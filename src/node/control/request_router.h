@@ -28,6 +28,7 @@ class RequestRouter {
   void start_attempt(const OperationPointer& operation);
   void retry(const OperationPointer& operation, const Status& error);
   void finish(const OperationPointer& operation, ControlResponse response);
+  void finish_or_retry(const OperationPointer& operation, ControlResponse response);
 
   void create_match(const OperationPointer& operation, const Result<StoredConfig>& existing);
   void place_primary(const OperationPointer& operation);

@@ -34,6 +34,14 @@ std::string make_end_key(std::string_view build) {
   return fmt::format("{}{:016x}.", kWorkerKeyPrefix, hash_text(build));
 }
 
+// std::shuffle differs between standard libraries, and the simulator must not.
+void shuffle_workers(WorkerDirectory::Sample& workers, EntropySource& entropy) {
+  Random random(entropy.draw_id());
+  for (int index = static_cast<int>(workers.size()) - 1; index > 0; --index) {
+    std::swap(workers[index], workers[random.draw_int(0, index)]);
+  }
+}
+
 }  // namespace
 
 std::string format_worker_record(const WorkerRecord& record) {
@@ -155,14 +163,40 @@ void WorkerDirectory::answer_callbacks(const std::string& build) {
   if (endpoints.empty()) {
     samples_.erase(build);
   }
-  Random random(context_.io.get_entropy().draw_id());
   for (const Callback<Sample>& callback : callbacks) {
-    // std::shuffle differs between standard libraries, and the simulator must not.
-    for (int index = static_cast<int>(endpoints.size()) - 1; index > 0; --index) {
-      std::swap(endpoints[index], endpoints[random.draw_int(0, index)]);
-    }
+    shuffle_workers(endpoints, context_.io.get_entropy());
     callback(endpoints);
   }
+}
+
+void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
+  const auto list_range = [this](std::string first_key, std::string end_key,
+                                 Callback<Sample> handle_sample) {
+    context_.store.submit(
+        {.kind = StoreRequest::Kind::kList,
+         .key = std::move(first_key),
+         .range_end = std::move(end_key),
+         .limit = kSampleSize},
+        [handle_sample = std::move(handle_sample)](const StoreResponse& response, TimePoint) {
+          Sample workers;
+          for (const StoreEntry& entry : response.entries) {
+            if (Result<WorkerRecord> record = parse_worker_record(entry.value); record.is_ok()) {
+              workers.push_back(std::move(record->endpoint));
+            }
+          }
+          handle_sample(std::move(workers));
+        });
+  };
+  const std::string& build = context_.game.build;
+  list_range(make_end_key(build), std::string(kWorkerKeyRangeEnd),
+             [=, this, callback = std::move(callback)](const Sample& later) {
+               list_range(std::string(kWorkerKeyPrefix), make_key(build, 0),
+                          [=, this](Sample workers) {
+                            workers.insert(workers.end(), later.begin(), later.end());
+                            shuffle_workers(workers, context_.io.get_entropy());
+                            callback(std::move(workers));
+                          });
+             });
 }
 
 void WorkerDirectory::estimate_worker_count(Callback<std::size_t> callback) {

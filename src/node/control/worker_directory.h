@@ -39,6 +39,8 @@ class WorkerDirectory {
   // Calls `callback` once, after returning, with workers of `build` in random order: all of them in
   // a small cluster. Some may be dead. While the store is unavailable the last sample is reused.
   void get_sample(const std::string& build, Callback<Sample> callback);
+  // Calls `callback` with some workers of builds other than this worker's.
+  void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
   void estimate_worker_count(Callback<std::size_t> callback);
   // Reports the outcome of a call to `worker`. The record of one that has restarted, or stays

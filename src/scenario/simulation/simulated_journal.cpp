@@ -23,6 +23,7 @@ SimulatedJournal::SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk,
       random_(seed),
       callback_(std::move(callback)),
       timer_(queue, [this] { run(); }),
+      archive_timer_(queue, [this] { run_archive_tasks(); }),
       appended_counts_(worker_count),
       submitted_counts_(worker_count),
       progress_(worker_count) {
@@ -45,6 +46,34 @@ void SimulatedJournal::append_record(std::size_t worker_index, ByteSpan record, 
   if (commit_end_time_ == kNever) {
     timer_.schedule(commit_start_time_);
   }
+}
+
+void SimulatedJournal::submit_archive_task(ArchiveTask task, TimePoint time) {
+  const TimePoint start_time =
+      archive_tasks_.empty() ? time : std::max(time, archive_tasks_.back().first);
+  archive_tasks_.emplace_back(
+      start_time + conditions_.fsync_delay + draw_duration(random_, kMinSyncTime, kMaxSyncTime),
+      std::move(task));
+  archive_timer_.schedule(archive_tasks_.front().first);
+}
+
+void SimulatedJournal::resume() {
+  timer_.schedule(queue_.get_time());
+  archive_timer_.schedule(queue_.get_time());
+}
+
+void SimulatedJournal::run_archive_tasks() {
+  if (conditions_.is_paused) {
+    return;
+  }
+  disk_.set_time(queue_.get_time());
+  disk_.set_full(conditions_.is_disk_full);
+  ArchiveStore store(disk_, writer_->get_recovery_range());
+  for (; !archive_tasks_.empty() && archive_tasks_.front().first <= queue_.get_time();
+       archive_tasks_.pop_front()) {
+    archive_tasks_.front().second(store);
+  }
+  archive_timer_.schedule(archive_tasks_.empty() ? kNever : archive_tasks_.front().first);
 }
 
 void SimulatedJournal::flush() {

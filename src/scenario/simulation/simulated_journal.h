@@ -1,6 +1,7 @@
 // A node's journal thread on virtual time: group commits that take time, and can be cut short.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -23,8 +24,10 @@ class SimulatedJournal {
                    std::size_t worker_count, std::uint64_t seed, ProgressCallback callback);
 
   void append_record(std::size_t worker_index, ByteSpan record, bool is_urgent, TimePoint time);
+  // Stands in for the archive thread. Each task takes as long as a sync.
+  void submit_archive_task(ArchiveTask task, TimePoint time);
   // Call after a change of the conditions.
-  void resume() { timer_.schedule(queue_.get_time()); }
+  void resume();
 
   // One of these ends the journal's use. `flush` commits every record at once, as a clean exit
   // does. `interrupt` leaves nothing, half or all of a commit in progress.
@@ -33,6 +36,7 @@ class SimulatedJournal {
 
  private:
   void run();
+  void run_archive_tasks();
   void start_commit();
   void finish_commit();
   Status write_to_disk();
@@ -44,6 +48,8 @@ class SimulatedJournal {
   ProgressCallback callback_;
   std::unique_ptr<JournalWriter> writer_;
   Timer timer_;
+  Timer archive_timer_;
+  std::deque<std::pair<TimePoint, ArchiveTask>> archive_tasks_;  // With their completion times.
 
   std::vector<Bytes> queued_records_;
   // By worker: the records that it has appended, and those that the writer has.

@@ -24,7 +24,7 @@ class SimulatedNode {
   [[nodiscard]] WorkerStats get_worker_stats(std::size_t worker_index = 0) const;
   // Over all runs of the process.
   [[nodiscard]] std::uint64_t get_empty_baseline_count() const;
-  [[nodiscard]] const MemoryFileSystem& get_disk() const { return *disk_; }
+  [[nodiscard]] MemoryFileSystem& get_disk() const { return *disk_; }
   // Appends the disk, and the disks that `wipe_disk` and `restore_stale_disk` have replaced.
   void collect_journals(std::vector<JournalSource>& sources) const;
 

@@ -189,6 +189,20 @@ void SimulatedWorker::append_journal_record(ByteSpan record, bool is_urgent) {
   }
 }
 
+void SimulatedWorker::submit_archive_task(std::uint64_t task_id, ArchiveTask task) {
+  if (process_.has_crashed) {
+    return;
+  }
+  process_.journal->submit_archive_task(
+      [this, task_id, task = std::move(task)](ArchiveStore& store) {
+        task(store);
+        post_message([task_id](Worker& worker, TimePoint now) {
+          worker.handle_archive_completion(task_id, now);
+        });
+      },
+      cpu_time_);
+}
+
 void SimulatedWorker::complete_control_request(std::uint64_t request_id, ControlResponse response) {
   if (process_.has_crashed) {
     return;

@@ -1,0 +1,99 @@
+#include "journal/archive_store.h"
+
+#include "common/error.h"
+#include "journal/match_export.h"
+
+namespace tickwire {
+namespace {
+
+constexpr const char* kTemporaryName = "archive.tmp";
+
+Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& name,
+                                   std::string_view match_id) {
+  const Result<ArchiveReader> reader = ArchiveReader::open(files, name);
+  TICKWIRE_RETURN_IF_ERROR(reader);
+  TICKWIRE_RETURN_IF_ERROR(reader->verify_events());
+  if (reader->get_summary().match_id != match_id) {
+    return make_error(StatusCode::kDataLoss, R"({} is of match "{}", not "{}")",
+                      files.get_path(name), reader->get_summary().match_id, match_id);
+  }
+  return reader->get_summary();
+}
+
+}  // namespace
+
+Result<ArchiveRecovery> ArchiveStore::recover_copies() {
+  JournalIndex index = scan_journal(files_, {.segments = recovery_range_});
+  if (index.has_read_error) {
+    return Status(StatusCode::kUnavailable, index.corruptions.back());
+  }
+  for (const ReplicaLog& log : index.logs) {
+    if (log.close) {
+      continue;
+    }
+    const Result<MatchExport> output = export_log(log);
+    if (output.get_status().get_code() == StatusCode::kDataLoss) {
+      index.corruptions.push_back(output.get_status().get_message());
+      continue;
+    }
+    TICKWIRE_RETURN_IF_ERROR(output);
+    TICKWIRE_RETURN_IF_ERROR(
+        write_copy(output->summary.match_id, encode_archive(output->summary, output->events)));
+  }
+  auto match_ids = list_archives(files_);
+  TICKWIRE_RETURN_IF_ERROR(match_ids);
+  return ArchiveRecovery{*std::move(match_ids), std::move(index.corruptions)};
+}
+
+Status ArchiveStore::write_copy(const std::string& match_id, ByteSpan bytes) {
+  const Status written = write_temporary_file(bytes);
+  const Result<ArchiveSummary> summary =
+      written.is_ok() ? verify_file(files_, kTemporaryName, match_id) : written;
+  const Result<ArchiveSummary> existing = verify_copy(match_id);
+  if (summary.is_ok() && (!existing.is_ok() || existing->position < summary->position)) {
+    TICKWIRE_RETURN_IF_ERROR(files_.rename_file(kTemporaryName, make_archive_name(match_id)));
+  } else {
+    std::ignore = files_.remove_file(kTemporaryName);
+  }
+  TICKWIRE_RETURN_IF_ERROR(summary);
+  // Also for an existing copy, whose own directory sync may have failed.
+  return files_.sync_directory();
+}
+
+Status ArchiveStore::write_temporary_file(ByteSpan bytes) {
+  std::ignore = files_.remove_file(kTemporaryName);  // A crash may have left one.
+  const auto file = files_.create_file(kTemporaryName);
+  TICKWIRE_RETURN_IF_ERROR(file);
+  TICKWIRE_RETURN_IF_ERROR((*file)->append(bytes));
+  return (*file)->sync();
+}
+
+Result<ArchiveReader> ArchiveStore::open_copy(const std::string& match_id) const {
+  return ArchiveReader::open(files_, make_archive_name(match_id));
+}
+
+Result<ArchiveSummary> ArchiveStore::verify_copy(const std::string& match_id) {
+  const std::string name = make_archive_name(match_id);
+  Result<ArchiveSummary> summary = verify_file(files_, name, match_id);
+  if (summary.get_status().get_code() == StatusCode::kDataLoss) {
+    std::ignore = files_.rename_file(name, name + ".corrupt");
+  }
+  return summary;
+}
+
+Status ArchiveStore::read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
+                                Bytes& output) const {
+  return files_.read_file(make_archive_name(match_id), offset, size, output);
+}
+
+Status ArchiveStore::remove_copy(const ArchiveSummary& summary) {
+  const Result<ArchiveReader> reader = open_copy(summary.match_id);
+  TICKWIRE_RETURN_IF_ERROR(reader);
+  if (reader->get_summary() != summary) {
+    return {};
+  }
+  TICKWIRE_RETURN_IF_ERROR(files_.remove_file(make_archive_name(summary.match_id)));
+  return files_.sync_directory();
+}
+
+}  // namespace tickwire

@@ -1,0 +1,68 @@
+// The calls by which workers reach each other's copies of finished matches.
+#pragma once
+
+#include "node/control.h"
+#include "node/rpc.h"
+
+namespace tickwire {
+
+struct CopyState {
+  std::optional<LogPosition> position;  // Of the copy on the node's disk, if it has one.
+  bool is_leaving = false;              // The node is about to stop.
+  bool accepts_copies = false;
+  TICKWIRE_FIELDS(position, is_leaving, accepts_copies)
+};
+
+struct DescribeCopyRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kDescribeCopy;
+  using Response = CopyState;
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+// Asks a holder to read the match's record again, such as after an acknowledgement.
+struct CheckCopyRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kCheckCopy;
+  using Response = std::monostate;
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+// Asks a worker to fetch the copy of `source`. It answers true once its own copy is durable.
+struct FetchCopyRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kFetchCopy;
+  using Response = bool;
+  std::string match_id;
+  ArchiveCopy source;
+  TICKWIRE_FIELDS(match_id, source)
+};
+
+inline constexpr std::size_t kCopyChunkBytes = 32768;
+
+struct CopyChunk {
+  Status status;
+  Bytes bytes;  // Fewer than kCopyChunkBytes at the end of the file.
+  TICKWIRE_FIELDS(status, bytes)
+};
+
+// Fails unless the copy is at `position`, so that the chunks of two versions are never mixed.
+struct ReadCopyChunkRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadCopyChunk;
+  using Response = CopyChunk;
+  std::string match_id;
+  LogPosition position;
+  std::uint64_t offset = 0;
+  TICKWIRE_FIELDS(match_id, position, offset)
+};
+
+// Answers from a copy that is at `min_position` or later. The result lacks the phase and reason.
+struct ReadCopyRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadCopy;
+  using Response = ControlResponse;
+  std::string match_id;
+  LogPosition min_position;
+  std::optional<ReadEventsRequest> events;  // Absent: read the result.
+  TICKWIRE_FIELDS(match_id, min_position, events)
+};
+
+}  // namespace tickwire

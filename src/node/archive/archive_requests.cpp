@@ -1,0 +1,126 @@
+#include "node/archive/archive_requests.h"
+
+#include <algorithm>
+
+#include "node/archive/archive_calls.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kReadTimeout = 500ms;
+// The replicas of an aborted match end at different ticks. For this long after the abort, a read
+// waits for the copies of all of them. The wall clock only bounds a delay here.
+constexpr Duration kAbortedCopyWait = 3s;
+
+bool has_copies_of_all_members(const MatchConfig& config) {
+  return std::ranges::all_of(get_members(config), [&](const ReplicaEndpoint& member) {
+    return std::ranges::any_of(config.archive_copies, [&](const ArchiveCopy& copy) {
+      return copy.worker.node == member.worker.node;
+    });
+  });
+}
+
+// Returns the listed copies that may answer.
+std::vector<ArchiveCopy> select_copies(const MatchConfig& config, WallTime now) {
+  std::vector<ArchiveCopy> copies = config.archive_copies;
+  if (copies.empty()) {
+    return {};
+  }
+  const LogPosition newest = std::ranges::max(copies, {}, &ArchiveCopy::position).position;
+  const bool is_complete = config.phase == MatchPhase::kEnded
+                               ? newest.tick >= config.min_tick
+                               : has_copies_of_all_members(config) ||
+                                     std::chrono::abs(now - config.end_time) >= kAbortedCopyWait;
+  std::erase_if(copies,
+                [&](const ArchiveCopy& copy) { return !is_complete || copy.position != newest; });
+  return copies;
+}
+
+void acknowledge_result(WorkerContext& context, const std::string& match_id,
+                        const StoredConfig& stored, const Callback<ControlResponse>& respond) {
+  if (stored.config.is_result_acknowledged) {
+    respond({});
+    return;
+  }
+  MatchConfig config = stored.config;
+  config.is_result_acknowledged = true;
+  config.archive_copies.clear();
+  const std::string record = format_match_config(config);
+  context.store.submit(
+      {.kind = StoreRequest::Kind::kCompareAndSwap,
+       .key = get_match_key(match_id),
+       .value = record,
+       .expected_revision = stored.revision},
+      [=, &context](const StoreResponse& response, TimePoint) {
+        if (response.entries.empty() || response.entries.front().value != record) {
+          respond({{StatusCode::kUnavailable, "the store did not confirm the acknowledgement"}});
+          return;
+        }
+        // A holder that misses this finds its partner's copy gone.
+        for (const ArchiveCopy& copy : stored.config.archive_copies) {
+          context.rpc.call(copy.worker, CheckCopyRequest{match_id}, {kReadTimeout},
+                           [](const Result<std::monostate>&) {});
+        }
+        respond({});
+      });
+}
+
+void complete_response(const MatchConfig& config, ControlResponse& response) {
+  if (auto* const result = std::get_if<MatchResult>(&response.body)) {
+    result->phase = config.phase;
+    result->end_reason = config.end_reason;
+    if (config.phase == MatchPhase::kEnded) {
+      result->saved_tick = result->last_tick;
+    }
+  }
+}
+
+}  // namespace
+
+bool is_archive_request(const ControlRequest& request) {
+  return std::holds_alternative<ReadEventsRequest>(request) ||
+         std::holds_alternative<GetResultRequest>(request) ||
+         std::holds_alternative<AcknowledgeResultRequest>(request);
+}
+
+void serve_archive_request(WorkerContext& context, const ControlRequest& request,
+                           const StoredConfig& stored, std::size_t attempt_index,
+                           const Callback<ControlResponse>& respond) {
+  const std::string& match_id = get_match_id(request);
+  const MatchConfig& config = stored.config;
+  if (std::holds_alternative<AcknowledgeResultRequest>(request)) {
+    acknowledge_result(context, match_id, stored, respond);
+    return;
+  }
+  if (config.is_result_acknowledged) {
+    respond({make_error(StatusCode::kNotFound,
+                        R"(the events and result of match "{}" were acknowledged and deleted)",
+                        match_id)});
+    return;
+  }
+  const std::vector<ArchiveCopy> copies = select_copies(config, context.io.get_wall_time());
+  if (copies.empty()) {
+    respond(
+        {make_error(StatusCode::kUnavailable,
+                    R"(no running node has reported a complete copy of match "{}")", match_id)});
+    return;
+  }
+  const ArchiveCopy& copy = copies[attempt_index % copies.size()];
+  const auto* const events = std::get_if<ReadEventsRequest>(&request);
+  context.rpc.call(
+      copy.worker,
+      ReadCopyRequest{match_id, copy.position,
+                      events == nullptr ? std::nullopt : std::optional(*events)},
+      {kReadTimeout}, [=](Result<ControlResponse> response) {
+        if (const Status& status = response.is_ok() ? response->status : response.get_status();
+            !status.is_ok()) {
+          respond({make_error(StatusCode::kUnavailable, R"(the copy of match "{}" on {}: {})",
+                              match_id, copy.worker.node, status.get_message())});
+          return;
+        }
+        complete_response(config, *response);
+        respond(*std::move(response));
+      });
+}
+
+}  // namespace tickwire

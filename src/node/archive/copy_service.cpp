@@ -1,0 +1,136 @@
+#include "node/archive/copy_service.h"
+
+#include "node/event_page.h"
+
+namespace tickwire {
+namespace {
+
+// Each transfer holds its file in memory.
+constexpr std::size_t kMaxTransferCount = 8;
+constexpr Duration kChunkTimeout = 2s;
+
+// A match id becomes part of a file name, so one from the network is validated first.
+Result<ArchiveReader> open_copy(const ArchiveStore& store, const std::string& match_id,
+                                LogPosition min_position) {
+  TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", match_id));
+  Result<ArchiveReader> reader = store.open_copy(match_id);
+  if (reader.is_ok() && reader->get_summary().position < min_position) {
+    return make_error(StatusCode::kNotFound, R"(the copy of match "{}" ends before tick {})",
+                      match_id, min_position.tick);
+  }
+  return reader;
+}
+
+ControlResponse answer_request(const ArchiveStore& store, const ReadCopyRequest& request) {
+  const Result<ArchiveReader> reader = open_copy(store, request.match_id, request.min_position);
+  if (!reader.is_ok()) {
+    return {reader.get_status()};
+  }
+  if (!request.events) {
+    const ArchiveSummary& summary = reader->get_summary();
+    return {.body = MatchResult{.result = summary.result,
+                                .last_tick = summary.position.tick,
+                                .saved_tick = summary.saved_tick}};
+  }
+  EventPageBuilder builder(request.events->limit);
+  Status status = reader->read_events(request.events->first_sequence, [&](const EventView& event) {
+    return builder.add_event(event);
+  });
+  if (!status.is_ok()) {
+    return {std::move(status)};
+  }
+  EventPage page = builder.take_page();
+  page.is_last_page =
+      page.events.empty() || page.events.back().event.sequence == reader->get_event_count();
+  return {.body = std::move(page)};
+}
+
+CopyChunk read_chunk(const ArchiveStore& store, const ReadCopyChunkRequest& request) {
+  const Result<ArchiveReader> reader = open_copy(store, request.match_id, request.position);
+  CopyChunk chunk{reader.get_status()};
+  if (reader.is_ok()) {
+    chunk.status =
+        reader->get_summary().position == request.position
+            ? store.read_bytes(request.match_id, request.offset, kCopyChunkBytes, chunk.bytes)
+            : Status(StatusCode::kUnavailable, "the copy has been replaced");
+  }
+  return chunk;
+}
+
+}  // namespace
+
+CopyService::CopyService(WorkerContext& context, ArchiveKeeper& keeper)
+    : context_(context), keeper_(keeper) {
+  Rpc& rpc = context_.rpc;
+  rpc.serve<DescribeCopyRequest>(std::bind_front(&CopyService::describe_copy, this));
+  rpc.serve<ReadCopyRequest>(std::bind_front(&CopyService::read_copy, this));
+  rpc.serve<FetchCopyRequest>(std::bind_front(&CopyService::start_transfer, this));
+  rpc.serve<ReadCopyChunkRequest>(
+      [this](const ReadCopyChunkRequest& request, const Callback<CopyChunk>& respond) {
+        context_.archive.submit(
+            [request](ArchiveStore& store) { return read_chunk(store, request); }, respond);
+      });
+  rpc.serve<CheckCopyRequest>(
+      [this](const CheckCopyRequest& request, const Callback<std::monostate>& respond) {
+        keeper_.request_check(request.match_id);
+        respond({});
+      });
+}
+
+void CopyService::describe_copy(const DescribeCopyRequest& request,
+                                const Callback<CopyState>& respond) {
+  context_.archive.submit(
+      [request](ArchiveStore& store) {
+        const Result<ArchiveReader> reader = open_copy(store, request.match_id, {});
+        return reader.is_ok() ? std::optional(reader->get_summary().position) : std::nullopt;
+      },
+      [this, respond](std::optional<LogPosition> position) {
+        respond({position, keeper_.is_evacuating(), keeper_.is_accepting()});
+      });
+}
+
+void CopyService::read_copy(const ReadCopyRequest& request,
+                            const Callback<ControlResponse>& respond) {
+  context_.archive.submit([request](ArchiveStore& store) { return answer_request(store, request); },
+                          [this, respond, match_id = request.match_id](ControlResponse response) {
+                            if (response.status.get_code() == StatusCode::kDataLoss) {
+                              keeper_.request_check(match_id);
+                            }
+                            respond(std::move(response));
+                          });
+}
+
+void CopyService::start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond) {
+  if (!keeper_.is_accepting() || transfer_count_ >= kMaxTransferCount ||
+      !validate_identifier("match_id", request.match_id).is_ok()) {
+    respond(false);
+    return;
+  }
+  ++transfer_count_;
+  const auto finish_transfer = [this, respond](bool is_copied) {
+    --transfer_count_;
+    respond(is_copied);
+  };
+  fetch_next_chunk(std::make_shared<Transfer>(Transfer{request, finish_transfer}));
+}
+
+void CopyService::fetch_next_chunk(const std::shared_ptr<Transfer>& transfer) {
+  const auto& [match_id, source] = transfer->request;
+  context_.rpc.call(source.worker,
+                    ReadCopyChunkRequest{match_id, source.position, transfer->bytes.size()},
+                    {kChunkTimeout}, [this, transfer](const Result<CopyChunk>& chunk) {
+                      if (!chunk.is_ok() || !chunk->status.is_ok()) {
+                        transfer->respond(false);
+                        return;
+                      }
+                      ByteWriter(transfer->bytes).write_bytes(chunk->bytes);
+                      if (chunk->bytes.size() == kCopyChunkBytes) {
+                        fetch_next_chunk(transfer);
+                      } else {
+                        keeper_.add_copy(transfer->request.match_id, std::move(transfer->bytes),
+                                         transfer->respond);
+                      }
+                    });
+}
+
+}  // namespace tickwire

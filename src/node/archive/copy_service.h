@@ -1,0 +1,29 @@
+// Answers the calls of archive_calls.h from this node's disk.
+#pragma once
+
+#include "node/archive/archive_keeper.h"
+
+namespace tickwire {
+
+class CopyService {
+ public:
+  CopyService(WorkerContext& context, ArchiveKeeper& keeper);
+
+ private:
+  struct Transfer {
+    FetchCopyRequest request;
+    Callback<bool> respond;
+    Bytes bytes;
+  };
+
+  void describe_copy(const DescribeCopyRequest& request, const Callback<CopyState>& respond);
+  void read_copy(const ReadCopyRequest& request, const Callback<ControlResponse>& respond);
+  void start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond);
+  void fetch_next_chunk(const std::shared_ptr<Transfer>& transfer);
+
+  WorkerContext& context_;
+  ArchiveKeeper& keeper_;
+  std::size_t transfer_count_ = 0;
+};
+
+}  // namespace tickwire

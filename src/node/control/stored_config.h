@@ -1,0 +1,17 @@
+#pragma once
+
+#include "replication/match_config.h"
+
+namespace tickwire {
+
+struct StoredConfig {
+  MatchConfig config;
+  Revision revision = 0;
+};
+
+// Reads the response to a get of the match's key. The error is kNotFound, kUnavailable or
+// kDataLoss.
+Result<StoredConfig> parse_stored_config(const std::string& match_id,
+                                         const StoreResponse& response);
+
+}  // namespace tickwire

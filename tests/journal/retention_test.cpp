@@ -1,0 +1,136 @@
+#include "journal/archive_store.h"
+#include "journal/journal_fixture.h"
+#include "journal/match_export.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint64_t kQuotaBytes = 10000;
+
+class RetentionTest : public JournalTest {
+ protected:
+  RetentionTest()
+      : JournalTest({.segment_bytes = 2000, .quota_bytes = kQuotaBytes, .min_free_bytes = 5000}) {}
+
+  void close_replica(ReplicaId id) {
+    node.append({id, ReplicaCloseRecord{}});
+    ASSERT_TRUE(node.commit());
+  }
+  ArchiveStore open_store() { return {node.get_disk(), node.get_writer().get_recovery_range()}; }
+  Bytes encode_copy() {
+    const Match& match = primary.get_match();
+    return encode_archive({.match_id = "match-1", .position = {1, match.get_tick()}},
+                          match.get_event_log());
+  }
+};
+
+TEST_F(RetentionTest, LiveMatchStaysReplayablePastTheQuotaAndTheJournalIsUnhealthy) {
+  commit_ticks(400);
+  EXPECT_GT(node.get_writer().get_disk_bytes(), 2 * kQuotaBytes);
+  EXPECT_FALSE(node.get_writer().is_healthy());
+  EXPECT_EQ(read_last_tick(), 400U);
+
+  close_replica(1);
+  EXPECT_LE(node.get_writer().get_disk_bytes(), kQuotaBytes);
+  EXPECT_TRUE(node.get_writer().is_healthy());
+  const JournalIndex index = scan_journal(node.get_disk());
+  EXPECT_THAT(index.logs, IsEmpty());
+  EXPECT_THAT(index.corruptions, IsEmpty());
+}
+
+TEST_F(RetentionTest, FinishedMatchIsKeptUntilTheQuotaIsReached) {
+  commit_ticks(50);
+  close_replica(1);
+  EXPECT_EQ(read_last_tick(), 50U);
+
+  node.start_replica(2, primary.get_match());
+  for (int tick = 0; tick < 300; ++tick) {
+    node.append_frame(2, primary.run_tick());
+  }
+  ASSERT_TRUE(node.commit());
+  const JournalIndex index = scan_journal(node.get_disk());
+  ASSERT_EQ(index.logs.size(), 1U);
+  EXPECT_EQ(index.logs[0].seed.tick, 50U);
+  EXPECT_EQ(index.logs[0].last_tick, 350U);
+}
+
+TEST_F(RetentionTest, LowDiskDeletesReplayDataButNeverAnArchiveFile) {
+  commit_ticks(80);
+  ASSERT_TRUE(open_store().write_copy("match-1", encode_copy()).is_ok());
+  node.get_disk().set_capacity(node.get_writer().get_disk_bytes() + 2000);
+  ASSERT_TRUE(node.commit());
+  EXPECT_FALSE(node.get_writer().is_healthy());
+  close_replica(1);
+  EXPECT_TRUE(node.get_writer().is_healthy());
+  EXPECT_THAT(scan_journal(node.get_disk()).logs, IsEmpty());
+
+  std::vector<std::string> corruptions;
+  const std::array<const FileSystem*, 1> directories{&node.get_disk()};
+  const Result<MatchExport> output = export_match("match-1", {}, directories, corruptions);
+  EXPECT_EQ(output->events.get_next_sequence(),
+            primary.get_match().get_event_log().get_next_sequence());
+}
+
+TEST_F(RetentionTest, LogsOfACrashedRunAreKeptUntilTheirEventsAreArchived) {
+  commit_ticks(400);
+  // The second restart stands for a crash during the recovery.
+  node.restart();
+  node.restart();
+  ASSERT_TRUE(node.commit());
+  EXPECT_EQ(read_last_tick(), 400U);
+
+  node.get_disk().set_full(true);
+  EXPECT_FALSE(open_store().recover_copies().is_ok());
+  node.get_disk().set_full(false);
+  EXPECT_THAT(open_store().recover_copies()->match_ids, ElementsAre("match-1"));
+  close_replica(kEarlierRunsId);
+  EXPECT_LE(node.get_writer().get_disk_bytes(), kQuotaBytes);
+  EXPECT_EQ(open_store().open_copy("match-1")->get_event_count() + 1,
+            primary.get_match().get_event_log().get_next_sequence());
+}
+
+TEST_F(RetentionTest, ClosedLogIsNotRecovered) {
+  commit_ticks(5);
+  close_replica(1);
+  node.restart();
+  EXPECT_THAT(open_store().recover_copies()->match_ids, IsEmpty());
+}
+
+TEST_F(RetentionTest, ArchiveFileIsDurableAndOnlyANewerIntactCopyReplacesIt) {
+  commit_ticks(10);
+  const Bytes older = encode_copy();
+  commit_ticks(10);
+  ArchiveStore store = open_store();
+  ASSERT_TRUE(store.write_copy("match-1", encode_copy()).is_ok());
+  ASSERT_TRUE(store.write_copy("match-1", older).is_ok());
+  commit_ticks(10);
+  Bytes corrupt = encode_copy();
+  corrupt.back() ^= std::byte{1};
+  EXPECT_EQ(store.write_copy("match-1", corrupt).get_code(), StatusCode::kDataLoss);
+  EXPECT_THAT(store.write_copy("match-2", older).get_message(), HasSubstr("is of match"));
+
+  node.stop();
+  Random random(1);
+  node.get_disk().lose_power(random);
+  EXPECT_EQ(store.verify_copy("match-1")->position.tick, 20U);
+  EXPECT_THAT(*list_archives(node.get_disk()), ElementsAre("match-1"));
+}
+
+TEST_F(RetentionTest, EveryFlippedByteOfAnArchiveFileIsDetected) {
+  commit_ticks(20);
+  const Bytes bytes = encode_copy();
+  ArchiveStore store = open_store();
+  for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
+    ASSERT_TRUE(store.write_copy("match-1", bytes).is_ok());
+    node.get_disk().corrupt_byte(make_archive_name("match-1"), offset);
+    ASSERT_THAT(store.verify_copy("match-1").get_status().get_message(),
+                HasSubstr("node/archive-match-1.twa, offset "));
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test

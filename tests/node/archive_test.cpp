@@ -1,0 +1,242 @@
+#include "journal/archive_file.h"
+#include "match/fault_injection.h"
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class ArchiveTest : public ClusterTest {
+ protected:
+  // Plays until the match has several pages of events, and reads them from its primary.
+  void play_match(const SimulatedClusterOptions& options = {.cluster = {.node_count = 6}}) {
+    start_cluster(options);
+    MatchSpec spec = make_test_spec("m");
+    spec.allows_fault_injection = true;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    for (int storm = 0; storm < 2; ++storm) {
+      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(2500)});
+    }
+    cluster->run_for(1s);
+    for (EventPage page; !(page = read_page(live_events.size() + 1, 0)).events.empty();) {
+      append_events(page, live_events);
+      if (page.events.size() < 100) {
+        break;
+      }
+    }
+    ASSERT_GT(live_events.size(), 5000U);
+  }
+
+  void end_match() {
+    call<AppliedTick>(EndMatchRequest{"m"});
+    cluster->run_for(1s);
+  }
+
+  EventPage read_page(EventSequence first_sequence, int node_index) {
+    return call<EventPage>(ReadEventsRequest{"m", first_sequence}, node_index);
+  }
+
+  static void append_events(const EventPage& page, std::vector<Event>& output) {
+    for (const SavedEvent& saved : page.events) {
+      output.push_back(saved.event);
+    }
+  }
+
+  // Expects that a running node serves every event that the primary once served, and a result.
+  MatchResult expect_complete_archive() {
+    int node_index = 0;
+    while (!cluster->get_node(node_index).is_running()) {
+      ++node_index;
+    }
+    std::vector<Event> archived;
+    for (EventPage page; !page.is_last_page && !HasFailure();) {
+      page = read_page(archived.size() + 1, node_index);
+      append_events(page, archived);
+    }
+    EXPECT_GE(archived.size(), live_events.size());
+    archived.resize(live_events.size());
+    EXPECT_TRUE(archived == live_events);
+    return call<MatchResult>(GetResultRequest{"m"}, node_index);
+  }
+
+  // Returns the running nodes that have a copy on disk.
+  std::vector<SimulatedNode*> find_holders() {
+    std::vector<SimulatedNode*> holders;
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      SimulatedNode& node = cluster->get_node(index);
+      if (node.is_running() && !list_archives(node.get_disk())->empty()) {
+        holders.push_back(&node);
+      }
+    }
+    return holders;
+  }
+
+  void restart_cluster_after_power_loss() {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).lose_power();
+    }
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).restart();
+    }
+  }
+
+  MatchSummary match;
+  std::vector<Event> live_events;
+};
+
+TEST_F(ArchiveTest, EveryNodeAnswersRightAfterTheEnd) {
+  play_match();
+  const Tick last_tick = call<AppliedTick>(EndMatchRequest{"m"}).tick;
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    const auto result = call<MatchResult>(GetResultRequest{"m"}, index);
+    EXPECT_EQ(result.phase, MatchPhase::kEnded);
+    EXPECT_EQ(result.result, "joins=0 inputs=0");
+    EXPECT_EQ(result.last_tick, last_tick);
+    EXPECT_EQ(result.saved_tick, last_tick);
+  }
+  expect_complete_archive();
+  const auto page = call<EventPage>(ReadEventsRequest{"m", 3000, 2});
+  ASSERT_THAT(page.events, SizeIs(2));
+  EXPECT_EQ(page.events[1].event, live_events[3000]);
+  EXPECT_FALSE(page.is_last_page);
+  EXPECT_TRUE(read_page(1'000'000, 0).is_last_page);
+}
+
+TEST_F(ArchiveTest, AcknowledgementDeletesEveryCopyEvenOnANodeThatWasDown) {
+  play_match();
+  end_match();
+  SimulatedNode* const stopped_holder = find_holders().at(0);
+  stopped_holder->kill();
+  const int node_index = find_uninvolved_node(match);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  stopped_holder->restart();
+  cluster->run_for(1s);
+  EXPECT_THAT(find_holders(), IsEmpty());
+  EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "acknowledged"));
+}
+
+TEST_F(ArchiveTest, EndedMatchSurvivesAPowerLossOfTheCluster) {
+  play_match({.cluster = {.node_count = 4, .threads_per_node = 3}});
+  end_match();
+  restart_cluster_after_power_loss();
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+  cluster->run_for(20s);
+  EXPECT_THAT(find_holders(), SizeIs(3));
+}
+
+TEST_F(ArchiveTest, RunningMatchIsRecoveredFromTheJournalsAfterAPowerLoss) {
+  play_match();
+  restart_cluster_after_power_loss();
+  const MatchResult result = expect_complete_archive();
+  EXPECT_EQ(result.phase, MatchPhase::kAborted);
+  EXPECT_GE(result.last_tick, live_events.back().tick);
+}
+
+TEST_F(ArchiveTest, AbortedMatchIsServedFromTheLongestCopy) {
+  play_match();
+  // This standby's journal ends before the events that follow.
+  SimulatedNode& lagging_node = cluster->find_node(match.standbys[0].worker.node);
+  lagging_node.set_conditions({.fsync_delay = 10s});
+  call<AppliedTick>(SendCommandRequest{"m", "emit"});
+  cluster->run_for(50ms);
+  append_events(read_page(live_events.size() + 1, 0), live_events);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).lose_power();
+    cluster->get_node(index).set_conditions({});
+  }
+  lagging_node.restart();
+  cluster->run_for(500ms);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    if (!cluster->get_node(index).is_running()) {
+      cluster->get_node(index).restart();
+    }
+  }
+  expect_complete_archive();
+}
+
+TEST_F(ArchiveTest, SurvivesTheDestructionOfOneHolderAfterAnother) {
+  play_match();
+  end_match();
+  for (int round = 0; round < 4; ++round) {
+    find_holders().at(0)->wipe_disk();
+    expect_complete_archive();
+    cluster->run_for(15s);
+    EXPECT_THAT(find_holders(), SizeIs(2));
+  }
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+}
+
+TEST_F(ArchiveTest, SecondCopyGoesToAnotherMachine) {
+  play_match({.cluster = {.node_count = 8, .nodes_per_machine = 2}});
+  end_match();
+  const std::vector<SimulatedNode*> holders = find_holders();
+  holders.at(0)->wipe_disk();
+  holders.at(1)->wipe_disk();
+  cluster->run_for(15s);
+  const std::string record =
+      cluster->get_store().get_data().execute({.key = get_match_key("m")}).entries.at(0).value;
+  const std::vector<ArchiveCopy> copies = parse_match_config(record)->archive_copies;
+  ASSERT_THAT(copies, SizeIs(2));
+  EXPECT_NE(copies[0].worker.machine, copies[1].worker.machine);
+}
+
+TEST_F(ArchiveTest, DrainedHoldersHandTheirCopiesOver) {
+  play_match();
+  end_match();
+  const std::vector<SimulatedNode*> holders = find_holders();
+  for (SimulatedNode* holder : holders) {
+    holder->start_drain();
+  }
+  EXPECT_TRUE(cluster->run_until(
+      [&] { return std::ranges::none_of(holders, &SimulatedNode::is_running); }, 3s));
+  EXPECT_GE(find_holders().size(), 2U);
+  expect_complete_archive();
+}
+
+TEST_F(ArchiveTest, CorruptCopyIsReportedAndNeverServed) {
+  play_match();
+  end_match();
+  const std::vector<SimulatedNode*> holders = find_holders();
+  holders.at(0)->get_disk().corrupt_byte(make_archive_name("m"), 50000);
+  holders.at(1)->get_disk().corrupt_byte(make_archive_name("m"), 50000);
+  expect_complete_archive();
+  for (SimulatedNode* holder : {holders[0], holders[1]}) {
+    holder->kill();
+    holder->restart();
+  }
+  cluster->run_for(15s);
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 2);
+  EXPECT_THAT(find_holders(), SizeIs(2));
+  holders.at(2)->wipe_disk();
+  expect_complete_archive();
+}
+
+TEST_F(ArchiveTest, MissingRecordIsRestoredFromTheCopies) {
+  play_match();
+  end_match();
+  MemoryStore& store = cluster->get_store().get_data();
+  const StoreEntry entry = store.execute({.key = get_match_key("m")}).entries.at(0);
+  store.execute({.kind = StoreRequest::Kind::kCompareAndDelete,
+                 .key = entry.key,
+                 .expected_revision = entry.revision});
+  restart_cluster_after_power_loss();
+  cluster->run_for(1s);
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+}
+
+TEST_F(ArchiveTest, CopyOfAMatchThatWentOnWithoutTheNodeIsDeleted) {
+  play_match();
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  primary.kill();
+  primary.restart();
+  cluster->run_for(3s);
+  EXPECT_THAT(find_holders(), IsEmpty());
+  end_match();
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+}
+
+}  // namespace
+}  // namespace tickwire::test
