@@ -9,6 +9,8 @@ namespace {
 
 constexpr double kLossDecay = 1 - 1.0 / 256;  // Per payload.
 constexpr double kBurstDecay = 1 - 1.0 / 32;  // Per shard.
+// A longer gap between two shards is a stall of the link, and says nothing about its rate.
+constexpr Duration kMaxShardGap = 40ms;
 // These keep the first few shards from deciding the results.
 constexpr double kPriorShardCount = 16;
 constexpr double kMinBurstBytes = 3000;
@@ -28,7 +30,8 @@ void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout
   } else if (index < kMinBurstShardCount) {
     burst_bytes_ = burst_bytes_ * kBurstDecay +
                    static_cast<double>(layout.get_shard_size() + kShardOverheadBytes);
-    burst_seconds_ = burst_seconds_ * kBurstDecay + to_seconds(now - shard_time_);
+    burst_seconds_ = burst_seconds_ * kBurstDecay +
+                     to_seconds(std::min<Duration>(now - shard_time_, kMaxShardGap));
   }
   shard_time_ = now;
   received_data_count_ += index < layout.data_count ? 1 : 0;

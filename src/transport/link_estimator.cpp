@@ -6,6 +6,16 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kSampleDuration = 100ms;
+// The silences after which a link gets less: one that loses datagrams, and one that stalls.
+constexpr Duration kOutageSilence = 200ms;
+constexpr Duration kStallSilence = 25ms;
+// More than reordering, jitter and a client's frame time add to one datagram's delay.
+constexpr Duration kMinStall = 60ms;
+constexpr Duration kMaxStallDrainTime = 2s;
+constexpr Duration kStallMemory = 10s;
+constexpr Duration kInterruption = 240ms;
+constexpr Duration kLongInterruption = 400ms;
+constexpr Duration kInterruptionMemory = 1s;
 constexpr Duration kInitialRoundTripTime = 250ms;
 // The base delay rises by 1 / kBaseDelayRiseDivisor of the time that passes, to follow clock drift.
 constexpr int kBaseDelayRiseDivisor = 128;
@@ -29,12 +39,19 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
                                                        TimePoint receive_time) {
   shard_loss_rate_ = report.shard_loss_rate / 256.0;
   const auto age = static_cast<std::uint16_t>(newest_sent_ - report.packet_number);
+  if (age == newest_sent_ - newest_reported_) {
+    hold_time_ = report.hold_time * kReportTimeUnit;
+  }
   if (age >= newest_sent_ - newest_reported_ || age >= kSentPacketCount) {
     return std::nullopt;
   }
   const PacketNumber number = newest_sent_ - age;
   const std::uint16_t report_time = to_report_time(receive_time);
   const Duration elapsed = get_elapsed(get_sent(number).time, report_time);
+  if (is_interrupted(receive_time) && receive_time - progress_time_ > kLongInterruption) {
+    interruption_end_time_ = receive_time;
+  }
+  progress_time_ = receive_time;
   unreported_since_ = kNever;
   for (PacketNumber next = number + 1; next <= newest_sent_; ++next) {
     if (const Duration gap = get_elapsed(get_sent(number).time, get_sent(next).time); gap > 0s) {
@@ -52,6 +69,7 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
   previous_sent_ = get_sent(number);
   previous_send_time_ = receive_time - elapsed;
   newest_reported_ = number;
+  hold_time_ = {};
   return interval_.duration >= kSampleDuration ? std::optional(finish_interval()) : std::nullopt;
 }
 
@@ -79,6 +97,18 @@ std::size_t LinkEstimator::count_bytes(const SentPacket& earlier, const SentPack
   return static_cast<std::uint16_t>(later.byte_count - earlier.byte_count) * kByteUnit;
 }
 
+bool LinkEstimator::is_silent(TimePoint now) const {
+  return get_silence(now) > (is_prone_to_stalls(now) ? kStallSilence : kOutageSilence);
+}
+
+bool LinkEstimator::is_interrupted(TimePoint now) const {
+  return std::min(now - progress_time_, get_silence(now)) > kInterruption;
+}
+
+bool LinkEstimator::was_interrupted(TimePoint now) const {
+  return is_interrupted(now) || now - kInterruptionMemory < interruption_end_time_;
+}
+
 Duration LinkEstimator::get_silence(TimePoint now) const {
   if (unreported_since_ == kNever) {
     return {};
@@ -99,6 +129,7 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   const Duration send_gap = get_elapsed(previous_sent_.time, sent.time);
   const Duration delay_change = receive_gap - send_gap;
   delay_ += delay_change;
+  detect_stall(delay_change, previous_send_time_ + send_gap);
   jitter_ += (std::min<Duration>(std::chrono::abs(delay_change), 30ms) - jitter_) / 32;
 
   interval_.duration += receive_gap;
@@ -108,6 +139,20 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   interval_.sent_count += number - newest_reported_;
   interval_.received_count +=
       static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
+}
+
+// A stall raises the delay in one step, while the client reports that nothing arrives; a client
+// that was not running sends no such reports. Unlike that of a longer path, its delay soon falls
+// again.
+void LinkEstimator::detect_stall(Duration delay_change, TimePoint send_time) {
+  if (delay_change > kMinStall && hold_time_ > kMinStall / 2) {
+    delay_step_ = {delay_, send_time};
+  } else if (delay_step_ && delay_ < delay_step_->delay - kMinStall / 2) {
+    if (send_time - delay_step_->time < kMaxStallDrainTime) {
+      stall_expiry_time_ = send_time + kStallMemory;
+    }
+    delay_step_.reset();
+  }
 }
 
 LinkSample LinkEstimator::finish_interval() {

@@ -26,6 +26,9 @@ struct LinkSample {
 // A false report can distort only the estimates of the client that sent it.
 class LinkEstimator {
  public:
+  // The size of the last member, of which each call touches only a few entries.
+  static constexpr std::size_t kSentLogBytes = 2048;
+
   // Call for every packet number in turn. `size` includes the IP and UDP headers.
   void record_send(PacketNumber number, std::size_t size, TimePoint now);
   // Returns a sample if `report` completes one. Ignores a report of a datagram that was not sent.
@@ -41,6 +44,14 @@ class LinkEstimator {
   [[nodiscard]] TimePoint predict_idle_time(double rate, bool has_queue) const;
   // Returns for how long a report has been overdue, or 0.
   [[nodiscard]] Duration get_silence(TimePoint now) const;
+  // True if the link has recently held datagrams back instead of losing them, as cellular links do.
+  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const { return now < stall_expiry_time_; }
+  // True if the silence is long enough to send less. On most links that takes a while, because
+  // short outages are common and the first snapshot after one must not wait.
+  [[nodiscard]] bool is_silent(TimePoint now) const;
+  // True while nothing has arrived for a quarter of a second, and for a second after a
+  // longer interruption.
+  [[nodiscard]] bool was_interrupted(TimePoint now) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
   [[nodiscard]] double get_shard_loss_rate() const { return shard_loss_rate_; }
@@ -60,7 +71,11 @@ class LinkEstimator {
     std::size_t sent_count = 0;
     std::size_t received_count = 0;
   };
-  static constexpr std::size_t kSentPacketCount = 512;
+  struct DelayStep {
+    Duration delay{};  // After the step.
+    TimePoint time;
+  };
+  static constexpr std::size_t kSentPacketCount = kSentLogBytes / sizeof(SentPacket);
   static constexpr std::size_t kByteUnit = 16;
 
   [[nodiscard]] const SentPacket& get_sent(PacketNumber number) const {
@@ -68,8 +83,10 @@ class LinkEstimator {
   }
   // Returns the bytes that were sent after `earlier`, up to and including `later`.
   static std::size_t count_bytes(const SentPacket& earlier, const SentPacket& later);
+  [[nodiscard]] bool is_interrupted(TimePoint now) const;
   void update_round_trip_time(Duration sample);
   void add_to_interval(const LinkReport& report, PacketNumber number);
+  void detect_stall(Duration delay_change, TimePoint send_time);
   LinkSample finish_interval();
 
   PacketNumber newest_sent_ = 0;
@@ -80,6 +97,11 @@ class LinkEstimator {
   std::optional<LinkReport> previous_report_;
   SentPacket previous_sent_;
   TimePoint previous_send_time_;
+  std::optional<DelayStep> delay_step_;
+  TimePoint stall_expiry_time_ = TimePoint::min();
+  Duration hold_time_{};     // Of the last report of `newest_reported_`.
+  TimePoint progress_time_;  // Of the last report of a new datagram.
+  TimePoint interruption_end_time_ = TimePoint::min();
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
   Duration sample_delay_{};

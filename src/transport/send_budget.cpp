@@ -52,13 +52,15 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   }
   was_limited_ = false;
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
+  mean_rate_ += (rate_ - mean_rate_) / 6;
   idle_time_ = estimator.predict_idle_time(rate_, is_congested) - kBurstTime;
 }
 
 void SendBudget::raise_rate(const LinkSample& sample) {
   double rate = std::max(rate_ * (1 + growth_), sample.delivery_rate * kCapacityShare);
   if (sample.burst_rate > 0) {
-    rate = std::min(rate, sample.burst_rate * kCapacityShare);
+    // Jitter can raise the delivery rate of one sample above the capacity, but not double it.
+    rate = std::min(rate, std::max(sample.burst_rate * kCapacityShare, sample.delivery_rate / 2));
   }
   rate_ = std::max(rate, rate_ * (1 + kGrowthAboveBurstRate));
   growth_ = std::min(growth_ * kGrowthAcceleration, kMaxGrowth);

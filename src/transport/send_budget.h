@@ -20,6 +20,8 @@ class SendBudget {
 
   // In bytes per second.
   [[nodiscard]] double get_rate() const { return rate_; }
+  // Over the last few samples.
+  [[nodiscard]] double get_mean_rate() const { return mean_rate_; }
 
  private:
   // A run of congested samples whose delays are about equal.
@@ -35,6 +37,7 @@ class SendBudget {
   [[nodiscard]] bool is_on_plateau(const LinkSample& sample) const;
 
   double rate_ = 250'000;
+  double mean_rate_ = rate_;
   double growth_ = 0.25;  // Per sample.
   TimePoint idle_time_ = TimePoint::min();
   bool was_limited_ = false;        // Since the last sample.

@@ -171,6 +171,7 @@ TEST_P(DriftingClientTest, NeitherTheDelayNorTheInputQueueGrowsInTenMinutes) {
   EXPECT_LE(render_ages_ms.get_percentile(0.5), 65);
   EXPECT_LT(get_stats().starved_frame_count, get_stats().frame_count / 50);
   EXPECT_LE(get_stats().connection.unacknowledged_input_count, 8);
+  EXPECT_GT(get_stats().view_count, 35900);
   expect_agreement_with_server();
 }
 

@@ -68,6 +68,50 @@ TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 100 + 90);
 }
 
+TEST(SnapshotPacingTest, QueueDoesNotCreepOnAThinLinkWithoutLoss) {
+  LinkOptions link = make_clean_link(200);
+  link.downlink_kbit_s = measure_demand(200) * 0.8;
+  link.queue_ms = 2000;
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  cluster.step = 4ms;
+  SessionClient& client = cluster.join_client("alice", link);
+  cluster.run_for(40s);
+  EXPECT_LE(measure_view_ages(cluster, client, 5s).get_percentile(0.5), 100 + 110);
+}
+
+TEST(SnapshotPacingTest, LittleIsQueuedIntoAStallAndEachWorkingSecondHasTwentySnapshots) {
+  // 1.2 Mbit/s, with a stall of 150 ms in the second second and one of 1 s in the fifth.
+  auto trace = std::make_shared<LinkTrace>();
+  for (std::uint32_t time_ms = 10; time_ms <= 6000; time_ms += 10) {
+    if ((time_ms <= 1000 || time_ms >= 1150) && (time_ms <= 4000 || time_ms >= 5000)) {
+      trace->push_back(time_ms);
+    }
+  }
+  SessionCluster cluster(make_spec(kBallCount / 2), 1);
+  cluster.step = 2ms;
+  SessionClient& client = cluster.join_client(
+      "alice",
+      {.loss_percent = 0, .loss_model = LossModel::kTrace, .trace = trace, .queue_ms = 5000});
+  cluster.run_for(6s);
+  std::vector<std::size_t> counts;
+  for (int second = 0; second < 6; ++second) {
+    counts.push_back(measure_downlink(cluster, client.address, 1s).snapshot_count);
+  }
+  std::ranges::sort(counts);
+  EXPECT_GE(counts[2], 20);
+  // An ideal sender has 400 ms.
+  EXPECT_LE(measure_view_ages(cluster, client, 6s).get_percentile(0.9), 50 + 600);
+}
+
+TEST(SnapshotPacingTest, ClientHitchIsNotMistakenForAStallOfTheLink) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice");
+  client.is_frozen = true;
+  cluster.run_for(150ms);
+  client.is_frozen = false;
+  EXPECT_GE(measure_snapshot_rate(cluster, client), 59);
+}
+
 TEST(SnapshotPacingTest, ParityIsSentOnlyWhereLossSplitsSnapshots) {
   const auto count_datagrams = [](const LinkOptions& link) {
     SessionCluster cluster(make_spec(2 * kBallCount), 1);

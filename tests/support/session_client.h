@@ -112,6 +112,7 @@ struct SessionClient {
 
   double clock_drift = 0;
   bool is_running = true;
+  bool is_frozen = false;  // Runs no frames, while its socket keeps receiving.
   bool submits_inputs = true;
   bool reads_events = true;
   Filter drops_uplink;

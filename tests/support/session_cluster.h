@@ -174,7 +174,7 @@ class SessionCluster {
   void run_step() {
     now += step;
     for (SessionClient& client : clients) {
-      if (client.is_running) {
+      if (client.is_running && !client.is_frozen) {
         client.run_frame(now);
       }
       deliver_uplink(client);

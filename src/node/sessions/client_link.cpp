@@ -71,6 +71,7 @@ void ClientLink::set_address(const Address& address) {
 
 void ClientLink::restart() {
   estimator_.restart();
+  budget_ = {};
   transfer_ = {};
 }
 
@@ -154,7 +155,8 @@ Duration ClientLink::get_snapshot_duration() const {
 }
 
 bool ClientLink::can_carry_min_rate() const {
-  return mean_snapshot_bytes_ * kMinSnapshotRate <= budget_.get_rate();
+  return mean_snapshot_bytes_ * kMinSnapshotRate <=
+         std::max(budget_.get_rate(), budget_.get_mean_rate());
 }
 
 LinkStatus ClientLink::get_status() const {

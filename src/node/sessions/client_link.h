@@ -19,7 +19,7 @@ class ClientLink {
               TimePoint receive_time);
   // Requires that the client has shown that it receives at `address`.
   void set_address(const Address& address);
-  // Forgets what is in flight, at the start of a term.
+  // Forgets what is in flight and the budget, at the start of a term.
   void restart();
 
   // The next three require an address.
@@ -69,9 +69,9 @@ class ClientLink {
   Transfer transfer_;
   SendBudget budget_;
   PacketCipher cipher_;
-  LinkEstimator estimator_;
   std::optional<Candidate> candidate_;
   Bytes unsent_payload_;
+  LinkEstimator estimator_;
 };
 
 }  // namespace tickwire

@@ -9,6 +9,7 @@ namespace {
 
 // The longest time without a datagram to a client, whatever its snapshot rate is.
 constexpr Duration kProbeInterval = 60ms;
+constexpr Duration kStallProbeInterval = 200ms;
 constexpr Duration kEndingInterval = 40ms;
 constexpr Duration kLinkStatusInterval = 250ms;
 constexpr Duration kReplicaListInterval = 50ms;
@@ -59,8 +60,17 @@ Session::~Session() {
   context_.gateway.sessions.erase(make_connection_id(identity_.token_id, context_.replica_id));
 }
 
+void Session::prefetch() const {
+  constexpr std::size_t kCacheLineBytes = 64;
+  for (std::size_t offset = 0; offset < sizeof(Session) - LinkEstimator::kSentLogBytes;
+       offset += kCacheLineBytes) {
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(this) + offset);
+  }
+}
+
 DatagramFault Session::handle_datagram(const Address& source, std::span<std::byte> datagram,
                                        TimePoint receive_time, TimePoint now) {
+  prefetch();
   const OpenedPacket packet = link_.open(datagram);
   if (packet.fault != DatagramFault::kNone) {
     return packet.fault;
@@ -213,10 +223,14 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   if (handshake_cipher_ && has_snapshot) {
     send_admission();
   }
-  const bool must_send = has_snapshot || now - link_.get_send_time() >= kProbeInterval;
-  // A datagram costs the worker nearly as much as a snapshot, and a silent link may be full.
-  if (must_send || (context_.snapshot_rate_limit >= context_.tick_rate &&
-                    link_.get_estimator().get_silence(now) <= kBackoffSilence)) {
+  const bool is_silent = link_.get_estimator().is_silent(now);
+  // A stalled link loses nothing, so repeats would only lengthen its queue.
+  const bool is_stalled = is_silent && link_.get_estimator().is_prone_to_stalls(now);
+  const bool must_send = has_snapshot || now - link_.get_send_time() >=
+                                             (is_stalled ? kStallProbeInterval : kProbeInterval);
+  // A datagram of its own costs the worker nearly as much as a snapshot.
+  const bool is_unlimited = context_.snapshot_rate_limit == context_.tick_rate;
+  if (must_send ? !is_stalled : is_unlimited && !is_silent) {
     events_.start_repeat_round(get_event_end());
   } else {
     events_.start_first_round(get_event_end());
@@ -252,7 +266,7 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
 }
 
 void Session::send_new_events(TimePoint now) {
-  if (can_send() && link_.get_estimator().get_silence(now) <= kBackoffSilence) {
+  if (can_send() && !link_.get_estimator().is_silent(now)) {
     events_.start_first_round(get_event_end());
     send_event_blocks(false, now);
   }
@@ -283,7 +297,7 @@ ByteSpan Session::send_event_blocks(bool keeps_small_block, TimePoint now) {
         link_.get_budget().get_rate() * kEventBudgetShare / context_.tick_rate;
     if (count == kMaxEventDatagramCount ||
         (static_cast<double>(count) + 0.5) * kMaxDatagramBytes > budget_bytes ||
-        link_.get_estimator().get_silence(now) > kBackoffSilence ||
+        link_.get_estimator().is_silent(now) ||
         measure_event_backlog() > context_.count_ticks(kStuckBacklogAge)) {
       break;
     }

@@ -23,6 +23,10 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session();
 
+  // A worker cycles through more sessions than its cache holds. This starts all the loads that the
+  // other functions need, which would otherwise miss one after the other.
+  void prefetch() const;
+
   DatagramFault handle_datagram(const Address& source, std::span<std::byte> datagram,
                                 TimePoint receive_time, TimePoint now);
   // Takes the first or a repeated connect request of this session.
@@ -101,7 +105,7 @@ class Session {
   std::optional<Ending> ending_;
   std::optional<Aead> handshake_cipher_;  // Until the client has spoken.
   SessionIdentity identity_;
-  ClientLink link_;
+  ClientLink link_;  // Last, because it ends with the part that `prefetch` leaves out.
 };
 
 }  // namespace tickwire

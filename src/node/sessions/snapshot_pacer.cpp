@@ -9,11 +9,22 @@ constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 constexpr Duration kFullSnapshotInterval = 100ms;
 // A baseline is stale if it is this much older than the round trip explains.
 constexpr Duration kStaleBaselineMargin = 400ms;
+// What is sent into a stall must pass before any newer view can, so a link that stalls gets half as
+// many snapshots, and during a stall only enough for a fairly new one to be waiting at its end.
+constexpr Duration kStallingLinkInterval = 34ms;
+constexpr Duration kStallInterval = 300ms;
 
 // Returns the least time from the previous snapshot to this one.
-Duration get_min_interval(const SnapshotPlan& plan, const ClientLink& link, Duration silence,
-                          bool is_repeat) {
-  Duration interval = silence > kBackoffSilence ? std::max(kMinRateInterval, silence / 4) : 0s;
+Duration get_min_interval(const SnapshotPlan& plan, bool is_repeat, const ClientLink& link,
+                          TimePoint now) {
+  const LinkEstimator& estimator = link.get_estimator();
+  const Duration silence = estimator.get_silence(now);
+  Duration interval{};
+  if (estimator.is_prone_to_stalls(now)) {
+    interval = estimator.is_silent(now) ? kStallInterval : kStallingLinkInterval;
+  } else if (estimator.is_silent(now)) {
+    interval = std::max(kMinRateInterval, silence / 4);
+  }
   if (plan.is_recovery && is_repeat) {
     // The previous one has probably arrived, and this one would delay the deltas that follow it.
     interval =
@@ -30,38 +41,48 @@ void SnapshotPacer::set_baseline(std::optional<Tick> tick) {
   has_had_baseline_ = has_had_baseline_ || baseline_.has_value();
 }
 
-bool SnapshotPacer::is_slot_unused(const SessionContext& context, int slots_per_second) const {
-  // The slots are offset by viewer, which spreads the clients of a match over the ticks.
+bool SnapshotPacer::is_within_limit(const SessionContext& context) const {
+  if (!sent_tick_ || context.snapshot_rate_limit == context.tick_rate) {
+    return sent_tick_ != context.match.get_tick();
+  }
+  // Each slot of time has one snapshot. The offset spreads a match's clients over the ticks.
   const auto get_slot = [&](Tick tick) {
-    return (tick + viewer_) * slots_per_second / context.tick_rate;
+    return (tick + viewer_) * context.snapshot_rate_limit / context.tick_rate;
   };
-  return !sent_tick_ || get_slot(*sent_tick_) != get_slot(context.match.get_tick());
+  return get_slot(*sent_tick_) != get_slot(context.match.get_tick());
+}
+
+bool SnapshotPacer::is_below_min_rate(const SessionContext& context, const SnapshotPlan& plan,
+                                      const ClientLink& link, TimePoint now) {
+  if (plan.is_recovery || link.get_estimator().was_interrupted(now) || !link.can_carry_min_rate()) {
+    // The minimum does not apply, and what is skipped now is not made up later.
+    window_[0] = window_tick_ * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
+    return false;
+  }
+  return (window_ << (kMaxTickRate - context.tick_rate)).count() < kMinSnapshotRate;
 }
 
 std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& context,
                                                          const TickHistory& history,
                                                          ClientLink& link, TimePoint now) {
   const Tick tick = context.match.get_tick();
-  const Duration silence = link.get_estimator().get_silence(now);
-  if (!is_slot_unused(context, context.snapshot_rate_limit) || baseline_ >= tick ||
-      silence > kStopSilence || link.has_unsent_shards()) {
+  if (!is_within_limit(context) || baseline_ >= tick || link.has_unsent_shards() ||
+      link.get_estimator().get_silence(now) > kStopSilence) {
     return std::nullopt;
   }
   SnapshotPlan plan{.is_recovery = true};
   if (baseline_ && history.has_baseline(*baseline_)) {
-    const Duration age = get_tick_offset(tick - *baseline_, context.tick_rate);
-    plan = {baseline_, age > link.get_estimator().get_round_trip_time() + kStaleBaselineMargin};
+    const Duration max_age = link.get_estimator().get_round_trip_time() + kStaleBaselineMargin;
+    plan = {baseline_, tick - *baseline_ > context.count_ticks(max_age)};
   }
-  const Tick elapsed_ticks = tick - sent_tick_.value_or(0);
-  const Duration min_interval = get_min_interval(plan, link, silence, plan == sent_plan_);
-  if (sent_tick_ && elapsed_ticks < context.count_ticks(min_interval)) {
+  window_ <<= tick - std::exchange(window_tick_, tick);
+  const Duration min_interval = get_min_interval(plan, plan == sent_plan_, link, now);
+  const bool is_early = sent_tick_ && tick - *sent_tick_ < context.count_ticks(min_interval);
+  if ((is_early || !link.get_budget().check_credit(now)) &&
+      !is_below_min_rate(context, plan, link, now)) {
     return std::nullopt;
   }
-  const bool is_overdue = !plan.is_recovery && silence <= kBackoffSilence &&
-                          is_slot_unused(context, kMinSnapshotRate) && link.can_carry_min_rate();
-  if (!link.get_budget().check_credit(now) && !is_overdue) {
-    return std::nullopt;
-  }
+  window_[0] = true;
   sent_tick_ = tick;
   sent_plan_ = plan;
   return plan;

@@ -1,15 +1,14 @@
 // Decides in which ticks one client gets a snapshot, and against which baseline.
+// journal/link-budget.md has the measurements behind the rules.
 #pragma once
+
+#include <bitset>
 
 #include "node/sessions/client_link.h"
 #include "node/sessions/session_context.h"
 #include "snapshot/tick_history.h"
 
 namespace tickwire {
-
-// The time without a report after which a client gets fewer snapshots. Shorter outages are common,
-// and the first snapshot after one must not wait.
-inline constexpr Duration kBackoffSilence = 200ms;
 
 struct SnapshotPlan {
   std::optional<Tick> baseline;
@@ -34,8 +33,11 @@ class SnapshotPacer {
                                             TimePoint now);
 
  private:
-  // Divides time into slots, and returns true if the current one has had no snapshot.
-  [[nodiscard]] bool is_slot_unused(const SessionContext& context, int slots_per_second) const;
+  // Returns false if the worker's rate limit leaves no room for this tick.
+  [[nodiscard]] bool is_within_limit(const SessionContext& context) const;
+  // Returns true if skipping this tick would leave the last second with too few snapshots.
+  bool is_below_min_rate(const SessionContext& context, const SnapshotPlan& plan,
+                         const ClientLink& link, TimePoint now);
 
   PlayerIndex viewer_;
   bool has_had_baseline_ = false;
@@ -43,6 +45,9 @@ class SnapshotPacer {
   std::optional<Tick> baseline_;
   std::optional<Tick> sent_tick_;
   SnapshotPlan sent_plan_;
+  // Bit N is set if tick `window_tick_ - N` counts towards the minimum rate.
+  std::bitset<kMaxTickRate> window_;
+  Tick window_tick_ = 0;
 };
 
 }  // namespace tickwire

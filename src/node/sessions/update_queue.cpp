@@ -24,6 +24,7 @@ std::size_t UpdateQueue::encode_tick(TimePoint now) {
   batch.payloads.clear();
   encode_order_.clear();
   for (std::size_t index = 0; index < sessions.size(); ++index) {
+    table_.prefetch_ahead(index);
     if (!sessions[index]) {
       continue;
     }
@@ -74,6 +75,7 @@ bool UpdateQueue::release_ticks(TimePoint now) {
   }
   const auto sessions = table_.get_sessions();
   for (std::size_t player = 0; player < sessions.size(); ++player) {
+    table_.prefetch_ahead(player);
     if (Session* const session = sessions[player].get()) {
       if (const auto update = select_update(player, session->get_join_tick(), count)) {
         session->send_update(*update, now);
