@@ -75,7 +75,6 @@ class MatchSessions::Implementation {
   Bytes hints;  // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
   TimePoint closing_time = kNever;
-  TimePoint repeat_time = kNever;  // New events are sent again half a tick later.
   int final_snapshot_count = 0;
 };
 
@@ -135,9 +134,6 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
     self.saved_tick = saved_tick;
     context.saved_event_end = context.event_log.count_events_through(saved_tick) + 1;
   }
-  if (context.is_primary() && context.saved_event_end != previous_end) {
-    self.repeat_time = std::min(self.repeat_time, now + get_tick_offset(1, 2 * context.tick_rate));
-  }
   if (!context.is_primary() || self.updates->release_ticks(now) ||
       context.saved_event_end == previous_end) {
     return;
@@ -159,19 +155,9 @@ void MatchSessions::apply_hints(ByteSpan hints) {
   }
 }
 
-TimePoint MatchSessions::get_next_deadline() const {
-  return std::min(implementation_->closing_time, implementation_->repeat_time);
-}
+TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
 
 void MatchSessions::handle_timeout(TimePoint now) {
-  if (now >= implementation_->repeat_time) {
-    implementation_->repeat_time = kNever;
-    for (const std::unique_ptr<Session>& session : implementation_->table.get_sessions()) {
-      if (session && implementation_->context.is_primary()) {
-        session->repeat_events(now);
-      }
-    }
-  }
   if (now >= implementation_->closing_time) {
     implementation_->continue_closing(now);
   }

@@ -272,13 +272,6 @@ void Session::send_new_events(TimePoint now) {
   }
 }
 
-void Session::repeat_events(TimePoint now) {
-  if (can_send() && !link_.get_estimator().is_silent(now)) {
-    events_.start_repeat_round(get_event_end());
-    send_event_blocks(false, now);
-  }
-}
-
 EventSequence Session::get_event_end() const {
   return ending_ ? std::min(ending_->event_end, context_.saved_event_end)
                  : context_.saved_event_end;

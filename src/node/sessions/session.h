@@ -42,7 +42,6 @@ class Session {
   void allow_repeated_snapshot() { pacer_.forget_sent_tick(); }
   void send_update(const TickUpdate& update, TimePoint now);
   void send_new_events(TimePoint now);
-  void repeat_events(TimePoint now);
 
   // Ends the session with the match's current tick. The client is told once that tick is replicated
   // and it has all its events up to there, or just the saved ones if the tick `is_abandoned`.
