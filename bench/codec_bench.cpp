@@ -79,6 +79,10 @@ void add_options(CLI::App& command, const GameDefinition& game, Arguments& argum
   command.add_option("--age", arguments.age, "Baseline age in ticks, or a range such as 4-16");
   command.add_option("--client-count", arguments.options.client_count, "Snapshots per tick")
       ->check(CLI::Range(std::size_t{1}, kMaxPlayerCount));
+  command
+      .add_option("--batch-ticks", arguments.options.batch_tick_count,
+                  "Ticks to encode before decoding; with 1, all caches are cold")
+      ->check(CLI::Range(1, 600));
   command.add_flag("--breakdown", arguments.options.prints_breakdown,
                    "Print the bytes by type and field to standard error");
   command.add_option("--tick-count", arguments.tick_count, "The ticks of an arena match")

@@ -40,6 +40,16 @@ double time_microseconds(Function function) {
       .count();
 }
 
+struct Snapshot {
+  std::optional<Tick> baseline;
+  Bytes payload;
+};
+
+struct EncodedTick {
+  World world;
+  std::vector<Snapshot> snapshots;  // By client.
+};
+
 class Measurement {
  public:
   Measurement(const World& first_world, const WorldSource& source,
@@ -56,16 +66,31 @@ class Measurement {
     }
   }
 
-  Status measure_tick(const World& world) {
+  void encode_tick(const World& world) {
     const double record_us = time_microseconds([&] { loopback_.record(world); });
     const double encode_us = time_microseconds([&] { loopback_.encode_snapshots(); });
     if (loopback_.get_clients().back().baseline) {
       record_us_.add(record_us);
       tick_us_.add(record_us + encode_us);
     }
+    EncodedTick& tick = batch_.emplace_back(EncodedTick{world});
     for (const CodecLoopback::Client& client : loopback_.get_clients()) {
-      TICKWIRE_RETURN_IF_ERROR(measure_client(world, client));
+      tick.snapshots.push_back({client.baseline, client.payload});
     }
+  }
+
+  [[nodiscard]] bool is_batch_full() const { return batch_.size() == options_.batch_tick_count; }
+
+  // Each client decodes all ticks of the batch before the next client starts.
+  Status decode_batch() {
+    const std::span clients = loopback_.get_clients();
+    for (std::size_t index = 0; index < clients.size(); ++index) {
+      for (const EncodedTick& tick : batch_) {
+        TICKWIRE_RETURN_IF_ERROR(
+            measure_snapshot(tick.world, clients[index], tick.snapshots[index]));
+      }
+    }
+    batch_.clear();
     return {};
   }
 
@@ -86,6 +111,7 @@ class Measurement {
         {"record_us", record_us_.compute_mean()},
         {"decode_us", decode_us_.compute_mean()},
         {"verified_snapshot_count", verified_count_},
+        {"batch_tick_count", options_.batch_tick_count},
         {"client_count", options_.client_count},
         {"visible_object_count_mean", object_counts_.compute_mean()},
         {"full_snapshot_bytes_mean", full_bytes_.compute_mean()},
@@ -98,10 +124,13 @@ class Measurement {
   }
 
  private:
-  Status measure_client(const World& world, const CodecLoopback::Client& client) {
+  Status measure_snapshot(const World& world, const CodecLoopback::Client& client,
+                          const Snapshot& snapshot) {
+    client.decoder->set_bit_usage(options_.prints_breakdown && snapshot.baseline ? &usage_
+                                                                                 : nullptr);
     Status status;
     const double decode_us = time_microseconds([&] {
-      status = loopback_.decode_snapshot(client, options_.prints_breakdown ? &usage_ : nullptr);
+      status = client.decoder->decode(world.get_tick(), snapshot.baseline, snapshot.payload);
     });
     TICKWIRE_RETURN_IF_ERROR(status);
     project_view(world, rule_, client.viewer, expected_view_);
@@ -110,19 +139,18 @@ class Measurement {
                         client.viewer, world.get_tick());
     }
     ++verified_count_;
-    (client.baseline ? bytes_ : full_bytes_).add(static_cast<double>(client.payload.size()));
-    if (!client.baseline) {
+    (snapshot.baseline ? bytes_ : full_bytes_).add(static_cast<double>(snapshot.payload.size()));
+    if (!snapshot.baseline) {
       return {};
     }
     decode_us_.add(decode_us);
     object_counts_.add(static_cast<double>(expected_view_.get_alive_mask().count()));
-    return measure_plain_baseline(client);
+    return measure_plain_baseline(client, *snapshot.baseline);
   }
 
   // The time excludes relevance and the copying of views, which favours the baseline.
-  Status measure_plain_baseline(const CodecLoopback::Client& client) {
-    plain_view_ =
-        **std::ranges::find(client.decoder->get_views(), *client.baseline, &World::get_tick);
+  Status measure_plain_baseline(const CodecLoopback::Client& client, Tick baseline) {
+    plain_view_ = **std::ranges::find(client.decoder->get_views(), baseline, &World::get_tick);
     plain_payload_.clear();
     plain_us_.add(time_microseconds(
         [&] { encode_plain_delta(plain_view_, expected_view_, plain_payload_); }));
@@ -140,6 +168,7 @@ class Measurement {
   const MeasurementOptions& options_;
   const RelevanceRule& rule_;
   CodecLoopback loopback_;
+  std::vector<EncodedTick> batch_;
   BitUsage usage_;
   World expected_view_;
   World plain_view_;
@@ -162,8 +191,12 @@ Result<nlohmann::ordered_json> measure_codec(WorldSource& source,
   const World* world = source.advance();
   Measurement measurement(*world, source, options);
   for (; world != nullptr; world = source.advance()) {
-    TICKWIRE_RETURN_IF_ERROR(measurement.measure_tick(*world));
+    measurement.encode_tick(*world);
+    if (measurement.is_batch_full()) {
+      TICKWIRE_RETURN_IF_ERROR(measurement.decode_batch());
+    }
   }
+  TICKWIRE_RETURN_IF_ERROR(measurement.decode_batch());
   return measurement.make_report();
 }
 

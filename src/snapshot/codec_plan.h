@@ -11,9 +11,6 @@ namespace tickwire {
 // A stored value. The codec computes modulo 2^32, so that it is lossless for every input.
 using Word = std::uint32_t;
 
-// The greatest length of a mask. Padding adds less than one block per type.
-inline constexpr std::size_t kMaxBlockCount = kMaxObjectCount / 64 + kMaxTypeCount;
-
 // Interprets the bits of `value` under `value_mask` as a signed number.
 inline std::int32_t extend_sign(Word value, Word value_mask) {
   const int unused_bits = std::countl_zero(value_mask);

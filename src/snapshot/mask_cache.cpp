@@ -1,5 +1,7 @@
 #include "snapshot/mask_cache.h"
 
+#include <hwy/cache_control.h>
+
 #include <algorithm>
 
 #include "world/view.h"
@@ -11,6 +13,13 @@ namespace {
 constexpr std::size_t kMinRingLength = kMaxBaselineAge / 4 + 1;
 constexpr std::size_t kMinDepartureCapacity = 256;
 
+template <class Value>
+void prefetch(std::span<Value> values) {
+  for (std::size_t index = 0; index < values.size(); index += 64 / sizeof(Value)) {
+    hwy::Prefetch(&values[index]);
+  }
+}
+
 }  // namespace
 
 MaskCache::MaskCache(const TickHistory& history, ChangeWindow& window)
@@ -18,7 +27,8 @@ MaskCache::MaskCache(const TickHistory& history, ChangeWindow& window)
       window_(window),
       block_count_(history.get_plan().block_count),
       logs_(history.get_plan().layout->viewer_capacity),
-      selection_(*history.get_plan().layout) {}
+      selection_(*history.get_plan().layout),
+      old_selection_(selection_) {}
 
 ViewerMasks MaskCache::prepare_masks(PlayerIndex viewer, std::optional<Tick> baseline) {
   const World& world = history_.get_newest_world();
@@ -29,13 +39,20 @@ ViewerMasks MaskCache::prepare_masks(PlayerIndex viewer, std::optional<Tick> bas
     grow_ring(log, oldest_needed_tick);
     log.departures.reserve(kMinDepartureCapacity);
   }
-  if (baseline && !find_mask(log, *baseline)) {
-    select_view_objects(rewind_to(*baseline), history_.get_rule(), viewer, selection_);
-    store_selection(log, *baseline, oldest_needed_tick);
+  // The log was last touched a tick ago. It arrives in the cache while the rule runs.
+  for (const Tick used_tick : {oldest_needed_tick, log.newest_tick, tick}) {
+    const std::size_t entry = log.locate_entry(used_tick);
+    prefetch(std::span(log.ticks).subspan(entry, 1));
+    prefetch(std::span(log.words).subspan(entry * block_count_, block_count_));
   }
+  prefetch(std::span(log.departures));
   select_view_objects(world, history_.get_rule(), viewer, selection_);
+  if (baseline && !find_mask(log, *baseline)) {
+    select_view_objects(rewind_to(*baseline), history_.get_rule(), viewer, old_selection_);
+    store_mask(log, *baseline, old_selection_, oldest_needed_tick);
+  }
   log_departures(log, oldest_needed_tick);
-  store_selection(log, tick, oldest_needed_tick);
+  store_mask(log, tick, selection_, oldest_needed_tick);
   log.newest_tick = tick;
   return {selection_.get_words(), baseline ? *find_mask(log, *baseline) : ConstMaskSpan(),
           log.departures};
@@ -49,7 +66,8 @@ std::optional<ConstMaskSpan> MaskCache::find_mask(const ViewerLog& log, Tick tic
   return std::span(log.words).subspan(entry * block_count_, block_count_);
 }
 
-void MaskCache::store_selection(ViewerLog& log, Tick tick, Tick oldest_needed_tick) {
+void MaskCache::store_mask(ViewerLog& log, Tick tick, const ObjectMask& mask,
+                           Tick oldest_needed_tick) {
   const auto is_needed = [&](Tick stored_tick) {
     return stored_tick != kNoTick && stored_tick != tick && stored_tick >= oldest_needed_tick;
   };
@@ -58,7 +76,7 @@ void MaskCache::store_selection(ViewerLog& log, Tick tick, Tick oldest_needed_ti
   }
   const std::size_t entry = log.locate_entry(tick);
   log.ticks[entry] = tick;
-  std::ranges::copy(selection_.get_words(), log.words.data() + entry * block_count_);
+  std::ranges::copy(mask.get_words(), log.words.data() + entry * block_count_);
 }
 
 void MaskCache::grow_ring(ViewerLog& log, Tick oldest_needed_tick) const {
@@ -93,12 +111,10 @@ void MaskCache::log_departures(ViewerLog& log, Tick oldest_needed_tick) {
   window_.scan_identities(age);
   const ConstMaskSpan replaced = window_.get_replaced(age);
   const ConstMaskSpan selected = selection_.get_words();
-  for (std::size_t block = 0; block < block_count_; ++block) {
-    for_each_bit((*previous)[block] & ~selected[block] & ~replaced[block], block * 64,
-                 [&](std::size_t index) {
-                   log.departures.push_back({log.newest_tick, world.get_id(index)});
-                 });
-  }
+  for_each_sparse_bit(
+      block_count_,
+      [&](std::size_t block) { return (*previous)[block] & ~selected[block] & ~replaced[block]; },
+      [&](std::size_t index) { log.departures.push_back({log.newest_tick, world.get_id(index)}); });
 }
 
 const World& MaskCache::rewind_to(Tick tick) {

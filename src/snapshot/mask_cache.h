@@ -40,7 +40,7 @@ class MaskCache {
   };
 
   [[nodiscard]] std::optional<ConstMaskSpan> find_mask(const ViewerLog& log, Tick tick) const;
-  void store_selection(ViewerLog& log, Tick tick, Tick oldest_needed_tick);
+  void store_mask(ViewerLog& log, Tick tick, const ObjectMask& mask, Tick oldest_needed_tick);
   void grow_ring(ViewerLog& log, Tick oldest_needed_tick) const;
   void log_departures(ViewerLog& log, Tick oldest_needed_tick);
   const World& rewind_to(Tick tick);
@@ -50,6 +50,7 @@ class MaskCache {
   std::size_t block_count_;
   std::vector<ViewerLog> logs_;
   ObjectMask selection_;
+  ObjectMask old_selection_;
   std::optional<World> rewound_;
 };
 

@@ -16,6 +16,33 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
+// `collect(index, output)` appends the pieces of one object, and returns their end. It runs apart
+// from the writing and without unpredictable branches, so that the cache misses of many overlap.
+template <class Collect>
+HWY_INLINE void write_pieces(std::span<const std::uint32_t> indices, BitCursor& cursor,
+                             Collect collect) {
+  constexpr std::size_t kChunkSize = 128;
+  std::array<std::uint64_t, kChunkSize + 1 + PackedRecords::kMaxPieceCount> pieces;
+  for (auto index = indices.begin(); index != indices.end();) {
+    std::uint64_t* end = pieces.data();
+    do {
+      end = collect(*index++, end);
+    } while (index != indices.end() && end < &pieces[kChunkSize]);
+    for (const std::uint64_t* piece = pieces.data(); piece != end; ++piece) {
+      cursor.write_bits(*piece >> PackedRecords::kContentShift,
+                        *piece % PackedRecords::kContinuedBit);
+    }
+  }
+}
+
+HWY_INLINE void write_records(const PackedRecords& records, std::span<const std::uint32_t> indices,
+                              BitCursor& cursor) {
+  write_pieces(indices, cursor,
+               [reader = records.get_reader()](std::size_t index, std::uint64_t* output) {
+                 return reader.copy_record(index, output);
+               });
+}
+
 // Each section takes the cursor by value and returns it, which keeps it in registers.
 
 BitCursor write_header(const PayloadRequest& request, BitCursor cursor) {
@@ -61,7 +88,7 @@ HWY_NOINLINE BitCursor write_updates(const PayloadRequest& request, PayloadScrat
                                      BitCursor cursor) {
   const std::uint64_t* kept = scratch.kept.data();
   const std::uint64_t* updated = request.records.get_updated().data();
-  const PackedRecords::Reader records = request.records.get_updates().get_reader();
+
   const auto get_words = [=](std::size_t block) {
     return SubsetWords{kept[block], kept[block] & updated[block]};
   };
@@ -71,42 +98,45 @@ HWY_NOINLINE BitCursor write_updates(const PayloadRequest& request, PayloadScrat
       continue;
     }
     const std::size_t first_block = type.range.first_index / 64;
-    for (const std::uint32_t index : write_subset(first_block, first_block + type.range.stride / 64,
-                                                  get_words, scratch, cursor)) {
-      records.write_record(index, cursor);
-    }
+    const std::span indices =
+        write_subset(first_block, first_block + type.range.stride / 64, get_words, scratch, cursor);
+    write_records(request.records.get_updates(), indices, cursor);
   }
   return cursor;
 }
 
+HWY_INLINE void write_flagged_records(const PayloadRequest& request, ConstMaskSpan kept,
+                                      std::span<const std::uint32_t> indices, BitCursor& cursor) {
+  const PackedRecords::Reader absolutes = request.records.get_absolutes().get_reader();
+  const std::array pieces{absolutes.pieces, request.records.get_spawns().get_reader().pieces};
+  const ConstMaskSpan replaced = request.records.get_window().get_replaced(request.age);
+  const std::uint8_t* spawn_ages = request.records.get_window().get_spawn_ages().data();
+  const std::uint16_t* anchors = request.records.get_anchors().data();
+  const unsigned age_bits = get_spawn_age_bits(request.age);
+  write_pieces(indices, cursor, [&](std::size_t index, std::uint64_t* output) {
+    const unsigned is_new = test_bit(replaced, index) ? 1 : 0;
+    const unsigned is_anchored = is_new & (test_bit(kept, anchors[index]) ? 1 : 0);
+    // The flags are 1 for a spawn record, else 0 and whether the object is new.
+    const unsigned flags_and_age = ((spawn_ages[index] * 4U + 2) & (0 - is_new)) >> is_anchored;
+    *output = flags_and_age << PackedRecords::kContentShift |
+              (2 - is_anchored + (age_bits & (0 - is_new)));
+    return PackedRecords::Reader{pieces[is_anchored], absolutes.index_count}.copy_record(
+        index, output + 1);
+  });
+}
+
 HWY_NOINLINE BitCursor write_additions(const PayloadRequest& request, PayloadScratch& scratch,
                                        BitCursor cursor) {
-  const ConstMaskSpan kept = scratch.kept;
+  const std::uint64_t* kept = scratch.kept.data();
   const std::uint64_t* visible = request.masks.newest.data();
   const auto get_words = [=](std::size_t block) {
     return SubsetWords{~kept[block], visible[block] & ~kept[block]};
   };
   const std::span indices = write_subset(0, request.plan.block_count, get_words, scratch, cursor);
-  const std::array records{request.records.get_absolutes().get_reader(),
-                           request.records.get_spawns().get_reader()};
   if (request.age == 0) {
-    for (const std::uint32_t index : indices) {
-      records[0].write_record(index, cursor);
-    }
-    return cursor;
-  }
-  const ConstMaskSpan replaced = request.records.get_window().get_replaced(request.age);
-  const std::uint8_t* spawn_ages = request.records.get_window().get_spawn_ages().data();
-  const std::uint16_t* anchors = request.records.get_anchors().data();
-  const unsigned age_bits = get_spawn_age_bits(request.age);
-  // The flags are 1 for a spawn record, else 0 and whether the object is new. The arithmetic avoids
-  // unpredictable branches.
-  for (const std::uint32_t index : indices) {
-    const unsigned is_new = test_bit(replaced, index) ? 1 : 0;
-    const unsigned is_anchored = is_new & (test_bit(kept, anchors[index]) ? 1 : 0);
-    const unsigned flags_and_age = (spawn_ages[index] * 4U + 2) & (0 - is_new);
-    cursor.write_bits(flags_and_age >> is_anchored, 2 - is_anchored + (age_bits & (0 - is_new)));
-    records[is_anchored].write_record(index, cursor);
+    write_records(request.records.get_absolutes(), indices, cursor);
+  } else {
+    write_flagged_records(request, scratch.kept, indices, cursor);
   }
   return cursor;
 }

@@ -58,13 +58,13 @@ void write_private_columns(const PayloadRequest& request, ConstMaskSpan kept, Bi
       request.world.get_viewer(request.viewer).group != request.get_baseline_viewer().group;
   const ConstMaskSpan changed = window.get_changes(kPrivateChanges);
   const ConstMaskSpan transferred = is_regrouped ? kept : window.get_changes(kOwnershipChanges);
-  for (std::size_t block = 0; block < request.plan.block_count; ++block) {
-    const std::uint64_t candidates = (request.entitled[block] & (~kept[block] | changed[block])) |
-                                     (kept[block] & transferred[block]);
-    for_each_bit(candidates, block * 64, [&](std::size_t index) {
-      write_object(request, index, test_bit(kept, index), cursor);
-    });
-  }
+  const auto get_candidates = [&](std::size_t block) {
+    return (request.entitled[block] & (~kept[block] | changed[block])) |
+           (kept[block] & transferred[block]);
+  };
+  for_each_sparse_bit(request.plan.block_count, get_candidates, [&](std::size_t index) {
+    write_object(request, index, test_bit(kept, index), cursor);
+  });
   end_index_list(cursor);
 }
 

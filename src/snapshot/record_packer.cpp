@@ -13,8 +13,6 @@ namespace tickwire::HWY_NAMESPACE {
 namespace {
 
 constexpr std::size_t kMaxLaneCount = 16;
-// A value takes at most 42 bits, and a piece is closed only when it holds more than 56 - 31.
-constexpr std::size_t kMaxPieceCount = 2 * kMaxValueCount;
 
 using LaneMask = hn::Mask<UnsignedTag>;
 using LaneWords = std::array<std::int32_t, kMaxLaneCount>;
@@ -38,7 +36,7 @@ struct ClosedPieces {
   };
 
   std::size_t depth = 0;
-  std::array<Piece, kMaxPieceCount> pieces;
+  std::array<Piece, PackedRecords::kMaxPieceCount> pieces;
 };
 
 // Pushes (`low`, `high`) in the lanes `is_pushed`.

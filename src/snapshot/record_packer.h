@@ -11,25 +11,31 @@ class PackedRecords {
  public:
   static constexpr unsigned kContentShift = 8;
   static constexpr unsigned kContinuedBit = 0x80;
+  // A value takes at most 42 bits, and a piece is closed only when it holds more than 56 - 31.
+  static constexpr std::size_t kMaxPieceCount = 2 * kMaxValueCount;
 
   // A copy of what reading needs, which the writes of an inner loop cannot alias.
   struct Reader {
     const std::uint64_t* pieces;
     std::size_t index_count;
 
-    void write_record(std::size_t index, BitCursor& cursor) const {
-      for (;; index += index_count) {
-        const std::uint64_t piece = pieces[index];
-        cursor.write_bits(piece >> kContentShift, piece % kContinuedBit);
-        if ((piece & kContinuedBit) == 0) [[likely]] {
-          return;
-        }
+    // Copies the pieces of a record to `output`, and returns their end. The number of pieces costs
+    // no branch up to two, for which `output` must have room.
+    std::uint64_t* copy_record(std::size_t index, std::uint64_t* output) const {
+      const std::uint64_t first = pieces[index];
+      std::uint64_t next = pieces[index += index_count];
+      output[0] = first;
+      output[1] = next;
+      output += 1 + first / kContinuedBit % 2;
+      for (next &= first; (next & kContinuedBit) != 0;) [[unlikely]] {
+        *output++ = next = pieces[index += index_count];
       }
+      return output;
     }
   };
 
   explicit PackedRecords(std::size_t index_count)
-      : index_count_(index_count), pieces_(index_count) {}
+      : index_count_(index_count), pieces_(piece_count_ * index_count) {}
 
   [[nodiscard]] std::size_t get_max_piece_count() const { return piece_count_; }
   [[nodiscard]] Reader get_reader() const { return {pieces_.data(), index_count_}; }
@@ -53,7 +59,7 @@ class PackedRecords {
 
  private:
   std::size_t index_count_;
-  std::size_t piece_count_ = 1;
+  std::size_t piece_count_ = 2;
   std::vector<std::uint64_t> pieces_;
 };
 

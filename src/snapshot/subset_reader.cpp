@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "snapshot/codec_plan.h"
 #include "snapshot/payload_format.h"
 
 #undef HWY_TARGET_INCLUDE

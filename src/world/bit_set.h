@@ -1,6 +1,7 @@
 // Masks as spans of 64-bit words, one word per block of 64 objects.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cstdint>
 #include <span>
@@ -8,6 +9,9 @@
 #include "tickwire/world.h"
 
 namespace tickwire {
+
+// The greatest length of a mask. Padding adds less than one block per type.
+inline constexpr std::size_t kMaxBlockCount = kMaxObjectCount / 64 + kMaxTypeCount;
 
 using MaskSpan = std::span<std::uint64_t>;
 using ConstMaskSpan = std::span<const std::uint64_t>;
@@ -54,6 +58,20 @@ template <class Visitor>
 void for_each_bit(ConstMaskSpan words, Visitor&& visit) {
   for (std::size_t block = 0; block < words.size(); ++block) {
     for_each_bit(words[block], block * 64, visit);
+  }
+}
+
+// Like for_each_bit over the words `get_word(block)`, but without a branch per empty word.
+template <class GetWord, class Visitor>
+void for_each_sparse_bit(std::size_t block_count, GetWord get_word, Visitor&& visit) {
+  std::array<std::uint16_t, kMaxBlockCount> blocks;
+  std::size_t occupied_count = 0;
+  for (std::size_t block = 0; block < block_count; ++block) {
+    blocks[occupied_count] = static_cast<std::uint16_t>(block);
+    occupied_count += get_word(block) != 0 ? 1 : 0;
+  }
+  for (const std::size_t block : std::span(blocks).first(occupied_count)) {
+    for_each_bit(get_word(block), block * 64, visit);
   }
 }
 
