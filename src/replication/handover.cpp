@@ -7,8 +7,11 @@
 namespace tickwire::replication {
 namespace {
 
-// Clients also probe the standbys for a moment after an outage of their own, or after a failover.
+// Clients also probe the standbys for a moment after an outage of their own.
 constexpr Duration kMinProbingTime = 400ms;
+// For this long after a promotion, probes are about the previous primary: the first snapshot must
+// reach the clients, and their next message the standbys.
+constexpr Duration kProbeGraceAfterPromotion = 500ms;
 constexpr Duration kMaxUnreplicatedTimeWhileProbed = 200ms;
 // A proposal stops the match until the store answers, so the store must have just answered a read.
 constexpr Duration kMaxStoreAnswerAge = 50ms;
@@ -44,7 +47,9 @@ std::string_view Handover::update_reason(TimePoint now) {
   unsaved_events_.update(state_.log.get_last_event_tick(), state_.saved_tick, now);
   const bool is_releasing = state_.log.get_last_tick() - state_.replicated_tick <=
                             state_.count_ticks(kMaxUnreplicatedTimeWhileProbed);
-  if (is_releasing && !state_.log.get_last_position().is_final &&
+  first_update_time_ = std::min(first_update_time_, now);
+  const bool is_new = inherited_tick_ > 0 && now - first_update_time_ < kProbeGraceAfterPromotion;
+  if (is_releasing && !is_new && !state_.log.get_last_position().is_final &&
       std::ranges::any_of(followers_, is_probed)) {
     probed_since_ = probed_since_.value_or(now);
   } else {

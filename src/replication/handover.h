@@ -32,6 +32,7 @@ class Handover {
   FollowerSet& followers_;
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   EventBacklog unsaved_events_;
+  TimePoint first_update_time_ = kNever;
   std::optional<TimePoint> probed_since_;
   ReplicaId successor_id_ = 0;  // Set while the successor catches up.
   TimePoint timeout_time_;

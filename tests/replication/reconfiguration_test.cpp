@@ -253,5 +253,18 @@ TEST(HandoverTest, LastingProbesOfClientsMoveThePrimaryToTheStandbyThatTheyReach
   EXPECT_EQ(standby.get_role(), ReplicaRole::kPrimary);
 }
 
+TEST(HandoverTest, ProbesThatOutlastAPromotionByARoundTripCauseNoSecondHandover) {
+  RunningMatch match;
+  Replica& first = match.get_standby(0).replica;
+  Replica& second = match.get_standby(1).replica;
+  first.set_probed_by_clients(true);
+  second.set_probed_by_clients(true);
+  match.run_for(1100ms);
+  EXPECT_EQ(match.config.term, 2);
+
+  match.run_for(500ms);
+  EXPECT_EQ(match.config.term, 3);
+}
+
 }  // namespace
 }  // namespace tickwire::test
