@@ -41,6 +41,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Journal writes fail or the disk is short of space.
+      - alert: TickwireArchiveError
+        expr: increase(tickwire_events_total{kind="archive_error"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The events or the result of a finished match could not be stored or read.
       - alert: TickwireJournalSlow
         expr: histogram_quantile(0.99, rate(tickwire_journal_commit_seconds_bucket[2m])) > 0.025
         for: 5m

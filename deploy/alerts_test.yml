@@ -60,6 +60,14 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
+      - {series: 'tickwire_events_total{kind="archive_error",instance="healthy"}', values: 3x20}
+      - {series: 'tickwire_events_total{kind="archive_error",instance="failing"}', values: 0x8 1x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireArchiveError",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
       - {series: 'tickwire_journal_commit_seconds_bucket{instance="healthy",le="0.025"}', values: 0+999x20}
       - {series: 'tickwire_journal_commit_seconds_bucket{instance="healthy",le="1"}', values: 0+1000x20}
       - {series: 'tickwire_journal_commit_seconds_bucket{instance="healthy",le="+Inf"}', values: 0+1000x20}

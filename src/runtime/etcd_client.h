@@ -29,7 +29,8 @@ struct EtcdOptions {
   Duration request_timeout = 200ms;
 };
 
-// Stays with one member until a request fails, and then avoids it until it answers a probe.
+// Stays with the member that answered last, and avoids a silent one until it answers a probe. A
+// request that is slow and safe to duplicate also goes to a second member (journal/etcd-client.md).
 class EtcdClient final : public StoreService {
  public:
   // Runs on the client's thread after each request.
@@ -47,15 +48,22 @@ class EtcdClient final : public StoreService {
   };
   struct Attempt {
     StoreRequest request;
-    Callback callback;
+    Callback callback;  // Null once the outcome is decided.
     TimePoint start_time;
+    TimePoint deadline;
+    std::size_t member_index = 0;  // Of the latest call.
+    std::size_t pending_call_count = 0;
     std::size_t refused_connection_count = 0;
   };
 
-  void send_attempt(Attempt attempt);
-  void handle_reply(Attempt attempt, std::size_t member_index, const HttpReply& reply);
-  void fail_attempt(Attempt attempt, const Status& status, Duration min_latency);
-  std::size_t select_member();
+  void start_attempt(const std::shared_ptr<Attempt>& attempt);
+  void send_hedged_call(const std::shared_ptr<Attempt>& attempt);
+  void send_call(const std::shared_ptr<Attempt>& attempt, std::size_t member_index);
+  void handle_reply(const std::shared_ptr<Attempt>& attempt, std::size_t member_index,
+                    const HttpReply& reply);
+  void complete_attempt(Attempt& attempt, std::vector<StoreEntry> entries);
+  void fail_attempt(Attempt& attempt, const Status& status, TimePoint response_time);
+  std::size_t select_member(std::size_t first_index);
   void probe_member(std::size_t member_index);
   [[nodiscard]] Duration get_timeout() const;
 

@@ -81,6 +81,10 @@ TEST_F(CommandLineTest, StandaloneNodeHostsAMatchFromCreationToResult) {
   EXPECT_THAT(run("match command m emit"), exits_with(0, "applied at tick"));
   EXPECT_THAT(run("match kick m p"), exits_with(0));
   EXPECT_THAT(run("match end m"), exits_with(0));
+  ASSERT_TRUE(wait_until([&] { return run("match result m").exit_status == 0; }));
+  EXPECT_THAT(run("match result m"), exits_with(0, "joins=1 "));
+  EXPECT_FALSE(run("match events m --json").parse_json()["events"].empty());
+  EXPECT_THAT(run("match acknowledge m"), exits_with(0));
 
   process->send_signal(SIGTERM);
   EXPECT_EQ(process->wait_for_exit(kTestTimeout), 0);

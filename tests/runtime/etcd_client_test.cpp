@@ -39,13 +39,12 @@ class EtcdClientTest : public DirectoryTest {
                    EtcdClient::Observer(), faults.get());
   }
 
-  bool send_request() {
+  bool send_request(const StoreRequest& request = {StoreRequest::Kind::kPut, "k"}) {
     std::promise<bool> is_answered;
     std::future<bool> future = is_answered.get_future();
-    client->submit({.key = "k"}, [promise = std::make_shared<std::promise<bool>>(
-                                      std::move(is_answered))](const StoreResponse& response) {
-      promise->set_value(response.is_answered);
-    });
+    client->submit(
+        request, [promise = std::make_shared<std::promise<bool>>(std::move(is_answered))](
+                     const StoreResponse& response) { promise->set_value(response.is_answered); });
     return future.get();
   }
 
@@ -75,6 +74,23 @@ TEST_F(EtcdClientTest, SilentMemberIsAvoidedUntilItAnswersAProbe) {
 
   first.is_silent = false;
   EXPECT_TRUE(wait_until([&] { return send_request(); }));
+}
+
+TEST_F(EtcdClientTest, SlowReadOrComparisonAlsoGoesToTheNextMember) {
+  first.is_silent = true;
+  for (const auto kind : {StoreRequest::Kind::kGet, StoreRequest::Kind::kCompareAndSwap}) {
+    start_client({first.url, second.url}, 1h);
+    EXPECT_TRUE(send_request({.kind = kind, .key = "k", .expected_revision = 7}));
+    EXPECT_TRUE(send_request()) << "a later request must go to the member that answered";
+  }
+}
+
+TEST_F(EtcdClientTest, CreationIsNeverDuplicated) {
+  first.is_silent = true;
+  start_client({first.url, second.url}, 300ms);
+
+  EXPECT_FALSE(send_request({.kind = StoreRequest::Kind::kCompareAndSwap, .key = "k"}));
+  EXPECT_EQ(second.request_count, 0);
 }
 
 TEST_F(EtcdClientTest, TimeoutGrowsUntilASlowMemberCanAnswer) {

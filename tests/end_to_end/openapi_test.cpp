@@ -1,0 +1,149 @@
+// Calls every operation of deploy/openapi.json, and validates the traffic against its schemas.
+#include <set>
+
+#include "support/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class OpenApiTest : public ClusterTest {
+ protected:
+  // Takes the method, path and credential from the document. Repeats the call until its status is
+  // `expected_status`, because a match's state changes asynchronously.
+  Json call_operation(const std::string& operation_id, int expected_status,
+                      const Json& body = nullptr, const std::string& query = "") {
+    const auto [path, method] = operations.at(operation_id);
+    const Json::json_pointer pointer = Json::json_pointer("/paths") / path / method;
+    HttpCall call{.method = method == "get" ? "GET" : "POST",
+                  .url = get_url(node_index) + path + query};
+    if (const std::size_t offset = call.url.find("{match_id}"); offset != std::string::npos) {
+      call.url.replace(offset, std::string_view("{match_id}").size(), 1, 'm');
+    }
+    for (const Json& scheme : document[pointer]["security"]) {
+      const ApiCredentials credentials = cluster->get_api_client_options().credentials;
+      call.headers = {"Authorization: Bearer " +
+                      (scheme.contains("admin") ? credentials.admin : credentials.issuer).back()};
+    }
+    if (!body.is_null()) {
+      call.body = body.dump();
+      add_sample(document[pointer]["requestBody"], body);
+    }
+    HttpReply reply;
+    EXPECT_TRUE(wait_until([&] {
+      return (reply = http.call(call)).status_code == expected_status;
+    })) << operation_id
+        << ": " << reply.body;
+    if (expected_status == 200) {
+      succeeded_operations.insert(operation_id);
+    }
+    return check_response(document[pointer]["responses"], reply);
+  }
+
+  Json check_response(const Json& responses, const HttpReply& reply) {
+    Json response = responses.value(std::to_string(reply.status_code), responses["default"]);
+    if (response.contains("$ref")) {
+      response = document[Json::json_pointer(response["$ref"].get<std::string>().substr(1))];
+    }
+    const std::string content_type = split_text(reply.headers.at("content-type"), ';')[0];
+    EXPECT_TRUE(response["content"].contains(content_type)) << content_type;
+    EXPECT_EQ(response.contains("headers"), reply.headers.contains("retry-after"));
+    if (content_type != "application/json") {
+      return {};
+    }
+    add_sample(response, Json::parse(reply.body));
+    return samples.back();
+  }
+
+  void add_sample(const Json& message, const Json& sample) {
+    sample_schemas.push_back(message.at("content").at("application/json").at("schema"));
+    samples.push_back(sample);
+  }
+
+  CommandResult validate_samples() {
+    const Json schema{{"$schema", "https://json-schema.org/draft/2020-12/schema"},
+                      {"components", document["components"]},
+                      {"prefixItems", sample_schemas}};
+    return run_command({"jsonschema", "--instance", write_file("samples.json", samples.dump()),
+                        write_file("schema.json", schema.dump())});
+  }
+
+  void SetUp() override {
+    for (const auto& [path, methods] : document["paths"].items()) {
+      for (const auto& [method, operation] : methods.items()) {
+        operations[operation["operationId"]] = {path, method};
+      }
+    }
+  }
+
+  Json document = Json::parse(*read_file(TICKWIRE_SOURCE_DIRECTORY "/deploy/openapi.json"));
+  std::map<std::string, std::pair<std::string, std::string>> operations;
+  std::set<std::string> succeeded_operations;
+  Json samples = Json::array();
+  Json sample_schemas = Json::array();
+  std::size_t node_index = 0;
+};
+
+TEST_F(OpenApiTest, ListsEveryControlRouteWithItsFieldsAndDefaults) {
+  for (const ControlRoute& route : get_control_routes()) {
+    SCOPED_TRACE(route.method + " " + route.path);
+    const Json& operation =
+        document["paths"].at(route.path).at(route.method == "GET" ? "get" : "post");
+    EXPECT_TRUE(operation["security"][0].contains(to_string(route.role)));
+    if (!operation.contains("requestBody")) {
+      continue;
+    }
+    const std::string reference =
+        operation["requestBody"]["content"]["application/json"]["schema"]["$ref"];
+    const Json& properties = document[Json::json_pointer(reference.substr(1))]["properties"];
+    const Json fields = Json::parse(encode_control_request(route.request).body);
+    for (const auto& [name, value] : fields.items()) {
+      EXPECT_EQ(properties.at(name).value("default", value), value) << name;
+    }
+  }
+}
+
+TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
+  start_cluster({.node_count = 3});
+  call_operation("getMatch", 404);
+  const Json spec{{"match_id", "m"}, {"player_capacity", 4}, {"parameters", {{"ball_count", 3}}}};
+  EXPECT_EQ(call_operation("createMatch", 200, spec)["standbys"].size(), 2);
+  node_index = 1;
+  call_operation("createMatch", 200, spec);
+  call_operation("createMatch", 409, {{"match_id", "m"}});
+  call_operation("createMatch", 400, {{"match_id", "n"}, {"allows_fault_injection", true}});
+  call_operation("createMatch", 503, {{"match_id", "n"}, {"build", "not-deployed"}});
+  EXPECT_EQ(
+      call_operation("listMatches", 200, nullptr, "?after_match_id=a&limit=1")["matches"].size(),
+      1);
+  EXPECT_EQ(call_operation("listWorkers", 200, nullptr, "?cursor=&limit=2")["workers"].size(), 2);
+
+  const TestPlayer player(call_operation(
+      "issueToken", 200, {{"player_id", "p"}, {"player_data_base64", "/w=="}})["token"]);
+  ASSERT_TRUE(player.wait_for_progress());
+  call_operation("getMatch", 200);
+  call_operation("sendCommand", 200, {{"command", "emit"}});
+  call_operation("kickPlayer", 200, {{"player_id", "p"}});
+  EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kKicked);
+  call_operation("getResult", 409);
+  call_operation("endMatch", 200);
+  node_index = 2;
+  EXPECT_THAT(call_operation("getResult", 200).value("result", ""),
+              testing::StartsWith("joins=1 "));
+  EXPECT_EQ(
+      call_operation("readEvents", 200, nullptr, "?first_sequence=1&limit=1")["events"].size(), 1);
+  call_operation("acknowledgeResult", 200);
+  for (const char* operation_id :
+       {"getNode", "getHealth", "getReadiness", "getMetrics", "cordonNode"}) {
+    call_operation(operation_id, 200);
+  }
+  node_index = 1;
+  call_operation("drainNode", 200);
+
+  EXPECT_EQ(succeeded_operations.size(), operations.size());
+  EXPECT_THAT(validate_samples(), exits_with(0));
+  samples.back()["undocumented"] = 1;
+  EXPECT_THAT(validate_samples(), exits_with(1, "undocumented"));
+}
+
+}  // namespace
+}  // namespace tickwire::test
