@@ -20,7 +20,8 @@ endfunction()
 
 tickwire_add_tests(common tickwire_common)
 tickwire_add_tests(world tickwire_world)
-tickwire_add_tests(snapshot tickwire_snapshot)
+# The wrapped symbols are the two forms of `operator new`, whose calls one test counts.
+tickwire_add_tests(snapshot tickwire_snapshot -Wl,--wrap=_Znwm,--wrap=_ZnwmSt11align_val_t)
 tickwire_add_tests(transport tickwire_transport)
 tickwire_add_tests(client tickwire_client tickwire_runtime)
 tickwire_add_tests(c_api tickwire_c tickwire_client tickwire_node)

@@ -64,6 +64,9 @@ class SymbolHistogram {
 
   [[nodiscard]] bool is_all_zero() const { return zero_count_ == count_; }
 
+  // Without them, a shape with the zero class cannot be the best.
+  [[nodiscard]] bool has_many_zeros() const { return 8 * zero_count_ > count_; }
+
   // The width of the median of the symbols other than 0.
   [[nodiscard]] int get_median_width() const {
     const auto median = std::ranges::lower_bound(totals_[1], (totals_[1].back() + 1) / 2);
@@ -127,7 +130,9 @@ Candidate fit_prefix_code(const Sample& sample, const Predictor& predictor) {
   };
   for (int scale = std::max(max_scale - 3, 0); scale <= max_scale; ++scale) {
     for (std::uint8_t shape = 0; shape < kShapeCount; ++shape) {
-      consider({predictor, Usage::kFrequent, shape, static_cast<std::uint8_t>(scale)});
+      if (kCodeShapes[shape].zero_offset == 0 || histogram.has_many_zeros()) {
+        consider({predictor, Usage::kFrequent, shape, static_cast<std::uint8_t>(scale)});
+      }
     }
   }
   consider({predictor, Usage::kRare, best.code.shape, best.code.scale});

@@ -6,6 +6,7 @@
 #include "snapshot/decoder.h"
 #include "snapshot/encoder.h"
 #include "support/random_world.h"
+#include "support/simd_targets.h"
 #include "world/view.h"
 
 namespace tickwire {
@@ -28,9 +29,18 @@ struct Snapshot {
 struct Session {
   std::unique_ptr<SnapshotDecoder> decoder;
   std::optional<Tick> acknowledged_tick;
+  bool has_reordered_baselines = false;
   std::multimap<Tick, Snapshot> snapshots;
   std::multimap<Tick, Tick> acknowledgements;
 };
+
+// Compares the kinds of the changes with the server's worlds at the two views.
+void check_changes(std::span<const ViewChange> changes, const World& previous, const World& world) {
+  for (const auto [id, kind] : changes) {
+    RC_ASSERT(previous.contains(id) == (kind != ChangeKind::kSpawned));
+    RC_ASSERT(world.contains(id) == (kind != ChangeKind::kDespawned));
+  }
+}
 
 // A server and clients behind lossy links. A failover keeps the history and replaces the encoder.
 class Simulation {
@@ -44,9 +54,10 @@ class Simulation {
 
   void run(int tick_count) {
     for (int tick = 0; tick < tick_count; ++tick) {
-      history_.record(world_);
+      history_.record(worlds_.emplace_back(world_));
       if (!encoder_ || random_.draw_bool(conditions_.failover_probability)) {
         encoder_.emplace(history_);
+        promotion_tick_ = world_.get_tick();
       }
       for (std::size_t viewer = 0; viewer < sessions_.size(); ++viewer) {
         send_snapshot(static_cast<PlayerIndex>(viewer), sessions_[viewer]);
@@ -56,6 +67,7 @@ class Simulation {
     }
   }
 
+  [[nodiscard]] const Bytes& get_payloads() const { return payloads_; }
   [[nodiscard]] int get_delta_count() const { return delta_count_; }
 
  private:
@@ -74,6 +86,7 @@ class Simulation {
     }
     encoder_->encode(viewer, snapshot.baseline, snapshot.payload);
     project_view(world_, *source_.get_rule(), viewer, snapshot.expected_view);
+    payloads_.insert(payloads_.end(), snapshot.payload.begin(), snapshot.payload.end());
     transmit(session.snapshots, std::move(snapshot));
   }
 
@@ -81,7 +94,8 @@ class Simulation {
     SnapshotDecoder& decoder = *session.decoder;
     const Tick tick = snapshot.expected_view.get_tick();
     const World* newest = decoder.get_newest_view();
-    const bool is_stale = newest != nullptr && newest->get_tick() >= tick;
+    const Tick previous_tick = newest != nullptr ? newest->get_tick() : 0;
+    const bool is_stale = newest != nullptr && previous_tick >= tick;
     const Status status = decoder.decode(tick, snapshot.baseline, snapshot.payload);
     if (is_stale) {
       RC_ASSERT(status.get_code() == StatusCode::kFailedPrecondition);
@@ -89,6 +103,10 @@ class Simulation {
       RC_ASSERT(status.get_message() == std::string());
       RC_ASSERT(*decoder.get_newest_view() == snapshot.expected_view);
       delta_count_ += snapshot.baseline ? 1 : 0;
+      if (snapshot.baseline && previous_tick >= promotion_tick_ &&
+          !session.has_reordered_baselines) {
+        check_changes(decoder.get_changes(), worlds_[previous_tick], worlds_[tick]);
+      }
     }
     transmit(session.acknowledgements, *decoder.get_acknowledged_tick());
   }
@@ -99,6 +117,7 @@ class Simulation {
     }
     // A reordered acknowledgement moves the baseline backwards.
     while (const auto acknowledgement = session.acknowledgements.extract(world_.get_tick())) {
+      session.has_reordered_baselines |= acknowledgement.mapped() < session.acknowledged_tick;
       session.acknowledged_tick = acknowledgement.mapped();
     }
   }
@@ -111,6 +130,9 @@ class Simulation {
   std::optional<SnapshotEncoder> encoder_;
   std::vector<Session> sessions_;
   int delta_count_ = 0;
+  Bytes payloads_;
+  std::vector<World> worlds_;  // By tick.
+  Tick promotion_tick_ = 0;
 };
 
 // Checks `property` on `case_count` cases. RC_PARAMS="seed=N" selects other cases.
@@ -136,7 +158,7 @@ TEST(CodecPropertyTest, AnyLossReorderingAndFailoverDecodesToTheProjectedView) {
     Simulation simulation(generate_int(0, 1 << 30),
                           {.loss_probability = generate_int(0, 90) / 100.0,
                            .min_delay_ticks = generate_int(0, 8),
-                           .jitter_ticks = generate_int(0, 8),
+                           .jitter_ticks = generate_int(0, 1) * generate_int(1, 8),
                            .failover_probability = generate_int(0, 10) / 100.0});
     simulation.run(generate_int(1, 120));
   });
@@ -150,6 +172,36 @@ TEST(CodecPropertyTest, RoundTripsUpToTheHistoryLengthKeepDecodingDeltas) {
                                                      .failover_probability = 0.01});
     simulation.run(300);
     RC_ASSERT(simulation.get_delta_count() > 300);
+  });
+}
+
+TEST(CodecPropertyTest, RewindRestoresEveryRecordedTickExactly) {
+  check_property(10, [] {
+    RandomWorld source(generate_int(0, 1 << 30));
+    TickHistory history(source.get_world().share_layout(), source.get_rule());
+    std::vector<World> worlds;
+    for (int count = generate_int(2, 300); count > 0; --count, source.step()) {
+      history.record(worlds.emplace_back(source.get_world()));
+    }
+    World rewound = worlds.back();
+    for (Tick age = 1; age <= kMaxBaselineAge && age < worlds.size(); age += age % 3 + 1) {
+      history.rewind(rewound, worlds.back().get_tick() - age);
+      RC_ASSERT(rewound == worlds[worlds.size() - 1 - age]);
+    }
+  });
+}
+
+TEST(CodecPropertyTest, EverySimdTargetDecodesAndProducesIdenticalPayloads) {
+  check_property(8, [] {
+    const int seed = generate_int(0, 1 << 30);
+    std::optional<Bytes> first_payloads;
+    for_each_simd_target([&] {
+      Simulation simulation(
+          seed, {.loss_probability = 0.2, .jitter_ticks = 6, .failover_probability = 0.05});
+      simulation.run(40);
+      first_payloads = first_payloads.value_or(simulation.get_payloads());
+      RC_ASSERT(simulation.get_payloads() == *first_payloads);
+    });
   });
 }
 

@@ -1,0 +1,63 @@
+// Gives a decoder the valid snapshots of a random world, each preceded by a mutated copy.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "snapshot/codec_loopback.h"
+#include "support/random_world.h"
+#include "world/view.h"
+
+namespace tickwire {
+namespace {
+
+constexpr int kMaxTickCount = 24;
+constexpr std::int32_t kMaxCapacity = 70;
+
+Bytes mutate_payload(FuzzedDataProvider& input, Bytes payload) {
+  for (int count = input.ConsumeIntegralInRange(1, 4); count > 0 && !payload.empty(); --count) {
+    const auto position = input.ConsumeIntegralInRange<std::size_t>(0, payload.size() - 1);
+    if (input.ConsumeBool()) {
+      payload[position] ^= std::byte{input.ConsumeIntegral<std::uint8_t>()};
+    } else {
+      const auto tail = input.ConsumeBytes<std::byte>(input.ConsumeIntegral<std::uint8_t>());
+      payload.resize(position);
+      payload.insert(payload.end(), tail.begin(), tail.end());
+    }
+  }
+  return payload;
+}
+
+void run_session(FuzzedDataProvider& input) {
+  RandomWorld source(input.ConsumeIntegral<std::uint16_t>(), kMaxCapacity);
+  const World& world = source.get_world();
+  CodecLoopback loopback(world.share_layout(), source.get_rule());
+  loopback.add_client(0, input.ConsumeIntegralInRange<Tick>(1, 8));
+  const CodecLoopback::Client& client = loopback.get_clients().front();
+  World expected_view(world.share_layout());
+  // An accepted mutation may have brought other tables or values, so later snapshots may fail.
+  bool is_pristine = true;
+  for (int tick = 0; tick < kMaxTickCount && input.remaining_bytes() > 0; ++tick, source.step()) {
+    loopback.record(world);
+    loopback.encode_snapshots();
+    if (input.ConsumeBool() &&
+        client.decoder
+            ->decode(world.get_tick(), client.baseline, mutate_payload(input, client.payload))
+            .is_ok()) {
+      is_pristine = false;
+      continue;
+    }
+    const Status status = loopback.decode_snapshot(client, nullptr);
+    if (is_pristine) {
+      check(status.is_ok(), status.get_message());
+      project_view(world, *source.get_rule(), 0, expected_view);
+      check(*client.decoder->get_newest_view() == expected_view, "the decoded view is wrong");
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tickwire
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider input(data, size);
+  tickwire::run_session(input);
+  return 0;
+}

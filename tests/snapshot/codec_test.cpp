@@ -1,0 +1,298 @@
+#include <gmock/gmock.h>
+
+#include "snapshot/bandwidth_breakdown.h"
+#include "snapshot/codec_loopback.h"
+#include "support/unit_schema.h"
+#include "tickwire/random.h"
+#include "world/view.h"
+#include "world/world_access.h"
+
+namespace tickwire {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::int32_t kRadius = 1000;
+
+struct Snapshot {
+  std::optional<Tick> baseline;
+  Bytes payload;
+  World view;
+};
+
+// A server and the client of viewer 0, whose avatar is at the origin.
+struct Connection : UnitSchema {
+  explicit Connection(std::size_t capacity = 100) : world(*make_layout(capacity)) {
+    world.set_viewer(0, {avatar});
+  }
+
+  // Ends the tick.
+  Snapshot encode(std::optional<Tick> baseline) {
+    WorldAccess::canonicalize(world);
+    history.record(world);
+    Snapshot snapshot{baseline, {}, World(world.share_layout())};
+    encoder.encode(0, baseline, snapshot.payload);
+    project_view(world, *rule, 0, snapshot.view);
+    WorldAccess::set_tick(world, world.get_tick() + 1);
+    return snapshot;
+  }
+
+  StatusCode decode(const Snapshot& snapshot) {
+    const Status status =
+        decoder.decode(snapshot.view.get_tick(), snapshot.baseline, snapshot.payload);
+    EXPECT_TRUE(!status.is_ok() || *decoder.get_newest_view() == snapshot.view);
+    return status.get_code();
+  }
+
+  // Returns the changes.
+  std::vector<ViewChange> deliver(std::optional<Tick> baseline) {
+    EXPECT_EQ(decode(encode(baseline)), StatusCode::kOk);
+    return {decoder.get_changes().begin(), decoder.get_changes().end()};
+  }
+
+  World world;
+  ObjectId avatar = world.spawn(unit);
+  std::shared_ptr<const RelevanceRule> rule = make_radius_rule(kRadius);
+  TickHistory history{world.share_layout(), rule};
+  SnapshotEncoder encoder{history};
+  SnapshotDecoder decoder{world.share_layout(), 0};
+};
+
+class CodecTest : public testing::Test, public Connection {};
+
+TEST(CodecOrderTest, DeltasApplyToTheirOwnBaselineInEitherOrder) {
+  for (const bool is_reordered : {false, true}) {
+    Connection connection;
+    connection.deliver(std::nullopt);
+    connection.world.set(connection.avatar, connection.y, 5);
+    const Snapshot older = connection.encode(0);
+    connection.world.set(connection.avatar, connection.y, 0);
+    const Snapshot newer = connection.encode(0);
+    EXPECT_EQ(connection.decode(is_reordered ? newer : older), StatusCode::kOk);
+    EXPECT_EQ(connection.decode(is_reordered ? older : newer),
+              is_reordered ? StatusCode::kFailedPrecondition : StatusCode::kOk);
+    EXPECT_EQ(connection.decoder.get_newest_view()->get(connection.avatar, connection.y), 0);
+    EXPECT_EQ(connection.decoder.get_acknowledged_tick(), 2);
+  }
+}
+
+TEST_F(CodecTest, LostFirstSnapshotIsNeitherABaselineNorAcknowledged) {
+  encode(std::nullopt);
+  EXPECT_EQ(decode(encode(0)), StatusCode::kNotFound);
+  EXPECT_EQ(decoder.get_acknowledged_tick(), std::nullopt);
+  EXPECT_EQ(decoder.get_newest_view(), nullptr);
+  EXPECT_THAT(deliver(std::nullopt), ElementsAre(ViewChange{avatar, ChangeKind::kEntered}));
+}
+
+TEST_F(CodecTest, BaselineStaysUsableForExactlyTheHistoryLength) {
+  deliver(std::nullopt);
+  for (Tick age = 1; age <= kMaxBaselineAge; ++age) {
+    world.set(avatar, yaw, static_cast<std::int32_t>(age * age));
+    deliver(0);
+  }
+  deliver(std::nullopt);
+  EXPECT_FALSE(history.has_baseline(0));
+  EXPECT_TRUE(history.has_baseline(1));
+  EXPECT_FALSE(history.has_baseline(kMaxBaselineAge + 1));
+}
+
+TEST_F(CodecTest, GapInTheTicksDiscardsTheHistory) {
+  deliver(std::nullopt);
+  deliver(0);
+  WorldAccess::set_tick(world, 10);
+  deliver(std::nullopt);
+  EXPECT_FALSE(history.has_baseline(1));
+  EXPECT_FALSE(history.has_baseline(9));
+  deliver(10);
+}
+
+TEST_F(CodecTest, ObjectMovesAfterIdlingPastSixteenAndThirtyTwoBitTicks) {
+  WorldAccess::set_tick(world, (Tick{1} << 32) - 39'990);
+  deliver(std::nullopt);
+  for (int count = 0; count < 40'000; ++count) {
+    Bytes payload;
+    history.record(world);
+    encoder.encode(0, world.get_tick() - 1, payload);
+    ASSERT_TRUE(decoder.decode(world.get_tick(), world.get_tick() - 1, payload).is_ok());
+    WorldAccess::set_tick(world, world.get_tick() + 1);
+  }
+  world.set(avatar, y, 7);
+  deliver(world.get_tick() - 15);
+  EXPECT_EQ(decoder.get_newest_view()->get(avatar, y), 7);
+}
+
+TEST_F(CodecTest, ReusedIndexOfAFullTypeIsADespawnAndASpawnWithoutOldFields) {
+  while (!world.spawn(unit).is_null()) {
+  }
+  const ObjectId rocket = world.get_id(7);
+  world.set_owner(rocket, 0);
+  world.set(rocket, ammunition, 3);
+  world.set(rocket, name, "rocket");
+  deliver(std::nullopt);
+  world.despawn(rocket);
+  const ObjectId crate = world.spawn(unit);
+  ASSERT_EQ(crate.index, rocket.index);
+  encode(0);
+  EXPECT_THAT(deliver(0), ElementsAre(ViewChange{rocket, ChangeKind::kDespawned},
+                                      ViewChange{crate, ChangeKind::kSpawned}));
+  EXPECT_EQ(decoder.get_newest_view()->get(crate, name), "");
+  EXPECT_EQ(decoder.get_newest_view()->get(crate, ammunition), 0);
+}
+
+TEST(CodecLimitTest, WorldAtTheObjectLimitWithRandomBitsDecodesExactly) {
+  Connection connection(kMaxObjectCount - 1);
+  World& world = connection.world;
+  world.spawn(connection.flag);
+  while (!world.spawn(connection.unit).is_null()) {
+  }
+  Random random(1);
+  for (const std::optional<Tick> baseline : {std::optional<Tick>(), std::optional<Tick>(0)}) {
+    world.for_each(connection.unit, [&](ObjectId id) {
+      world.set_owner(id, 0);
+      for (const Column column :
+           std::array<Column, 3>{connection.velocity_x, connection.name, connection.ammunition}) {
+        world.set(id, IntField{column}, static_cast<std::int32_t>(random.draw_bits()));
+      }
+    });
+    connection.deliver(baseline);
+  }
+  EXPECT_EQ(connection.decoder.get_newest_view()->get_alive_mask().count(), kMaxObjectCount);
+}
+
+TEST_F(CodecTest, ObjectsThatFollowTheirMotionCostNothing) {
+  for (std::int32_t count = 0; count < 50; ++count) {
+    world.set(spawn_unit(world, count), velocity_x, count % 7);
+  }
+  const auto advance = [&](std::optional<Tick> baseline) {
+    world.for_each(
+        unit, [&](ObjectId id) { world.set(id, x, world.get(id, x) + world.get(id, velocity_x)); });
+    const Snapshot snapshot = encode(baseline);
+    EXPECT_EQ(decode(snapshot), StatusCode::kOk);
+    return snapshot.payload.size();
+  };
+  advance(std::nullopt);
+  advance(0);
+  for (int count = 0; count < 10; ++count) {
+    EXPECT_LE(advance(1), 5);  // The checksum, and the flags of the empty sections.
+  }
+}
+
+TEST_F(CodecTest, ChangesAreRelativeToThePreviousViewNotTheBaseline) {
+  const ObjectId visitor = spawn_unit(world, 2 * kRadius);
+  deliver(std::nullopt);
+  world.set(visitor, x, 0);
+  const ObjectId bullet = spawn_unit(world, 1);
+  EXPECT_THAT(deliver(0), ElementsAre(ViewChange{visitor, ChangeKind::kEntered},
+                                      ViewChange{bullet, ChangeKind::kSpawned}));
+  EXPECT_THAT(deliver(0), IsEmpty());
+  world.set(visitor, x, 2 * kRadius);
+  world.despawn(bullet);
+  world.mark_teleported(avatar);
+  encode(0);
+  EXPECT_THAT(deliver(0), ElementsAre(ViewChange{avatar, ChangeKind::kTeleported},
+                                      ViewChange{visitor, ChangeKind::kLeft},
+                                      ViewChange{bullet, ChangeKind::kDespawned}));
+}
+
+TEST_F(CodecTest, PrivateFieldsFollowChangesOfOwnerAndGroup) {
+  const ObjectId id = spawn_unit(world, 1);
+  world.set(id, ammunition, 11);
+  world.set(id, order, 22);
+  world.set_group(id, 1);
+  const auto deliver_fields = [&](std::optional<Tick> baseline) {
+    deliver(baseline);
+    return std::pair(decoder.get_newest_view()->get(id, ammunition),
+                     decoder.get_newest_view()->get(id, order));
+  };
+  EXPECT_EQ(deliver_fields(std::nullopt), std::pair(0, 0));
+  world.set_owner(id, 0);
+  EXPECT_EQ(deliver_fields(0), std::pair(11, 0));
+  world.set_owner(id, 1);
+  world.set_viewer(0, {avatar, 1});
+  EXPECT_EQ(deliver_fields(1), std::pair(0, 22));
+  world.set_group(id, 2);
+  EXPECT_EQ(deliver_fields(2), std::pair(0, 0));
+}
+
+// Stronger than comparing views: not one bit of a payload may depend on a hidden value.
+TEST(CodecPrivacyTest, PayloadsDoNotDependOnHiddenFields) {
+  const auto collect_payloads = [](std::uint64_t hidden_seed) {
+    Connection connection;
+    World& world = connection.world;
+    Random public_random(1);
+    Random hidden_random(hidden_seed);
+    std::vector<Bytes> payloads;
+    for (Tick tick = 0; tick < 80; ++tick) {
+      connection.spawn_unit(world, public_random.draw_int(-2 * kRadius, 2 * kRadius));
+      world.for_each(connection.unit, [&](ObjectId id) {
+        if (public_random.draw_bool(0.2)) {
+          world.set(id, connection.velocity_x, public_random.draw_int(-9, 9));
+          world.set_owner(id, static_cast<PlayerIndex>(public_random.draw_int(1, 2)));
+        }
+        for (const IntField field : {connection.ammunition, connection.order, connection.secret}) {
+          world.set(id, field, world.get(id, field) + hidden_random.draw_int(0, 9) / 9);
+        }
+      });
+      payloads.push_back(
+          connection.encode(tick < 5 ? std::nullopt : std::optional(tick - 5)).payload);
+    }
+    return payloads;
+  };
+  EXPECT_EQ(collect_payloads(2), collect_payloads(3));
+}
+
+TEST_F(CodecTest, CorruptPayloadChangesNoViewAndAsksForAFullSnapshot) {
+  deliver(std::nullopt);
+  const World first_view = *decoder.get_newest_view();
+  world.set(avatar, y, 12345);
+  const Snapshot snapshot = encode(0);
+  for (std::size_t bit = 0; bit < 32; ++bit) {
+    Snapshot corrupt = snapshot;
+    corrupt.payload[bit / 8] ^= std::byte{1} << bit % 8;
+    EXPECT_EQ(decode(corrupt), StatusCode::kDataLoss);
+  }
+  for (Snapshot truncated = snapshot; !truncated.payload.empty();) {
+    truncated.payload.pop_back();
+    EXPECT_EQ(decode(truncated), StatusCode::kDataLoss);
+  }
+  EXPECT_TRUE(*decoder.get_newest_view() == first_view);
+  EXPECT_EQ(decoder.get_acknowledged_tick(), std::nullopt);
+  EXPECT_EQ(decode(snapshot), StatusCode::kOk);
+  EXPECT_EQ(decoder.get_acknowledged_tick(), 1);
+}
+
+TEST_F(CodecTest, ChecksumRejectsADeltaAgainstAnotherBaseline) {
+  deliver(std::nullopt);
+  world.set(avatar, y, 1);
+  deliver(0);
+  Snapshot mislabelled = encode(0);
+  mislabelled.baseline = 1;
+  EXPECT_EQ(decode(mislabelled), StatusCode::kDataLoss);
+}
+
+TEST_F(CodecTest, BreakdownAttributesBytesToTheFieldThatChanges) {
+  CodecLoopback loopback(world.share_layout(), rule);
+  loopback.add_client(0, 4);
+  BitUsage usage(*schema);
+  Random random(1);
+  while (!world.spawn(unit).is_null()) {
+  }
+  for (Tick tick = 0; tick < 54; ++tick) {
+    WorldAccess::set_tick(world, tick);
+    world.for_each(unit, [&](ObjectId id) { world.set(id, yaw, random.draw_int(0, 0xffff)); });
+    loopback.record(world);
+    loopback.encode_snapshots();
+    ASSERT_TRUE(loopback.decode_snapshot(loopback.get_clients().front(), &usage).is_ok());
+  }
+  const BandwidthBreakdown breakdown = summarize_bit_usage(*schema, usage);
+  EXPECT_EQ(breakdown.snapshot_count, 50);
+  ASSERT_EQ(breakdown.types.size(), 1);
+  EXPECT_EQ(breakdown.types[0].fields[0].name, "yaw");
+  // 100 objects with 16 random bits each, and a code within 4% of that.
+  EXPECT_NEAR(sum_kinds(breakdown.types[0].fields[0].bytes), 204, 4);
+  EXPECT_NEAR(breakdown.other_bytes, 5, 1);
+}
+
+}  // namespace
+}  // namespace tickwire
