@@ -1,6 +1,7 @@
 // Little-endian integers, LEB128 varints and byte strings.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <concepts>
 #include <cstring>
@@ -35,6 +36,8 @@ constexpr std::uint64_t encode_zigzag(std::int64_t value) {
 constexpr std::int64_t decode_zigzag(std::uint64_t value) {
   return static_cast<std::int64_t>((value >> 1) ^ (0 - (value & 1)));
 }
+
+inline constexpr std::size_t kMaxVarintBytes = 10;
 
 // Appends to a vector. Reuse the vector to avoid allocation.
 class ByteWriter {
@@ -93,11 +96,13 @@ class ByteReader {
 
   std::uint64_t read_varint() {
     std::uint64_t value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
-      const auto byte = read_fixed<std::uint8_t>();
-      value |= std::uint64_t{byte & 0x7fU} << shift;
+    const std::size_t max_size = std::min(remaining_.size(), kMaxVarintBytes);
+    for (std::size_t index = 0; index < max_size; ++index) {
+      const auto byte = std::to_integer<std::uint64_t>(remaining_[index]);
+      value |= (byte & 0x7f) << (7 * index);
       if (byte < 0x80) {
-        return is_ok_ ? value : 0;
+        remaining_ = remaining_.subspan(index + 1);
+        return value;
       }
     }
     fail();

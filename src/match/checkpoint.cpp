@@ -8,6 +8,10 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxStateBytes = std::size_t{1} << 30;
+// A checkpoint is made between the ticks of other matches, so time counts more than size. Events
+// grow with the match and compress badly. journal/state-hash-and-checkpoints.md has the figures.
+constexpr int kStateCompressionLevel = -1;
+constexpr int kEventCompressionLevel = -200;
 
 Status make_section_error(const Checkpoint& checkpoint, std::string_view section) {
   return make_error(StatusCode::kDataLoss, "the checkpoint of tick {} has a malformed {} section",
@@ -22,7 +26,8 @@ Bytes encode_checkpoint(const CheckpointHeader& header, const EventLog& events, 
   events.save(writer);
   return wrap_content(
       kCheckpointFormatVersion,
-      serialize(Checkpoint{header, compress_bytes(event_bytes), compress_bytes(state)}));
+      serialize(Checkpoint{header, compress_bytes(event_bytes, kEventCompressionLevel),
+                           compress_bytes(state, kStateCompressionLevel)}));
 }
 
 Result<Checkpoint> decode_checkpoint(ByteSpan bytes) {

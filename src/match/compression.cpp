@@ -9,17 +9,16 @@
 namespace tickwire {
 namespace {
 
-constexpr int kCompressionLevel = 1;
 // A zstd block of 4 bytes expands to at most 128 KiB.
 constexpr std::size_t kMaxExpansionRatio = 32768;
 
 }  // namespace
 
-Bytes compress_bytes(ByteSpan bytes) {
+Bytes compress_bytes(ByteSpan bytes, int level) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                      ZSTD_freeCCtx);
   check(context != nullptr, "zstd could not allocate a context");
-  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kCompressionLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, level);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
   Bytes compressed(ZSTD_compressBound(bytes.size()));
   const std::size_t size = ZSTD_compress2(context.get(), compressed.data(), compressed.size(),

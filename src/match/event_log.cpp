@@ -36,32 +36,28 @@ EventSequence EventLog::count_events_through(Tick tick) const {
 }
 
 void EventLog::append(const EventView& event, const ViewerMask& group_members) {
-  const ByteSpan members =
-      is_for_group(event.audience) ? std::as_bytes(std::span(group_members)) : ByteSpan();
-  const std::size_t size = event.payload.size() + members.size();
-  if (size > free_bytes_.size()) {
-    free_bytes_ = {blocks_.emplace_back(new std::byte[kBlockBytes]).get(), kBlockBytes};
+  const std::size_t max_size = 5 * kMaxVarintBytes + event.payload.size() + sizeof group_members;
+  if (blocks_.empty() || blocks_.back().size() + max_size > kBlockBytes) {
+    blocks_.emplace_back().reserve(kBlockBytes);
   }
-  std::ranges::copy(members, std::ranges::copy(event.payload, free_bytes_.begin()).out);
-  entries_.push_back({event.tick, free_bytes_.data(),
+  Bytes& block = blocks_.back();
+  const std::size_t old_size = block.size();
+  ByteWriter writer(block);
+  writer.write_varint(event.tick - (entries_.empty() ? 0 : entries_.back().tick));
+  write_event_content(writer, event);
+  entries_.push_back({event.tick, block.data() + block.size() - event.payload.size(),
                       static_cast<std::uint16_t>(event.payload.size()), event.type,
                       event.audience});
-  free_bytes_ = free_bytes_.subspan(size);
-  memory_bytes_ += size + sizeof(Entry);
+  if (is_for_group(event.audience)) {
+    write_values(writer, group_members);
+  }
+  memory_bytes_ += block.size() - old_size + sizeof(Entry);
 }
 
 void EventLog::save(ByteWriter& writer) const {
   writer.write_varint(entries_.size());
-  Tick previous_tick = 0;
-  for (const Entry& entry : entries_) {
-    writer.write_varint(entry.tick - previous_tick);
-    previous_tick = entry.tick;
-    write_event_content(writer, {.type = entry.type,
-                                 .audience = entry.audience,
-                                 .payload = {entry.data, entry.payload_size}});
-    if (is_for_group(entry.audience)) {
-      writer.write_bytes({entry.data + entry.payload_size, sizeof(ViewerMask)});
-    }
+  for (const Bytes& block : blocks_) {
+    writer.write_bytes(block);
   }
 }
 

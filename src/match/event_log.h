@@ -15,9 +15,15 @@ inline constexpr std::size_t kMaxEventLogBytes = std::size_t{256} << 20;
 // One bit per PlayerIndex.
 using ViewerMask = std::array<std::uint8_t, (kMaxPlayerCount + kMaxSpectatorCount) / 8>;
 
-// Grows in blocks, so appending never copies old events, and payload spans stay valid.
+// Grows in blocks, so appending never copies old events, and payload spans stay valid. The blocks
+// hold the encoding that `save` writes, which makes a checkpoint late in a match cheap.
 class EventLog {
  public:
+  EventLog() = default;
+  // Entries point into the blocks, so a log can be moved but not copied.
+  EventLog(EventLog&&) = default;
+  EventLog& operator=(EventLog&&) = default;
+
   [[nodiscard]] EventSequence get_next_sequence() const { return entries_.size() + 1; }
   // Requires `1 <= sequence < get_next_sequence()`, as does `is_in_audience`.
   [[nodiscard]] EventView get_event(EventSequence sequence) const;
@@ -45,8 +51,7 @@ class EventLog {
   };
 
   std::deque<Entry> entries_;
-  std::vector<std::unique_ptr<std::byte[]>> blocks_;
-  std::span<std::byte> free_bytes_;  // Of the last block.
+  std::vector<Bytes> blocks_;  // None ever grows past its first capacity.
   std::size_t memory_bytes_ = 0;
 };
 

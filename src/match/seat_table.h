@@ -16,13 +16,13 @@ enum class SeatState : std::uint8_t { kFree, kConnected, kDisconnected };
 // A free seat keeps the fields of its last holder.
 struct Seat {
   SeatState state = SeatState::kFree;
+  // Is 1 after a join, and continues across a rejoin. Each tick reads only these first two fields.
+  InputSequence next_input_sequence = 1;
   std::string player_id;
   SessionIdentity session;
   Tick session_tick = 0;  // The frame in which `session` joined or rejoined.
   Tick state_tick = 0;    // The frame in which `state` last changed.
   LeaveReason leave_reason = LeaveReason::kQuit;  // If the seat is free.
-  // Is 1 after a join, and continues across a rejoin.
-  InputSequence next_input_sequence = 1;
   // The two positions at which `session` started.
   InputSequence first_input_sequence = 1;
   EventSequence first_event = 1;

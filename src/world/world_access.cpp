@@ -1,6 +1,10 @@
 #include "world/world_access.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+// Makes the XXH3 functions select AVX2 or AVX-512 at run time. The hashes are the same.
+#include <xxh_x86dispatch.h>
+#endif
 
 #include <array>
 #include <type_traits>
@@ -40,27 +44,42 @@ bool has_valid_objects(const World& world) {
   return is_valid;
 }
 
+// Handles the 64 slots from `first_slot` in each column of `words`.
+void clear_free_slots(std::uint64_t alive, std::span<std::int32_t> words, std::size_t first_slot,
+                      std::size_t stride) {
+  std::array<std::int32_t, 64> masks{};
+  for_each_bit(alive, 0, [&](std::size_t lane) { masks[lane] = -1; });
+  for (std::size_t offset = first_slot; offset < words.size(); offset += stride) {
+    for (std::size_t lane = 0; lane < masks.size(); ++lane) {
+      words[offset + lane] &= masks[lane];
+    }
+  }
+}
+
 }  // namespace
 
 void WorldAccess::canonicalize(World& world) {
+  TypeId type_id;
   for (const TypeInfo& type : world.get_schema().get_types()) {
+    const TypeRange& range = world.get_range(type_id);
+    const std::span words =
+        get_words(world).subspan(range.first_word, type.column_count * range.stride);
+    std::size_t base = 0;
+    for (const std::uint64_t alive : get_blocks(world.alive_.get_words(), range)) {
+      if (~alive != 0) {
+        clear_free_slots(alive, words, base, range.stride);
+      }
+      base += 64;
+    }
     for (const FieldInfo& field : type.fields) {
-      const TypeRange& range = world.get_range(field.column.type);
-      const auto alive = get_blocks(world.alive_.get_words(), range);
-      const auto value_mask = static_cast<std::int32_t>(get_value_mask(field));
-      for (Column column = field.column; column.index < field.column.index + field.column_count;
-           ++column.index) {
-        const std::span values = world.get_column(column);
-        for (std::size_t block = 0; block < alive.size(); ++block) {
-          for_each_bit(~alive[block], block * 64, [&](std::size_t slot) { values[slot] = 0; });
-        }
-        if (field.options.wrap_bits != 0) {
-          for (std::int32_t& value : values) {
-            value &= value_mask;
-          }
+      if (field.options.wrap_bits != 0) {
+        const auto value_mask = static_cast<std::int32_t>(get_value_mask(field));
+        for (std::int32_t& value : world.get_column(field.column)) {
+          value &= value_mask;
         }
       }
     }
+    ++type_id.index;
   }
 }
 

@@ -2,48 +2,48 @@
 
 #include <xxhash.h>
 
-#include <bit>
+#include <optional>
 
+#include "scenario/check/hash_kernels.h"
 #include "tickwire/random.h"
 #include "world/bit_set.h"
 #include "world/view.h"
+#include "world/world_access.h"
 
 namespace tickwire {
 namespace {
 
 std::uint64_t mix_bits(std::uint64_t bits) { return Random(bits).draw_bits(); }
 
-// Adds the weighted values of `column` to `sums`, which is indexed by object index.
-void add_column(const World& world, Column column, std::span<std::uint64_t> sums) {
-  const auto weight = static_cast<std::uint32_t>(mix_bits(column.index)) | 1U;
-  const std::span values = world.get_column(column);
-  sums = sums.subspan(world.get_range(column.type).first_index);
-  for (std::size_t slot = 0; slot < values.size(); ++slot) {
-    sums[slot] += std::uint64_t{static_cast<std::uint32_t>(values[slot])} * weight;
-  }
-}
-
-// Calls `visit(Column, Visibility)` for every column of the schema.
-template <class Visitor>
-void for_each_column(const Schema& schema, Visitor visit) {
-  for (const TypeInfo& type : schema.get_types()) {
+// Overwrites `sums`, by object index, with the weighted sums over the columns of the fields that
+// have `visibility`, or of all fields.
+void sum_fields(const World& world, std::optional<Visibility> visibility,
+                std::vector<std::uint64_t>& sums) {
+  sums.resize(world.get_layout().index_count);
+  TypeId type_id;
+  for (const TypeInfo& type : world.get_schema().get_types()) {
+    std::array<std::uint32_t, kMaxColumnsPerType> weights{};
     for (const FieldInfo& field : type.fields) {
-      for (Column column = field.column; column.index < field.column.index + field.column_count;
-           ++column.index) {
-        visit(column, field.options.visibility);
+      const bool is_selected = !visibility || field.options.visibility == visibility;
+      for (int column = field.column.index;
+           is_selected && column < field.column.index + field.column_count; ++column) {
+        weights[column] = static_cast<std::uint32_t>(mix_bits(column)) | 1U;
       }
     }
+    const TypeRange& range = world.get_range(type_id);
+    sum_weighted_columns(world.get_words().subspan(range.first_word),
+                         std::span(weights).first(type.column_count),
+                         std::span(sums).subspan(range.first_index, range.stride));
+    ++type_id.index;
   }
 }
 
-std::uint64_t hash_object(ObjectId id, std::uint64_t column_sum) {
-  return mix_bits(column_sum + std::bit_cast<std::uint32_t>(id) * 0xd6e8feb86659fd93);
-}
-
-ViewRecord start_view_record(const World& world, PlayerIndex viewer, const ObjectMask& mask) {
-  const Viewer& entry = world.get_viewer(viewer);
+ViewRecord make_view_record(const World& world, PlayerIndex viewer, const ObjectMask& mask,
+                            std::span<const std::uint64_t> hashes) {
+  const auto [avatar, group] = world.get_viewer(viewer);
   return {world.get_tick(), true, static_cast<std::uint32_t>(mask.count()),
-          ~hash_object(entry.avatar, entry.group)};
+          mix_bits(hash_object(avatar.index, avatar.generation, group)) +
+              sum_selected_hashes(hashes, mask.get_words())};
 }
 
 }  // namespace
@@ -61,55 +61,42 @@ std::uint64_t hash_event(Tick tick, EventType type, ByteSpan payload) {
 }
 
 ViewRecord hash_view(const World& view, PlayerIndex viewer) {
-  std::vector<std::uint64_t> sums(view.get_layout().index_count);
-  for_each_column(view.get_schema(), [&](Column column, Visibility /*visibility*/) {
-    add_column(view, column, sums);
-  });
-  ViewRecord record = start_view_record(view, viewer, view.get_alive_mask());
-  for_each_bit(view.get_alive_mask().get_words(), [&](std::size_t index) {
-    record.content_hash += hash_object(view.get_id(index), sums[index]);
-  });
-  return record;
+  std::vector<std::uint64_t> hashes;
+  sum_fields(view, std::nullopt, hashes);
+  hash_objects(WorldAccess::get_generations(view), hashes);
+  return make_view_record(view, viewer, view.get_alive_mask(), hashes);
 }
 
 void ExpectedViewHasher::set_world(const World& world) {
   world_ = &world;
-  const std::size_t index_count = world.get_layout().index_count;
   mask_ = ObjectMask(world.get_layout());
-  for (auto* sums : {&public_sums_, &owner_sums_, &group_sums_, &public_hashes_}) {
-    sums->assign(index_count, 0);
-  }
-  owners_.assign(index_count, kNoPlayer);
-  groups_.assign(index_count, kNoGroup);
-  for_each_column(world.get_schema(), [&](Column column, Visibility visibility) {
-    if (visibility == Visibility::kAll) {
-      add_column(world, column, public_sums_);
-    } else if (visibility != Visibility::kServer) {
-      add_column(world, column, visibility == Visibility::kOwner ? owner_sums_ : group_sums_);
-    }
-  });
+  sum_fields(world, Visibility::kAll, public_sums_);
+  sum_fields(world, Visibility::kOwner, owner_sums_);
+  sum_fields(world, Visibility::kGroup, group_sums_);
+  public_hashes_ = public_sums_;
+  hash_objects(WorldAccess::get_generations(world), public_hashes_);
+  restricted_objects_.clear();
   for_each_bit(world.get_alive_mask().get_words(), [&](std::size_t index) {
-    const ObjectId id = world.get_id(index);
-    public_hashes_[index] = hash_object(id, public_sums_[index]);
-    owners_[index] = owner_sums_[index] == 0 ? kNoPlayer : world.get_owner(id);
-    groups_[index] = group_sums_[index] == 0 ? kNoGroup : world.get_group(id);
+    if ((owner_sums_[index] | group_sums_[index]) != 0) {
+      const ObjectId id = world.get_id(index);
+      restricted_objects_.push_back({id, world.get_owner(id), world.get_group(id)});
+    }
   });
 }
 
 ViewRecord ExpectedViewHasher::hash_expected_view(const RelevanceRule& rule, PlayerIndex viewer) {
   select_view_objects(*world_, rule, viewer, mask_);
-  ViewRecord record = start_view_record(*world_, viewer, mask_);
-  const GroupId group = world_->get_viewer(viewer).group;
-  for_each_bit(mask_.get_words(), [&](std::size_t index) {
-    const bool is_owner = owners_[index] == viewer;
-    const bool is_member = group != kNoGroup && groups_[index] == group;
-    record.content_hash +=
-        !is_owner && !is_member
-            ? public_hashes_[index]
-            : hash_object(world_->get_id(index), public_sums_[index] +
-                                                     (is_owner ? owner_sums_[index] : 0) +
-                                                     (is_member ? group_sums_[index] : 0));
-  });
+  ViewRecord record = make_view_record(*world_, viewer, mask_, public_hashes_);
+  const GroupId viewer_group = world_->get_viewer(viewer).group;
+  for (const auto& [id, owner, group] : restricted_objects_) {
+    const bool is_owner = owner == viewer;
+    const bool is_member = group != kNoGroup && group == viewer_group;
+    if ((is_owner || is_member) && mask_.test(id.index)) {
+      const std::uint64_t sum = public_sums_[id.index] + (is_owner ? owner_sums_[id.index] : 0) +
+                                (is_member ? group_sums_[id.index] : 0);
+      record.content_hash += hash_object(id.index, id.generation, sum) - public_hashes_[id.index];
+    }
+  }
   return record;
 }
 

@@ -25,6 +25,13 @@ class ExpectedViewHasher {
   [[nodiscard]] ViewRecord hash_expected_view(const RelevanceRule& rule, PlayerIndex viewer);
 
  private:
+  // An object with a nonzero field that only its owner or its group sees.
+  struct RestrictedObject {
+    ObjectId id;
+    PlayerIndex owner = kNoPlayer;
+    GroupId group = kNoGroup;
+  };
+
   const World* world_ = nullptr;
   ObjectMask mask_;
   // By object index: the sums over the columns with Visibility::kAll, kOwner and kGroup.
@@ -32,8 +39,7 @@ class ExpectedViewHasher {
   std::vector<std::uint64_t> owner_sums_;
   std::vector<std::uint64_t> group_sums_;
   std::vector<std::uint64_t> public_hashes_;
-  std::vector<PlayerIndex> owners_;
-  std::vector<GroupId> groups_;
+  std::vector<RestrictedObject> restricted_objects_;
 };
 
 }  // namespace tickwire
