@@ -10,7 +10,7 @@ constexpr Duration kSampleDuration = 100ms;
 constexpr Duration kOutageSilence = 200ms;
 constexpr Duration kStallSilence = 25ms;
 // More than reordering, jitter and a client's frame time add to one datagram's delay.
-constexpr Duration kMinStall = 60ms;
+constexpr Duration kMinStall = 75ms;
 constexpr Duration kMaxStallDrainTime = 2s;
 constexpr Duration kStallMemory = 10s;
 constexpr Duration kInterruption = 240ms;
@@ -129,13 +129,19 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   const Duration send_gap = get_elapsed(previous_sent_.time, sent.time);
   const Duration delay_change = receive_gap - send_gap;
   delay_ += delay_change;
-  detect_stall(delay_change, previous_send_time_ + send_gap);
+  // Waiting behind a large snapshot is no stall.
+  const std::size_t byte_count = count_bytes(previous_sent_, sent);
+  const Duration busy_time =
+      report.burst_rate == 0
+          ? 0s
+          : from_seconds(static_cast<double>(byte_count) / (report.burst_rate * kBurstRateUnit));
+  detect_stall(std::min(delay_change, receive_gap - busy_time), previous_send_time_ + send_gap);
   jitter_ += (std::min<Duration>(std::chrono::abs(delay_change), 30ms) - jitter_) / 32;
 
   interval_.duration += receive_gap;
   interval_.send_duration += send_gap;
   interval_.min_delay = std::min(interval_.min_delay, delay_);
-  interval_.sent_bytes += count_bytes(previous_sent_, sent);
+  interval_.sent_bytes += byte_count;
   interval_.sent_count += number - newest_reported_;
   interval_.received_count +=
       static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
@@ -144,8 +150,8 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
 // A stall raises the delay in one step, while the client reports that nothing arrives; a client
 // that was not running sends no such reports. Unlike that of a longer path, its delay soon falls
 // again.
-void LinkEstimator::detect_stall(Duration delay_change, TimePoint send_time) {
-  if (delay_change > kMinStall && hold_time_ > kMinStall / 2) {
+void LinkEstimator::detect_stall(Duration extra_delay, TimePoint send_time) {
+  if (extra_delay > kMinStall && hold_time_ > kMinStall / 2) {
     delay_step_ = {delay_, send_time};
   } else if (delay_step_ && delay_ < delay_step_->delay - kMinStall / 2) {
     if (send_time - delay_step_->time < kMaxStallDrainTime) {

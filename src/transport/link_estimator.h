@@ -86,7 +86,7 @@ class LinkEstimator {
   [[nodiscard]] bool is_interrupted(TimePoint now) const;
   void update_round_trip_time(Duration sample);
   void add_to_interval(const LinkReport& report, PacketNumber number);
-  void detect_stall(Duration delay_change, TimePoint send_time);
+  void detect_stall(Duration extra_delay, TimePoint send_time);
   LinkSample finish_interval();
 
   PacketNumber newest_sent_ = 0;
