@@ -18,6 +18,7 @@ TEST_PACKAGES=(
   git
   openssl prometheus python3-jsonschema
   shellcheck
+  xauth xdotool xvfb
   dpkg-dev file g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime
 )
 

@@ -15,3 +15,4 @@ for preset in release asan tsan; do
   "${ctest_command[@]}" --parallel "$((($(nproc) + 7) / 8))" --label-regex end_to_end
 done
 scripts/test_packaging.sh
+scripts/test_viewer.sh
