@@ -154,8 +154,7 @@ class ArenaGame final : public tickwire::Game {
 
   static void set_remaining_time(const TickState& tick, std::string_view text) {
     std::int32_t seconds = -1;
-    const char* end = text.data() + text.size();
-    if (std::from_chars(text.data(), end, seconds).ptr == end && seconds >= 0 &&
+    if (std::from_chars(text.begin(), text.end(), seconds).ptr == text.end() && seconds >= 0 &&
         seconds <= kMaxRemainingSeconds) {
       const MatchStateType& state = tick.schema.match_state;
       tick.world.set(state.get_object(tick.world), state.end_tick,

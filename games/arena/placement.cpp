@@ -21,8 +21,11 @@ double get_sequence_value(std::size_t index, double step) {
 
 Vector2 get_home(const Settings& settings, std::size_t index) {
   const Vector2 center{settings.arena_size / 2, settings.arena_size / 2};
+  // Rounds to the nearest integer.
   const auto count_hotspot_homes = [&](std::size_t home_count) {
-    return static_cast<std::size_t>(static_cast<double>(home_count) * settings.hotspot_share + 0.5);
+    return (static_cast<std::size_t>(static_cast<double>(2 * home_count) * settings.hotspot_share) +
+            1) /
+           2;
   };
   const std::size_t hotspot_index = count_hotspot_homes(index);
   const bool is_in_hotspot = count_hotspot_homes(index + 1) > hotspot_index;

@@ -45,10 +45,13 @@ std::map<std::string, Lines> read_tutorial_files() {
 
 TEST(TutorialTest, CodeBlocksAddUpToTheExample) {
   std::map<std::string, Lines> files = read_tutorial_files();
-  for (const auto& entry : std::filesystem::directory_iterator(kSourceDirectory / "examples/hockey")) {
+  for (const auto& entry :
+       std::filesystem::directory_iterator(kSourceDirectory / "examples/hockey")) {
     if (entry.is_regular_file()) {
       const std::string path = entry.path().lexically_relative(kSourceDirectory);
-      EXPECT_EQ(fmt::format("{}", fmt::join(files[path], "\n")), fmt::format("{}", fmt::join(read_nonblank_lines(entry), "\n"))) << path;
+      EXPECT_EQ(fmt::format("{}", fmt::join(files[path], "\n")),
+                fmt::format("{}", fmt::join(read_nonblank_lines(entry), "\n")))
+          << path;
     }
   }
   EXPECT_EQ(files.size(), 5U);

@@ -14,7 +14,8 @@ class StoreFixture {
   bool put(const std::string& key, std::size_t endpoint_index = 1) {
     std::optional<StoreResponse> result;
     store.submit_request(endpoint_index, {.kind = StoreRequest::Kind::kPut, .key = key},
-                         queue.get_time(), [&](StoreResponse response) { result = response; });
+                         queue.get_time(),
+                         [&](const StoreResponse& response) { result = response; });
     EXPECT_TRUE(queue.run_until(queue.get_time() + SimulatedStore::kRequestTimeout,
                                 [&] { return result.has_value(); }));
     return result->is_answered;

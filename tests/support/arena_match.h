@@ -31,7 +31,7 @@ class ArenaMatch {
         {.player = player, .player_id = "player-" + std::to_string(player)});
     next_frame_.seat_changes.back().session.token_id[0] = static_cast<std::byte>(player);
   }
-  void add_bots(std::size_t count) {
+  void add_bots(PlayerIndex count) {
     for (PlayerIndex player = 0; player < count; ++player) {
       add_player(player);
       bots_.emplace_back(parameters_, match_->get_spec().seed * 1000 + player);
@@ -47,7 +47,7 @@ class ArenaMatch {
 
   // Returns the frame that it has produced.
   const tickwire::Frame& step() {
-    for (PlayerIndex player = 0; player < bots_.size() && match_->get_tick() > 0; ++player) {
+    for (std::size_t player = 0; player < bots_.size() && match_->get_tick() > 0; ++player) {
       add_input(player, bots_[player].plan_input(get_world(), player, match_->get_spec().tick_rate),
                 match_->get_tick());
     }

@@ -19,6 +19,7 @@ class Sweep {
 
   SweepSummary run() {
     std::vector<std::jthread> threads;
+    threads.reserve(options_.thread_count);
     for (std::size_t index = 0; index < options_.thread_count; ++index) {
       threads.emplace_back([this] {
         while (const std::optional<std::uint64_t> seed = take_seed()) {
