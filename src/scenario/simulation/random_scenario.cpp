@@ -175,7 +175,8 @@ class ScenarioGenerator {
     } else if (fault.action == kCpuOverload) {
       fault.delay_ms = draw_number(0.1, 600.0 / scenario_.match.tick_rate / scenario_.match.count);
     } else if (fault.action == kClockJump) {
-      fault.offset_ms = draw_number(-1, 1) * choose<double>({{1e3, 1}, {2e4, 1}, {4e6, 1}});
+      const auto max_offset_ms = choose<double>({{1e3, 1}, {2e4, 1}, {4e6, 1}});
+      fault.offset_ms = draw_number(-1, 1) * max_offset_ms;
     }
     return scenario_.faults.emplace_back(fault);
   }
