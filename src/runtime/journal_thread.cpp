@@ -1,14 +1,6 @@
 #include "runtime/journal_thread.h"
 
 namespace tickwire {
-namespace {
-
-// A commit costs about 100 us of CPU time. Up to 250 a second and worker start at once; beyond that
-// they are spaced, so that each takes several matches' events (journal/journal-sync.md).
-constexpr Duration kCommitSpacingPerWorker = 4ms;
-constexpr int kCommitBurstCount = 4;
-
-}  // namespace
 
 void JournalQueue::append_record(ByteSpan record, bool is_urgent) {
   batches_.produce([&](Batch& batch) {
@@ -26,7 +18,7 @@ void JournalQueue::start_urgent_commit() {
 
 JournalThread::JournalThread(std::unique_ptr<JournalWriter> writer, std::size_t worker_count,
                              Observer observer)
-    : writer_(std::move(writer)), observer_(std::move(observer)) {
+    : writer_(std::move(writer)), observer_(std::move(observer)), pacer_(worker_count) {
   for (std::size_t index = 0; index < worker_count; ++index) {
     queues_.emplace_back(wakeup_).is_healthy_ = writer_->is_healthy();
   }
@@ -58,12 +50,11 @@ void JournalThread::run_loop() {
 }
 
 void JournalThread::wait_for_commit_allowance() {
-  const Duration spacing = kCommitSpacingPerWorker / std::ssize(queues_);
   const TimePoint now = read_monotonic_clock();
-  commit_allowance_time_ =
-      std::max(commit_allowance_time_, now - kCommitBurstCount * spacing) + spacing;
-  if (commit_allowance_time_ > now) {
-    std::this_thread::sleep_until(commit_allowance_time_);
+  const TimePoint start_time = std::max(now, pacer_.get_allowed_time());
+  pacer_.record_commit(start_time);
+  if (start_time > now) {
+    std::this_thread::sleep_until(start_time);
     wakeup_.reset();
   }
 }

@@ -6,13 +6,11 @@
 
 #include "journal/journal_writer.h"
 #include "node/worker.h"
+#include "runtime/commit_pacer.h"
 #include "runtime/mailbox.h"
 #include "runtime/system.h"
 
 namespace tickwire {
-
-// Records that are not urgent wait at most this long for their fsync to start.
-inline constexpr Duration kBackgroundCommitInterval = 100ms;
 
 // One worker's end of the journal. Its functions do not block, lock or, in steady state, allocate.
 class JournalQueue {
@@ -72,9 +70,9 @@ class JournalThread {
 
   std::unique_ptr<JournalWriter> writer_;
   Observer observer_;
+  CommitPacer pacer_;
   WakeupEvent wakeup_;
   std::deque<JournalQueue> queues_;
-  TimePoint commit_allowance_time_;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

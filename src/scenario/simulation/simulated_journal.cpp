@@ -7,8 +7,6 @@
 namespace tickwire {
 namespace {
 
-// The longest wait of a record that is not urgent, and the interval of retries after a failure.
-constexpr Duration kCommitInterval = 100ms;
 constexpr Duration kMinSyncTime = 250us;
 constexpr Duration kMaxSyncTime = 600us;
 
@@ -22,6 +20,7 @@ SimulatedJournal::SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk,
       conditions_(conditions),
       random_(seed),
       callback_(std::move(callback)),
+      pacer_(worker_count),
       timer_(queue, [this] { run(); }),
       archive_timer_(queue, [this] { run_archive_tasks(); }),
       appended_counts_(worker_count),
@@ -42,7 +41,9 @@ void SimulatedJournal::append_record(std::size_t worker_index, ByteSpan record, 
   queued_records_.emplace_back(record.begin(), record.end());
   ++appended_counts_[worker_index];
   const bool starts_now = is_urgent && writer_->is_healthy();
-  commit_start_time_ = std::min(commit_start_time_, starts_now ? time : time + kCommitInterval);
+  const TimePoint start_time = starts_now ? time : time + kBackgroundCommitInterval;
+  commit_start_time_ =
+      std::min(commit_start_time_, std::max(start_time, pacer_.get_allowed_time()));
   if (commit_end_time_ == kNever) {
     timer_.schedule(commit_start_time_);
   }
@@ -111,6 +112,7 @@ void SimulatedJournal::start_commit() {
   }
   queued_records_.clear();
   submitted_counts_ = appended_counts_;
+  pacer_.record_commit(queue_.get_time());
   commit_start_time_ = kNever;
   commit_end_time_ = queue_.get_time() + conditions_.fsync_delay +
                      draw_duration(random_, kMinSyncTime, kMaxSyncTime);
@@ -121,7 +123,7 @@ void SimulatedJournal::finish_commit() {
   const bool is_durable = write_to_disk().is_ok();
   const bool is_healthy = writer_->is_healthy();
   if (!is_healthy) {
-    commit_start_time_ = queue_.get_time() + kCommitInterval;
+    commit_start_time_ = queue_.get_time() + kBackgroundCommitInterval;
   }
   for (std::size_t index = 0; index < progress_.size(); ++index) {
     JournalProgress& progress = progress_[index];

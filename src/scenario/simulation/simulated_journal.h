@@ -9,6 +9,7 @@
 #include "journal/journal_writer.h"
 #include "journal/memory_file_system.h"
 #include "node/worker.h"
+#include "runtime/commit_pacer.h"
 #include "scenario/scenario_host.h"
 #include "scenario/simulation/event_queue.h"
 
@@ -46,6 +47,7 @@ class SimulatedJournal {
   const NodeConditions& conditions_;
   Random random_;
   ProgressCallback callback_;
+  CommitPacer pacer_;
   std::unique_ptr<JournalWriter> writer_;
   Timer timer_;
   Timer archive_timer_;

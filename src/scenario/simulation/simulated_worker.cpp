@@ -2,12 +2,13 @@
 
 #include <algorithm>
 
+#include "runtime/worker_network.h"
+
 namespace tickwire {
 namespace {
 
 // The wall time at EventQueue::kStartTime: 2030-01-01.
 constexpr WallTime kStartWallTime{1'893'456'000s};
-constexpr Duration kClientPollInterval = 4ms;
 constexpr Duration kApiLatency = 200us;
 
 }  // namespace
