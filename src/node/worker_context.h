@@ -24,6 +24,11 @@ struct WorkerContext {
 
   [[nodiscard]] TimePoint get_now() const { return scheduler.get_now(); }
 
+  // Returns 0.5 to 1.5 times `mean`, so that workers that start together drift apart.
+  Duration draw_delay(Duration mean) {
+    return from_seconds(to_seconds(mean) * Random(io.get_entropy().draw_id()).draw_real(0.5, 1.5));
+  }
+
   // Returns the record's number, which JournalProgress::durable_record_count reaches once the
   // record is durable.
   std::uint64_t append_journal_record(ByteSpan record, bool is_urgent) {

@@ -10,7 +10,7 @@ namespace {
 constexpr std::size_t kPageSize = 64;
 constexpr Duration kMinPageInterval = 2s;
 // The fleet as a whole reads about one page in this time.
-constexpr Duration kFleetPageInterval = 200ms;
+constexpr Duration kFleetPageInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
 // Rounds, and not a duration, so that a pause of this process does not count as silence.
 constexpr int kSilentRoundCount = 9;
@@ -54,7 +54,7 @@ MatchSweeper::MatchSweeper(WorkerContext& context, WorkerDirectory& directory,
         probe_members(request.members, respond);
       });
   // After a restart of the whole cluster, the first page finds the matches that were lost.
-  context_.scheduler.run_after(200ms, [this] { read_next_page(); });
+  schedule_next_page(0s);
 }
 
 void MatchSweeper::read_next_page() {
@@ -76,14 +76,26 @@ void MatchSweeper::read_next_page() {
             !cursor_.empty() && !local.empty() && random.draw_bool(0.25)) {
           cursor_ = local[random.draw_bits() % local.size()]->get_spec().match_id;
         }
-        directory_.estimate_worker_count([this, random](std::size_t worker_count) mutable {
-          const Duration interval =
-              std::max(kMinPageInterval, kFleetPageInterval * static_cast<int>(worker_count));
-          context_.scheduler.run_after(
-              from_seconds(to_seconds(interval) * random.draw_real(0.5, 1.5)),
-              [this] { read_next_page(); });
-        });
+        schedule_next_page(kMinPageInterval);
       });
+}
+
+void MatchSweeper::schedule_next_page(Duration min_interval) {
+  if (!directory_.is_registered()) {
+    context_.scheduler.run_after(kFleetPageInterval, [=, this] { schedule_next_page(min_interval); });
+    return;
+  }
+  directory_.estimate_worker_count([=, this](std::size_t worker_count) {
+    const Duration interval =
+        std::max(min_interval, kFleetPageInterval * static_cast<int>(worker_count));
+    // Without a sample the store is unavailable.
+    if (worker_count == 0) {
+      context_.scheduler.run_after(context_.draw_delay(kMinPageInterval),
+                                   [=, this] { schedule_next_page(min_interval); });
+    } else {
+      context_.scheduler.run_after(context_.draw_delay(interval), [this] { read_next_page(); });
+    }
+  });
 }
 
 void MatchSweeper::sweep_record(const StoreEntry& entry) {

@@ -26,6 +26,7 @@ class MatchSweeper {
   void check_match(const std::string& match_id, const StoredConfig& stored);
 
  private:
+  void schedule_next_page(Duration min_interval);
   void read_next_page();
   void sweep_record(const StoreEntry& entry);
   // Passes the best state of any member to `callback`.

@@ -11,10 +11,12 @@ namespace {
 constexpr std::uint8_t kRecordFormatVersion = 1;
 constexpr std::size_t kSampleSize = 32;
 constexpr double kMaxWorkerCount = 100'000;
-constexpr Duration kSampleLifetime = 1s;
+constexpr Duration kSampleLifetime = 10s;
+constexpr Duration kRefreshDelay = 5s;
 // In a small cluster, a node that has just started may be the only one that can take a replica.
 constexpr Duration kCompleteSampleLifetime = 50ms;
-constexpr Duration kRegistrationRetryDelay = 100ms;
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kVerificationInterval = 60s;
 constexpr Duration kSilenceBeforeDeletion = 10min;
 constexpr std::size_t kMaxSilentWorkerCount = 1024;
@@ -79,18 +81,25 @@ void WorkerDirectory::verify_registration() {
   }
   context_.store.submit({.key = key_}, [this](const StoreResponse& response, TimePoint) {
     if (!response.is_answered) {
-      context_.scheduler.run_after(is_registered_ ? kVerificationInterval : kRegistrationRetryDelay,
-                                   [this] { verify_registration(); });
+      retry_registration();
       return;
     }
     revision_ = response.entries.empty() ? 0 : response.entries.front().revision;
     if (revision_ != 0 && response.entries.front().value == record_) {
       is_registered_ = true;
-      context_.scheduler.run_after(kVerificationInterval, [this] { verify_registration(); });
+      retry_delay_ = {};
+      context_.scheduler.run_after(context_.draw_delay(kVerificationInterval),
+                                   [this] { verify_registration(); });
     } else if (!is_deregistered_) {
       register_worker();
     }
   });
+}
+
+// The backoff keeps a fleet that starts all at once from saturating the store with retries.
+void WorkerDirectory::retry_registration() {
+  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+  context_.scheduler.run_after(context_.draw_delay(retry_delay_), [this] { verify_registration(); });
 }
 
 // The comparison keeps a late write of an earlier process from replacing this worker's record.
@@ -100,9 +109,7 @@ void WorkerDirectory::register_worker() {
                          .value = record_,
                          .expected_revision = revision_},
                         [this](const StoreResponse& response, TimePoint) {
-                          context_.scheduler.run_after(
-                              response.is_answered ? 0ms : kRegistrationRetryDelay,
-                              [this] { verify_registration(); });
+                          if (response.is_answered) { verify_registration(); } else { retry_registration(); }
                         });
 }
 
@@ -116,14 +123,17 @@ void WorkerDirectory::deregister(std::function<void()> callback) {
 void WorkerDirectory::get_sample(const std::string& build, Callback<Sample> callback) {
   BuildSample& sample = samples_[build];
   sample.waiting_callbacks.push_back(std::move(callback));
-  if (sample.waiting_callbacks.size() > 1) {
-    return;
-  }
-  if (context_.get_now() < sample.expiry_time) {
+  const bool is_expired = context_.get_now() >= sample.expiry_time;
+  // When a zone fails, the store must serve takeovers first. An old sample of a large fleet still
+  // has enough live workers, so it is used at once and replaced later.
+  const bool is_usable = !is_expired || sample.workers.size() == kSampleSize;
+  if (is_usable) {
     context_.scheduler.run_after(0s, [this, build] { answer_callbacks(build); });
-  } else {
-    list_workers(build, make_key(build, context_.io.get_entropy().draw_id()), make_end_key(build),
-                 {});
+  }
+  if (is_expired && !std::exchange(sample.is_refreshing, true)) {
+    context_.scheduler.run_after(is_usable ? context_.draw_delay(kRefreshDelay) : 0s, [this, build] {
+      list_workers(build, make_key(build, context_.io.get_entropy().draw_id()), make_end_key(build), {});
+    });
   }
 }
 
@@ -150,6 +160,7 @@ void WorkerDirectory::list_workers(const std::string& build, const std::string& 
           now + (workers.size() < kSampleSize ? kCompleteSampleLifetime : kSampleLifetime);
       samples_[build].workers = std::move(workers);
     }
+    samples_[build].is_refreshing = false;
     answer_callbacks(build);
   });
 }
@@ -160,7 +171,7 @@ void WorkerDirectory::answer_callbacks(const std::string& build) {
     endpoints.push_back(worker.endpoint);
   }
   const auto callbacks = std::exchange(samples_[build].waiting_callbacks, {});
-  if (endpoints.empty()) {
+  if (endpoints.empty() && !samples_[build].is_refreshing) {
     samples_.erase(build);
   }
   for (const Callback<Sample>& callback : callbacks) {

@@ -56,10 +56,12 @@ class WorkerDirectory {
   struct BuildSample {
     std::vector<SampledWorker> workers;
     TimePoint expiry_time = TimePoint::min();
+    bool is_refreshing = false;
     std::vector<Callback<Sample>> waiting_callbacks;
   };
 
   void verify_registration();
+  void retry_registration();
   void register_worker();
   void list_workers(const std::string& build, const std::string& first_key,
                     const std::string& end_key, std::vector<SampledWorker> workers);
@@ -69,6 +71,7 @@ class WorkerDirectory {
   std::string key_;
   std::string record_;
   Revision revision_ = 0;
+  Duration retry_delay_{};
   bool is_registered_ = false;
   bool is_deregistered_ = false;
   std::map<std::string, BuildSample> samples_;
