@@ -58,31 +58,31 @@ MatchSweeper::MatchSweeper(WorkerContext& context, WorkerDirectory& directory,
 }
 
 void MatchSweeper::read_next_page() {
-  context_.store.submit(
-      make_match_list_request(cursor_, kPageSize),
-      [this](const StoreResponse& response, TimePoint) {
-        for (const StoreEntry& entry : response.entries) {
-          sweep_record(entry);
-        }
-        if (response.entries.size() == kPageSize) {
-          cursor_ = response.entries.back().key.substr(kMatchKeyPrefix.size());
-        } else if (response.is_answered) {
-          cursor_.clear();
-        }
-        // Workers that started together would all read the same pages. Jumping to the id of a local
-        // match spreads them over the records.
-        Random random(context_.io.get_entropy().draw_id());
-        if (const auto& local = matches_.get_matches();
-            !cursor_.empty() && !local.empty() && random.draw_bool(0.25)) {
-          cursor_ = local[random.draw_bits() % local.size()]->get_spec().match_id;
-        }
-        schedule_next_page(kMinPageInterval);
-      });
+  context_.store.submit(make_match_list_request(cursor_, kPageSize),
+                        [this](const StoreResponse& response, TimePoint) {
+                          for (const StoreEntry& entry : response.entries) {
+                            sweep_record(entry);
+                          }
+                          if (response.entries.size() == kPageSize) {
+                            cursor_ = response.entries.back().key.substr(kMatchKeyPrefix.size());
+                          } else if (response.is_answered) {
+                            cursor_.clear();
+                          }
+                          // Workers that started together would all read the same pages. Jumping to
+                          // the id of a local match spreads them over the records.
+                          Random random(context_.io.get_entropy().draw_id());
+                          if (const auto& local = matches_.get_matches();
+                              !cursor_.empty() && !local.empty() && random.draw_bool(0.25)) {
+                            cursor_ = local[random.draw_bits() % local.size()]->get_spec().match_id;
+                          }
+                          schedule_next_page(kMinPageInterval);
+                        });
 }
 
 void MatchSweeper::schedule_next_page(Duration min_interval) {
   if (!directory_.is_registered()) {
-    context_.scheduler.run_after(kFleetPageInterval, [=, this] { schedule_next_page(min_interval); });
+    context_.scheduler.run_after(kFleetPageInterval,
+                                 [=, this] { schedule_next_page(min_interval); });
     return;
   }
   directory_.estimate_worker_count([=, this](std::size_t worker_count) {

@@ -161,7 +161,7 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
         if (replica.is_ok()) {
           operation->request = GetMatchRequest{get_match_id(operation->request)};
           operation->start_time = context_.get_now();
-          call_replica(operation, replica->worker);
+          start_attempt(operation);
         } else if (code == StatusCode::kUnavailable || code == StatusCode::kAlreadyExists) {
           retry(operation, replica.get_status());
         } else {

@@ -99,7 +99,8 @@ void WorkerDirectory::verify_registration() {
 // The backoff keeps a fleet that starts all at once from saturating the store with retries.
 void WorkerDirectory::retry_registration() {
   retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-  context_.scheduler.run_after(context_.draw_delay(retry_delay_), [this] { verify_registration(); });
+  context_.scheduler.run_after(context_.draw_delay(retry_delay_),
+                               [this] { verify_registration(); });
 }
 
 // The comparison keeps a late write of an earlier process from replacing this worker's record.
@@ -109,7 +110,11 @@ void WorkerDirectory::register_worker() {
                          .value = record_,
                          .expected_revision = revision_},
                         [this](const StoreResponse& response, TimePoint) {
-                          if (response.is_answered) { verify_registration(); } else { retry_registration(); }
+                          if (response.is_answered) {
+                            verify_registration();
+                          } else {
+                            retry_registration();
+                          }
                         });
 }
 
@@ -131,9 +136,11 @@ void WorkerDirectory::get_sample(const std::string& build, Callback<Sample> call
     context_.scheduler.run_after(0s, [this, build] { answer_callbacks(build); });
   }
   if (is_expired && !std::exchange(sample.is_refreshing, true)) {
-    context_.scheduler.run_after(is_usable ? context_.draw_delay(kRefreshDelay) : 0s, [this, build] {
-      list_workers(build, make_key(build, context_.io.get_entropy().draw_id()), make_end_key(build), {});
-    });
+    context_.scheduler.run_after(
+        is_usable ? context_.draw_delay(kRefreshDelay) : 0s, [this, build] {
+          list_workers(build, make_key(build, context_.io.get_entropy().draw_id()),
+                       make_end_key(build), {});
+        });
   }
 }
 
