@@ -49,6 +49,9 @@ bool ClusterFaults::start_node_fault(int node_index, const Fault& fault, TimePoi
   if (stops_node(fault.action)) {
     host_.stop_node(node_index, fault.action);
   }
+  if (fault.action == FaultAction::kDrain) {
+    node.drains.push_back({timers_.get_now(), kNever});
+  }
   add_node_fault(node_index, fault, end_time);
   return true;
 }
@@ -65,6 +68,12 @@ bool ClusterFaults::handle_node_exit(int node_index, TimePoint restart_time) {
   }
   add_node_fault(node_index, {.action = FaultAction::kKill}, restart_time);
   return true;
+}
+
+void ClusterFaults::handle_node_restart(int node_index) {
+  for (TimeInterval& drain : nodes_.at(node_index).drains) {
+    drain.end = std::min(drain.end, timers_.get_now());
+  }
 }
 
 std::span<const AppliedFault> ClusterFaults::get_faults(int node_index) const {
@@ -103,7 +112,8 @@ bool ClusterFaults::had_store_fault(const TimeInterval& interval) const {
 int ClusterFaults::count_healthy_machines(const TimeInterval& interval) const {
   std::set<int> faulty_machines;
   for (int node_index = 0; node_index < cluster_.node_count; ++node_index) {
-    if (has_fault_during(get_faults(node_index), interval)) {
+    if (has_fault_during(get_faults(node_index), interval) ||
+        interval.overlaps_any(nodes_[node_index].drains)) {
       faulty_machines.insert(cluster_.get_machine_index(node_index));
     }
   }

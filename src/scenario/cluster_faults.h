@@ -35,6 +35,7 @@ class ClusterFaults {
   void start_store_fault(int member_index, const Fault& fault, TimePoint end_time);
   // Counts as a kill. Returns false if a fault explains the exit.
   bool handle_node_exit(int node_index, TimePoint restart_time);
+  void handle_node_restart(int node_index);
 
   [[nodiscard]] std::span<const AppliedFault> get_faults(int node_index) const;
   // True unless the node is draining or a fault takes its replicas.
@@ -47,6 +48,9 @@ class ClusterFaults {
  private:
   struct Node {
     std::vector<AppliedFault> faults;
+    // Each lasts until the restart, which may be later than scheduled: a node does not exit while
+    // it holds replicas or results that no other machine can take.
+    std::vector<TimeInterval> drains;
     NodeConditions conditions;
     std::optional<FaultAction> stop_action;  // Set from the stop until the restart.
   };

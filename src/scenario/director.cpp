@@ -64,6 +64,7 @@ class Director::Implementation {
   }
 
   void handle_node_exit(int node_index) { schedule_.handle_node_exit(node_index); }
+  void handle_node_restart(int node_index) { state_.faults.handle_node_restart(node_index); }
 
   void handle_player_notice(const PlayerNotice& notice) {
     roster_.handle_notice(notice);
@@ -220,6 +221,11 @@ void Director::handle_node_event(int node_index, const NodeEvent& event, TimePoi
 void Director::handle_node_exit(int node_index, TimePoint now) {
   implementation_->advance_to(now);
   implementation_->handle_node_exit(node_index);
+}
+
+void Director::handle_node_restart(int node_index, TimePoint now) {
+  implementation_->advance_to(now);
+  implementation_->handle_node_restart(node_index);
 }
 
 void Director::handle_player_notice(const PlayerNotice& notice, TimePoint now) {

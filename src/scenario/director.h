@@ -42,6 +42,8 @@ class Director {
   void handle_node_event(int node_index, const NodeEvent& event, TimePoint now);
   // Reports an exit that `stop_node` did not ask for, such as a crash of the game.
   void handle_node_exit(int node_index, TimePoint now);
+  // Reports that the process which `restart_node` asked for has started.
+  void handle_node_restart(int node_index, TimePoint now);
   void handle_player_notice(const PlayerNotice& notice, TimePoint now);
   void handle_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;

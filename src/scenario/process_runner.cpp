@@ -191,6 +191,7 @@ class ProcessHost final : public RealTimeHost {
       director.handle_node_exit(node_index, read_monotonic_clock());
     } else if (std::exchange(node.must_restart, false)) {
       keep_first_error(cluster_.restart_node(node_index));
+      director.handle_node_restart(node_index, read_monotonic_clock());
       node.is_expected_to_run = true;
       if (node.is_paused) {
         cluster_.signal_node(node_index, SIGSTOP);

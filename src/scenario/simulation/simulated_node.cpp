@@ -151,8 +151,14 @@ void SimulatedNode::restore_stale_disk() {
 
 void SimulatedNode::restart() {
   is_restart_pending_ = is_running();
-  if (!is_running()) {
-    start_process();
+  if (is_running()) {
+    return;
+  }
+  start_process();
+  if (const auto& handle_restart = environment_.observer.handle_restart) {
+    environment_.queue.post(
+        environment_.queue.get_time(),
+        [handle_restart, node_index = process_.node_index] { handle_restart(node_index); });
   }
 }
 

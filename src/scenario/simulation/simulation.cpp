@@ -45,6 +45,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     cluster_.set_observer(
         {.handle_event = [this](int node, const NodeEvent& event) { forward_event(node, event); },
          .handle_crash = [this](int node) { forward_crash(node); },
+         .handle_restart = [this](int node) { director_.handle_node_restart(node, get_time()); },
          .record_tick_start_delay = [this](Duration delay) { record_tick_start_delay(delay); }});
     director_timer_.schedule(start_time_);
   }
