@@ -6,4 +6,4 @@ source scripts/packages.sh
 
 install_packages "${BUILD_PACKAGES[@]}"
 cmake --preset release --log-level=WARNING
-cmake --build --preset release --target tickwire tickwire-play bench/all
+cmake --build --preset release --target tickwire tickwire-play tickwire_c bench/all

@@ -1,4 +1,4 @@
-// The wire format of the datagrams between workers. docs/peer-link.md describes it.
+// The wire format of the datagrams between workers. docs/cryptography.md describes it.
 #pragma once
 
 #include <optional>
