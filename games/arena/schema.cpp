@@ -51,13 +51,14 @@ PlayerType add_player_type(Schema& schema) {
 
 ProjectileType add_projectile_type(Schema& schema, std::string name, std::int32_t gravity) {
   ProjectileType projectile{
-      add_body_type(schema, std::move(name), {.predicted_spawn = true}, gravity)};
+      add_body_type(schema, std::move(name),
+                    {.predicted_spawn = true, .omitted_from_prediction = true}, gravity)};
   projectile.expiry_tick = schema.add_int(projectile.type, "expiry_tick", kServerOnly);
   return projectile;
 }
 
 DroneType add_drone_type(Schema& schema) {
-  DroneType drone{add_body_type(schema, "drone", {}, 0)};
+  DroneType drone{add_body_type(schema, "drone", {.omitted_from_prediction = true}, 0)};
   drone.goal = add_vector(schema, drone.type, "goal_", kServerOnly);
   return drone;
 }
@@ -71,7 +72,8 @@ PickupType add_pickup_type(Schema& schema) {
 }
 
 ScoreRowType add_score_row_type(Schema& schema) {
-  const TypeId type = schema.add_type("score_row", {.always_relevant = true, .has_owner = true});
+  const TypeId type = schema.add_type(
+      "score_row", {.always_relevant = true, .has_owner = true, .omitted_from_prediction = true});
   return {.type = type,
           .name = schema.add_bytes(type, "name", kMaxNameBytes),
           .points = schema.add_int(type, "points"),
@@ -106,7 +108,7 @@ ArenaSchema build_schema() {
           .player = add_player_type(*schema),
           .rocket = add_projectile_type(*schema, "rocket", 0),
           .grenade = add_projectile_type(*schema, "grenade", kGravity),
-          .ball = add_body_type(*schema, "ball", {}, kGravity),
+          .ball = add_body_type(*schema, "ball", {.omitted_from_prediction = true}, kGravity),
           .drone = add_drone_type(*schema),
           .pickup = add_pickup_type(*schema),
           .score_row = add_score_row_type(*schema),

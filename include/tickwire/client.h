@@ -28,7 +28,7 @@ class ClientListener {
   // Called before the new primary's first view or input acknowledgement.
   virtual void handle_primary_change(Term /*term*/) {}
   // Called for every applied view, in tick order. `changes` is relative to the previous view.
-  virtual void handle_view(const World& /*view*/, std::span<const ViewChange> /*changes*/) {}
+  virtual void handle_view(const World& /*view*/, const ViewChanges& /*changes*/) {}
   // Every input and command up to `sequence` is applied and replicated. Called when it grows.
   virtual void handle_input_acknowledgement(InputSequence /*sequence*/) {}
   // The outcome of an InputContext::spawn in prediction. `spawn_key` is the value of the object's
@@ -147,7 +147,7 @@ class Client {
   [[nodiscard]] const World& get_view() const;
   // The newest view with the later inputs applied, and its tick advanced by one for each. This
   // player's objects of `predicted_spawn` types also move by the schema's motion model. Draw them
-  // and the avatar from it.
+  // and the avatar from it. See also TypeOptions::omitted_from_prediction.
   [[nodiscard]] const World& get_predicted_world() const;
   // The object that the game has assigned to this player, or null.
   [[nodiscard]] ObjectId get_avatar() const;

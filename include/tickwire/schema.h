@@ -66,6 +66,9 @@ struct TypeOptions {
   bool can_teleport = false;     // Enables World::mark_teleported.
   bool rewindable = false;       // Enables TickContext::rewind.
   bool predicted_spawn = false;  // Enables InputContext::spawn. Implies `has_owner`.
+  // A client's predicted world holds only that player's own objects of this type, which saves
+  // copying the others for every view. Set it for numerous objects that apply_input does not read.
+  bool omitted_from_prediction = false;
 };
 
 struct FieldOptions {

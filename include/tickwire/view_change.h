@@ -19,4 +19,15 @@ struct ViewChange {
   bool operator==(const ViewChange&) const = default;
 };
 
+// The changes of one view, in index order. They are computed on first use, so ignoring them is
+// free.
+class ViewChanges {
+ public:
+  virtual ~ViewChanges() = default;
+
+  [[nodiscard]] virtual std::span<const ViewChange> get_list() const = 0;
+  [[nodiscard]] auto begin() const { return get_list().begin(); }
+  [[nodiscard]] auto end() const { return get_list().end(); }
+};
+
 }  // namespace tickwire

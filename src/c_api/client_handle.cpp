@@ -39,7 +39,7 @@ void tw_client::handle_primary_change(Term term) {
   notify(this, callbacks.handle_primary_change, term);
 }
 
-void tw_client::handle_view(const World& view, std::span<const ViewChange> changes) {
+void tw_client::handle_view(const World& view, const ViewChanges& changes) {
   if (callbacks.handle_view == nullptr) {
     return;
   }

@@ -17,8 +17,7 @@ struct tw_client final : tickwire::ClientListener {
   void predict_input(tickwire::InputContext& context);
   void handle_state_change(tickwire::ConnectionState state) override;
   void handle_primary_change(tickwire::Term term) override;
-  void handle_view(const tickwire::World& view,
-                   std::span<const tickwire::ViewChange> changes) override;
+  void handle_view(const tickwire::World& view, const tickwire::ViewChanges& changes) override;
   void handle_input_acknowledgement(tickwire::InputSequence sequence) override;
   void handle_spawn_confirmed(std::int32_t spawn_key, tickwire::ObjectId id) override;
   void handle_spawn_rejected(std::int32_t spawn_key) override;

@@ -4,6 +4,7 @@
 
 #include "client/field_math.h"
 #include "common/time.h"
+#include "world/bit_set.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -26,6 +27,34 @@ void for_each_owned_object(const World& world, TypeId type, PlayerIndex player, 
       visit(world.get_id(index));
     }
   }
+}
+
+// `world` has the alive mask of `view`.
+void copy_or_omit_type(const World& view, TypeId type, World& world) {
+  const TypeInfo& info = view.get_schema().get_type(type);
+  const TypeRange& range = view.get_range(type);
+  if (info.options.omitted_from_prediction) {
+    std::ranges::fill(WorldAccess::get_alive_mask(world).get_words().subspan(range.first_index / 64,
+                                                                             range.stride / 64),
+                      0);
+  } else {
+    std::ranges::copy(view.get_words().subspan(range.first_word, info.column_count * range.stride),
+                      WorldAccess::get_words(world).data() + range.first_word);
+  }
+}
+
+void copy_object_if_omitted(const World& view, ObjectId id, World& world) {
+  if (world.contains(id)) {
+    return;
+  }
+  const TypeId type = view.get_type(id);
+  const TypeRange& range = view.get_range(type);
+  const std::size_t end =
+      range.first_word + view.get_schema().get_type(type).column_count * range.stride;
+  for (std::size_t word = range.first_word + view.get_slot(id); word < end; word += range.stride) {
+    WorldAccess::get_words(world)[word] = view.get_words()[word];
+  }
+  WorldAccess::get_alive_mask(world).set(id.index);
 }
 
 void advance_motion(World& world, ObjectId id, const MotionInfo& motion, std::int64_t tick_count) {
@@ -74,8 +103,8 @@ bool Predictor::add_input(InputSequence sequence, const Input& input, const View
 
 bool Predictor::reconcile(const World& view, InputSequence last_applied_input, TimePoint now) {
   const bool was_paused = applied_count_ != pending_inputs_.size();
-  world_ = view;
-  find_own_objects();
+  find_own_objects(view);
+  copy_view(view);
   retire_inputs(last_applied_input);
   applied_count_ = 0;
   const std::size_t input_count =
@@ -103,14 +132,14 @@ void Predictor::report_spawns(ClientListener& listener) const {
   }
 }
 
-void Predictor::find_own_objects() {
-  const ObjectId avatar = world_.get_viewer(session_.player).avatar;
-  controlled_objects_.assign(world_.contains(avatar) ? 1 : 0, avatar);
+void Predictor::find_own_objects(const World& view) {
+  const ObjectId avatar = view.get_viewer(session_.player).avatar;
+  controlled_objects_.assign(view.contains(avatar) ? 1 : 0, avatar);
   spawned_objects_.clear();
   TypeId type;
-  for (const TypeInfo& info : world_.get_schema().get_types()) {
+  for (const TypeInfo& info : view.get_schema().get_types()) {
     if (info.owner_field) {
-      for_each_owned_object(world_, type, session_.player, [&](ObjectId id) {
+      for_each_owned_object(view, type, session_.player, [&](ObjectId id) {
         if (id == avatar) {
           return;
         }
@@ -124,6 +153,24 @@ void Predictor::find_own_objects() {
     ++type.index;
   }
   std::ranges::sort(controlled_objects_);
+}
+
+void Predictor::copy_view(const World& view) {
+  WorldAccess::set_tick(world_, view.get_tick());
+  world_.set_viewer(session_.player, view.get_viewer(session_.player));
+  // With all generations, a predicted spawn never gets the id of an omitted object.
+  std::ranges::copy(WorldAccess::get_generations(view),
+                    WorldAccess::get_generations(world_).begin());
+  WorldAccess::get_alive_mask(world_) = view.get_alive_mask();
+  for (TypeId type; type.index < view.get_layout().ranges.size(); ++type.index) {
+    copy_or_omit_type(view, type, world_);
+  }
+  for (const ObjectId id : controlled_objects_) {
+    copy_object_if_omitted(view, id, world_);
+  }
+  for (const SpawnedObject& spawned : spawned_objects_) {
+    copy_object_if_omitted(view, spawned.id, world_);
+  }
 }
 
 void Predictor::retire_inputs(InputSequence last_applied_input) {
@@ -184,14 +231,12 @@ void Predictor::apply_input(PendingInput& pending) {
 void Predictor::find_new_spawns() {
   const std::span<const std::uint64_t> alive_words = world_.get_alive_mask().get_words();
   for (std::size_t block = 0; block < alive_words.size(); ++block) {
-    for (std::uint64_t bits = alive_words[block] & ~alive_before_input_.get_words()[block];
-         bits != 0; bits &= bits - 1) {
-      const ObjectId id =
-          world_.get_id(block * 64 + static_cast<std::size_t>(std::countr_zero(bits)));
-      if (world_.get_owner(id) == session_.player) {
+    const std::uint64_t new_bits = alive_words[block] & ~alive_before_input_.get_words()[block];
+    for_each_bit(new_bits, block * 64, [&](std::size_t index) {
+      if (const ObjectId id = world_.get_id(index); world_.get_owner(id) == session_.player) {
         spawned_objects_.push_back({id, applied_count_});
       }
-    }
+    });
   }
 }
 

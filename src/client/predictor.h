@@ -43,7 +43,8 @@ class Predictor {
     std::size_t advanced_count = 0;  // The inputs before it existed, or for which it has moved.
   };
 
-  void find_own_objects();
+  void find_own_objects(const World& view);
+  void copy_view(const World& view);
   void find_new_spawns();
   void retire_inputs(InputSequence last_applied_input);
   [[nodiscard]] ObjectId find_spawned_object(std::int32_t spawn_key) const;

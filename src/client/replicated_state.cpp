@@ -1,6 +1,20 @@
 #include "client/replicated_state.h"
 
 namespace tickwire {
+namespace {
+
+class DecoderChanges final : public ViewChanges {
+ public:
+  explicit DecoderChanges(const SnapshotDecoder& decoder) : decoder_(decoder) {}
+  [[nodiscard]] std::span<const ViewChange> get_list() const override {
+    return decoder_.get_changes();
+  }
+
+ private:
+  const SnapshotDecoder& decoder_;
+};
+
+}  // namespace
 
 ReplicatedState::ReplicatedState(const ClientOptions& options, const SessionInfo& session,
                                  std::shared_ptr<const WorldLayout> layout)
@@ -29,7 +43,7 @@ bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double ar
 }
 
 void ReplicatedState::report_view(ClientListener& listener) const {
-  listener.handle_view(*decoder_.get_newest_view(), decoder_.get_changes());
+  listener.handle_view(*decoder_.get_newest_view(), DecoderChanges(decoder_));
   if (predictor_) {
     predictor_->report_spawns(listener);
   }

@@ -36,7 +36,7 @@ struct TypeRecord {
   std::vector<std::uint8_t> axes;
   TICKWIRE_FIELDS(name, options.capacity, options.always_relevant, options.has_owner,
                   options.has_group, options.can_teleport, options.rewindable,
-                  options.predicted_spawn, fields, motions, axes)
+                  options.predicted_spawn, options.omitted_from_prediction, fields, motions, axes)
 };
 
 struct InputRecord {

@@ -188,7 +188,7 @@ void BotPlayer::handle_primary_change(Term /*term*/) {
   }
 }
 
-void BotPlayer::handle_view(const World& view, std::span<const ViewChange> /*changes*/) {
+void BotPlayer::handle_view(const World& view, const ViewChanges& /*changes*/) {
   if (!meter_.get_last_view_time()) {
     send_notice(PlayerNotice::Kind::kJoined, TimeInterval::of_instant(now_));
   }

@@ -40,7 +40,7 @@ class BotPlayer final : private ClientListener {
   enum class InputPhase : std::uint8_t { kPlaying, kDraining, kDrained };
 
   void handle_primary_change(Term term) override;
-  void handle_view(const World& view, std::span<const ViewChange> changes) override;
+  void handle_view(const World& view, const ViewChanges& changes) override;
   void handle_input_acknowledgement(InputSequence sequence) override;
 
   Status connect(const std::string& token);

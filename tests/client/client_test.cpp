@@ -24,7 +24,7 @@ struct CheckingListener final : ClientListener {
     EXPECT_TRUE(confirmed_keys.insert(spawn_key).second);
     EXPECT_TRUE(objects.contains(id));
   }
-  void handle_view(const World& view, std::span<const ViewChange> changes) override {
+  void handle_view(const World& view, const ViewChanges& changes) override {
     EXPECT_GT(view.get_tick(), std::exchange(tick, view.get_tick()));
     for (const auto [id, kind] : changes) {
       if (kind == ChangeKind::kSpawned || kind == ChangeKind::kEntered) {
@@ -168,7 +168,8 @@ TEST_P(DriftingClientTest, NeitherTheDelayNorTheInputQueueGrowsInTenMinutes) {
   cluster.step = 8ms;
   connect();
   play(10min);
-  EXPECT_LE(render_ages_ms.get_percentile(0.5), 65);
+  EXPECT_GT(get_stats().view_count, 35900);
+  EXPECT_LE(render_ages_ms.get_percentile(0.999), 65);
   EXPECT_LT(get_stats().starved_frame_count, get_stats().frame_count / 50);
   EXPECT_LE(get_stats().connection.unacknowledged_input_count, 8);
   EXPECT_GT(get_stats().view_count, 35900);

@@ -151,9 +151,25 @@ TEST_F(PredictorTest, APredictedSpawnFliesAndIsConfirmedOnceUnderTheServersId) {
   server.set(confirmed, rocket_x, 5);
   EXPECT_CALL(listener, handle_spawn_confirmed(make_spawn_key(1, 0), confirmed));
   EXPECT_FALSE(reconcile());
-  EXPECT_EQ(world.count_objects(rocket), 2);
+  EXPECT_EQ(world.count_objects(rocket), 1);
   EXPECT_EQ(world.get(confirmed, rocket_x), 10);
   reconcile();
+}
+
+TEST_F(PredictorTest, OnlyOmittedTypesLackTheObjectsOfOthers) {
+  const ObjectId other_runner = server.spawn(runner);
+  const ObjectId other_rocket = server.spawn(rocket);
+  const ObjectId own_rocket = server.spawn(rocket);
+  server.set(other_runner, health, 70);
+  server.set_owner(own_rocket, 0);
+  server.set(own_rocket, rocket_velocity, 3);
+  reconcile();
+  submit(0, 0, 1);
+  const World& world = predictor.get_world();
+  EXPECT_EQ(world.get(other_runner, health), 70);
+  EXPECT_EQ(world.get(own_rocket, rocket_x), 3);
+  EXPECT_EQ(world.count_objects(rocket), 2);
+  EXPECT_FALSE(world.contains(other_rocket));
 }
 
 TEST_F(PredictorTest, ASpawnThatTheServerRefusesIsRejectedAndDisappears) {

@@ -15,7 +15,8 @@ struct RunnerSchema {
   IntField angle = schema->add_int(runner, "angle", {.predicted = true, .wrap_bits = 8});
   IntField health = schema->add_int(runner, "health");
 
-  TypeId rocket = schema->add_type("rocket", {.capacity = 8, .predicted_spawn = true});
+  TypeId rocket = schema->add_type(
+      "rocket", {.capacity = 8, .predicted_spawn = true, .omitted_from_prediction = true});
   IntField rocket_x = schema->add_int(rocket, "x");
   IntField rocket_velocity = schema->add_int(rocket, "velocity");
 
