@@ -15,10 +15,10 @@ constexpr std::array kLevels{spdlog::level::info, spdlog::level::warn, spdlog::l
 
 Logger::Logger(std::string node_name)
     : node_name_(std::move(node_name)),
-      thread_pool_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1)),
-      logger_(std::make_shared<spdlog::async_logger>(
-          "", std::make_shared<spdlog::sinks::stderr_sink_st>(), thread_pool_,
-          spdlog::async_overflow_policy::overrun_oldest)) {
+      thread_pool_(std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLineCount, 1)) {
+  logger_ = std::make_shared<spdlog::async_logger>(
+      "", std::make_shared<spdlog::sinks::stderr_sink_st>(), thread_pool_,
+      spdlog::async_overflow_policy::overrun_oldest);
   logger_->set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%fZ","level":"%l",%v)",
                        spdlog::pattern_time_type::utc);
 }

@@ -27,8 +27,8 @@ class Logger {
 
  private:
   std::string node_name_;
-  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;
   std::shared_ptr<spdlog::logger> logger_;
+  std::shared_ptr<spdlog::details::thread_pool> thread_pool_;  // Last, so that it ends first.
 };
 
 }  // namespace tickwire

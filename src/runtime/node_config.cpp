@@ -192,6 +192,9 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
       return make_config_error("{} {}", setting.get_flag(), status.get_message());
     }
   }
+  // Only whole segments expire.
+  config.journal.segment_bytes =
+      std::min(config.journal.segment_bytes, config.journal.quota_bytes / 8);
   TICKWIRE_RETURN_IF_ERROR(validate_listener("client", config.client, config.thread_count));
   TICKWIRE_RETURN_IF_ERROR(validate_listener("peer", config.peer, config.thread_count));
   TICKWIRE_RETURN_IF_ERROR(validate_etcd_options(config));
