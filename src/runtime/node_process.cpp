@@ -394,6 +394,7 @@ Json NodeProcess::describe_node() const {
           {"state", get_state_name()},
           {"game", game_.name},
           {"build", game_.build},
+          {"monotonic_time_s", to_seconds(read_monotonic_clock().time_since_epoch())},
           {"api_address", to_string(server_->get_address())},
           {"key_ids", keyring_->get_key_ids()},
           {"current_key_id", keyring_->get_current_id()},

@@ -11,7 +11,7 @@ namespace tickwire {
 namespace {
 
 // At this load a thread is idle most of the time, so that its datagrams leave on time.
-constexpr std::size_t kClientsPerThread = 96;
+constexpr std::size_t kClientsPerThread = 48;
 // Tasks that are closer together than this share one wake-up.
 constexpr Duration kMinSleep = 100us;
 constexpr Duration kMaxSleep = 20ms;

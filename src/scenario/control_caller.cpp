@@ -10,9 +10,13 @@ constexpr int kMaxBackoffFactor = 8;
 
 }  // namespace
 
-ControlCaller::ControlCaller(int node_count, ScenarioHost& host, TimerQueue& timers,
+ControlCaller::ControlCaller(int node_count, int first_node, ScenarioHost& host, TimerQueue& timers,
                              const ClusterFaults& faults)
-    : node_count_(node_count), host_(host), timers_(timers), faults_(faults) {}
+    : node_count_(node_count),
+      host_(host),
+      timers_(timers),
+      faults_(faults),
+      next_node_(first_node % node_count) {}
 
 void ControlCaller::call(ControlRequest request, Callback callback, std::optional<int> first_node) {
   start_attempt(std::make_shared<Call>(Call{std::move(request), std::move(callback)}), first_node);

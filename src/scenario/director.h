@@ -1,6 +1,7 @@
 // Conducts one run of a scenario: matches, tokens, churn, faults, and the drain at the end.
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "node/node_event.h"
@@ -8,6 +9,12 @@
 #include "scenario/scenario_host.h"
 
 namespace tickwire {
+
+// What to add to a reading of another machine's monotonic clock to get this machine's.
+struct ClockOffset {
+  Duration min = Duration::min();
+  Duration max = Duration::max();
+};
 
 struct DirectorOptions {
   std::string match_id_prefix = "match";
@@ -20,6 +27,8 @@ struct DirectorOptions {
   bool is_cluster_external = false;
   bool allows_aborts = false;  // For external faults that may take two replicas at once.
   Duration path_delay{};       // Half the round trip of the real network.
+  // By node name, measured just before the start.
+  std::map<std::string, ClockOffset> clock_offsets{};
 };
 
 struct DirectorProgress {

@@ -1,6 +1,8 @@
 #include "scenario/external_runner.h"
 
+#include <atomic>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "common/error.h"
 #include "runtime/child_process.h"
@@ -10,62 +12,86 @@
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kMaxTimedNodeCount = 8;
-constexpr int kRoundTripSampleCount = 8;
+constexpr int kProbeSampleCount = 12;
+constexpr std::size_t kProbeThreadCount = 8;
+
+struct NodeProbe {
+  std::string name;
+  ClockOffset clock_offset;
+  Duration round_trip_time = Duration::max();
+};
 
 struct ExternalNodes {
   std::vector<std::string> api_urls;
   std::vector<std::string> names;
-  Duration round_trip_time{};
+  std::map<std::string, ClockOffset> clock_offsets;
+  // To the nearest node, so that no client's lag is understated.
+  Duration round_trip_time = Duration::max();
 };
 
-Result<std::string> fetch_node_name(ApiClient& api, const std::string& url) {
-  const HttpReply reply = api.call_node(url, "GET", "/v1/node");
-  TICKWIRE_RETURN_IF_ERROR(reply.transport_status);
-  const auto description = nlohmann::json::parse(reply.body, nullptr, false);
-  if (!description.contains("node") || !description["node"].is_string()) {
-    return make_error(StatusCode::kUnavailable,
-                      "GET {}/v1/node returned status {} and no node name; check the URL and the "
-                      "admin credential",
-                      url, reply.status_code);
+// The node reads its clock between the departure of a request and the arrival of the reply.
+Result<NodeProbe> probe_node(ApiClient& api, const std::string& url) {
+  NodeProbe probe;
+  for (int sample = 0; sample < kProbeSampleCount; ++sample) {
+    const TimePoint send_time = read_monotonic_clock();
+    const HttpReply reply = api.call_node(url, "GET", "/v1/node");
+    const TimePoint receive_time = read_monotonic_clock();
+    TICKWIRE_RETURN_IF_ERROR(reply.transport_status);
+    auto description = nlohmann::json::parse(reply.body, nullptr, false);
+    if (!description.is_object() || !description["node"].is_string() ||
+        !description["monotonic_time_s"].is_number()) {
+      return make_error(StatusCode::kUnavailable,
+                        "GET {}/v1/node returned status {} and no description of a node; check the "
+                        "URL and the admin credential",
+                        url, reply.status_code);
+    }
+    const TimePoint node_time(from_seconds(description["monotonic_time_s"].get<double>()));
+    probe = {description["node"].get<std::string>(),
+             {std::max(probe.clock_offset.min, send_time - node_time),
+              std::min(probe.clock_offset.max, receive_time - node_time)},
+             std::min(probe.round_trip_time, receive_time - send_time)};
   }
-  return description["node"].get<std::string>();
+  return probe;
 }
 
-// The fastest of several requests waited in no queue.
-Duration measure_round_trip(ApiClient& api, const std::string& url) {
-  Duration fastest = Duration::max();
-  for (int sample = 0; sample < kRoundTripSampleCount; ++sample) {
-    const TimePoint send_time = read_monotonic_clock();
-    std::ignore = api.call_node(url, "GET", "/healthz");
-    fastest = std::min(fastest, read_monotonic_clock() - send_time);
+// Each shard starts at another node, so that the shards do not queue at the same one.
+std::vector<Result<NodeProbe>> probe_in_parallel(const ExternalRunOptions& options) {
+  const std::size_t count = options.api_urls.size();
+  std::vector<Result<NodeProbe>> probes(count, NodeProbe{});
+  std::atomic<std::size_t> probed_count = 0;
+  ApiClient api(options.api);
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(count, kProbeThreadCount)) {
+    threads.emplace_back([&] {
+      for (std::size_t step = probed_count++; step < count; step = probed_count++) {
+        const std::size_t index = (step + options.director.shard_index) % count;
+        probes[index] = probe_node(api, options.api_urls[index]);
+      }
+    });
   }
-  return fastest;
+  threads.clear();
+  return probes;
 }
 
 Result<ExternalNodes> probe_nodes(const ExternalRunOptions& options) {
-  ApiClient api(options.api);
+  const std::vector<Result<NodeProbe>> probes = probe_in_parallel(options);
   ExternalNodes nodes;
-  std::vector<Duration> round_trip_times;
   Status last_error(StatusCode::kInvalidArgument, "no API URL is given");
-  for (const std::string& url : options.api_urls) {
-    const Result<std::string> name = fetch_node_name(api, url);
-    if (!name.is_ok()) {
-      last_error = name.get_status();
+  for (std::size_t index = 0; index < probes.size(); ++index) {
+    const Result<NodeProbe>& probe = probes[index];
+    if (!probe.is_ok()) {
+      last_error = probe.get_status();
       options.observer.report_progress("skipping a node: " + last_error.get_message());
       continue;
     }
-    nodes.api_urls.push_back(url);
-    nodes.names.push_back(*name);
-    if (round_trip_times.size() < kMaxTimedNodeCount) {
-      round_trip_times.push_back(measure_round_trip(api, url));
-    }
+    nodes.api_urls.push_back(options.api_urls[index]);
+    nodes.names.push_back(probe->name);
+    nodes.clock_offsets[probe->name] = probe->clock_offset;
+    nodes.round_trip_time = std::min(nodes.round_trip_time, probe->round_trip_time);
   }
   if (nodes.names.empty()) {
     return last_error;
   }
-  // The nearest node sets the base delay, so that no client's lag is understated.
-  nodes.round_trip_time = std::ranges::min(round_trip_times);
   return nodes;
 }
 
@@ -125,6 +151,7 @@ Result<RunRecord> run_scenario_on_external_cluster(const Scenario& scenario,
   // A cluster never reuses a match id.
   director.match_id_prefix = fmt::format("bots-{:016x}", SystemEntropy().draw_id());
   director.is_cluster_external = true;
+  director.clock_offsets = nodes->clock_offsets;
   director.path_delay = nodes->round_trip_time / 2;
   const BotThreadOptions bots{
       .thread_count =

@@ -8,6 +8,8 @@ namespace {
 using State = TrackedMatch::State;
 
 constexpr int kClockSampleCount = 8;
+// Two clocks drift apart by at most 50 ppm.
+constexpr int kMinTimePerDrift = 20'000;
 // No drift of a clock moves a start time this far.
 constexpr Duration kMinScheduleReset = 1s;
 constexpr Duration kStatusRetryDelay = 50ms;
@@ -172,7 +174,7 @@ void MatchTracker::handle_status(TrackedMatch& match, const MatchStatus& status,
   } else if (is_open(match)) {
     update_configuration(match, status.summary);
     if (status.progress) {
-      update_start_time(match, *status.progress, send_time);
+      update_start_time(match, status, send_time);
     } else if (match.state == State::kRequested) {
       state_.timers.run_after(kStatusRetryDelay, [this, &match] { refresh_match(match); });
     }
@@ -208,8 +210,9 @@ void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary&
 
 // With a foreign clock, the primary made its report between `send_time` and now, which bounds the
 // start time on this clock. Each further sample narrows the bounds.
-void MatchTracker::update_start_time(TrackedMatch& match, const MatchProgress& progress,
+void MatchTracker::update_start_time(TrackedMatch& match, const MatchStatus& status,
                                      TimePoint send_time) {
+  const MatchProgress& progress = *status.progress;
   if (!state_.options.is_cluster_external) {
     if (match.state == State::kRequested) {
       match.start_time = progress.start_time;
@@ -234,7 +237,9 @@ void MatchTracker::update_start_time(TrackedMatch& match, const MatchProgress& p
     }
     return;
   }
-  const TimeInterval bounds = match.start_time_bounds.value_or(sample).intersect(sample);
+  TimeInterval known = convert_start_time(status).value_or(sample);
+  known = known.overlaps(sample) ? known : sample;  // The machine may have rebooted.
+  const TimeInterval bounds = match.start_time_bounds.value_or(known).intersect(sample);
   match.start_time_bounds = bounds;
   if (++clock_sample_counts_[match.id] < kClockSampleCount) {
     refresh_match(match);
@@ -243,6 +248,18 @@ void MatchTracker::update_start_time(TrackedMatch& match, const MatchProgress& p
   match.start_time = bounds.start + (bounds.end - bounds.start) / 2;
   match.state = State::kRunning;
   handle_start_(match);
+}
+
+// A status request reads the store before it reaches the primary, so its bounds are wide and
+// lopsided. An offset that was measured directly, before the load, is better while it is recent.
+std::optional<TimeInterval> MatchTracker::convert_start_time(const MatchStatus& status) const {
+  const auto entry = state_.options.clock_offsets.find(status.summary.primary.worker.node);
+  if (entry == state_.options.clock_offsets.end()) {
+    return std::nullopt;
+  }
+  const Duration drift = (state_.get_now() - state_.start_time) / kMinTimePerDrift;
+  return TimeInterval{status.progress->start_time + entry->second.min - drift,
+                      status.progress->start_time + entry->second.max + drift};
 }
 
 void MatchTracker::handle_primary_change(TrackedMatch& match, Term term,

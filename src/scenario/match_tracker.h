@@ -27,7 +27,8 @@ class MatchTracker {
   void handle_creation(TrackedMatch& match, const ControlResponse& response);
   void handle_status(TrackedMatch& match, const MatchStatus& status, TimePoint send_time);
   void update_configuration(TrackedMatch& match, const MatchSummary& summary);
-  void update_start_time(TrackedMatch& match, const MatchProgress& progress, TimePoint send_time);
+  void update_start_time(TrackedMatch& match, const MatchStatus& status, TimePoint send_time);
+  [[nodiscard]] std::optional<TimeInterval> convert_start_time(const MatchStatus& status) const;
   void handle_primary_change(TrackedMatch& match, Term term, std::optional<int> node_index);
   void record_replica_loss(TrackedMatch& match, TimePoint detection_time);
   [[nodiscard]] std::optional<int> find_node(const ReplicaEndpoint& replica) const;

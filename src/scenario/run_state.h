@@ -96,7 +96,8 @@ struct RunState {
         random(Random(scenario.seed + options.shard_index).draw_bits()),
         timers(start_time),
         faults(scenario.cluster, host, timers),
-        control(scenario.cluster.node_count, host, timers, faults) {}
+        control(scenario.cluster.node_count, static_cast<int>(options.shard_index), host, timers,
+                faults) {}
 
   [[nodiscard]] TimePoint get_now() const { return timers.get_now(); }
   [[nodiscard]] bool is_draining() const { return get_now() >= measured_interval.end; }

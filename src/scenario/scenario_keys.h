@@ -59,7 +59,7 @@ void visit_keys(auto& visitor, ClusterSection& cluster) {
   visitor.visit_number("threads_per_node", cluster.threads_per_node, 1, 64);
   visitor.visit_number("nodes_per_machine", cluster.nodes_per_machine, 1, 1000);
   visitor.visit_number("zone_count", cluster.zone_count, 1, 1000);
-  visitor.visit_number("standby_count", cluster.standby_count, 0, 2);
+  visitor.visit_number("standby_count", cluster.standby_count, 1, 2);
   visitor.visit_either("etcd_member_count", cluster.etcd_member_count, 1, 3);
   visitor.visit_flag("pin_cores", cluster.pin_cores);
   visitor.visit_number("link_rtt_ms", cluster.link_rtt_ms, 0, kMaxLinkRttMs);
