@@ -17,8 +17,10 @@ constexpr Duration kInterruption = 240ms;
 constexpr Duration kLongInterruption = 400ms;
 constexpr Duration kInterruptionMemory = 1s;
 constexpr Duration kInitialRoundTripTime = 250ms;
-// The base delay rises by 1 / kBaseDelayRiseDivisor of the time that passes, to follow clock drift.
-constexpr int kBaseDelayRiseDivisor = 128;
+// To follow clock drift, the base delay rises by the time that passes over one of these divisors.
+// The fast rise would also absorb a standing queue, so it applies only while the link has room.
+constexpr int kSlowRiseDivisor = 4096;
+constexpr int kFastRiseDivisor = 128;
 
 // Returns the time from `earlier` to `later`, which are in kReportTimeUnit and wrap after 16 s.
 Duration get_elapsed(std::uint16_t earlier, std::uint16_t later) {
@@ -166,7 +168,7 @@ LinkSample LinkEstimator::finish_interval() {
       static_cast<double>(interval_.received_count) / static_cast<double>(interval_.sent_count);
   loss_rate_ = std::clamp(loss_rate_ + (1 - received_share - loss_rate_) / 16, 0.0, 1.0);
   sample_delay_ = interval_.min_delay;
-  const Duration rise = interval_.duration / kBaseDelayRiseDivisor;
+  const Duration rise = interval_.duration / (has_room_ ? kFastRiseDivisor : kSlowRiseDivisor);
   base_delay_ = std::min(base_delay_, sample_delay_ - rise) + rise;
   const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{

@@ -35,6 +35,8 @@ class LinkEstimator {
   std::optional<LinkSample> handle_report(const LinkReport& report, TimePoint receive_time);
   // Forgets the datagrams in flight and the base delay, for a new path or a new term.
   void restart();
+  // Tells whether the link carries all that the server wants to send.
+  void set_has_room(bool has_room) { has_room_ = has_room; }
   // Takes the delay of the last sample for the base delay: the path has become longer.
   void rebase() { base_delay_ = sample_delay_; }
 
@@ -104,6 +106,7 @@ class LinkEstimator {
   TimePoint interruption_end_time_ = TimePoint::min();
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
+  bool has_room_ = true;
   Duration sample_delay_{};
   Duration base_delay_ = Duration::max();
   Duration round_trip_time_{};

@@ -13,8 +13,8 @@ constexpr double kMaxRate = 12'500'000;
 constexpr double kReserveRate = 500'000;
 
 constexpr Duration kMinQueueThreshold = 10ms;
-// A queue that is too short to show as delay drops the ends of snapshots instead.
 constexpr double kOverflowLossRate = 0.15;
+constexpr double kOverrunFactor = 3;
 // The share of the measured capacity at which the rate settles.
 constexpr double kCapacityShare = 0.95;
 // The growth per sample starts slowly near the capacity, and accelerates while no queue appears.
@@ -47,10 +47,15 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   } else {
     lower_rate(sample);
   }
-  if (estimator.get_shard_loss_rate() > kOverflowLossRate && sample.burst_rate > 0) {
+  // Neither shows as delay in time: an overflowing queue, and a link far slower than the first
+  // rate.
+  const bool is_overrun =
+      estimator.get_shard_loss_rate() > kOverflowLossRate ||
+      sample.send_rate > kOverrunFactor * std::max(sample.burst_rate, sample.delivery_rate);
+  if (is_overrun && sample.burst_rate > 0) {
     rate_ = std::min(rate_, sample.burst_rate);
   }
-  was_limited_ = false;
+  estimator.set_has_room(!std::exchange(was_limited_, false));
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
   mean_rate_ += (rate_ - mean_rate_) / 6;
   idle_time_ = estimator.predict_idle_time(rate_, is_congested) - kBurstTime;

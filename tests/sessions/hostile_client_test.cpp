@@ -119,7 +119,7 @@ TEST_F(HostileClientTest, SpectatorInputsAreMalformed) {
 TEST_F(HostileClientTest, BaselineFromBeforeTheJoinIsIgnored) {
   const Tick join_tick = cluster.get_match().get_seat_table().get_seat(0).session_tick;
   client.send_message({.baseline_tick = join_tick - 1});
-  EXPECT_LE(measure_downlink(cluster, client.address, 100ms).snapshot_count, 1);
+  EXPECT_LE(measure_downlink(cluster, client.address, 100ms).snapshot_count, 2);
   client.send_message({.baseline_tick = join_tick});
   EXPECT_GE(measure_downlink(cluster, client.address, 100ms).snapshot_count, 5);
 }

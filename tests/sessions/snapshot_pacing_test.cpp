@@ -35,6 +35,17 @@ TEST(SnapshotPacingTest, WorkerLimitSetsTheRateButNotBelowTwenty) {
   }
 }
 
+TEST(SnapshotPacingTest, SnapshotsThatALatePrimarySkipsAtTheMinimumRateAreMadeUp) {
+  SessionCluster cluster;
+  cluster.get_primary().sessions.set_snapshot_rate_limit(20);
+  SessionClient& client = cluster.join_client("alice");
+  cluster.run_for(1s);
+  cluster.get_primary().is_running = false;
+  cluster.run_for(200ms);
+  cluster.get_primary().is_running = true;
+  EXPECT_GE(measure_downlink(cluster, client.address, 830ms).snapshot_count, 20);
+}
+
 TEST(SnapshotPacingTest, ThinLinkGetsFewerSnapshotsAndNoQueueUntilItWidens) {
   LinkOptions link{
       .rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 1000, .nat = false};

@@ -12,6 +12,8 @@ constexpr std::size_t kIpv6OverheadBytes = 48;
 // A snapshot leaves in one burst unless it would fill more of the link's queue than this: each
 // further burst can meet an outage, but a burst that overflows the queue never arrives.
 constexpr Duration kMaxBurstQueue = 45ms;
+// A link on which one recovery snapshot takes longer is reported as too slow.
+constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
 constexpr double kMinRecoveryLossRate = 0.04;
 
@@ -154,15 +156,17 @@ Duration ClientLink::get_snapshot_duration() const {
   return from_seconds(snapshot_bytes_ / budget_.get_rate());
 }
 
-bool ClientLink::can_carry_min_rate() const {
-  return mean_snapshot_bytes_ * kMinSnapshotRate <=
-         std::max(budget_.get_rate(), budget_.get_mean_rate());
+bool ClientLink::can_carry_min_rate(bool is_recovery) const {
+  // Recovery snapshots are larger, and leave half of the link to the deltas that follow them.
+  const double size = is_recovery ? 2 * snapshot_bytes_ : mean_snapshot_bytes_;
+  return size * kMinSnapshotRate <= std::max(budget_.get_rate(), budget_.get_mean_rate());
 }
 
 LinkStatus ClientLink::get_status() const {
-  return {.round_trip_ms = static_cast<std::uint16_t>(estimator_.get_round_trip_time() / 1ms),
-          .loss_rate = static_cast<std::uint8_t>(estimator_.get_loss_rate() * 255),
-          .is_too_slow = !can_carry_min_rate()};
+  return {
+      .round_trip_ms = static_cast<std::uint16_t>(estimator_.get_round_trip_time() / 1ms),
+      .loss_rate = static_cast<std::uint8_t>(estimator_.get_loss_rate() * 255),
+      .is_too_slow = !can_carry_min_rate(false) || get_snapshot_duration() > kMaxRecoveryDuration};
 }
 
 }  // namespace tickwire

@@ -40,7 +40,7 @@ class ClientLink {
   [[nodiscard]] SendBudget& get_budget() { return budget_; }
   // Returns the time that the last snapshot takes at the budget's rate.
   [[nodiscard]] Duration get_snapshot_duration() const;
-  [[nodiscard]] bool can_carry_min_rate() const;
+  [[nodiscard]] bool can_carry_min_rate(bool is_recovery) const;
   [[nodiscard]] LinkStatus get_status() const;
 
  private:

@@ -6,7 +6,6 @@ namespace {
 // Beyond this silence, deltas would only grow: small messages probe the link instead.
 constexpr Duration kStopSilence = 1s;
 constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
-constexpr Duration kFullSnapshotInterval = 100ms;
 // A baseline is stale if it is this much older than the round trip explains.
 constexpr Duration kStaleBaselineMargin = 400ms;
 // What is sent into a stall must pass before any newer view can, so a link that stalls gets half as
@@ -15,8 +14,8 @@ constexpr Duration kStallingLinkInterval = 34ms;
 constexpr Duration kStallInterval = 300ms;
 
 // Returns the least time from the previous snapshot to this one.
-Duration get_min_interval(const SnapshotPlan& plan, bool is_repeat, const ClientLink& link,
-                          TimePoint now) {
+Duration get_min_interval(const SnapshotPlan& plan, bool is_recovery_in_flight,
+                          const ClientLink& link, TimePoint now) {
   const LinkEstimator& estimator = link.get_estimator();
   const Duration silence = estimator.get_silence(now);
   Duration interval{};
@@ -25,11 +24,10 @@ Duration get_min_interval(const SnapshotPlan& plan, bool is_repeat, const Client
   } else if (estimator.is_silent(now)) {
     interval = std::max(kMinRateInterval, silence / 4);
   }
-  if (plan.is_recovery && is_repeat) {
+  if (plan.is_recovery && is_recovery_in_flight) {
     // The previous one has probably arrived, and this one would delay the deltas that follow it.
-    interval =
-        std::max({interval, 2 * link.get_snapshot_duration(),
-                  plan.baseline ? kMinRateInterval : std::max(kFullSnapshotInterval, silence)});
+    interval = std::max({interval, kMinRateInterval, 2 * link.get_snapshot_duration(),
+                         plan.baseline ? 0s : 2 * silence});
   }
   return interval;
 }
@@ -43,7 +41,7 @@ void SnapshotPacer::set_baseline(std::optional<Tick> tick) {
 
 bool SnapshotPacer::is_within_limit(const SessionContext& context) const {
   if (!sent_tick_ || context.snapshot_rate_limit == context.tick_rate) {
-    return sent_tick_ != context.match.get_tick();
+    return true;
   }
   // Each slot of time has one snapshot. The offset spreads a match's clients over the ticks.
   const auto get_slot = [&](Tick tick) {
@@ -54,9 +52,9 @@ bool SnapshotPacer::is_within_limit(const SessionContext& context) const {
 
 bool SnapshotPacer::is_below_min_rate(const SessionContext& context, const SnapshotPlan& plan,
                                       const ClientLink& link, TimePoint now) {
-  if (plan.is_recovery || link.get_estimator().was_interrupted(now) || !link.can_carry_min_rate()) {
+  if (link.get_estimator().was_interrupted(now) || !link.can_carry_min_rate(plan.is_recovery)) {
     // The minimum does not apply, and what is skipped now is not made up later.
-    window_[0] = window_tick_ * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
+    window_[0] = (window_tick_ + viewer_) * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
     return false;
   }
   return (window_ << (kMaxTickRate - context.tick_rate)).count() < kMinSnapshotRate;
@@ -66,7 +64,7 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
                                                          const TickHistory& history,
                                                          ClientLink& link, TimePoint now) {
   const Tick tick = context.match.get_tick();
-  if (!is_within_limit(context) || baseline_ >= tick || link.has_unsent_shards() ||
+  if (sent_tick_ == tick || baseline_ >= tick || link.has_unsent_shards() ||
       link.get_estimator().get_silence(now) > kStopSilence) {
     return std::nullopt;
   }
@@ -76,15 +74,22 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
     plan = {baseline_, tick - *baseline_ > context.count_ticks(max_age)};
   }
   window_ <<= tick - std::exchange(window_tick_, tick);
-  const Duration min_interval = get_min_interval(plan, plan == sent_plan_, link, now);
+  if (!sent_tick_) {
+    // A new session, or one that another replica has served, is owed nothing.
+    for (int age = 0; age < context.tick_rate; ++age) {
+      window_[age] = age * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
+    }
+  }
+  const Duration min_interval =
+      get_min_interval(plan, was_recovery_ && plan.baseline != sent_tick_, link, now);
   const bool is_early = sent_tick_ && tick - *sent_tick_ < context.count_ticks(min_interval);
-  if ((is_early || !link.get_budget().check_credit(now)) &&
+  if ((is_early || !is_within_limit(context) || !link.get_budget().check_credit(now)) &&
       !is_below_min_rate(context, plan, link, now)) {
     return std::nullopt;
   }
   window_[0] = true;
   sent_tick_ = tick;
-  sent_plan_ = plan;
+  was_recovery_ = plan.is_recovery;
   return plan;
 }
 

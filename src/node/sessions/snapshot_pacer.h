@@ -13,8 +13,6 @@ namespace tickwire {
 struct SnapshotPlan {
   std::optional<Tick> baseline;
   bool is_recovery = false;  // The baseline is missing or stale, so the snapshot is large.
-
-  bool operator==(const SnapshotPlan&) const = default;
 };
 
 class SnapshotPacer {
@@ -41,10 +39,10 @@ class SnapshotPacer {
 
   PlayerIndex viewer_;
   bool has_had_baseline_ = false;
+  bool was_recovery_ = false;  // The snapshot of `sent_tick_`.
   Tick join_tick_;
   std::optional<Tick> baseline_;
   std::optional<Tick> sent_tick_;
-  SnapshotPlan sent_plan_;
   // Bit N is set if tick `window_tick_ - N` counts towards the minimum rate.
   std::bitset<kMaxTickRate> window_;
   Tick window_tick_ = 0;
