@@ -50,6 +50,7 @@ class HostedMatch final : private ReplicaHost {
   void handle_worker_gone(WorkerId id);
   void handle_durable_records(std::uint64_t durable_record_count);
   void set_leaving(bool is_leaving);
+  void set_load(double load) { replica_.set_load(load); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void send_crash_notice();
 

@@ -217,6 +217,9 @@ void MatchTable::update_load() {
     max_tick_rate_ = std::max(max_tick_rate_, spec.tick_rate);
   }
   load_.update(current, promised, context_.get_now());
+  for (const auto& match : matches_) {
+    match->set_load(load_.get_promised_load());
+  }
   apply_snapshot_rate_limit();
   if (std::erase_if(matches_, [](const auto& match) { return match->is_done(); }) > 0) {
     vacated_time_ = context_.get_now() + kReferralPeriod;

@@ -16,6 +16,7 @@ constexpr Duration kMaxUnreplicatedTimeWhileProbed = 200ms;
 // A proposal stops the match until the store answers, so the store must have just answered a read.
 constexpr Duration kMaxStoreAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
+constexpr std::uint64_t kLoadSpreadPercent = 20;
 // From a standby's listing until distant clients have heard of it and have connected to it.
 constexpr Duration kClientHandshakeTime = 700ms;
 
@@ -83,14 +84,21 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
          (state_.is_diverged ? follower.is_promotable() : follower.is_fit() && is_known_to_clients);
 }
 
-// Prefers a standby that the clients reach, and then the longest-serving one, which they know.
+// Prefers a standby that the clients reach, and then the one with the lower load. The handovers of
+// one drain all see the same loads, so a random term spreads them over standbys of similar load.
 Follower* Handover::select_successor(TimePoint now) {
   Follower* successor = nullptr;
-  for (const ReplicaEndpoint& standby : state_.config.standbys) {
-    Follower* const follower = followers_.find(standby.id);
-    if (is_eligible(*follower, now) &&
-        (successor == nullptr || (is_probed(*follower) && !is_probed(*successor)))) {
-      successor = follower;
+  std::pair<bool, std::uint64_t> lowest_rank;
+  for (Follower& follower : followers_) {
+    if (!is_eligible(follower, now)) {
+      continue;
+    }
+    const std::pair rank(!is_probed(follower),
+                         follower.get_progress().health.load_percent +
+                             state_.host.get_entropy().draw_id() % kLoadSpreadPercent);
+    if (successor == nullptr || rank < lowest_rank) {
+      successor = &follower;
+      lowest_rank = rank;
     }
   }
   return successor;

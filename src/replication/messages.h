@@ -36,8 +36,9 @@ struct StandbyHealth {
   bool is_leaving = false;
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
+  std::uint8_t load_percent = 0;  // Of its worker.
 
-  TICKWIRE_FIELDS(is_diverged, is_leaving, is_lagging, is_probed_by_clients)
+  TICKWIRE_FIELDS(is_diverged, is_leaving, is_lagging, is_probed_by_clients, load_percent)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

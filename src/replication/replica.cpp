@@ -1,5 +1,7 @@
 #include "replication/replica.h"
 
+#include <algorithm>
+
 #include "replication/role_machine.h"
 
 namespace tickwire {
@@ -108,6 +110,11 @@ void Replica::set_diverged(std::string_view detail, TimePoint now) {
 
 void Replica::set_probed_by_clients(bool is_probed) {
   implementation_->get_state().is_probed_by_clients = is_probed;
+}
+
+void Replica::set_load(double load) {
+  implementation_->get_state().load_percent =
+      static_cast<std::uint8_t>(std::clamp(100 * load, 0.0, 255.0));
 }
 
 void Replica::set_leaving(bool is_leaving, TimePoint now) {

@@ -93,6 +93,8 @@ class Replica {
   // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
   // ticks are being released, the primary hands over.
   void set_probed_by_clients(bool is_probed);
+  // Reports the busy share of this worker. A handover prefers the standby with the lower one.
+  void set_load(double load);
   // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a
   // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other
   // worker takes one. Passing false withdraws the request.

@@ -65,6 +65,7 @@ class ReplicaState {
   bool is_diverged = false;
   bool is_leaving = false;
   bool is_probed_by_clients = false;
+  std::uint8_t load_percent = 0;
   std::optional<Bytes> crash_notice;
 
  private:

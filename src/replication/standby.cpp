@@ -108,7 +108,8 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
           .health = {.is_diverged = state_.is_diverged,
                      .is_leaving = state_.is_leaving,
                      .is_lagging = is_lagging,
-                     .is_probed_by_clients = state_.is_probed_by_clients}};
+                     .is_probed_by_clients = state_.is_probed_by_clients,
+                     .load_percent = state_.load_percent}};
 }
 
 // A report acknowledges frames, so it is sent only in a term whose primary this standby has heard.

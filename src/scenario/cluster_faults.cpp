@@ -63,7 +63,14 @@ void ClusterFaults::start_store_fault(int member_index, const Fault& fault, Time
 }
 
 bool ClusterFaults::handle_node_exit(int node_index, TimePoint restart_time) {
-  if (nodes_.at(node_index).stop_action) {
+  Node& node = nodes_.at(node_index);
+  if (node.stop_action && is_kill(*node.stop_action)) {
+    return false;
+  }
+  if (!node.drains.empty() && node.drains.back().end == kNever) {
+    // It has lost its replicas, and restarts as the drain was scheduled to.
+    node.faults.push_back(
+        {{.action = FaultAction::kKill}, TimeInterval::of_instant(timers_.get_now())});
     return false;
   }
   add_node_fault(node_index, {.action = FaultAction::kKill}, restart_time);

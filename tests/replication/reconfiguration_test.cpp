@@ -173,7 +173,10 @@ TEST(DivergenceTest, SuccessorThatDivergesOnFetchedFramesHandsOverWithoutTicking
 TEST(HandoverTest, LeavingPrimaryHandsOverWithinATickAndIsThenReplaced) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});
-    const ReplicaId successor = match.config.standbys[0].id;
+    // With two standbys, the first one has the higher load.
+    match.get_standby(0).replica.set_load(0.5);
+    match.run_for(20ms);
+    const ReplicaId successor = match.config.standbys.back().id;
     match.set_leaving(0, true);
     match.run_for(100ms);
     EXPECT_TRUE(match.is_steady());
@@ -182,6 +185,29 @@ TEST(HandoverTest, LeavingPrimaryHandsOverWithinATickAndIsThenReplaced) {
     EXPECT_LT(match.max_release_gap, 33ms);
     EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
   }
+}
+
+TEST(HandoverTest, HandoversSplitBetweenStandbysOfEqualLoad) {
+  int first_standby_count = 0;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    RunningMatch match({.seed = seed});
+    const ReplicaId first_standby = match.config.standbys[0].id;
+    match.set_leaving(0, true);
+    ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+    first_standby_count += match.config.primary.id == first_standby ? 1 : 0;
+  }
+  EXPECT_NEAR(first_standby_count, 20, 10);
+}
+
+TEST(HandoverTest, NewPrimaryRunsATickAndWaitsForClientsBeforeItHandsOver) {
+  RunningMatch match({.standby_count = 1});
+  match.set_leaving(match.get_standby_machine(0), true);
+  match.kill_machine(0);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  const Tick inherited_tick = match.config.min_tick;
+  EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 600ms));
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  EXPECT_GT(match.config.min_tick, inherited_tick);
 }
 
 TEST(HandoverTest, PrimaryKeepsTickingWhileTheStoreIsDown) {
@@ -209,6 +235,7 @@ TEST(HandoverTest, PrimaryResumesIfItsSuccessorDiesBeforeTheProposal) {
   RunningMatch match({.link_delay = 3ms});
   const ReplicaId other_standby = match.config.standbys[1].id;
   match.get_standby(0).is_simulating = false;
+  match.get_standby(1).replica.set_load(0.5);
   match.run_for(50ms);
   match.set_leaving(0, true);
   ASSERT_TRUE(match.wait_for_event(kHandoverStarted));

@@ -201,10 +201,11 @@ void SimulatedNode::handle_exit_request() {
   } else {
     return;
   }
+  if (has_crashed && environment_.observer.handle_crash) {
+    environment_.observer.handle_crash(process_.node_index);
+  }
   if (restarts) {
     restart();
-  } else if (has_crashed && environment_.observer.handle_crash) {
-    environment_.observer.handle_crash(process_.node_index);
   }
 }
 
