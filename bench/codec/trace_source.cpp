@@ -64,8 +64,11 @@ std::optional<Row> parse_row(std::string_view line) {
   std::array<std::int32_t, sizeof(Row) / sizeof(std::int32_t)> numbers{};
   const char* position = line.begin();
   for (std::int32_t& number : numbers) {
-    if (&number != numbers.data() && (position == line.end() || *position++ != ',')) {
-      return std::nullopt;
+    if (&number != numbers.data()) {
+      if (position == line.end() || *position != ',') {
+        return std::nullopt;
+      }
+      ++position;
     }
     const std::from_chars_result result = std::from_chars(position, line.end(), number);
     if (result.ec != std::errc()) {

@@ -6,7 +6,7 @@
 namespace tickwire {
 
 // Objects older than this get no anchor: their anchor has moved too far from its extrapolation.
-inline constexpr std::size_t kMaxAnchoredAge = 24;
+inline constexpr std::size_t kMaxAnchoredAge = 16;
 
 class AnchorFinder {
  public:

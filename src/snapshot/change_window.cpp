@@ -86,6 +86,7 @@ ChangeWindow::ChangeWindow(const TickHistory& history)
 
 void ChangeWindow::reset() {
   scanned_age_ = 0;
+  std::ranges::fill(spawn_ages_, UINT8_MAX);
   clear_residuals();
 }
 
@@ -106,12 +107,12 @@ void ChangeWindow::scan_identities(std::size_t age) {
         std::span(replaced_).subspan((scanned_age_ + 1) * plan_.block_count, plan_.block_count);
     std::ranges::copy(newer, replaced.begin());
     const TickRecord record = history_.get_log().get_record(scanned_age_);
+    std::uint8_t* spawn_ages = spawn_ages_.data();
+    const auto scanned_age = static_cast<std::uint8_t>(scanned_age_);
     for (const std::uint64_t entry : record[kOldIdentities]) {
       const std::size_t index = std::bit_cast<OldIdentity>(entry).index;
-      if (!test_bit(newer, index)) {
-        spawn_ages_[index] = static_cast<std::uint8_t>(scanned_age_);
-        set_bit(replaced, index);
-      }
+      spawn_ages[index] = std::min(spawn_ages[index], scanned_age);
+      set_bit(replaced, index);
     }
   }
 }

@@ -35,7 +35,8 @@ class ChangeWindow {
   [[nodiscard]] ConstMaskSpan get_replaced(std::size_t age) const {
     return std::span(replaced_).subspan(age * plan_.block_count, plan_.block_count);
   }
-  // By object index, for live objects that are replaced: the age of the tick that spawned them.
+  // By object index, for live objects: the age of the tick that spawned them, if that is scanned,
+  // and otherwise a number above every age.
   [[nodiscard]] std::span<const std::uint8_t> get_spawn_ages() const { return spawn_ages_; }
 
   // How the residuals of one column and block carry over to a position.

@@ -16,11 +16,42 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
+HWY_INLINE void write_pieces(std::span<const std::uint64_t> pieces, BitCursor& cursor) {
+  HWY_UNROLL(4)
+  for (const std::uint64_t piece : pieces) {
+    cursor.write_bits(piece >> PackedRecords::kContentShift, piece % PackedRecords::kContinuedBit);
+  }
+}
+
+// Copies the first piece of each member's record to `output`. Returns true if those are all pieces.
+template <class GetWords>
+HWY_INLINE bool compress_records(const PackedRecords& records, const Subset<GetWords>& subset,
+                                 std::uint64_t* output) {
+  const UnsignedTag tag;
+  const auto* halves = reinterpret_cast<const Word*>(records.get_reader().pieces);
+  const std::size_t step = hn::Lanes(tag);
+  UnsignedVector low_halves = broadcast(0);
+  for (std::size_t block = subset.first_block; block < subset.end_block; ++block) {
+    const std::uint64_t members = subset.get_words(block).members;
+    for (std::size_t lane = 0; lane < 64; lane += step) {
+      const std::uint64_t bits = members >> lane & make_low_mask(step);
+      UnsignedVector low;
+      UnsignedVector high;
+      hn::LoadInterleaved2(tag, halves + 2 * (block * 64 + lane), low, high);
+      low_halves = low_halves | hn::IfThenElseZero(to_lane_mask(tag, bits), low);
+      hn::StoreInterleaved2(compress_lanes(low, bits), compress_lanes(high, bits), tag,
+                            reinterpret_cast<Word*>(output));
+      output += std::popcount(bits);
+    }
+  }
+  return hn::AllFalse(tag, hn::TestBit(low_halves, broadcast(PackedRecords::kContinuedBit)));
+}
+
 // `collect(index, output)` appends the pieces of one object, and returns their end. It runs apart
 // from the writing and without unpredictable branches, so that the cache misses of many overlap.
 template <class Collect>
-HWY_INLINE void write_pieces(std::span<const std::uint32_t> indices, BitCursor& cursor,
-                             Collect collect) {
+HWY_INLINE void write_collected(std::span<const std::uint32_t> indices, BitCursor& cursor,
+                                Collect collect) {
   constexpr std::size_t kChunkSize = 128;
   std::array<std::uint64_t, kChunkSize + 1 + PackedRecords::kMaxPieceCount> pieces;
   for (auto index = indices.begin(); index != indices.end();) {
@@ -28,19 +59,16 @@ HWY_INLINE void write_pieces(std::span<const std::uint32_t> indices, BitCursor& 
     do {
       end = collect(*index++, end);
     } while (index != indices.end() && end < &pieces[kChunkSize]);
-    for (const std::uint64_t* piece = pieces.data(); piece != end; ++piece) {
-      cursor.write_bits(*piece >> PackedRecords::kContentShift,
-                        *piece % PackedRecords::kContinuedBit);
-    }
+    write_pieces({pieces.data(), end}, cursor);
   }
 }
 
 HWY_INLINE void write_records(const PackedRecords& records, std::span<const std::uint32_t> indices,
                               BitCursor& cursor) {
-  write_pieces(indices, cursor,
-               [reader = records.get_reader()](std::size_t index, std::uint64_t* output) {
-                 return reader.copy_record(index, output);
-               });
+  write_collected(indices, cursor,
+                  [reader = records.get_reader()](std::size_t index, std::uint64_t* output) {
+                    return reader.copy_record(index, output);
+                  });
 }
 
 // Each section takes the cursor by value and returns it, which keeps it in registers.
@@ -71,7 +99,8 @@ HWY_NOINLINE BitCursor write_removals(const PayloadRequest& request, PayloadScra
     kept[block] = baseline[block] & visible[block] & ~replaced[block];
     return SubsetWords{baseline[block], baseline[block] ^ kept[block]};
   };
-  std::span indices = write_subset(0, replaced.size(), get_words, scratch, cursor);
+  std::span indices =
+      write_subset(0, replaced.size(), get_words, scratch, cursor).list_members(scratch);
   while (!indices.empty()) {
     const std::size_t count = std::min<std::size_t>(indices.size(), kMaxBitsPerCall);
     std::uint64_t despawn_flags = 0;
@@ -87,6 +116,7 @@ HWY_NOINLINE BitCursor write_removals(const PayloadRequest& request, PayloadScra
 HWY_NOINLINE BitCursor write_updates(const PayloadRequest& request, PayloadScratch& scratch,
                                      BitCursor cursor) {
   const std::uint64_t* kept = scratch.kept.data();
+  const PackedRecords& records = request.records.get_updates();
   const std::uint64_t* updated = request.records.get_updated().data();
 
   const auto get_words = [=](std::size_t block) {
@@ -98,9 +128,13 @@ HWY_NOINLINE BitCursor write_updates(const PayloadRequest& request, PayloadScrat
       continue;
     }
     const std::size_t first_block = type.range.first_index / 64;
-    const std::span indices =
+    const auto subset =
         write_subset(first_block, first_block + type.range.stride / 64, get_words, scratch, cursor);
-    write_records(request.records.get_updates(), indices, cursor);
+    if (subset.is_inverted && compress_records(records, subset, scratch.pieces.data())) {
+      write_pieces(std::span(scratch.pieces).first(subset.member_count), cursor);
+    } else {
+      write_records(records, subset.list_members(scratch), cursor);
+    }
   }
   return cursor;
 }
@@ -109,15 +143,16 @@ HWY_INLINE void write_flagged_records(const PayloadRequest& request, ConstMaskSp
                                       std::span<const std::uint32_t> indices, BitCursor& cursor) {
   const PackedRecords::Reader absolutes = request.records.get_absolutes().get_reader();
   const std::array pieces{absolutes.pieces, request.records.get_spawns().get_reader().pieces};
-  const ConstMaskSpan replaced = request.records.get_window().get_replaced(request.age);
   const std::uint8_t* spawn_ages = request.records.get_window().get_spawn_ages().data();
+  const auto age = static_cast<unsigned>(request.age);
   const std::uint16_t* anchors = request.records.get_anchors().data();
   const unsigned age_bits = get_spawn_age_bits(request.age);
-  write_pieces(indices, cursor, [&](std::size_t index, std::uint64_t* output) {
-    const unsigned is_new = test_bit(replaced, index) ? 1 : 0;
+  write_collected(indices, cursor, [&](std::size_t index, std::uint64_t* output) {
+    const unsigned spawn_age = spawn_ages[index];
+    const unsigned is_new = spawn_age < age ? 1 : 0;
     const unsigned is_anchored = is_new & (test_bit(kept, anchors[index]) ? 1 : 0);
     // The flags are 1 for a spawn record, else 0 and whether the object is new.
-    const unsigned flags_and_age = ((spawn_ages[index] * 4U + 2) & (0 - is_new)) >> is_anchored;
+    const unsigned flags_and_age = ((spawn_age * 4 + 2) & (0 - is_new)) >> is_anchored;
     *output = flags_and_age << PackedRecords::kContentShift |
               (2 - is_anchored + (age_bits & (0 - is_new)));
     return PackedRecords::Reader{pieces[is_anchored], absolutes.index_count}.copy_record(
@@ -132,7 +167,8 @@ HWY_NOINLINE BitCursor write_additions(const PayloadRequest& request, PayloadScr
   const auto get_words = [=](std::size_t block) {
     return SubsetWords{~kept[block], visible[block] & ~kept[block]};
   };
-  const std::span indices = write_subset(0, request.plan.block_count, get_words, scratch, cursor);
+  const std::span indices =
+      write_subset(0, request.plan.block_count, get_words, scratch, cursor).list_members(scratch);
   if (request.age == 0) {
     write_records(request.records.get_absolutes(), indices, cursor);
   } else {

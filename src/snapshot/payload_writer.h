@@ -19,12 +19,14 @@ struct PayloadScratch {
   explicit PayloadScratch(const CodecPlan& plan)
       : kept(plan.block_count + 1),
         blocks(plan.block_count + 1),
-        indices(plan.layout->index_count) {}
+        indices(plan.layout->index_count),
+        pieces(plan.layout->index_count + 16) {}
 
   // The objects that are in the baseline and in the new view. The last word is always zero.
   std::vector<std::uint64_t> kept;
   std::vector<OccupiedBlock> blocks;
   std::vector<std::uint32_t> indices;
+  std::vector<std::uint64_t> pieces;  // With room for the excess lanes of a vector.
 };
 
 struct PayloadRequest {

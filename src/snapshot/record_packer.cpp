@@ -215,7 +215,7 @@ Groups list_groups(const RecordBatch& batch, RecordPacker::Rows& rows) {
                                                  make_low_mask(hn::Lanes(tag)));
     const UnsignedVector lane_indices =
         hn::Iota(tag, 0) + broadcast(static_cast<Word>(batch.range.first_index + slot));
-    store_words(hn::Compress(lane_indices, to_lane_mask(tag, bits)), indices + row);
+    store_words(compress_lanes(lane_indices, bits), indices + row);
     *group = {slot, bits, row};
     group += bits != 0 ? 1 : 0;
     row += static_cast<std::uint32_t>(std::popcount(bits));
@@ -232,7 +232,6 @@ bool compute_symbols(Groups groups, const ValueSource source, const Predictor pr
       broadcast(static_cast<Word>(std::countl_zero(source.value_mask)));
   UnsignedVector nonzero = broadcast(0);
   for (const auto [slot, lane_bits, row] : groups.first(groups.size() - 1)) {
-    const LaneMask is_active = to_lane_mask(UnsignedTag(), lane_bits);
     UnsignedVector remainder =
         load_words(source.values + slot) - broadcast(static_cast<Word>(predictor.bias));
     if constexpr (HasSlope) {
@@ -242,12 +241,12 @@ bool compute_symbols(Groups groups, const ValueSource source, const Predictor pr
                                                  broadcast(predictor.slope_shift));
     }
     if constexpr (IsConstant) {
-      nonzero = nonzero | hn::IfThenElseZero(is_active, remainder);
+      nonzero = nonzero | hn::IfThenElseZero(to_lane_mask(UnsignedTag(), lane_bits), remainder);
     } else {
       remainder = shift_right_signed(remainder << unused_bits, unused_bits);
       const UnsignedVector symbol =
           (remainder + remainder) ^ shift_right_signed(remainder, broadcast(31));
-      store_words(hn::Compress(symbol, is_active), symbols + row);
+      store_words(compress_lanes(symbol, lane_bits), symbols + row);
     }
   }
   // The lanes past the last row must not take the slow paths.

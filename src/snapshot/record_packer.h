@@ -60,7 +60,7 @@ class PackedRecords {
  private:
   std::size_t index_count_;
   std::size_t piece_count_ = 2;
-  std::vector<std::uint64_t> pieces_;
+  AlignedVector<std::uint64_t> pieces_;
 };
 
 class RecordPacker {

@@ -7,7 +7,7 @@ namespace {
 
 // A fit takes tens of microseconds, so this bounds its effect on a tick.
 constexpr int kMaxFitsPerTick = 2;
-constexpr Tick kMinFitInterval = 16;
+constexpr Tick kMinFitInterval = 64;
 constexpr Tick kMaxFitInterval = 512;
 // A fit that saves more than this share is repeated soon, because the game may be changing.
 constexpr double kLargeGainShare = 0.1;

@@ -67,39 +67,55 @@ HWY_INLINE void write_rank_gaps(const OccupiedBlock* block, SubsetSizes sizes,
   }
 }
 
-// Writes the subset that `get_words(block)` describes, and returns its object indices in ascending
-// order, in `scratch`.
 template <class GetWords>
-HWY_INLINE std::span<const std::uint32_t> write_subset(std::size_t first_block,
-                                                       std::size_t end_block, GetWords get_words,
-                                                       PayloadScratch& scratch, BitCursor& cursor) {
-  OccupiedBlock* blocks = scratch.blocks.data();
-  std::uint32_t* indices = scratch.indices.data();
-  const SubsetSizes sizes = scan_blocks(first_block, end_block, get_words, blocks);
-  cursor.write_bool(sizes.member_count != 0);
-  if (sizes.member_count == 0) {
-    return {};
+struct Subset {
+  std::size_t first_block;
+  std::size_t end_block;
+  GetWords get_words;
+  std::size_t member_count = 0;
+  bool is_inverted = false;  // More than half of the set are members.
+
+  HWY_INLINE void write(PayloadScratch& scratch, BitCursor& cursor) {
+    OccupiedBlock* blocks = scratch.blocks.data();
+    const SubsetSizes sizes = scan_blocks(first_block, end_block, get_words, blocks);
+    member_count = sizes.member_count;
+    cursor.write_bool(member_count != 0);
+    if (member_count == 0) {
+      return;
+    }
+    const auto get_missing_words = [&](std::size_t block) {
+      const SubsetWords words = get_words(block);
+      return SubsetWords{words.set, words.set ^ words.members};
+    };
+    is_inverted = 2 * member_count > sizes.set_size;
+    const SubsetSizes listed =
+        is_inverted ? scan_blocks(first_block, end_block, get_missing_words, blocks) : sizes;
+    cursor.write_bool(is_inverted);
+    cursor.write_golomb(listed.member_count, kSubsetSizeOrder);
+    if (listed.member_count > 0) {
+      write_rank_gaps(blocks, listed, scratch.indices.data(), cursor);
+    }
   }
-  const auto get_missing_words = [&](std::size_t block) {
-    const SubsetWords words = get_words(block);
-    return SubsetWords{words.set, words.set ^ words.members};
-  };
-  const bool is_inverted = 2 * sizes.member_count > sizes.set_size;
-  const SubsetSizes listed =
-      is_inverted ? scan_blocks(first_block, end_block, get_missing_words, blocks) : sizes;
-  cursor.write_bool(is_inverted);
-  cursor.write_golomb(listed.member_count, kSubsetSizeOrder);
-  if (listed.member_count > 0) {
-    write_rank_gaps(blocks, listed, indices, cursor);
-  }
-  if (is_inverted) {
-    std::uint32_t* next = indices;
-    for (std::size_t block = first_block; block < end_block; ++block) {
+
+  // Returns the object indices in ascending order. Requires `write`, which has usually found them.
+  HWY_INLINE std::span<const std::uint32_t> list_members(PayloadScratch& scratch) const {
+    std::uint32_t* next = scratch.indices.data();
+    for (std::size_t block = first_block; is_inverted && block < end_block; ++block) {
       for_each_bit(get_words(block).members, block * 64,
                    [&](std::size_t index) { *next++ = static_cast<std::uint32_t>(index); });
     }
+    return {scratch.indices.data(), member_count};
   }
-  return {indices, sizes.member_count};
+};
+
+// `get_words(block)` returns the SubsetWords of a block.
+template <class GetWords>
+HWY_INLINE Subset<GetWords> write_subset(std::size_t first_block, std::size_t end_block,
+                                         GetWords get_words, PayloadScratch& scratch,
+                                         BitCursor& cursor) {
+  Subset<GetWords> subset{first_block, end_block, get_words};
+  subset.write(scratch, cursor);
+  return subset;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

@@ -9,6 +9,7 @@
 
 #include <hwy/highway.h>
 
+#include <array>
 #include <cstdint>
 
 HWY_BEFORE_NAMESPACE();
@@ -66,6 +67,28 @@ HWY_INLINE UnsignedVector shift_right_signed(UnsignedVector vector, UnsignedVect
 HWY_INLINE UnsignedVector extend_lane_signs(UnsignedVector vector, int unused_bits) {
   const UnsignedVector bit_counts = broadcast(static_cast<std::uint32_t>(unused_bits));
   return shift_right_signed(vector << bit_counts, bit_counts);
+}
+
+// Moves the lanes whose bit is set to the front. The other lanes of the result are unspecified.
+HWY_INLINE UnsignedVector compress_lanes(UnsignedVector vector, std::uint64_t bits) {
+  const UnsignedTag tag;
+#if HWY_MAX_BYTES == 32 && HWY_ARCH_X86
+  // With Highway 1.0.3 and GCC 12, each AVX2 Compress copies its look-up table to the stack.
+  static constexpr auto kLaneOrders = [] {
+    std::array<std::array<std::uint8_t, 8>, 256> orders{};
+    for (std::size_t mask = 0; mask < orders.size(); ++mask) {
+      for (std::size_t lane = 0, count = 0; lane < 8; count += mask >> lane++ & 1) {
+        orders[mask][count] = static_cast<std::uint8_t>(lane);
+      }
+    }
+    return orders;
+  }();
+  const auto order =
+      hn::LoadU(hn::Rebind<std::uint8_t, UnsignedTag>(), kLaneOrders[bits & 0xff].data());
+  return hn::TableLookupLanes(vector, hn::IndicesFromVec(tag, hn::PromoteTo(tag, order)));
+#else
+  return hn::Compress(vector, to_lane_mask(tag, bits));
+#endif
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

@@ -131,7 +131,8 @@ class RandomWorld {
   void change_columns(ObjectId id, double probability) {
     const TypeId type = world_.get_type(id);
     const TypeInfo& info = world_.get_schema().get_type(type);
-    for (Column column{type, 0}; column.index < info.column_count; ++column.index) {
+    for (std::size_t index = 0; index < info.column_count; ++index) {
+      const Column column{type, static_cast<std::uint8_t>(index)};
       if (!random_.draw_bool(probability)) {
         continue;
       }
