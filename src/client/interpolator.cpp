@@ -53,12 +53,16 @@ RenderFrame Interpolator::select_frame(std::span<const World* const> views, doub
 
   const auto get_tick = [](const World* view) { return static_cast<double>(view->get_tick()); };
   const double desired_tick = std::max(arriving_tick - delay_ticks_, render_tick_);
-  render_tick_ = std::clamp(desired_tick, get_tick(views.front()), get_tick(views.back()));
+  // Searching from the newest view reads only the few views that are still in the cache.
+  auto next = views.end();
+  while (next - 1 != views.begin() && get_tick(*(next - 1)) > desired_tick) {
+    --next;
+  }
+  const World* const from = *(next - 1);
+  render_tick_ = std::clamp(desired_tick, get_tick(from), get_tick(views.back()));
   ++frame_count_;
   starved_frame_count_ += desired_tick > render_tick_ ? 1 : 0;
 
-  const auto next = std::ranges::upper_bound(views, render_tick_, {}, get_tick);
-  const World* const from = *(next - 1);
   if (next == views.end()) {
     return {*from, *from, 0};
   }

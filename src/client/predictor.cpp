@@ -162,8 +162,8 @@ void Predictor::copy_view(const World& view) {
   std::ranges::copy(WorldAccess::get_generations(view),
                     WorldAccess::get_generations(world_).begin());
   WorldAccess::get_alive_mask(world_) = view.get_alive_mask();
-  for (TypeId type; type.index < view.get_layout().ranges.size(); ++type.index) {
-    copy_or_omit_type(view, type, world_);
+  for (std::size_t index = 0; index < view.get_layout().ranges.size(); ++index) {
+    copy_or_omit_type(view, TypeId{static_cast<std::uint8_t>(index)}, world_);
   }
   for (const ObjectId id : controlled_objects_) {
     copy_object_if_omitted(view, id, world_);
