@@ -1,6 +1,5 @@
 #include "runtime/logger.h"
 
-#include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include "runtime/json_mapping.h"

@@ -1,15 +1,10 @@
 #pragma once
 
+#include <spdlog/async.h>
+
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <string>
-
-namespace spdlog {
-class logger;
-namespace details {
-class thread_pool;
-}
-}  // namespace spdlog
 
 namespace tickwire {
 
