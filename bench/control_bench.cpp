@@ -1,8 +1,9 @@
-// Creates 200 small arena matches per second on a local cluster, and ends each a second later.
-// Prints the latency of a creation, and what an idle node costs. journal/control-plane-scale.md has
-// the results.
+// Creates 200 small arena matches per second on a local cluster of at least 3 nodes. Prints the
+// latency of a creation, and what an idle node costs. journal/node-scale.md has the results.
 //
-//   control_bench PATH_OF_TICKWIRE NODE_COUNT
+//   control_bench PATH_OF_TICKWIRE NODE_COUNT [--end-matches]
+//
+// With --end-matches, each match is ended a second after its creation.
 #include <latch>
 #include <thread>
 
@@ -14,7 +15,7 @@ namespace tickwire {
 namespace {
 
 constexpr int kCreationsPerSecond = 200;
-constexpr int kCreationCount = 5 * kCreationsPerSecond;
+constexpr int kCreationCount = 3 * kCreationsPerSecond;
 constexpr Duration kIdleTime = 5s;
 
 Json measure_idle_cost(const LocalCluster& cluster) {
@@ -33,7 +34,7 @@ Json measure_idle_cost(const LocalCluster& cluster) {
 
 // A request's latency counts from its scheduled time, so a stall cannot hide the requests behind
 // it.
-Json measure_creations(const LocalCluster& cluster) {
+Json measure_creations(const LocalCluster& cluster, bool ends_matches) {
   Histogram latencies_ms;
   Json errors = Json::object();
   std::latch pending_count(kCreationCount);
@@ -56,7 +57,7 @@ Json measure_creations(const LocalCluster& cluster) {
       }
       pending_count.count_down();
     });
-    if (index >= kCreationsPerSecond) {
+    if (ends_matches && index >= kCreationsPerSecond) {
       api.submit(url, EndMatchRequest{std::to_string(index - kCreationsPerSecond)},
                  [](const ControlResponse&) {});
     }
@@ -68,14 +69,14 @@ Json measure_creations(const LocalCluster& cluster) {
           {"errors", errors}};
 }
 
-void run_benchmark(const std::string& executable, std::size_t node_count) {
+void run_benchmark(const std::string& executable, std::size_t node_count, bool ends_matches) {
   const TimePoint start_time = read_monotonic_clock();
   const auto cluster =
       *LocalCluster::start({.executable = executable, .node_count = node_count, .zone_count = 3});
   Json result{{"node_count", node_count},
               {"start_s", to_seconds(read_monotonic_clock() - start_time)}};
   result["idle"] = measure_idle_cost(*cluster);
-  result["create"] = measure_creations(*cluster);
+  result["create"] = measure_creations(*cluster, ends_matches);
   fmt::print("{}\n", format_json(result));
 }
 
@@ -83,9 +84,10 @@ void run_benchmark(const std::string& executable, std::size_t node_count) {
 }  // namespace tickwire
 
 int main(int argc, char** argv) {
-  if (argc != 3 || std::atoi(argv[2]) < 3) {
-    fmt::print(stderr, "usage: control_bench PATH_OF_TICKWIRE NODE_COUNT (at least 3)\n");
+  const bool ends_matches = argc == 4 && std::string_view(argv[3]) == "--end-matches";
+  if (argc != (ends_matches ? 4 : 3) || std::atoi(argv[2]) < 3) {
+    fmt::print(stderr, "usage: control_bench PATH_OF_TICKWIRE NODE_COUNT [--end-matches]\n");
     return 2;
   }
-  tickwire::run_benchmark(argv[1], std::atoi(argv[2]));
+  tickwire::run_benchmark(argv[1], std::atoi(argv[2]), ends_matches);
 }
