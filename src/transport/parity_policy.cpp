@@ -9,7 +9,7 @@ namespace tickwire {
 namespace {
 
 // A share of split snapshots that is too small to matter to view lag.
-constexpr double kToleratedFailureRate = 0.05;
+constexpr double kToleratedFailureRate = 0.09;
 // Above this, more parity would add more load than protection.
 constexpr double kMaxShardLossRate = 0.3;
 

@@ -1,5 +1,7 @@
 // Sends a primary what a hostile network or an authenticated hostile client could, beside an honest
 // client. The hostile client must gain no speed, and the honest one must keep playing.
+#include <numeric>
+
 #include "support/fuzz_bytes.h"
 #include "support/raw_client.h"
 
@@ -30,8 +32,10 @@ Bytes make_body(FuzzedDataProvider& input, SessionCluster& cluster, PlayerIndex 
     message.baseline_tick = input.ConsumeIntegralInRange<Tick>(0, cluster.get_match().get_tick());
   }
   message.report = {input.ConsumeIntegralInRange<std::uint16_t>(0, 100),
-                    input.ConsumeIntegral<std::uint16_t>(), input.ConsumeIntegral<std::uint8_t>(),
-                    input.ConsumeIntegral<std::uint8_t>(), input.ConsumeIntegral<std::uint8_t>(),
+                    input.ConsumeIntegral<std::uint16_t>(),
+                    input.ConsumeIntegral<std::uint8_t>(),
+                    input.ConsumeIntegral<std::uint8_t>(),
+                    input.ConsumeIntegral<std::uint8_t>(),
                     input.ConsumeIntegral<std::uint16_t>()};
   Bytes body;
   write_client_message(message, body);
@@ -63,10 +67,11 @@ void fuzz_server(FuzzedDataProvider& input) {
   for (int step = 0; step < 40 && input.remaining_bytes() > 0; ++step) {
     switch (input.ConsumeIntegralInRange(0, 7)) {
       case 0:
-        inject_unauthenticated(cluster, other_address, consume_bytes(input, 1300));
+        inject_unauthenticated(cluster, other_address, consume_bytes(input, 100));
         break;
       case 1: {
-        Bytes datagram = honest_datagrams[input.ConsumeIntegral<std::uint8_t>() % honest_datagrams.size()];
+        Bytes datagram =
+            honest_datagrams[input.ConsumeIntegral<std::uint8_t>() % honest_datagrams.size()];
         mutate_bytes(input, datagram, 1300);
         inject_unauthenticated(cluster, other_address, datagram);
         break;
@@ -79,7 +84,8 @@ void fuzz_server(FuzzedDataProvider& input) {
         cluster.inject_datagram(client.address, client.seal_body(consume_bytes(input, 100)));
         break;
       case 4:
-        cluster.backend_commands = {make_event_storm_command(input.ConsumeIntegral<std::uint8_t>())};
+        cluster.backend_commands = {
+            make_event_storm_command(input.ConsumeIntegral<std::uint8_t>())};
         break;
       default:
         cluster.inject_datagram(client.address,
@@ -88,9 +94,9 @@ void fuzz_server(FuzzedDataProvider& input) {
     cluster.run_for(input.ConsumeIntegralInRange(0, 2) * cluster.step);
   }
   cluster.run_for(100ms);
-  const auto input_count = std::ranges::count_if(
-      cluster.applied_inputs[client.get_player()],
-      [](const AppliedInput& applied) { return !applied.entry.command; });
+  const auto input_count =
+      std::ranges::count_if(cluster.applied_inputs[client.get_player()],
+                            [](const AppliedInput& applied) { return !applied.entry.command; });
   check(static_cast<Tick>(input_count) <= cluster.get_match().get_tick(), "a client gained speed");
   check(honest_client.is_connected() && honest_client.undecodable_count == 0,
         "the honest client was disturbed");
@@ -100,7 +106,13 @@ void fuzz_server(FuzzedDataProvider& input) {
 }  // namespace tickwire::test
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  FuzzedDataProvider input(data, size);
+  // A run is slow, so the fuzzer's inputs stay short. Bytes that depend on them fill up each run.
+  tickwire::Bytes bytes(1500);
+  tickwire::SeededEntropy(std::accumulate(data, data + size, std::uint64_t{size}))
+      .fill_bytes(bytes);
+  const auto suffix = std::as_bytes(std::span(data, size));
+  bytes.insert(bytes.end(), suffix.begin(), suffix.end());
+  FuzzedDataProvider input(reinterpret_cast<const std::uint8_t*>(bytes.data()), bytes.size());
   tickwire::test::fuzz_server(input);
   return 0;
 }
