@@ -1,8 +1,9 @@
 #include "world/world_access.h"
 
 #include <xxhash.h>
-#ifdef __x86_64__
-// Makes the XXH3 functions select AVX2 or AVX-512 at run time. The hashes are the same.
+#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
+// Makes the XXH3 functions select AVX2 or AVX-512 at run time. The hashes are the same. It is an
+// optional part of xxHash, which a client's platform may lack.
 #include <xxh_x86dispatch.h>
 #endif
 
