@@ -20,14 +20,15 @@ endfunction()
 
 tickwire_add_tests(common tickwire_common)
 tickwire_add_tests(world tickwire_world)
-# The wrapped symbols are the two forms of `operator new`, whose calls one test counts.
-tickwire_add_tests(snapshot tickwire_snapshot -Wl,--wrap=_Znwm,--wrap=_ZnwmSt11align_val_t)
+# The two forms of `operator new`, for support/allocation_counter.h.
+set(allocation_wrappers -Wl,--wrap=_Znwm,--wrap=_ZnwmSt11align_val_t)
+tickwire_add_tests(snapshot tickwire_snapshot ${allocation_wrappers})
 tickwire_add_tests(transport tickwire_transport)
 tickwire_add_tests(client tickwire_client tickwire_runtime)
 tickwire_add_tests(c_api tickwire_c tickwire_client tickwire_node)
 tickwire_add_tests(match tickwire_match)
 tickwire_add_tests(journal tickwire_journal)
-tickwire_add_tests(replication tickwire_replication)
+tickwire_add_tests(replication tickwire_replication ${allocation_wrappers})
 tickwire_add_tests(sessions tickwire_node tickwire_client)
 tickwire_add_tests(node tickwire_scenario)
 tickwire_add_tests(runtime tickwire_runtime)

@@ -126,7 +126,7 @@ class Director::Implementation {
   void advance_drain() {
     bool is_drained = true;
     for (TrackedMatch& match : state_.matches) {
-      if (match.state == MatchState::kRunning && !match.is_end_requested &&
+      if (match.state == MatchState::kRunning && match.end_request_time == kNever &&
           have_all_clients_reached(match, ClientState::kDrained)) {
         request_end(match);
       }
@@ -139,7 +139,7 @@ class Director::Implementation {
   }
 
   void request_end(TrackedMatch& match) {
-    match.is_end_requested = true;
+    match.end_request_time = state_.get_now();
     state_.control.call(
         EndMatchRequest{match.id},
         [this, &match](const ControlResponse&, TimePoint) { matches_.refresh_match(match); },
@@ -174,7 +174,7 @@ class Director::Implementation {
     } else if (match.state == MatchState::kRunning) {
       if (has_lost_two_replicas(state_, match, TimeInterval::of_instant(state_.get_now()))) {
         matches_.mark_aborted(match, "unreachable at the end of the run");
-      } else if (match.is_end_requested) {
+      } else if (match.end_request_time != kNever) {
         add_incident(Incident::Kind::kNotDrained, "did not end on request");
       }
     }

@@ -82,7 +82,7 @@ void MatchTracker::refresh_match(TrackedMatch& match) {
 void MatchTracker::mark_ended(TrackedMatch& match) {
   if (is_open(match)) {
     match.state = State::kEnded;
-    match.has_ended_early = !match.is_end_requested;
+    match.has_ended_early = match.end_request_time == kNever;
     if (!state_.is_draining()) {
       create_match(match.number, match.generation + 1);
     }

@@ -213,8 +213,9 @@ bool is_excused(const RunState& state, const Incident& incident) {
               was_match_disabled(state, match,
                                  TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
     case Incident::Kind::kResumeMissed:
-      return (match.state == TrackedMatch::State::kEnded && match.end_time < interval.end) ||
-             has_later_primary_fault(match, interval) || was_match_disabled(state, match, interval);
+      // The end is requested only once the clients have resumed and their inputs are acknowledged.
+      return match.end_request_time < interval.end || has_later_primary_fault(match, interval) ||
+             was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
       return was_only_standby_hit(state, match, interval) ||
              was_handover_hit_by_election(state, match, interval) ||

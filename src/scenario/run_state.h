@@ -36,7 +36,7 @@ struct TrackedMatch {
   std::vector<ObservedConfiguration> configurations{};
   bool is_status_requested = false;
   bool is_status_stale = false;  // The configuration changed while a request was pending.
-  bool is_end_requested = false;
+  TimePoint end_request_time = kNever;
   bool has_crashed_game = false;
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};

@@ -1,5 +1,6 @@
 // Creation, streaming, the watermarks and the end of a match.
 #include "replication/replica_fixture.h"
+#include "support/allocation_counter.h"
 
 namespace tickwire::test {
 namespace {
@@ -88,6 +89,40 @@ TEST(StreamingTest, TickCostsOneMessageEachWayPerStandbyAndNoTimeout) {
   EXPECT_EQ(match.timeout_count, 0);
   EXPECT_EQ(match.store_request_count, 0);
   EXPECT_GE(match.get_standby(0).hint_tick, match.released.size());
+}
+
+TEST(StreamingTest, TickAllocatesNothingOnAnyReplica) {
+  RunningMatch match;
+  match.run_for(5ms);
+  Host& primary = match.get_primary();
+  std::map<ReplicaId, Bytes> last_messages;  // By destination.
+  match.message_hook = [&](const Host&, const ReplicaEndpoint& destination, Bytes& message) {
+    last_messages[destination.id] = message;
+    return false;
+  };
+  const auto deliver_message = [&](const Host& sender, Host& receiver) {
+    receiver.replica.handle_message(sender.endpoint.worker, last_messages[receiver.endpoint.id],
+                                    match.now);
+  };
+  const Bytes frame(1000);
+  const auto run_ticks = [&] {
+    for (int count = 0; count < 300; ++count) {
+      match.now += 16ms;
+      primary.replica.append_frame(frame, {.has_events = true}, frame, match.now);
+      for (Host* const standby : {&match.get_standby(0), &match.get_standby(1)}) {
+        deliver_message(primary, *standby);
+        standby->replica.set_simulated_tick(primary.replica.get_last_tick(), match.now);
+        standby->replica.set_durable_tick(primary.replica.get_last_tick(), match.now);
+        deliver_message(*standby, primary);
+      }
+    }
+  };
+  run_ticks();
+  for (auto& [id, message] : last_messages) {
+    message.reserve(2 * message.size());  // Counters grow by a byte now and then.
+  }
+  EXPECT_EQ(measure_allocation(run_ticks), 0);
+  EXPECT_EQ(primary.replica.get_saved_tick(), match.released.size() + 600);
 }
 
 TEST(StreamingTest, EventIsSavedWithoutWaitingForTheNextTick) {

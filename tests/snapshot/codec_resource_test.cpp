@@ -1,46 +1,13 @@
 #include <gtest/gtest.h>
 
-#include <new>
-
 #include "snapshot/codec_loopback.h"
+#include "support/allocation_counter.h"
 #include "support/unit_schema.h"
 #include "tickwire/random.h"
 #include "world/world_access.h"
 
-namespace {
-
-thread_local std::size_t allocated_bytes = 0;
-
-}  // namespace
-
-// The linker redirects both forms of `operator new` here; replacing them would clash with
-// sanitizers.
-void* allocate_plain(std::size_t size) asm("__real__Znwm");
-void* allocate_aligned(std::size_t size,
-                       std::align_val_t alignment) asm("__real__ZnwmSt11align_val_t");
-void* count_plain(std::size_t size) asm("__wrap__Znwm");
-void* count_aligned(std::size_t size,
-                    std::align_val_t alignment) asm("__wrap__ZnwmSt11align_val_t");
-
-void* count_plain(std::size_t size) {
-  allocated_bytes += size;
-  return allocate_plain(size);
-}
-
-void* count_aligned(std::size_t size, std::align_val_t alignment) {
-  allocated_bytes += size;
-  return allocate_aligned(size, alignment);
-}
-
 namespace tickwire {
 namespace {
-
-template <class Function>
-std::size_t measure_allocation(Function run) {
-  const std::size_t before = allocated_bytes;
-  run();
-  return allocated_bytes - before;
-}
 
 // 2,000 moving objects. In each tick a tenth of them steer and ten are replaced.
 class CodecResourceTest : public testing::Test, public UnitSchema {

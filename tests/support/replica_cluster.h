@@ -290,12 +290,13 @@ class ReplicaCluster {
 
   void send_message(const Host& sender, const ReplicaEndpoint& destination, ByteSpan message) {
     ++message_count;
-    Bytes bytes(message.begin(), message.end());
+    message_buffer_.assign(message.begin(), message.end());
     const int target = get_machine(destination);
     if (target < 0 || target >= options.machine_count || !is_connected(sender.machine, target) ||
-        (message_hook && !message_hook(sender, destination, bytes))) {
+        (message_hook && !message_hook(sender, destination, message_buffer_))) {
       return;
     }
+    const Bytes bytes = message_buffer_;
     for (int count = random.draw_bool(options.duplicate_probability) ? 2 : 1; count > 0; --count) {
       if (!random.draw_bool(options.loss_probability)) {
         schedule(
@@ -547,6 +548,7 @@ class ReplicaCluster {
   SeededEntropy entropy_;
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::map<ReplicaEventKind, int> event_counts_;
+  Bytes message_buffer_;
   std::string event_log_;
   Revision revision_ = 0;
   FrameId frame_count_ = 0;
