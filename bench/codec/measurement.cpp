@@ -131,6 +131,7 @@ class Measurement {
     Status status;
     const double decode_us = time_microseconds([&] {
       status = client.decoder->decode(world.get_tick(), snapshot.baseline, snapshot.payload);
+      std::ignore = client.decoder->get_changes();  // A game usually reads them.
     });
     TICKWIRE_RETURN_IF_ERROR(status);
     project_view(world, rule_, client.viewer, expected_view_);

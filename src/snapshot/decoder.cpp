@@ -68,6 +68,7 @@ struct SnapshotDecoder::State {
   Codebook new_codebook = default_codebook;
   std::vector<std::uint32_t> index_storage = std::vector<std::uint32_t>(plan.layout->index_count);
   std::vector<ViewChange> changes;
+  bool has_unlisted_changes = false;
   BitUsage* usage = nullptr;
 };
 
@@ -80,6 +81,8 @@ SnapshotDecoder::SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, Play
 SnapshotDecoder::~SnapshotDecoder() = default;
 
 Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload) {
+  state_->changes.clear();
+  state_->has_unlisted_changes = false;
   const World* previous = get_newest_view();
   if (previous != nullptr && tick <= previous->get_tick()) {
     return make_error(StatusCode::kFailedPrecondition, "tick {} is not newer than the view at {}",
@@ -104,8 +107,8 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
     state_->views.withdraw_acknowledgement();
     return status;
   }
-  list_view_changes(state_->plan, previous, view, state_->notes, state_->changes);
   state_->views.commit_draft(baseline);
+  state_->has_unlisted_changes = true;
   return {};
 }
 
@@ -121,7 +124,14 @@ const World* SnapshotDecoder::get_newest_view() const {
   return get_views().empty() ? nullptr : get_views().back();
 }
 
-std::span<const ViewChange> SnapshotDecoder::get_changes() const { return state_->changes; }
+std::span<const ViewChange> SnapshotDecoder::get_changes() const {
+  if (std::exchange(state_->has_unlisted_changes, false)) {
+    const std::span views = get_views();
+    list_view_changes(state_->plan, views.size() > 1 ? views[views.size() - 2] : nullptr,
+                      *views.back(), state_->notes, state_->changes);
+  }
+  return state_->changes;
+}
 
 void SnapshotDecoder::set_bit_usage(BitUsage* usage) { state_->usage = usage; }
 

@@ -36,9 +36,9 @@ class SnapshotDecoder {
   [[nodiscard]] std::span<const World* const> get_views() const;
   // Returns null before the first view.
   [[nodiscard]] const World* get_newest_view() const;
-  // What the last successful `decode` changed, in index order. Where an index was reused, the
-  // removal comes first. A snapshot without a baseline says nothing about lifetimes: its objects
-  // have entered or left, unless their index was reused.
+  // What the last `decode` changed, in index order; computed on first use. Where an index was
+  // reused, the removal comes first. A snapshot without a baseline says nothing about lifetimes:
+  // its objects have entered or left, unless their index was reused.
   [[nodiscard]] std::span<const ViewChange> get_changes() const;
 
   // While `usage` is not null, `decode` adds the bits that it reads to it.

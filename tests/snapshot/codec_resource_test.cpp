@@ -38,7 +38,9 @@ class CodecResourceTest : public testing::Test, public UnitSchema {
       history_bytes += measure_allocation([&] { loopback.record(world); });
       encoder_bytes += measure_allocation([&] { loopback.encode_snapshots(); });
       decoder_bytes += measure_allocation([&] {
-        ASSERT_TRUE(loopback.decode_snapshot(loopback.get_clients().front(), nullptr).is_ok());
+        const CodecLoopback::Client& client = loopback.get_clients().front();
+        ASSERT_TRUE(loopback.decode_snapshot(client, nullptr).is_ok());
+        ASSERT_FALSE(client.decoder->get_changes().empty());
       });
     }
   }
