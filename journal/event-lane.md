@@ -25,7 +25,7 @@ Waiting for the next tick misses the target. The half-tick repeat was expected t
 match tick and a wake-up (extrapolated), which is 7% of a match's CPU budget. It was added in 6deacee and
 removed in f8d2355.
 
-The margin at p99 is thin for a reason. About 0.9% of events are lost in four consecutive ticks, so p99 lies at
+The margin at p99 is thin for a reason. By the loss model, about 0.9% of events are lost in four consecutive ticks, so p99 lies at
 the top of the band of those that arrive with the fourth. A slow fsync shortens the time that those four cover
 and moves p99 into the next band: a real run on a machine whose disk and cores were busy measured 68.4 ms, with
 p50 at 14.8 ms. Where that matters more than CPU, a repeat between ticks is the remedy.

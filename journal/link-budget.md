@@ -12,11 +12,11 @@ deltas grow and the queue grows. To see it, the budget, the backoff and the paci
 | --- | --- | --- | --- | --- |
 | Every tick; full snapshot past a baseline age of 32 | 3,780 / 24,879 | 9,171 | 121,437 | |
 | Every tick; full snapshot only when the baseline has expired | 2,412 / 20,816 | 8,098 | 67,818 | 24 / 5,343 |
-| With the budget | 39 / 126 | 956 | 166 | 22 / 1,289 |
-| With the budget and the stall rules below | the same | | | 26 / 844 |
+| With the budget | | | | 22 / 1,289 |
+| With the budget and the stall rules below | 39 / 126 | 956 | 166 | 26 / 844 |
 | Ideal sender | 15 / 71 | | | 19 / 631 |
 
-Without the budget, most clients on the thin link never get a view again after the first blackout. The
+Without the budget, the thin link is sent seven times what it carries, and few snapshots arrive whole. The
 fast link of the same scenario has 18 / 74 in every row, so the budget costs a good link nothing.
 
 Loss cannot be the signal: the default link loses 10% with no congestion. The signal is one-way delay,
@@ -80,7 +80,7 @@ these rules, and misses the target** (205 ms in a real run). It also has 3 to 10
 below 20 snapshots: the capacity falls to 200 kbit/s for half a second, the queue reaches 600 ms, and the
 server waits for it although the second's mean capacity would have sufficed.
 
-The trace's three long stalls alone keep an ideal sender above the target's threshold for two thirds of the
+The trace's three long stalls alone keep an ideal sender above the target's threshold for half of the
 1% that p99 allows. Reacting to two late reports without waiting for a sample gained 3 to 18 ms, and was not
 kept, because it also fires on thin links. Deltas against the last snapshot *sent* during a stall should
 gain about 45 ms (extrapolated from the queued bytes), but one loss would make the rest of the chain useless,

@@ -48,7 +48,8 @@ class HostileServer {
 
  private:
   void send_reply() {
-    ConnectReply reply{.replicas = kReplicas, .sender = 1, .term = 1, .is_search = input_.ConsumeBool()};
+    ConnectReply reply{
+        .replicas = kReplicas, .sender = 1, .term = 1, .is_search = input_.ConsumeBool()};
     reply.admission = {.tick_rate = 60, .player_capacity = 1, .viewer_capacity = 1};
     Bytes bytes = serialize(reply);
     mutate_bytes(input_, bytes, 500);
@@ -70,7 +71,8 @@ class HostileServer {
                           .input_lead_ms = input_.ConsumeIntegral<std::int8_t>(),
                           .event_block = events};
     if (input_.ConsumeBool()) {
-      message.replicas = {kReplicas[0], {input_.ConsumeIntegral<std::uint8_t>(), kReplicas[1].address}};
+      message.replicas = {kReplicas[0],
+                          {input_.ConsumeIntegral<std::uint8_t>(), kReplicas[1].address}};
     }
     Bytes body;
     write_server_message(message, body);
@@ -82,7 +84,8 @@ class HostileServer {
     Bytes payload = make_message();
     payload.resize(payload.size() + input_.ConsumeIntegralInRange<std::size_t>(0, 4000));
     const ShardLayout layout = ShardLayout::plan(payload.size(), kMaxShardBytes);
-    for (std::uint16_t index = 0; index <= layout.data_count; ++index) {
+    const auto shard_count = static_cast<std::uint16_t>(layout.data_count + 1);
+    for (std::uint16_t index = 0; index < shard_count; ++index) {
       Bytes body = serialize(ShardHeader{index, index, static_cast<std::uint32_t>(payload.size())});
       mutate_bytes(input_, body, kMaxShardHeaderBytes);
       body.resize(body.size() + layout.get_shard_size());

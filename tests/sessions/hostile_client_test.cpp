@@ -100,6 +100,13 @@ TEST_F(HostileClientTest, CommandFloodIsRateLimited) {
                                              testing::Le(3 * kMaxCommandsPerSecond)));
 }
 
+TEST_F(HostileClientTest, DatagramFloodIsDroppedBeforeItIsDecoded) {
+  for (int count = 0; count < 2000; ++count) {
+    client.send_inputs(1, kMaxPendingInputCount);
+  }
+  EXPECT_GE(get_stats().rate_limited_datagram_count, 1400);
+}
+
 TEST_F(HostileClientTest, InputsAfterAGapAreNotApplied) {
   client.send_inputs(2, 5);
   cluster.run_for(100ms);

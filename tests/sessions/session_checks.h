@@ -30,6 +30,7 @@ inline void expect_complete_history(SessionCluster& cluster, SessionClient& clie
   EXPECT_EQ(client.connection.get_stats().unacknowledged_input_count, 0);
   std::vector<std::pair<InputSequence, Input>> submitted;
   std::vector<std::pair<InputSequence, Input>> applied;
+  submitted.reserve(client.inputs.size());
   for (const auto& [sequence, input] : client.inputs) {
     submitted.emplace_back(sequence, input.input);
   }

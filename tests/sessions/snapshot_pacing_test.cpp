@@ -104,9 +104,9 @@ TEST(SnapshotPacingTest, LittleIsQueuedIntoAStallAndEachWorkingSecondHasTwentySn
       "alice",
       {.loss_percent = 0, .loss_model = LossModel::kTrace, .trace = trace, .queue_ms = 5000});
   cluster.run_for(6s);
-  std::vector<std::size_t> counts;
-  for (int second = 0; second < 6; ++second) {
-    counts.push_back(measure_downlink(cluster, client.address, 1s).snapshot_count);
+  std::vector<std::size_t> counts(6);
+  for (std::size_t& count : counts) {
+    count = measure_downlink(cluster, client.address, 1s).snapshot_count;
   }
   std::ranges::sort(counts);
   EXPECT_GE(counts[2], 20);

@@ -73,6 +73,7 @@ class SessionCluster {
 
   ConnectToken issue_token(const TokenClaims& claims) {
     std::vector<Address> addresses;
+    addresses.reserve(replicas.size());
     for (std::size_t offset = 0; offset < replicas.size(); ++offset) {
       addresses.push_back(replicas[(primary_index + offset) % replicas.size()].get_address());
     }

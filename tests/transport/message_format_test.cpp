@@ -11,12 +11,12 @@
 namespace tickwire {
 namespace {
 
-const std::vector<InputFieldInfo> kFields{{"button", 0, 1},
-                                          {"yaw", 0, 65535},
-                                          {"constant", 7, 7},
-                                          {"offset", -5, -2},
-                                          {"wide", std::numeric_limits<std::int32_t>::min(),
-                                           std::numeric_limits<std::int32_t>::max()}};
+const std::vector<InputFieldInfo> kFields{
+    {"button", 0, 1},
+    {"yaw", 0, 65535},
+    {"constant", 7, 7},
+    {"offset", -5, -2},
+    {"wide", std::numeric_limits<std::int32_t>::min(), std::numeric_limits<std::int32_t>::max()}};
 
 InputEntry draw_entry(Random& random) {
   InputEntry entry;
@@ -29,7 +29,9 @@ InputEntry draw_entry(Random& random) {
                              random.draw_int(kFields[index].min, kFields[index].max)};
     entry.input.values[index] = choices[random.draw_int(0, 2)];
   }
-  const auto draw_tick = [&] { return random.draw_bits() % (random.draw_bool(0.5) ? 3 : kMaxWireCounter); };
+  const auto draw_tick = [&] {
+    return random.draw_bits() % (random.draw_bool(0.5) ? 3 : kMaxWireCounter);
+  };
   entry.view_time = {draw_tick(), draw_tick(), static_cast<std::uint8_t>(random.draw_bits())};
   return entry;
 }
@@ -98,8 +100,15 @@ TEST(EventBlockTest, LargestValuesStayWithinTheOverheadLimit) {
 }
 
 TEST(MessageFormatTest, LargestClientMessageStaysWithinItsLimit) {
-  const ClientMessage message{true, true, true, 0xffff, kMaxWireCounter - 1, kMaxWireCounter - 1,
-                              LinkReport{1, 2, 3, 4, 5, 6}, 7, {}};
+  const ClientMessage message{true,
+                              true,
+                              true,
+                              0xffff,
+                              kMaxWireCounter - 1,
+                              kMaxWireCounter - 1,
+                              LinkReport{1, 2, 3, 4, 5, 6},
+                              7,
+                              {}};
   Bytes body;
   write_client_message(message, body);
   EXPECT_LE(body.size(), kMaxClientMessageHeaderBytes);

@@ -75,6 +75,10 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
   if (packet.fault != DatagramFault::kNone) {
     return packet.fault;
   }
+  if (!datagram_limiter_.try_acquire(now)) {
+    ++context_.gateway.stats.rate_limited_datagram_count;
+    return DatagramFault::kNone;
+  }
   const std::optional<ClientMessage> message = parse_client_message(packet.body);
   if (!message || !is_plausible(*message)) {
     return DatagramFault::kMalformed;

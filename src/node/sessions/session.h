@@ -91,6 +91,8 @@ class Session {
   bool is_client_stalled_ = false;
   std::uint16_t client_list_hash_ = 0;
   TimePoint receive_time_;
+  // Twice what the client library can send. It bounds the time spent on decoding one client.
+  RateLimiter<1000, 512> datagram_limiter_;
   Tick join_tick_;
   Tick released_tick_ = 0;
   InputSequence released_input_;
