@@ -4,6 +4,8 @@
 // short-lived bullet and emits a hit event if the rewound avatar of the next seat is in range.
 // Balls bounce in a square. Periodic events go to everyone, to group 1 and to player 0 in turn.
 //
+// tests/journal/fixture-v1 was recorded with it, so its schema and behaviour must not change.
+//
 // Backend commands: "emit", "kick N", "finish", "throw".
 // Player commands: "throw"; any other is echoed to everyone as an event.
 #pragma once

@@ -1,0 +1,105 @@
+// The commands that read journals, on the committed fixture and on a recording.
+#include <fstream>
+
+#include "support/cluster_fixture.h"
+#include "support/test_game.h"
+#include "tickwire/replay.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::HasSubstr;
+
+// Written by version 0.1.0 with the test game. Every later version must read it, so never replace
+// it: add another when a format changes.
+constexpr const char* kFixture = TICKWIRE_SOURCE_DIRECTORY "/tests/journal/fixture-v1";
+constexpr const char* kSegmentName = "journal-000000000001.twj";
+
+class JournalToolsTest : public ClusterTest {
+ protected:
+  static CommandResult run_tool(std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), kTestServer);
+    return run_command(std::move(arguments));
+  }
+
+  static Json read_json(std::vector<std::string> arguments) {
+    arguments.emplace_back("--json");
+    const CommandResult result = run_tool(std::move(arguments));
+    EXPECT_EQ(result.exit_status, 0) << result.output;
+    return Json::parse(result.output);
+  }
+};
+
+TEST_F(JournalToolsTest, FixtureIsExportedFromItsLogAndFromItsArchiveFile) {
+  for (const char* directory : {"/log", "/archive"}) {
+    const Json output =
+        read_json({"match", "export", "fixture", kFixture + std::string(directory)});
+    EXPECT_EQ(output["last_tick"], 120);
+    EXPECT_EQ(output["is_over"], true);
+    EXPECT_THAT(output["result"].get<std::string>(), HasSubstr("joins="));
+    EXPECT_GE(output["events"].size(), 24U);
+    EXPECT_EQ(output["events"][0]["type_name"], "periodic");
+    EXPECT_EQ(output["events"].back()["is_confirmed"], true);
+  }
+  EXPECT_EQ(read_json({"journal", "list", kFixture})["copies"].size(), 2U);
+}
+
+TEST_F(JournalToolsTest, FixtureReplaysAndShowsATick) {
+  EXPECT_EQ(read_json({"replay", "fixture", kFixture})["verified_tick_count"], 120);
+  const Json tick = read_json({"replay", "fixture", kFixture, "--tick=60", "--type=avatar"});
+  EXPECT_EQ(tick["objects"].size(), tick["players"].size());
+  EXPECT_TRUE(tick["inputs"][0]["fields"].contains("move_x"));
+  const std::string sequence = tick["events"][0]["sequence"].dump();
+  EXPECT_EQ(read_json({"replay", "fixture", kFixture, "--event", sequence})["tick"], 60);
+
+  const Json view = read_json(
+      {"replay", "fixture", kFixture, "--tick=60", "--viewer", tick["players"][0]["player_id"]});
+  EXPECT_LT(view["objects"].size(),
+            read_json({"replay", "fixture", kFixture, "--tick=60"})["objects"].size());
+}
+
+TEST_F(JournalToolsTest, PublicReplaySeeksInBothDirections) {
+  const GameDefinition game = make_test_game();
+  Replay replay = *Replay::open(game, {kFixture}, "fixture");
+  ASSERT_TRUE(replay.seek(50).is_ok());
+  const World expected_world = replay.get_world();
+  ASSERT_TRUE(replay.seek(120).is_ok());
+  EXPECT_TRUE(replay.get_result());
+  EXPECT_EQ(replay.advance().get_code(), StatusCode::kFailedPrecondition);
+  ASSERT_TRUE(replay.seek(50).is_ok());
+  EXPECT_EQ(replay.seek(121).get_code(), StatusCode::kNotFound);
+  EXPECT_EQ(replay.get_world(), expected_world);
+}
+
+TEST_F(JournalToolsTest, CorruptionFailsEveryToolWithTheFileAndOffset) {
+  const std::string directory = get_path("recording");
+  read_json({"verify-determinism", "--ticks=300", "--players=4", "--record", directory});
+  EXPECT_EQ(read_json({"verify-determinism", "--journal", directory})["tick"], 300);
+  std::fstream(directory + "/" + kSegmentName).seekp(10000).write("damage", 6);
+  for (const std::vector<std::string>& command :
+       {std::vector<std::string>{"match", "export", "determinism", directory},
+        {"replay", "determinism", directory},
+        {"journal", "list", directory},
+        {"verify-determinism", "--journal", directory}}) {
+    const CommandResult result = run_tool(command);
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.output, HasSubstr(kSegmentName + std::string(", offset ")));
+  }
+}
+
+TEST_F(JournalToolsTest, BadInputIsNamed) {
+  const auto expect_error = [](std::vector<std::string> command, int status, const char* text) {
+    const CommandResult result = run_tool(std::move(command));
+    EXPECT_EQ(result.exit_status, status) << text;
+    EXPECT_THAT(result.output, HasSubstr(text));
+  };
+  expect_error({"replay", "fixture", get_path("absent")}, 2, "is not a directory");
+  expect_error({"replay", "../fixture", kFixture}, 2, "match_id has the byte");
+  expect_error({"replay", "fixture", kFixture, "--tick=500"}, 1, "the ticks 0 to 120");
+  expect_error({"match", "export", "other", kFixture}, 1, R"(has match "other")");
+  expect_error({"verify-determinism", "--set", "balls=1"}, 2, "balls");
+  expect_error({"verify-determinism", "--record", kFixture + std::string("/log")}, 2, "not empty");
+}
+
+}  // namespace
+}  // namespace tickwire::test
