@@ -38,7 +38,7 @@ struct Checkpoint {
 
 // Verifies the version and the checksum, and decompresses nothing.
 Result<Checkpoint> decode_checkpoint(ByteSpan bytes);
-// Requires an empty `events`.
+// Appends to `events`.
 Status read_checkpoint_events(const Checkpoint& checkpoint, EventLog& events);
 Result<Bytes> read_checkpoint_state(const Checkpoint& checkpoint);
 

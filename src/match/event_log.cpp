@@ -54,6 +54,20 @@ void EventLog::append(const EventView& event, const ViewerMask& group_members) {
   memory_bytes_ += block.size() - old_size + sizeof(Entry);
 }
 
+EventLog EventLog::copy_tail(EventSequence first_sequence) const {
+  EventLog tail;
+  for (EventSequence sequence = first_sequence; sequence < get_next_sequence(); ++sequence) {
+    const EventView event = get_event(sequence);
+    ViewerMask group_members{};
+    if (is_for_group(event.audience)) {
+      std::memcpy(group_members.data(), event.payload.data() + event.payload.size(),
+                  sizeof group_members);
+    }
+    tail.append(event, group_members);
+  }
+  return tail;
+}
+
 void EventLog::save(ByteWriter& writer) const {
   writer.write_varint(entries_.size());
   for (const Bytes& block : blocks_) {
@@ -70,7 +84,8 @@ void EventLog::load(ByteReader& reader) {
     if (is_for_group(event.audience)) {
       read_values(reader, group_members);
     }
-    if (tick + tick_step < tick || memory_bytes_ > kMaxEventLogBytes) {
+    if (tick + tick_step < (entries_.empty() ? 0 : entries_.back().tick) ||
+        memory_bytes_ > kMaxEventLogBytes) {
       reader.fail();
       return;
     }

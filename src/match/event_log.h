@@ -37,8 +37,10 @@ class EventLog {
   // `event.sequence` is ignored. `group_members` is used only for a group audience.
   void append(const EventView& event, const ViewerMask& group_members);
 
+  // Returns the events from `first_sequence` on, numbered from 1.
+  [[nodiscard]] EventLog copy_tail(EventSequence first_sequence) const;
   void save(ByteWriter& writer) const;
-  // Requires an empty log. Fails `reader` if the bytes are malformed.
+  // Appends the saved events. Fails `reader` if they are malformed, or older than the last event.
   void load(ByteReader& reader);
 
  private:

@@ -134,7 +134,26 @@ Status Match::apply_frame(const Frame& frame) {
 
 Result<Bytes> Match::save_checkpoint() const {
   TICKWIRE_RETURN_IF_ERROR(error_);
-  return catch_game_exception([&]() -> Result<Bytes> { return simulation_->save(); });
+  return catch_game_exception(
+      [&]() -> Result<Bytes> { return simulation_->save(get_event_log()); });
+}
+
+Result<Bytes> Match::save_update(EventSequence first_event) const {
+  TICKWIRE_RETURN_IF_ERROR(error_);
+  if (first_event == 0 || first_event > get_event_log().get_next_sequence()) {
+    return make_error(StatusCode::kInvalidArgument, "first_event ({}) must be from 1 to {}",
+                      first_event, get_event_log().get_next_sequence());
+  }
+  return catch_game_exception(
+      [&]() -> Result<Bytes> { return simulation_->save(get_event_log().copy_tail(first_event)); });
+}
+
+Status Match::apply_update(const GameDefinition& game, ByteSpan update) {
+  return run_step([&]() -> Status {
+    const Result<Checkpoint> checkpoint = decode_checkpoint(update);
+    TICKWIRE_RETURN_IF_ERROR(checkpoint);
+    return simulation_->load_update(game, *checkpoint);
+  });
 }
 
 Result<Bytes> Match::save_private_state() const {

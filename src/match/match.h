@@ -38,6 +38,13 @@ class Match {
   // Returns the whole state, compressed, with all events so far. Equal states give equal bytes.
   [[nodiscard]] Result<Bytes> save_checkpoint() const;
 
+  // Returns a checkpoint without the events before `first_event`, which is the next event of the
+  // replica that will apply it.
+  [[nodiscard]] Result<Bytes> save_update(EventSequence first_event) const;
+  // A step that jumps to the later tick of `update`. References to the world, the seats and the
+  // events stay valid. `game` is the one that the match was created with.
+  Status apply_update(const GameDefinition& game, ByteSpan update);
+
   [[nodiscard]] const MatchSpec& get_spec() const;
   [[nodiscard]] Tick get_tick() const;
   // These two are of the last frame.

@@ -14,6 +14,17 @@ namespace {
 // but at least once a second.
 constexpr std::size_t kPrivateHashBytesPerTick = 8192;
 
+Result<MatchSetup> create_setup(const GameDefinition& game, const MatchSpec& spec) {
+  Result<MatchSetup> setup =
+      game.create_match({*MatchParameters::create(game.parameters, spec.parameters),
+                         spec.player_capacity, spec.tick_rate});
+  TICKWIRE_RETURN_IF_ERROR(setup);
+  if (setup->game == nullptr || setup->relevance == nullptr) {
+    return make_error(StatusCode::kInternal, "create_match returned a null game or relevance rule");
+  }
+  return setup;
+}
+
 Result<std::shared_ptr<const WorldLayout>> create_layout(const GameDefinition& game,
                                                          const MatchSpec& spec,
                                                          const MatchSetup& setup) {
@@ -54,13 +65,8 @@ Result<std::unique_ptr<Simulation>> Simulation::create(const GameDefinition& gam
                       "match \"{}\" requires build \"{}\", but this is build \"{}\"", spec.match_id,
                       spec.build, game.build);
   }
-  Result<MatchSetup> setup =
-      game.create_match({*MatchParameters::create(game.parameters, spec.parameters),
-                         spec.player_capacity, spec.tick_rate});
+  Result<MatchSetup> setup = create_setup(game, spec);
   TICKWIRE_RETURN_IF_ERROR(setup);
-  if (setup->game == nullptr || setup->relevance == nullptr) {
-    return make_error(StatusCode::kInternal, "create_match returned a null game or relevance rule");
-  }
   const auto layout = create_layout(game, spec, *setup);
   TICKWIRE_RETURN_IF_ERROR(layout);
   return std::make_unique<Simulation>(game, std::move(spec), std::move(*setup), *layout);
@@ -90,14 +96,14 @@ Bytes Simulation::save_private_state() const {
   return private_state;
 }
 
-Bytes Simulation::save() const {
+Bytes Simulation::save(const EventLog& events) const {
   Bytes state;
   ByteWriter writer(state);
   WorldAccess::save(world_, writer);
   seats_.save(writer);
   rewind_history_.save(writer);
   write_values(writer, random_.get_state(), next_private_hash_tick_, save_private_state());
-  return encode_checkpoint(header_, events_, state);
+  return encode_checkpoint(header_, events, state);
 }
 
 Status Simulation::load(const Checkpoint& checkpoint) {
@@ -106,29 +112,42 @@ Status Simulation::load(const Checkpoint& checkpoint) {
                       "match \"{}\" has the schema hash {:016x}, but this build has {:016x}",
                       header_.spec.match_id, checkpoint.header.schema_hash, header_.schema_hash);
   }
-  header_ = checkpoint.header;
+  const Tick tick = checkpoint.header.tick;
   TICKWIRE_RETURN_IF_ERROR(read_checkpoint_events(checkpoint, events_));
   const Result<Bytes> state = read_checkpoint_state(checkpoint);
   TICKWIRE_RETURN_IF_ERROR(state);
   ByteReader reader(*state);
   TICKWIRE_RETURN_IF_ERROR(WorldAccess::load(world_, reader));
   seats_.load(reader);
-  rewind_history_.load(reader, header_.tick);
+  rewind_history_.load(reader, tick);
   std::uint64_t random_state = 0;
   Bytes private_state;
   read_values(reader, random_state, next_private_hash_tick_, private_state);
-  if (!reader.is_complete() || world_.get_tick() != header_.tick) {
+  if (!reader.is_complete() || world_.get_tick() != tick) {
     return make_error(StatusCode::kDataLoss, "the checkpoint of tick {} has a malformed state",
-                      header_.tick);
+                      tick);
   }
   random_ = Random(random_state);
   TICKWIRE_RETURN_IF_ERROR(setup_.game->load(private_state));
   if (save_private_state() != private_state) {
     return make_error(StatusCode::kDataLoss,
                       "after Game::load of tick {}, Game::save writes other bytes than were loaded",
-                      header_.tick);
+                      tick);
   }
+  header_ = checkpoint.header;
   return {};
+}
+
+// Game::load may assume a new instance.
+Status Simulation::load_update(const GameDefinition& game, const Checkpoint& checkpoint) {
+  if (checkpoint.header.spec != header_.spec || checkpoint.header.tick <= header_.tick) {
+    return make_error(StatusCode::kDataLoss, "the update to tick {} does not follow tick {}",
+                      checkpoint.header.tick, header_.tick);
+  }
+  Result<MatchSetup> setup = create_setup(game, header_.spec);
+  TICKWIRE_RETURN_IF_ERROR(setup);
+  setup_.game = std::move(setup->game);
+  return load(checkpoint);
 }
 
 void Simulation::begin_tick(const Frame& frame) {

@@ -23,7 +23,9 @@ class Simulation final : public TickContext {
 
   Status start();
   Status load(const Checkpoint& checkpoint);
-  [[nodiscard]] Bytes save() const;
+  // As `load`, for a simulation that has run: the checkpoint has only the events that it lacks.
+  Status load_update(const GameDefinition& game, const Checkpoint& checkpoint);
+  [[nodiscard]] Bytes save(const EventLog& events) const;
   [[nodiscard]] Bytes save_private_state() const;
 
   void begin_tick(const Frame& frame);

@@ -67,6 +67,11 @@ void HostedMatch::create_match(std::uint64_t spec_hash,
 void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint) {
   runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(match), checkpoint);
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
+  passive_standby_.emplace(context_, replica_, id_, *runner_, [this](const Status& status) {
+    report_progress(status);
+    replica_.set_probed_by_clients(false);  // The first standby watches for that.
+    poll_replica();
+  });
   context_.io.record_work(WorkKind::kCheckpoint, 1);
 }
 
@@ -194,11 +199,15 @@ void HostedMatch::poll_replica() {
   if (runner_ && !is_closed_) {
     journal_new_frames();
     update_replica_list();
+    passive_standby_->poll(is_game_heavy_ && !has_failed_);
     if (is_active()) {
       update_leadership();
     }
   }
-  if (!is_closed_ && !is_active()) {
+  // The copy of a finished match is made from the state after its last frame.
+  const bool is_catching_up =
+      replica_.get_role() == ReplicaRole::kFinished && has_unsimulated_frame();
+  if (!is_closed_ && !is_active() && !is_catching_up) {
     close();
   }
   select_next_task();
@@ -269,11 +278,9 @@ void HostedMatch::close() {
     runner_->get_backend_queue().cancel_requests();
     runner_->get_journal().append_close(CloseKind::kDiscarded,
                                         replica_.get_discard_reason().get_message());
+    passive_standby_.reset();
     runner_.reset();
     return;
-  }
-  while (has_unsimulated_frame()) {
-    simulate_next_frame();
   }
   release_output();
   runner_->get_backend_queue().cancel_requests();
@@ -321,8 +328,13 @@ void HostedMatch::select_next_task() {
   }
   if (has_unsimulated_frame()) {
     const TimePoint tick_time = get_tick_time(runner_->get_tick() + 1);
-    next_task_ = {Kind::kSimulate, now,
-                  std::min(deadline, is_primary() ? tick_time : tick_time + kStandbySlack)};
+    // A deferred backlog must not hold up the ticks of other matches.
+    const TimePoint standby_time =
+        (passive_standby_->has_backlog() ? now : tick_time) + kStandbySlack;
+    if (const TimePoint due_time = passive_standby_->get_simulation_time(); due_time < deadline) {
+      next_task_ = {Kind::kSimulate, due_time,
+                    std::min(deadline, is_primary() ? tick_time : standby_time)};
+    }
   } else if (leading_term_ != 0 && replica_.can_append_frame()) {
     if (const TimePoint tick_time = get_tick_time(runner_->get_tick() + 1); tick_time < deadline) {
       next_task_ = {Kind::kTick, tick_time, tick_time};
@@ -392,17 +404,21 @@ void HostedMatch::run_tick() {
 }
 
 void HostedMatch::simulate_next_frame() {
-  const TimePoint now = context_.get_now();
-  if (const Status status = runner_->apply_frame(replica_.get_frame(runner_->get_tick() + 1));
-      !status.is_ok()) {
+  if (report_progress(runner_->apply_frame(replica_.get_frame(runner_->get_tick() + 1))) &&
+      runner_->get_tick() % kProbeCheckIntervalTicks == 0) {
+    replica_.set_probed_by_clients(runner_->get_sessions().get_probing_share(context_.get_now()) >
+                                   0.5);
+  }
+}
+
+bool HostedMatch::report_progress(const Status& status) {
+  if (status.is_ok()) {
+    replica_.set_simulated_tick(runner_->get_tick(), context_.get_now());
+  } else {
     has_failed_ = true;
-    replica_.set_diverged(status.get_message(), now);
-    return;
+    replica_.set_diverged(status.get_message(), context_.get_now());
   }
-  replica_.set_simulated_tick(runner_->get_tick(), now);
-  if (runner_->get_tick() % kProbeCheckIntervalTicks == 0) {
-    replica_.set_probed_by_clients(runner_->get_sessions().get_probing_share(now) > 0.5);
-  }
+  return status.is_ok();
 }
 
 std::size_t HostedMatch::encode_snapshots() {

@@ -8,6 +8,7 @@
 #include "node/event_hold.h"
 #include "node/load_controller.h"
 #include "node/match_runner.h"
+#include "node/passive_standby.h"
 #include "replication/replica.h"
 
 namespace tickwire {
@@ -50,8 +51,10 @@ class HostedMatch final : private ReplicaHost {
   void handle_worker_gone(WorkerId id);
   void handle_durable_records(std::uint64_t durable_record_count);
   void set_leaving(bool is_leaving);
-  void set_load(double load) { replica_.set_load(load); }
+  // A handover prefers the less loaded standby, and must not choose a passive one.
+  void set_load(double load) { replica_.set_load(is_passive() ? load + 1 : load); }
   void set_snapshot_rate_limit(int snapshots_per_second);
+  void set_game_heavy(bool is_heavy) { is_game_heavy_ = is_heavy; }
   void send_crash_notice();
 
   // Returns the runner if this is a primary whose ticks have recently been replicated, so that it
@@ -64,6 +67,9 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] bool is_primary() const;
   // False once the match is over or goes on without this replica.
   [[nodiscard]] bool is_active() const;
+  [[nodiscard]] bool is_passive() const {
+    return passive_standby_ && passive_standby_->is_passive();
+  }
   // The sessions that this replica serves, which is 0 on a standby.
   [[nodiscard]] std::size_t count_sessions() const;
   [[nodiscard]] TimePoint get_tick_time(Tick tick) const;
@@ -100,6 +106,8 @@ class HostedMatch final : private ReplicaHost {
 
   void run_tick();
   void simulate_next_frame();
+  // Returns false if `status` says that the replica has diverged.
+  bool report_progress(const Status& status);
   std::size_t encode_snapshots();
   void release_output();
 
@@ -111,7 +119,8 @@ class HostedMatch final : private ReplicaHost {
   ReplicaId id_;
   MatchSpec spec_;
   Replica replica_;
-  std::unique_ptr<MatchRunner> runner_;  // From the seed on.
+  std::unique_ptr<MatchRunner> runner_;            // From the seed on.
+  std::optional<PassiveStandby> passive_standby_;  // While there is a runner.
   std::function<TimePoint()> choose_start_time_;
   Callback<Status> creation_callback_;
   int snapshot_rate_limit_ = kMaxTickRate;
@@ -123,6 +132,7 @@ class HostedMatch final : private ReplicaHost {
   EventHold event_hold_;
   TimePoint last_replication_time_;
   TimePoint last_encode_time_;
+  bool is_game_heavy_ = false;
   bool is_encode_pending_ = false;
   bool is_release_pending_ = false;
   bool has_failed_ = false;  // The match has diverged or thrown, and cannot be stepped again.

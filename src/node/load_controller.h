@@ -56,6 +56,9 @@ class LoadController {
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
   [[nodiscard]] int get_snapshot_rate_limit() const { return kSnapshotRateLimits[rate_index_]; }
+  [[nodiscard]] Duration get_tick_cost() const {
+    return from_seconds(simulation_cost_.get_seconds());
+  }
   [[nodiscard]] double get_measured_load() const { return measured_load_; }
   [[nodiscard]] double get_full_rate_load(const Demand& demand) const;
   // The load at the full snapshot rate once all promised work has arrived.

@@ -39,6 +39,12 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
       [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
         respond(report_load(request.replica));
       });
+  context_.rpc.serve<FetchStateRequest>(
+      [this](const FetchStateRequest& request, const Callback<Bytes>& respond) {
+        HostedMatch* const match = find_replica(request.replica_id);
+        respond(answer_state_request(
+            context_, match == nullptr ? nullptr : match->find_leading_runner(), request));
+      });
   context_.rpc.serve<HostReplicaRequest>(
       [this](const HostReplicaRequest& request, const Callback<HostReplicaResponse>& respond) {
         host_after_calibration(request, respond, context_.get_now() + kCalibrationTimeout);
@@ -208,7 +214,15 @@ void MatchTable::update_load() {
     if (!match->is_active()) {
       continue;
     }
+    match->set_game_heavy(load_.get_tick_cost() >= kPassiveStandbyTickCost);
     const MatchSpec& spec = match->get_spec();
+    if (match->is_passive()) {
+      // Its updates cost about as much as one tick in ten.
+      const Demand updates{.replica_ticks = spec.tick_rate / 10.0};
+      current += updates;
+      promised += updates;
+      continue;
+    }
     const std::size_t session_count = match->count_sessions();
     const bool has_promised_seats = match->is_primary() && match->get_age() < kSeatPromiseDuration;
     current.add_replica(spec.tick_rate, session_count);

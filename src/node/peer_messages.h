@@ -36,6 +36,7 @@ enum class RpcMethod : std::uint8_t {
   kFetchCopy,
   kReadCopyChunk,
   kReadCopy,
+  kFetchState,
 };
 
 struct RpcRequestMessage {
