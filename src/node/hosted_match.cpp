@@ -287,7 +287,7 @@ void HostedMatch::close() {
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
   keeper_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(),
-                          {has_ended ? CloseKind::kEnded : CloseKind::kAborted, config.end_reason});
+                          {config, replica_.get_revision()});
   runner_->get_sessions().close(
       has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
       context_.get_now());

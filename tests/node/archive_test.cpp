@@ -104,6 +104,18 @@ TEST_F(ArchiveTest, EveryNodeAnswersRightAfterTheEnd) {
   EXPECT_TRUE(read_page(1'000'000, 0).is_last_page);
 }
 
+TEST_F(ArchiveTest, OneWriteToTheStoreListsAllThreeCopies) {
+  play_match();
+  const auto read_record = [&] {
+    return cluster->get_store().get_data().execute({.key = get_match_key("m")}).entries.at(0);
+  };
+  const Revision running_revision = read_record().revision;
+  end_match();
+  cluster->run_for(10s);
+  EXPECT_EQ(read_record().revision, running_revision + 2);  // The end, and the copies.
+  EXPECT_THAT(parse_match_config(read_record().value)->archive_copies, SizeIs(3));
+}
+
 TEST_F(ArchiveTest, AcknowledgementDeletesEveryCopyEvenOnANodeThatWasDown) {
   play_match();
   end_match();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/control.h"
+#include "node/control/stored_config.h"
 #include "node/rpc.h"
 
 namespace tickwire {
@@ -20,12 +21,13 @@ struct DescribeCopyRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
-// Asks a holder to read the match's record again, such as after an acknowledgement.
+// Tells a holder the record that the caller has written, which spares it a read of the store.
 struct CheckCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kCheckCopy;
   using Response = std::monostate;
   std::string match_id;
-  TICKWIRE_FIELDS(match_id)
+  StoredConfig record;
+  TICKWIRE_FIELDS(match_id, record)
 };
 
 // Asks a worker to fetch the copy of `source`. It answers true once its own copy is durable.

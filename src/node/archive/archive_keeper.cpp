@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kMemberProbeTimeout = 100ms;
 constexpr Duration kFetchTimeout = 30s;
 // A missing copy is replaced only if it is still missing after this time: the other replicas of a
 // match write theirs at the same moment, and a restarted node lists its own again.
@@ -15,12 +16,26 @@ constexpr Duration kMinProbeInterval = 5s;
 constexpr Duration kProbeIntervalPerCopy = 20ms;
 // How often the file and the record are read although the partner answers.
 constexpr Duration kAuditInterval = 1h;
+// The primary lists the copies of all members with one write, once they have had time to make
+// theirs. A standby that hears nothing of that lists its own.
+constexpr Duration kPrimaryListingDelay = 10ms;
+constexpr Duration kStandbyListingDelay = 500ms;
 // Spreads the checks of many copies over time.
 constexpr Duration kCheckSpacing = 2ms;
 constexpr Duration kMaxEvacuationTime = 10s;
 
 bool holds_copy(const Result<CopyState>& state, LogPosition min_position) {
   return state.is_ok() && state->position >= min_position;
+}
+
+void add_listing(MatchConfig& config, const ArchiveCopy& added) {
+  std::vector<ArchiveCopy>& copies = config.archive_copies;
+  std::erase_if(copies,
+                [&](const ArchiveCopy& copy) { return copy.worker.node == added.worker.node; });
+  if (copies.size() >= kMaxArchiveCopyCount) {
+    copies.erase(std::ranges::min_element(copies, {}, &ArchiveCopy::position));
+  }
+  copies.push_back(added);
 }
 
 }  // namespace
@@ -57,7 +72,7 @@ void ArchiveKeeper::recover_copies() {
 }
 
 void ArchiveKeeper::archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
-                                    ReplicaCloseRecord close) {
+                                    const StoredConfig& record) {
   const ArchiveSummary summary{.match_id = match.get_spec().match_id,
                                .build = match.get_spec().build,
                                .replica_id = replica_id,
@@ -70,25 +85,35 @@ void ArchiveKeeper::archive_replica(ReplicaId replica_id, const Match& match, Ti
   evacuation_deadline_ = std::max(evacuation_deadline_, context_.get_now() + kMaxEvacuationTime);
   write_replica_copy(summary.match_id,
                      std::make_shared<const Bytes>(encode_archive(summary, match.get_event_log())),
-                     serialize(JournalRecord{replica_id, std::move(close)}));
+                     replica_id, record);
 }
 
 void ArchiveKeeper::write_replica_copy(const std::string& match_id,
                                        const std::shared_ptr<const Bytes>& bytes,
-                                       const Bytes& close_record) {
+                                       ReplicaId replica_id, const StoredConfig& record) {
   context_.archive.submit(
       [match_id, bytes](ArchiveStore& store) { return store.write_copy(match_id, *bytes); },
       [=, this](const Status& status) {
         if (status.is_ok()) {
           --pending_write_count_;
-          context_.append_journal_record(close_record, /*is_urgent=*/false);
-          copies_.try_emplace(match_id);
-          request_check(match_id);
+          const MatchConfig& config = record.config;
+          const ReplicaCloseRecord close{
+              config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
+              config.end_reason};
+          context_.append_journal_record(serialize(JournalRecord{replica_id, close}),
+                                         /*is_urgent=*/false);
+          copies_[match_id].partner.reset();
+          if (config.primary.id == replica_id) {
+            schedule_check(match_id, kPrimaryListingDelay, record);
+          } else {
+            schedule_check(match_id, kStandbyListingDelay);
+          }
           return;
         }
         report_error(match_id, status.get_message());
-        context_.scheduler.run_after(
-            kMinProbeInterval, [=, this] { write_replica_copy(match_id, bytes, close_record); });
+        context_.scheduler.run_after(kMinProbeInterval, [=, this] {
+          write_replica_copy(match_id, bytes, replica_id, record);
+        });
       });
 }
 
@@ -107,10 +132,10 @@ void ArchiveKeeper::add_copy(const std::string& match_id, Bytes bytes,
                           });
 }
 
-void ArchiveKeeper::request_check(const std::string& match_id) {
+void ArchiveKeeper::request_check(const std::string& match_id, std::optional<StoredConfig> record) {
   if (const auto copy = copies_.find(match_id); copy != copies_.end()) {
     copy->second.partner.reset();
-    schedule_check(match_id, {});
+    schedule_check(match_id, {}, std::move(record));
   }
 }
 
@@ -138,10 +163,14 @@ void ArchiveKeeper::report_error(const std::string& match_id, const std::string&
                             .detail = message});
 }
 
-void ArchiveKeeper::schedule_check(const std::string& match_id, Duration delay) {
+void ArchiveKeeper::schedule_check(const std::string& match_id, Duration delay,
+                                   std::optional<StoredConfig> record) {
   const std::uint64_t check_id = copies_[match_id].check_id = ++last_check_id_;
-  context_.scheduler.run_after(delay, [this, match_id, check_id] {
-    probe_partner(std::make_shared<Check>(Check{match_id, check_id}));
+  // A pointer keeps the timers of the many copies without a record small.
+  const auto known = record ? std::make_shared<StoredConfig>(*std::move(record)) : nullptr;
+  context_.scheduler.run_after(delay, [this, match_id, check_id, known] {
+    probe_partner(std::make_shared<Check>(
+        Check{match_id, check_id, known ? std::optional(*known) : std::nullopt}));
   });
 }
 
@@ -180,13 +209,20 @@ void ArchiveKeeper::verify_file(const CheckPointer& check) {
         } else if (Copy* const copy = find_copy(check)) {
           copy->partner.reset();
           check->summary = *summary;
-          context_.store.submit({.key = get_match_key(check->match_id)},
-                                [this, check](const StoreResponse& response, TimePoint) {
-                                  handle_record(check,
-                                                parse_stored_config(check->match_id, response));
-                                });
+          read_record(check);
         }
       });
+}
+
+void ArchiveKeeper::read_record(const CheckPointer& check) {
+  if (check->known_record) {
+    handle_record(check, *check->known_record);
+    return;
+  }
+  context_.store.submit({.key = get_match_key(check->match_id)},
+                        [this, check](const StoreResponse& response, TimePoint) {
+                          handle_record(check, parse_stored_config(check->match_id, response));
+                        });
 }
 
 void ArchiveKeeper::handle_record(const CheckPointer& check, const Result<StoredConfig>& stored) {
@@ -199,7 +235,7 @@ void ArchiveKeeper::handle_record(const CheckPointer& check, const Result<Stored
     return;
   }
   check->stored = *stored;
-  MatchConfig config = stored->config;
+  const MatchConfig& config = stored->config;
   const bool is_running = config.phase == MatchPhase::kRunning;
   if (is_running && config.has_member(check->summary.replica_id)) {
     // The node has restarted, and the match is about to fail over or to be aborted.
@@ -211,18 +247,38 @@ void ArchiveKeeper::handle_record(const CheckPointer& check, const Result<Stored
     return;
   }
   const ArchiveCopy own{context_.options.endpoint, check->summary.position};
-  std::vector<ArchiveCopy>& copies = config.archive_copies;
-  if (std::ranges::count(copies, own) > 0) {
+  if (std::ranges::count(config.archive_copies, own) > 0) {
     probe_holders(check);
-    return;
+  } else {
+    list_copies(check);
   }
-  std::erase_if(copies,
-                [&](const ArchiveCopy& copy) { return copy.worker.node == own.worker.node; });
-  if (copies.size() >= kMaxArchiveCopyCount) {
-    copies.erase(std::ranges::min_element(copies, {}, &ArchiveCopy::position));
+}
+
+// The last primary, if it is the first to list itself, also lists its standbys' copies.
+void ArchiveKeeper::list_copies(const CheckPointer& check) {
+  const auto config = std::make_shared<MatchConfig>(check->stored.config);
+  std::vector<ReplicaEndpoint> members = get_members(*config);
+  std::erase_if(members, [&](const ReplicaEndpoint& member) {
+    return !config->archive_copies.empty() || config->primary.worker != context_.options.endpoint ||
+           member.worker == context_.options.endpoint;
+  });
+  add_listing(*config, {context_.options.endpoint, check->summary.position});
+  check->pending_call_count = members.size();
+  for (const ReplicaEndpoint& member : members) {
+    context_.rpc.call(
+        member.worker, DescribeCopyRequest{check->match_id}, {kMemberProbeTimeout},
+        [this, check, config, worker = member.worker](const Result<CopyState>& state) {
+          if (state.is_ok() && state->position) {
+            add_listing(*config, {worker, *state->position});
+          }
+          if (--check->pending_call_count == 0) {
+            update_record(check, *config);
+          }
+        });
   }
-  copies.push_back(own);
-  update_record(check, config);
+  if (members.empty()) {
+    update_record(check, *config);
+  }
 }
 
 void ArchiveKeeper::probe_holders(const CheckPointer& check) {
@@ -332,15 +388,36 @@ void ArchiveKeeper::restore_record(const CheckPointer& check) {
                         .end_time = context_.io.get_wall_time()});
 }
 
-// Whether or not the comparison holds, the next check reads the record again.
+// Whether or not the comparison holds, the next check starts from the record in the response.
 void ArchiveKeeper::update_record(const CheckPointer& check, const MatchConfig& config) {
   context_.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
                          .key = get_match_key(check->match_id),
                          .value = format_match_config(config),
                          .expected_revision = check->stored.revision},
                         [this, check](const StoreResponse& response, TimePoint) {
-                          repeat_check(check, response.is_answered ? 5ms : kRetryDelay);
+                          handle_write_response(check, response);
                         });
+}
+
+void ArchiveKeeper::handle_write_response(const CheckPointer& check,
+                                          const StoreResponse& response) {
+  const Result<StoredConfig> record = parse_stored_config(check->match_id, response);
+  if (!record.is_ok()) {
+    repeat_check(check, kRetryDelay);
+    return;
+  }
+  // The standbys that this write has listed need not read the record.
+  for (const ArchiveCopy& copy : check->stored.config.archive_copies.empty()
+                                     ? record->config.archive_copies
+                                     : std::vector<ArchiveCopy>()) {
+    if (copy.worker != context_.options.endpoint) {
+      context_.rpc.call(copy.worker, CheckCopyRequest{check->match_id, *record}, {kProbeTimeout},
+                        [](const Result<std::monostate>&) {});
+    }
+  }
+  if (find_copy(check) != nullptr) {
+    schedule_check(check->match_id, {}, *record);
+  }
 }
 
 void ArchiveKeeper::remove_copy(const CheckPointer& check) {

@@ -21,12 +21,13 @@ class ArchiveKeeper {
 
   // Writes the copy of a replica of a finished match, and then closes the replica's log. Until
   // then the log stays open, so that a restart recovers the copy from it.
+  // `record` is the one that says that the match is over.
   void archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
-                       ReplicaCloseRecord close);
+                       const StoredConfig& record);
   // Writes a copy that another node sent, and answers whether it is durable.
   void add_copy(const std::string& match_id, Bytes bytes, const Callback<bool>& callback);
-  // If this worker looks after a copy of the match, compares it with the match's record now.
-  void request_check(const std::string& match_id);
+  // If this worker looks after a copy of the match, compares it with `record`, or with the store's.
+  void request_check(const std::string& match_id, std::optional<StoredConfig> record = {});
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   [[nodiscard]] bool is_accepting() const { return is_accepting_; }
@@ -46,6 +47,7 @@ class ArchiveKeeper {
   struct Check {
     std::string match_id;
     std::uint64_t id = 0;
+    std::optional<StoredConfig> known_record;  // Used instead of reading the store.
     ArchiveSummary summary;
     StoredConfig stored;
     std::vector<ArchiveCopy> confirmed_copies;  // Of other machines, and at least as new.
@@ -56,14 +58,17 @@ class ArchiveKeeper {
 
   void recover_copies();
   void write_replica_copy(const std::string& match_id, const std::shared_ptr<const Bytes>& bytes,
-                          const Bytes& close_record);
+                          ReplicaId replica_id, const StoredConfig& record);
   void report_error(const std::string& match_id, const std::string& message);
 
   // The steps of a check, in order.
-  void schedule_check(const std::string& match_id, Duration delay);
+  void schedule_check(const std::string& match_id, Duration delay,
+                      std::optional<StoredConfig> record = {});
   void probe_partner(const CheckPointer& check);
   void verify_file(const CheckPointer& check);
+  void read_record(const CheckPointer& check);
   void handle_record(const CheckPointer& check, const Result<StoredConfig>& stored);
+  void list_copies(const CheckPointer& check);
   void probe_holders(const CheckPointer& check);
   void repair_copies(const CheckPointer& check);
   void offer_copy(const CheckPointer& check, std::vector<WorkerEndpoint> candidates,
@@ -71,6 +76,7 @@ class ArchiveKeeper {
 
   void restore_record(const CheckPointer& check);
   void update_record(const CheckPointer& check, const MatchConfig& config);
+  void handle_write_response(const CheckPointer& check, const StoreResponse& response);
   void remove_copy(const CheckPointer& check);
   // Returns null if the copy is gone or a later check has started.
   Copy* find_copy(const CheckPointer& check);

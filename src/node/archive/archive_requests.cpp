@@ -58,8 +58,9 @@ void acknowledge_result(WorkerContext& context, const std::string& match_id,
         }
         // A holder that misses this finds its partner's copy gone.
         for (const ArchiveCopy& copy : stored.config.archive_copies) {
-          context.rpc.call(copy.worker, CheckCopyRequest{match_id}, {kReadTimeout},
-                           [](const Result<std::monostate>&) {});
+          context.rpc.call(copy.worker,
+                           CheckCopyRequest{match_id, {config, response.entries.front().revision}},
+                           {kReadTimeout}, [](const Result<std::monostate>&) {});
         }
         respond({});
       });

@@ -72,7 +72,7 @@ CopyService::CopyService(WorkerContext& context, ArchiveKeeper& keeper)
       });
   rpc.serve<CheckCopyRequest>(
       [this](const CheckCopyRequest& request, const Callback<std::monostate>& respond) {
-        keeper_.request_check(request.match_id);
+        keeper_.request_check(request.match_id, request.record);
         respond({});
       });
 }

@@ -7,6 +7,7 @@ namespace tickwire {
 struct StoredConfig {
   MatchConfig config;
   Revision revision = 0;
+  TICKWIRE_FIELDS(config, revision)
 };
 
 // Reads the response to a get of the match's key. The error is kNotFound, kUnavailable or
