@@ -57,9 +57,10 @@ class EventBacklog {
  public:
   void update(Tick last_event_tick, Tick watermark, TimePoint now);
 
-  [[nodiscard]] bool is_overdue(TimePoint now) const {
-    return awaited_tick_ != 0 && now - start_time_ >= kMaxLag;
+  [[nodiscard]] Duration get_age(TimePoint now) const {
+    return awaited_tick_ != 0 ? now - start_time_ : Duration();
   }
+  [[nodiscard]] bool is_overdue(TimePoint now) const { return get_age(now) >= kMaxLag; }
 
  private:
   Tick awaited_tick_ = 0;

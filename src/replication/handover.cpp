@@ -45,7 +45,6 @@ void Handover::update(TimePoint now) {
 }
 
 std::string_view Handover::update_reason(TimePoint now) {
-  unsaved_events_.update(state_.log.get_last_event_tick(), state_.saved_tick, now);
   const bool is_releasing = state_.log.get_last_tick() - state_.replicated_tick <=
                             state_.count_ticks(kMaxUnreplicatedTimeWhileProbed);
   first_update_time_ = std::min(first_update_time_, now);
@@ -65,10 +64,12 @@ std::string_view Handover::update_reason(TimePoint now) {
       last.tick == inherited_tick_ && !last.is_final) {
     return {};
   }
-  if (state_.is_leaving) {
+  if (!state_.is_leaving) {
+    leave_stagger_.reset();
+  } else if (leave_stagger_.poll_delay_end(state_, now)) {
     return "the primary is leaving";
   }
-  if (unsaved_events_.is_overdue(now) && state_.unsynced_events.is_overdue(now)) {
+  if (state_.unsaved_events.is_overdue(now) && state_.unsynced_events.is_overdue(now)) {
     return "the primary's disk keeps events from being saved";
   }
   if (probed_since_ && now - *probed_since_ >= kMinProbingTime) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "replication/follower_set.h"
+#include "replication/stagger.h"
 
 namespace tickwire::replication {
 
@@ -31,7 +32,7 @@ class Handover {
   ReplicaState& state_;
   FollowerSet& followers_;
   Tick inherited_tick_;  // The last one that this primary did not run itself.
-  EventBacklog unsaved_events_;
+  Stagger leave_stagger_{0ms, 300ms};
   TimePoint first_update_time_ = kNever;
   std::optional<TimePoint> probed_since_;
   ReplicaId successor_id_ = 0;  // Set while the successor catches up.

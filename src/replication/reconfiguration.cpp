@@ -34,6 +34,7 @@ bool Reconfiguration::is_steady() const {
 void Reconfiguration::update(TimePoint now) {
   intended_standbys_.clear();
   if (is_steady()) {
+    replacement_stagger_.reset();
     return;
   }
   update_spares(now);
@@ -62,9 +63,10 @@ void Reconfiguration::update(TimePoint now) {
   proposal.term += is_reelection ? 1 : 0;
   proposal.standbys = std::move(standbys);
   proposal.min_tick = min_tick;
-  state_.host.report_event(ReplicaEventKind::kReconfigurationStarted,
-                           fmt::format("proposing term {} with {} of {} standbys", proposal.term,
-                                       proposal.standbys.size(), proposal.standby_count));
+  state_.host.report_event(
+      ReplicaEventKind::kReconfigurationStarted,
+      fmt::format("{} term {} with {} of {} standbys", kProposalDetailPrefix, proposal.term,
+                  proposal.standbys.size(), proposal.standby_count));
   state_.propose(std::move(proposal), now);
 }
 
@@ -82,8 +84,13 @@ void Reconfiguration::update_spares(TimePoint now) {
            });
   };
   followers_.dismiss_spares(is_useless, now);
-  if (!state_.is_diverged &&
-      std::ranges::count_if(followers_, &Follower::is_fit) < state_.config.standby_count) {
+  const auto lacks_followers = [&](auto predicate) {
+    return std::ranges::count_if(followers_, predicate) < state_.config.standby_count;
+  };
+  // The match is fully protected while a standby is merely leaving or lagging.
+  if (!state_.is_diverged && lacks_followers(&Follower::is_fit) &&
+      (lacks_followers(&Follower::is_promotable) ||
+       replacement_stagger_.poll_delay_end(state_, now))) {
     followers_.search_spare(nullptr, now);
   }
 }

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "replication/follower_set.h"
+#include "replication/stagger.h"
 
 namespace tickwire::replication {
 
@@ -31,6 +32,7 @@ class Reconfiguration {
   ReplicaState& state_;
   FollowerSet& followers_;
   std::vector<ReplicaEndpoint> intended_standbys_;
+  Stagger replacement_stagger_{100ms, 600ms};
 };
 
 }  // namespace tickwire::replication

@@ -23,6 +23,9 @@ enum class ReplicaEventKind : std::uint8_t {
   kMatchAborted,            // This replica's proposal has aborted the match.
 };
 
+// Starts the detail of a kReconfigurationStarted event for a proposal, as opposed to a seeding.
+inline constexpr std::string_view kProposalDetailPrefix = "proposing";
+
 struct StandbyRequest {
   // The new replica must be on another machine than these, and in another zone where possible.
   std::vector<WorkerEndpoint> retained_workers;

@@ -57,6 +57,7 @@ class ReplicaState {
   Tick saved_tick = 0;
   Tick trim_tick = 0;
   Tick seed_tick = 0;
+  EventBacklog unsaved_events;   // Against saved_tick.
   EventBacklog unsynced_events;  // Against durable_tick.
 
   TimePoint start_time;

@@ -34,6 +34,7 @@ RoleMachine::RoleMachine(ReplicaOptions options, ReplicaHost& host, StoreClient&
 void RoleMachine::update(TimePoint now) {
   state_.pause_detector.observe(deadline_, now);
   state_.unsynced_events.update(state_.get_last_event_tick(), state_.durable_tick, now);
+  state_.unsaved_events.update(state_.log.get_last_event_tick(), state_.saved_tick, now);
   update_role(now);
   if (is_final()) {
     deadline_ = kNever;

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "replication/replica_host.h"
+
 namespace tickwire {
 namespace {
 
@@ -107,7 +109,8 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
   }
   TrackedMatch& match = *entry->second;
   if (event.kind == NodeEventKind::kMatchStarted || event.kind == NodeEventKind::kPrimaryChanged ||
-      event.kind == NodeEventKind::kReconfigurationStarted) {
+      (event.kind == NodeEventKind::kReconfigurationStarted &&
+       event.detail.starts_with(kProposalDetailPrefix))) {
     match.last_proposal_time = state_.get_now();
   }
   switch (event.kind) {

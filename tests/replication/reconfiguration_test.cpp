@@ -178,13 +178,29 @@ TEST(HandoverTest, LeavingPrimaryHandsOverWithinATickAndIsThenReplaced) {
     match.run_for(20ms);
     const ReplicaId successor = match.config.standbys.back().id;
     match.set_leaving(0, true);
-    match.run_for(100ms);
+    match.run_for(1s);
     EXPECT_TRUE(match.is_steady());
     EXPECT_EQ(match.config.primary.id, successor);
     EXPECT_FALSE(match.has_member_on(0));
     EXPECT_LT(match.max_release_gap, 33ms);
     EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
   }
+}
+
+TEST(HandoverTest, MovesOfOneDrainAreSpreadOverTime) {
+  std::set<Tick> handover_ticks;
+  std::set<std::size_t> seeding_ticks;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    RunningMatch match({.seed = seed});
+    match.set_leaving(0, true);
+    ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+    handover_ticks.insert(match.config.min_tick);
+    ASSERT_TRUE(match.wait_for_event(kReconfigurationStarted));
+    EXPECT_GE(match.released.size(), match.config.min_tick + 5);
+    seeding_ticks.insert(match.released.size());
+  }
+  EXPECT_GE(handover_ticks.size(), 5);
+  EXPECT_GE(seeding_ticks.size(), 5);
 }
 
 TEST(HandoverTest, HandoversSplitBetweenStandbysOfEqualLoad) {
@@ -250,7 +266,7 @@ TEST(HandoverTest, MatchThatIsCreatedOnALeavingWorkerMovesAway) {
   ReplicaCluster cluster({});
   cluster.create_match();
   cluster.set_leaving(0, true);
-  cluster.run_for(300ms);
+  cluster.run_for(1s);
   EXPECT_TRUE(cluster.is_steady()) << cluster.describe_state();
   EXPECT_EQ(cluster.config.term, 2);
   EXPECT_NE(cluster.get_standby_machine(1), 0);
