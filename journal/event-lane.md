@@ -27,8 +27,12 @@ removed in f8d2355.
 
 The margin at p99 is thin for a reason. By the loss model, about 0.9% of events are lost in four consecutive ticks, so p99 lies at
 the top of the band of those that arrive with the fourth. A slow fsync shortens the time that those four cover
-and moves p99 into the next band: a real run on a machine whose disk and cores were busy measured 68.4 ms, with
-p50 at 14.8 ms. Where that matters more than CPU, a repeat between ticks is the remedy.
+and moves p99 into the next band: three real runs of `peak` on a machine whose disk and cores were busy measured
+68.4, 72.2 and 70.1 ms, with p50 at 15 to 16 ms.
+
+So events that missed their tick's snapshot are repeated once more, 58 ms after their tick, to clients that lose
+at least 2%. With a 3 ms fsync (simulated, two matches), p99 fell from 67.6 to 64.3 ms and p99.9 from 88.5 to
+82.0 ms, for 17 kbit/s. It costs nothing while the disk is quick, and is off while the worker is overloaded.
 
 ## Where events ride
 

@@ -9,6 +9,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kRecentTime = 300ms;
+constexpr Duration kLateEventRepeatDelay = 58ms;
 constexpr Duration kClosingInterval = 50ms;
 // No later snapshot makes up for the loss of a match's last, so it is sent this many more times.
 constexpr int kFinalSnapshotRepeatCount = 3;
@@ -46,6 +47,29 @@ class MatchSessions::Implementation {
            static_cast<double>(std::max<std::size_t>(count, 1));
   }
 
+  // Events that a slow fsync made miss their tick's snapshot have less time in which their repeats
+  // can outlast a loss burst. One repeat between ticks makes up for it (journal/event-lane.md).
+  void schedule_event_repeat(TimePoint now) {
+    const Tick tick = context.event_log.get_event(context.saved_event_end - 1).tick;
+    const TimePoint time =
+        context.start_time + get_tick_offset(tick, context.tick_rate) + kLateEventRepeatDelay;
+    if (time > now && context.snapshot_rate_limit == context.tick_rate) {
+      event_repeat_times.push_back(time);
+    }
+  }
+
+  void repeat_events(TimePoint now) {
+    if (std::erase_if(event_repeat_times, [&](TimePoint time) { return time <= now; }) == 0 ||
+        !context.is_primary()) {
+      return;
+    }
+    for (const std::unique_ptr<Session>& session : table.get_sessions()) {
+      if (session) {
+        session->repeat_events(now);
+      }
+    }
+  }
+
   void continue_closing(TimePoint now) {
     closing_time = now + kClosingInterval;
     const bool is_replicated = context.match.get_tick() <= context.replicated_tick;
@@ -72,6 +96,7 @@ class MatchSessions::Implementation {
   SessionTable table;
   std::optional<UpdateQueue> updates;  // On a primary.
   Tick saved_tick = 0;
+  std::vector<TimePoint> event_repeat_times;
   Bytes hints;  // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
   TimePoint closing_time = kNever;
@@ -143,6 +168,7 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
       session->send_new_events(now);
     }
   }
+  self.schedule_event_repeat(now);
 }
 
 void MatchSessions::write_hints(Bytes& output) const {
@@ -155,9 +181,14 @@ void MatchSessions::apply_hints(ByteSpan hints) {
   }
 }
 
-TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
+TimePoint MatchSessions::get_next_deadline() const {
+  const Implementation& self = *implementation_;
+  return std::min(self.closing_time,
+                  self.event_repeat_times.empty() ? kNever : self.event_repeat_times.front());
+}
 
 void MatchSessions::handle_timeout(TimePoint now) {
+  implementation_->repeat_events(now);
   if (now >= implementation_->closing_time) {
     implementation_->continue_closing(now);
   }

@@ -54,7 +54,7 @@ class MatchSessions {
   // Standby: takes hints at any time. Lost, late or invalid hints cost only bytes after a failover.
   void apply_hints(ByteSpan hints);
 
-  // Returns kNever while ticks are being released: those drive all periodic work.
+  // Usually kNever: the ticks drive all periodic work.
   [[nodiscard]] TimePoint get_next_deadline() const;
   void handle_timeout(TimePoint now);
 

@@ -276,6 +276,15 @@ void Session::send_new_events(TimePoint now) {
   }
 }
 
+void Session::repeat_events(TimePoint now) {
+  constexpr double kMinLossRate = 0.02;
+  const LinkEstimator& estimator = link_.get_estimator();
+  if (can_send() && estimator.get_loss_rate() >= kMinLossRate && !estimator.is_silent(now)) {
+    events_.start_repeat_round(get_event_end());
+    send_event_blocks(false, now);
+  }
+}
+
 EventSequence Session::get_event_end() const {
   return ending_ ? std::min(ending_->event_end, context_.saved_event_end)
                  : context_.saved_event_end;

@@ -36,12 +36,14 @@ class Session {
   void start_leading(TimePoint now);
   void assume_progress(std::optional<Tick> baseline, EventSequence next_event);
 
-  // The next five are for the primary, and a session that has not ended.
+  // The next six are for the primary, and a session that has not ended.
   void take_inputs(std::vector<FrameInput>& output);
   std::optional<SnapshotPlan> plan_snapshot(const TickHistory& history, TimePoint now);
   void allow_repeated_snapshot() { pacer_.forget_sent_tick(); }
   void send_update(const TickUpdate& update, TimePoint now);
   void send_new_events(TimePoint now);
+  // Sends the unacknowledged events again, if the link loses enough for that to matter.
+  void repeat_events(TimePoint now);
 
   // Ends the session with the match's current tick. The client is told once that tick is replicated
   // and it has all its events up to there, or just the saved ones if the tick `is_abandoned`.
