@@ -58,4 +58,5 @@ About half of
 encoding is the per-client gather. The next steps would be to put the flags and the age into the shared
 spawn record, and to encode absolute records only for objects that enter some view.
 
-The decoder's fuzzer ran for 10 minutes under ASan and UBSan (55,790 sessions) without a finding.
+The decoder's fuzzer ran for 10 minutes under ASan and UBSan (55,790 sessions) without a finding,
+before the outlier section was added.

@@ -90,9 +90,19 @@ packets before it has the present. Simulated on the default link without reorder
 
 Every rate that saves bytes breaks the 100 ms bound, so it was not built.
 
-## What is left
+## A second table for collisions
 
-Real runs of 10 s with two matches: `peak` takes 682 kbit/s per player (bound 800, goal 600), and
-`hard_motion` 1,666 (bound 1,700). In the hard world a bouncing object takes 25 bits per record and a
-rocket 16, because one table serves both its rounding noise and its bounces. A second update table per
-type, chosen per record, might save 4% there (estimated).
+Real runs of 10 s with two matches gave 682 kbit/s per player on `peak` (bound 800, goal 600) and 1,666
+on `hard_motion` (bound 1,700), too close for other seeds. In the hard world a bouncing object took 25
+bits per record and a rocket 16, because one table served both its rounding noise and its bounces.
+Updates with a large velocity residual now get their own subset and table where they are a minority.
+
+| Variant | Arena | Hard |
+| --- | --- | --- |
+| One table | 1,217 | 3,182 |
+| Split from 64 updates, outliers above 4 + age / 4 | 1,222 | 3,113 |
+| Outliers above 1 + age / 3 | 1,221 | 3,109 |
+| Split from 160 updates (chosen) | 1,217 | 3,101 |
+
+The estimate was 4% and the gain is 2.5%: the second subset costs index bits. At 64 updates the players
+were split too, which lost bytes.

@@ -62,6 +62,20 @@ void compute_regressors(ConstMaskSpan slots, const ValueSource& velocity, Word a
   }
 }
 
+// Adds those of `slots` whose value is outside [-limit, limit] to `large`.
+void find_large_values(ConstMaskSpan slots, const std::int32_t* values, Word limit,
+                       MaskSpan large) {
+  const UnsignedTag tag;
+  for (std::size_t block = 0; block < slots.size(); ++block) {
+    std::uint64_t bits = 0;
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
+      const UnsignedVector biased = load_words(values + block * 64 + lane) + broadcast(limit);
+      bits |= to_bits(tag, hn::Min(biased, broadcast(2 * limit)) != biased) << lane;
+    }
+    large[block] |= bits & slots[block];
+  }
+}
+
 // Clears the bits of the slots whose values are all zero.
 void keep_nonzero_slots(std::span<const ValueSource> sources, MaskSpan slots) {
   const UnsignedTag tag;
@@ -89,6 +103,7 @@ namespace {
 HWY_EXPORT(subtract_motion);
 HWY_EXPORT(compute_weights);
 HWY_EXPORT(compute_regressors);
+HWY_EXPORT(find_large_values);
 HWY_EXPORT(keep_nonzero_slots);
 
 ValueSource& get_source(RecordBatch& batch, const TypePlan& type, std::uint8_t column) {
@@ -154,6 +169,15 @@ const RecordBatch& BatchBuilder::build_updates(const TypePlan& type, ChangeTimin
     (std::span(batch_.sources).subspan(kFirstColumnValue, type.public_columns.size()), slots);
   }
   return batch_;
+}
+
+void BatchBuilder::find_outliers(const TypePlan& type, Word limit, MaskSpan outliers) {
+  const MaskSpan slots = get_blocks(outliers, type.range);
+  std::ranges::fill(slots, 0);
+  for (const Motion& motion : type.motions) {
+    HWY_DYNAMIC_DISPATCH(find_large_values)(
+        batch_.slots, get_source(batch_, type, motion.velocity_column).values, limit, slots);
+  }
 }
 
 const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpan spawned,

@@ -17,6 +17,10 @@ class BatchBuilder {
   // window's baseline, and returns their batch.
   const RecordBatch& build_updates(const TypePlan& type, ChangeTiming timing, MaskSpan updated);
 
+  // Overwrites the type's part of `outliers` with the objects of the last update batch that have a
+  // velocity residual above `limit`.
+  void find_outliers(const TypePlan& type, Word limit, MaskSpan outliers);
+
   // For the objects in `spawned`, whose anchors are given by object index.
   const RecordBatch& build_spawns(const TypePlan& type, ConstMaskSpan spawned,
                                   std::span<const std::int32_t> anchor_indices);

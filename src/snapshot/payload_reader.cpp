@@ -30,9 +30,7 @@ class SectionReader {
       read_additions();
     } else {
       read_removals();
-      for (const TypePlan& type : plan_.types) {
-        read_updates(type);
-      }
+      read_updates();
       read_additions();
       read_departures();
     }
@@ -89,12 +87,31 @@ class SectionReader {
     }
   }
 
-  void read_updates(const TypePlan& type) {
-    std::span slots = read_members(get_blocks(alive_, type.range));
+  void read_updates() {
+    std::array<std::uint64_t, kMaxBlockCount> candidates;
+    std::ranges::copy(alive_, candidates.begin());
+    if (reader_.read_bool()) {
+      for (const TypePlan& type : plan_.types) {
+        const MaskSpan set = get_blocks(MaskSpan(candidates), type.range);
+        const std::span slots = read_members(set);
+        read_update_records(type, UpdateClass::kOutlier, slots);
+        for (const std::uint32_t slot : slots) {
+          set[slot / 64] ^= std::uint64_t{1} << (slot % 64);
+        }
+      }
+    }
+    for (const TypePlan& type : plan_.types) {
+      read_update_records(type, UpdateClass::kOrdinary,
+                          read_members(get_blocks(MaskSpan(candidates), type.range)));
+    }
+  }
+
+  void read_update_records(const TypePlan& type, UpdateClass update_class,
+                           std::span<const std::uint32_t> slots) {
     if (slots.empty()) {
       return;
     }
-    const RecordTable& table = get_table(type, get_update_table(target_.age));
+    const RecordTable& table = get_table(type, get_update_table(target_.age, update_class));
     const RecordReader records(table);
     UpdateRows rows;
     while (!slots.empty()) {

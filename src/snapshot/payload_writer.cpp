@@ -113,17 +113,21 @@ HWY_NOINLINE BitCursor write_removals(const PayloadRequest& request, PayloadScra
   return cursor;
 }
 
-HWY_NOINLINE BitCursor write_updates(const PayloadRequest& request, PayloadScratch& scratch,
-                                     BitCursor cursor) {
+HWY_NOINLINE BitCursor write_updates(const PayloadRequest& request, UpdateClass update_class,
+                                     PayloadScratch& scratch, BitCursor cursor) {
   const std::uint64_t* kept = scratch.kept.data();
   const PackedRecords& records = request.records.get_updates();
-  const std::uint64_t* updated = request.records.get_updated().data();
+  const SharedRecords::UpdateSet& update_set = request.records.get_updated(update_class);
+  const std::uint64_t* updated = update_set.objects.data();
+  // The outliers come first, and then are no candidates for the ordinary updates.
+  const std::uint64_t* outliers = request.records.get_updated(UpdateClass::kOutlier).objects.data();
 
   const auto get_words = [=](std::size_t block) {
-    return SubsetWords{kept[block], kept[block] & updated[block]};
+    return SubsetWords{kept[block] & (updated[block] | ~outliers[block]),
+                       kept[block] & updated[block]};
   };
   for (const TypePlan& type : request.plan.types) {
-    if (!request.records.has_updates(type)) {
+    if (!update_set.types[type.id.index]) {
       cursor.write_bool(false);
       continue;
     }
@@ -204,7 +208,12 @@ std::size_t assemble_payload(const PayloadRequest& request, PayloadScratch& scra
     cursor = write_additions(request, scratch, cursor);
   } else {
     cursor = write_removals(request, scratch, cursor);
-    cursor = write_updates(request, scratch, cursor);
+    const bool has_outliers = request.records.get_updated(UpdateClass::kOutlier).types.any();
+    cursor.write_bool(has_outliers);
+    if (has_outliers) {
+      cursor = write_updates(request, UpdateClass::kOutlier, scratch, cursor);
+    }
+    cursor = write_updates(request, UpdateClass::kOrdinary, scratch, cursor);
     cursor = write_additions(request, scratch, cursor);
     cursor = write_departures(request, cursor);
   }
@@ -226,7 +235,7 @@ std::size_t get_max_payload_size(const PayloadRequest& request) {
   constexpr std::size_t kMaxHeaderBytes = 64;
   constexpr std::size_t kMaxSubsetHeaderBytes = 8;
   constexpr std::size_t kMaxDepartureBytes = 8;
-  // Three subsets of under 3 bits per object, flags, a spawn age and a listed index.
+  // Four subsets of under 3 bits per object, flags, a spawn age and a listed index.
   constexpr std::size_t kMaxIndexBytes = 8;
   constexpr std::size_t kMaxPrivateValueBytes = 8;
   const SharedRecords& records = request.records;
@@ -236,7 +245,7 @@ std::size_t get_max_payload_size(const PayloadRequest& request) {
   std::size_t size = kMaxHeaderBytes + records.get_codebook().get_max_size() +
                      request.masks.departures.size() * kMaxDepartureBytes;
   for (const TypePlan& type : request.plan.types) {
-    size += kMaxSubsetHeaderBytes +
+    size += 2 * kMaxSubsetHeaderBytes +
             type.range.stride * (kMaxIndexBytes + piece_count * kMaxBitsPerCall / 8 +
                                  type.private_columns.size() * kMaxPrivateValueBytes);
   }

@@ -46,17 +46,24 @@ struct RecordTable {
   bool operator==(const RecordTable&) const = default;
 };
 
-// Each type has one table for absolute records, one for spawns, and one per range of baseline ages.
+// Where most objects drift from their prediction by rounding, the few that collide get their own
+// table, so that neither pays for the other.
+enum class UpdateClass : std::uint8_t { kOrdinary, kOutlier };
+
+// Each type has one table for absolute records, one for spawns, and one per range of baseline ages
+// and update class.
 inline constexpr std::size_t kAbsoluteTable = 0;
 inline constexpr std::size_t kSpawnTable = 1;
 inline constexpr std::size_t kFirstUpdateTable = 2;
-inline constexpr std::size_t kTablesPerType = kFirstUpdateTable + 13;
+inline constexpr std::size_t kAgeRangeCount = 13;
+inline constexpr std::size_t kTablesPerType = kFirstUpdateTable + 2 * kAgeRangeCount;
 
 // The ranges are half octaves: 1, 2, 3, 4-5, 6-7, 8-11, ..., 96-128.
-inline std::size_t get_update_table(std::size_t age) {
+inline std::size_t get_update_table(std::size_t age, UpdateClass update_class) {
   const std::size_t clamped = std::min<std::size_t>(age, kMaxBaselineAge - 1);
   const auto width = static_cast<std::size_t>(std::bit_width(clamped));
-  return kFirstUpdateTable + (age == 1 ? 0 : 2 * width - 3 + (clamped >> (width - 2) & 1));
+  return kFirstUpdateTable + (update_class == UpdateClass::kOutlier ? kAgeRangeCount : 0) +
+         (age == 1 ? 0 : 2 * width - 3 + (clamped >> (width - 2) & 1));
 }
 
 // An older object near which another spawned, such as the player who fired a projectile.

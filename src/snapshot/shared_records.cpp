@@ -14,6 +14,11 @@ constexpr double kLargeGainShare = 0.1;
 // Another timing must save this share of a record.
 constexpr double kMinTimingGainShare = 0.03;
 
+// With fewer updates, a second table costs more than it saves.
+constexpr std::size_t kMinSplitCount = 160;
+// The velocity residual that rounding explains. Drag adds to it with the age.
+constexpr Word kMaxDrift = 1;
+
 // True if at least a quarter of the updated objects did not change in the newest tick.
 bool has_isolated_changes(const RecordBatch& batch, const ChangeWindow& window) {
   std::size_t isolated_count = 0;
@@ -39,7 +44,8 @@ SharedRecords::SharedRecords(const TickHistory& history, ChangeWindow& window)
       spawns_(plan_.layout->index_count),
       updates_(plan_.layout->index_count),
       usable_anchors_(plan_.layout->index_count),
-      updated_(plan_.block_count) {
+      updated_{std::vector<std::uint64_t>(plan_.block_count)},
+      outliers_(updated_) {
   fitted_table_.codes.reserve(kMaxValueCount);
   trial_table_.codes.reserve(kMaxValueCount);
 }
@@ -83,18 +89,50 @@ void SharedRecords::encode_spawns() {
 }
 
 void SharedRecords::encode_updates(const TypePlan& type) {
-  const std::size_t table_index = locate_table(type, get_update_table(window_.get_age()));
+  const std::size_t age = window_.get_age();
+  const std::size_t table_index = locate_table(type, get_update_table(age, UpdateClass::kOrdinary));
   const RecordTable& table = codebook_.get_table(table_index);
-  const RecordBatch& batch = builder_.build_updates(type, table.timing, updated_);
-  updated_types_[type.id.index] = !is_empty(batch.slots);
-  if (!has_updates(type)) {
+  const RecordBatch& batch = builder_.build_updates(type, table.timing, updated_.objects);
+  updated_.types[type.id.index] = !is_empty(batch.slots);
+  outliers_.types[type.id.index] =
+      table.timing == ChangeTiming::kGradual && split_outliers(type, batch);
+  if (outliers_.types[type.id.index]) {
+    RecordBatch outlier_batch = batch;
+    outlier_batch.slots = get_blocks(ConstMaskSpan(outliers_.objects), type.range);
+    encode_batch(outlier_batch, locate_table(type, get_update_table(age, UpdateClass::kOutlier)),
+                 updates_);
+    encode_batch(batch, table_index, updates_);
     return;
   }
+  std::ranges::fill(get_blocks(MaskSpan(outliers_.objects), type.range), 0);
   if (is_fit_due(batch, table_index)) {
     fit_update_table(type, table_index);
-    builder_.build_updates(type, table.timing, updated_);
+    builder_.build_updates(type, table.timing, updated_.objects);
   }
-  pack_batch(batch, table_index, updates_);
+  if (updated_.types[type.id.index]) {
+    pack_batch(batch, table_index, updates_);
+  }
+}
+
+// If most objects of the type are updated and few of them by much, moves those out of `batch`.
+bool SharedRecords::split_outliers(const TypePlan& type, const RecordBatch& batch) {
+  if (type.range.capacity < kMinSplitCount || is_empty(batch.slots)) {
+    return false;
+  }
+  const std::size_t record_count = count_bits(batch.slots);
+  if (record_count < kMinSplitCount || 2 * record_count < world_.count_objects(type.id)) {
+    return false;
+  }
+  builder_.find_outliers(type, kMaxDrift + static_cast<Word>(window_.get_age() / 3),
+                         outliers_.objects);
+  const ConstMaskSpan outliers = get_blocks(ConstMaskSpan(outliers_.objects), type.range);
+  const std::size_t outlier_count = count_bits(outliers);
+  if (outlier_count == 0 || 5 * outlier_count > 2 * record_count) {
+    return false;
+  }
+  const MaskSpan ordinary = get_blocks(MaskSpan(updated_.objects), type.range);
+  std::ranges::transform(ordinary, outliers, ordinary.begin(), std::bit_xor());
+  return true;
 }
 
 void SharedRecords::encode_batch(const RecordBatch& batch, std::size_t table_index,
@@ -130,7 +168,7 @@ bool SharedRecords::is_fit_due(const RecordBatch& batch, std::size_t table_index
 
 void SharedRecords::fit_update_table(const TypePlan& type, std::size_t table_index) {
   const RecordTable& table = codebook_.get_table(table_index);
-  const RecordBatch& batch = builder_.build_updates(type, table.timing, updated_);
+  const RecordBatch& batch = builder_.build_updates(type, table.timing, updated_.objects);
   fitted_table_ = table;
   FitResult best = fit_table(batch, fitted_table_);
   // The change ages of a motion that is not linear are those of any movement, so they say nothing.
@@ -145,7 +183,7 @@ void SharedRecords::fit_update_table(const TypePlan& type, std::size_t table_ind
     trial_table_ = table;
     trial_table_.timing = timing;
     const double bits =
-        fit_table(builder_.build_updates(type, timing, updated_), trial_table_).new_bits;
+        fit_table(builder_.build_updates(type, timing, updated_.objects), trial_table_).new_bits;
     if (bits < best.new_bits * (1 - kMinTimingGainShare)) {
       best.new_bits = bits;
       fitted_table_ = trial_table_;

@@ -27,10 +27,14 @@ class SharedRecords {
   // Of all live objects.
   [[nodiscard]] const PackedRecords& get_absolutes() const { return absolutes_; }
 
-  [[nodiscard]] bool has_updates(const TypePlan& type) const {
-    return updated_types_[type.id.index];
+  struct UpdateSet {
+    std::vector<std::uint64_t> objects;
+    std::bitset<kMaxTypeCount> types;  // Those that have objects.
+  };
+
+  [[nodiscard]] const UpdateSet& get_updated(UpdateClass update_class) const {
+    return update_class == UpdateClass::kOutlier ? outliers_ : updated_;
   }
-  [[nodiscard]] ConstMaskSpan get_updated() const { return updated_; }
   [[nodiscard]] const PackedRecords& get_updates() const { return updates_; }
 
   // By object index: the index of the anchor, if the object has a spawn record that is shorter than
@@ -47,6 +51,7 @@ class SharedRecords {
 
   void encode_spawns();
   void encode_updates(const TypePlan& type);
+  bool split_outliers(const TypePlan& type, const RecordBatch& batch);
   void encode_batch(const RecordBatch& batch, std::size_t table_index, PackedRecords& records);
   void pack_batch(const RecordBatch& batch, std::size_t table_index, PackedRecords& records);
   [[nodiscard]] bool is_fit_due(const RecordBatch& batch, std::size_t table_index) const;
@@ -69,8 +74,8 @@ class SharedRecords {
   PackedRecords spawns_;
   PackedRecords updates_;
   std::vector<std::uint16_t> usable_anchors_;
-  std::vector<std::uint64_t> updated_;
-  std::bitset<kMaxTypeCount> updated_types_;
+  UpdateSet updated_;
+  UpdateSet outliers_;
 };
 
 }  // namespace tickwire

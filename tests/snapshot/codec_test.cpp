@@ -174,8 +174,29 @@ TEST_F(CodecTest, ObjectsThatFollowTheirMotionCostNothing) {
   advance(std::nullopt);
   advance(0);
   for (int count = 0; count < 10; ++count) {
-    EXPECT_LE(advance(1), 5);  // The checksum, and the flags of the empty sections.
+    EXPECT_LE(advance(1), 6);  // The checksum, and the flags of the empty sections.
   }
+}
+
+TEST(CodecOutlierTest, FewCollisionsAmongManyDriftingObjectsDecodeExactly) {
+  Connection connection(400);
+  World& world = connection.world;
+  while (!world.spawn(connection.unit).is_null()) {
+  }
+  connection.deliver(std::nullopt);
+  Random random(1);
+  Snapshot snapshot = connection.encode(0);
+  for (Tick tick = 2; tick < 20; ++tick) {
+    ASSERT_EQ(connection.decode(snapshot), StatusCode::kOk);
+    world.for_each(connection.unit, [&](ObjectId id) {
+      const std::int32_t change =
+          id.index % 10 == 0 ? random.draw_int(-2000, 2000) : random.draw_int(-1, 0);
+      world.set(id, connection.velocity_x, world.get(id, connection.velocity_x) + change);
+      world.set(id, connection.y, world.get(id, connection.y) % 2 == 0 ? 1 : 0);
+    });
+    snapshot = connection.encode(tick - 1);
+  }
+  EXPECT_EQ(connection.decode(snapshot), StatusCode::kOk);
 }
 
 TEST_F(CodecTest, ChangesAreRelativeToThePreviousViewNotTheBaseline) {
