@@ -62,6 +62,9 @@ CPU time per tick):
 | Exclude projectiles above head height with a branch-free mask | 44.8, 44.5, 40.7 | 36.2, 26.5, 40.8 |
 | Steer drones in floats in a vectorized loop, and rewind only targets within 6 m of a railgun's line (measured together) | 36.2, 39.7, 38.6 | 27.6, 31.7, 33.0 |
 
+On an idle machine the result is 19.7 us (median of six runs; 19.0 to 30.6), and 24.5 us with
+`float_physics`. In a node the caches are cold, and the game cost 43 us per replica and tick on a busy machine.
+
 The first version already moved bodies a column at a time, and found the players near a point with
 one bit mask per 2 m strip and axis. Projectiles remain the largest part, a fifth of the profile.
 

@@ -7,15 +7,15 @@
 namespace tickwire {
 
 struct CpuCosts {
-  Duration wakeup = 6us;  // After a wait.
+  Duration wakeup = 40us;  // After a wait.
   Duration task = 500ns;  // Each pass of the worker's loop.
-  Duration match_tick = 60us;
-  Duration snapshot_encode = 3us;
+  Duration match_tick = 110us;
+  Duration snapshot_encode = 10us;
   Duration checkpoint = 800us;
-  Duration datagram_receive = 1500ns;
-  Duration datagram_send = 1us;
+  Duration datagram_receive = 2700ns;
+  Duration datagram_send = 1200ns;
   // For each run of datagrams to one destination, which leaves in one system call.
-  Duration send_batch = 5us;
+  Duration send_batch = 6500ns;
 };
 
 }  // namespace tickwire
