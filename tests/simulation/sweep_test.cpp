@@ -39,6 +39,18 @@ TEST(SimulationTest, AnotherSeedGivesAnotherRecord) {
   EXPECT_FALSE(simulate_to_bytes(scenario) == first);
 }
 
+TEST(SimulationTest, TicksThatAreReleasedTogetherKeepTheLowestSnapshotRate) {
+  const Scenario scenario{
+      .duration_s = 30,
+      .cluster = {.standby_count = 1, .link_loss_percent = 8},
+      .simulation = {.link_jitter_ms = 17, .failure_timeout_ms = 500},
+      .match = {.player_count = 1, .tick_rate = kMinTickRate},
+      .parameters = generate_scenario(1, make_arena().game.parameters).parameters,
+      .links = {{.options = {.loss_percent = 0}}}};
+  const SimulationResult result = simulate_scenario(scenario, make_arena());
+  EXPECT_GT(result.record.players.by_link.at("default").snapshot_rate_hz.get_mean(), 19.92);
+}
+
 TEST(SweepTest, GeneratedScenariosAreValidAndCoverEveryFault) {
   std::set<FaultAction> actions;
   std::set<FaultTarget> targets;

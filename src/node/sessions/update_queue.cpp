@@ -73,6 +73,17 @@ bool UpdateQueue::release_ticks(TimePoint now) {
   if (count == 0) {
     return false;
   }
+  // Of several ticks that are released together, only the newest is sent. At the lowest tick rate
+  // that would take the snapshot rate below its minimum, so the one before it is sent too.
+  if (count > 1 && context_.tick_rate <= kMinSnapshotRate) {
+    send_batches(count - 1, now);
+    count = 1;
+  }
+  send_batches(count, now);
+  return true;
+}
+
+void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
   const auto sessions = table_.get_sessions();
   for (std::size_t player = 0; player < sessions.size(); ++player) {
     table_.prefetch_ahead(player);
@@ -85,7 +96,6 @@ bool UpdateQueue::release_ticks(TimePoint now) {
   const auto waiting = std::span(batches_).first(batch_count_);
   std::ranges::rotate(waiting, waiting.begin() + static_cast<std::ptrdiff_t>(count));
   batch_count_ -= count;
-  return true;
 }
 
 }  // namespace tickwire

@@ -34,6 +34,8 @@ class UpdateQueue {
   // snapshot for it, and otherwise from the newest. Nullopt if all precede its session.
   [[nodiscard]] std::optional<TickUpdate> select_update(std::size_t player, Tick join_tick,
                                                         std::size_t batch_count) const;
+  // Sends one update for the oldest `count` batches, and removes them.
+  void send_batches(std::size_t count, TimePoint now);
 
   const SessionContext& context_;
   const SessionTable& table_;
