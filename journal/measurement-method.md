@@ -76,3 +76,10 @@ Both were invisible in the percentiles, and showed only as a failed always-on ch
 - After a slow failover, clients still probed the standbys 400 ms after the promotion, and the new
   primary handed the match over again. Probes now count only from 500 ms after a promotion.
 - One client of a match that returned to an earlier primary was sent 12 snapshots in a second.
+
+## Fuzzing and other spellings
+
+Under ASan and UBSan for 10 minutes each, the scenario reader ran 1,454,298 inputs and the run record
+reader 257,428, without a finding. Of 29 respellings of a scenario file, such as a byte order mark, CRLF
+and other indentation, none was misread. Seven were rejected with their line and cause, because they
+are not TOML or have a value of another type or spelling.

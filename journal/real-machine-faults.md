@@ -65,3 +65,4 @@ A status request returns the match's elapsed time, taken between the request's d
 answer. That bounds the start on the local clock, whichever machine is the primary. The intersection of
 eight such bounds left 0.9 to 1.5 ms either way, about half of the round trip, which is the limit
 without assuming symmetric paths. A last sample after 128 s showed no drift beyond that.
+Under heavier load this was not enough; see [from 12 to 50 machines](scale-runs.md).
