@@ -13,8 +13,8 @@ constexpr std::size_t kMaxTimeoutsPerMillisecond = 20;
 
 template <class Container>
 void mutate_bytes(FuzzedDataProvider& input, Container& bytes) {
-  const auto position =
-      bytes.begin() + input.ConsumeIntegralInRange<std::size_t>(0, std::min<std::size_t>(bytes.size(), 1024) - 1);
+  const auto position = bytes.begin() + input.ConsumeIntegralInRange<std::size_t>(
+                                            0, std::min<std::size_t>(bytes.size(), 1024) - 1);
   const auto value = static_cast<Container::value_type>(input.ConsumeIntegral<std::uint8_t>());
   switch (input.ConsumeIntegralInRange(0, 3)) {
     case 0:
@@ -41,7 +41,8 @@ void corrupt_record(FuzzedDataProvider& input, ReplicaCluster& cluster) {
   if (const Result<MatchConfig> parsed = parse_match_config(record); parsed.is_ok()) {
     check(parse_match_config(format_match_config(*parsed)).is_ok(), "a record cannot be rewritten");
   }
-  cluster.store.execute({StoreRequest::Kind::kPut, get_match_key(ReplicaCluster::kMatchId), record});
+  cluster.store.execute(
+      {StoreRequest::Kind::kPut, get_match_key(ReplicaCluster::kMatchId), record});
 }
 
 void run_step(FuzzedDataProvider& input, ReplicaCluster& cluster, int& message_countdown) {
