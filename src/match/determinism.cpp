@@ -150,10 +150,11 @@ Status DeterminismVerifier::run_tick(Frame& frame, bool is_recorded) {
 void DeterminismVerifier::reload_instance() {
   const Result<Bytes> checkpoint = reloaded_->save_checkpoint();
   auto match = checkpoint.is_ok() ? Match::load(*game_, *checkpoint) : checkpoint.get_status();
-  if (match.is_ok()) {
+  const Status status = match.get_status();
+  if (status.is_ok()) {
     reloaded_ = *std::move(match);
   }
-  compare_instance(*reloaded_, match.get_status(), Divergence::Cause::kSaveAndLoad);
+  compare_instance(*reloaded_, status, Divergence::Cause::kSaveAndLoad);
 }
 
 void DeterminismVerifier::compare_instance(const Match& other, const Status& step_status,

@@ -37,10 +37,10 @@ EventSequence EventLog::count_events_through(Tick tick) const {
 
 void EventLog::append(const EventView& event, const ViewerMask& group_members) {
   const std::size_t max_size = 5 * kMaxVarintBytes + event.payload.size() + sizeof group_members;
-  if (blocks_.empty() || blocks_.back().size() + max_size > kBlockBytes) {
-    blocks_.emplace_back().reserve(kBlockBytes);
+  if (blocks_.empty() || blocks_.back()->size() + max_size > kBlockBytes) {
+    blocks_.emplace_back(std::make_unique<Bytes>())->reserve(kBlockBytes);
   }
-  Bytes& block = blocks_.back();
+  Bytes& block = *blocks_.back();
   const std::size_t old_size = block.size();
   ByteWriter writer(block);
   writer.write_varint(event.tick - (entries_.empty() ? 0 : entries_.back().tick));
@@ -70,8 +70,8 @@ EventLog EventLog::copy_tail(EventSequence first_sequence) const {
 
 void EventLog::save(ByteWriter& writer) const {
   writer.write_varint(entries_.size());
-  for (const Bytes& block : blocks_) {
-    writer.write_bytes(block);
+  for (const auto& block : blocks_) {
+    writer.write_bytes(*block);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <memory>
 #include <vector>
 
 #include "match/frame.h"
@@ -19,11 +20,6 @@ using ViewerMask = std::array<std::uint8_t, (kMaxPlayerCount + kMaxSpectatorCoun
 // hold the encoding that `save` writes, which makes a checkpoint late in a match cheap.
 class EventLog {
  public:
-  EventLog() = default;
-  // Entries point into the blocks, so a log can be moved but not copied.
-  EventLog(EventLog&&) = default;
-  EventLog& operator=(EventLog&&) = default;
-
   [[nodiscard]] EventSequence get_next_sequence() const { return entries_.size() + 1; }
   // Requires `1 <= sequence < get_next_sequence()`, as does `is_in_audience`.
   [[nodiscard]] EventView get_event(EventSequence sequence) const;
@@ -53,7 +49,8 @@ class EventLog {
   };
 
   std::deque<Entry> entries_;
-  std::vector<Bytes> blocks_;  // None ever grows past its first capacity.
+  // None ever grows past its first capacity. Entries point into them, so a log cannot be copied.
+  std::vector<std::unique_ptr<Bytes>> blocks_;
   std::size_t memory_bytes_ = 0;
 };
 
