@@ -41,4 +41,4 @@ Each ran for 10 minutes on one core of a busy machine, under ASan and UBSan, and
 | `client_datagram_fuzzer` | 18,102 | No amplification; no speed gain; an honest client keeps playing |
 
 The second builds a cluster for each run, so libFuzzer never raised its input size above 14 bytes. It now fills
-each run with bytes derived from the input.
+each run with bytes derived from the input; another 10 minutes in that form (8,043 runs) also found nothing.

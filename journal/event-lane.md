@@ -32,7 +32,8 @@ and moves p99 into the next band: three real runs of `peak` on a machine whose d
 
 So events that missed their tick's snapshot are repeated once more, 58 ms after their tick, to clients that lose
 at least 2%. With a 3 ms fsync (simulated, two matches), p99 fell from 67.6 to 64.3 ms and p99.9 from 88.5 to
-82.0 ms, for 17 kbit/s. It costs nothing while the disk is quick, and is off while the worker is overloaded.
+82.0 ms, for 17 kbit/s. It costs nothing while the disk is quick, and is off while the worker is overloaded. A real
+run of `peak` afterwards had 65.0 ms, but with a quicker disk (p50 11.9 ms), so it does not isolate this change.
 
 ## Where events ride
 
