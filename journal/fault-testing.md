@@ -1,0 +1,86 @@
+# Fault testing
+
+## Problem
+
+The rules of [replication](../docs/replication.md) matter in windows of a few milliseconds, which the
+fixed scenarios rarely hit. A random search finds those windows, but a search that passes proves
+little unless it fails when a rule is missing. All figures here are simulated.
+
+## Removing each rule
+
+Each rule was removed by a temporary patch at commit fefcb34, and the sweep ran from seed 1 until its
+first failure. The unpatched build passes these seeds.
+
+| rule removed | first failing seed | how it failed | failing tests in `replication_test` |
+| --- | --- | --- | --- |
+| A sealed standby refuses frames | 101 | The match stopped, with unacknowledged inputs | 5 |
+| The candidate fetches the longer log | 5 | `history_forked` | 9 |
+| `min_tick` | 318 | `snapshot_mismatch` | 8 |
+| A pending proposal restricts whose acknowledgements count | 2 | `history_forked` | 5 |
+| No tick while a handover is undecided | 158 | `history_forked` | 4 |
+| Release waits for a standby | 2 | `snapshot_mismatch` | 60 |
+| An event waits for two fsyncs | 4 | `event_undone` | 60 |
+| Inputs are deduplicated | 1 | `input_duplicated` | not its subject |
+
+The first generator was too weak. In 2,000 seeds it caught the missing `min_tick` once, and the
+missing pending-proposal rule never, because both need one standby to lag while the other is being
+removed and the primary then to fail. The generator now builds such episodes on purpose, and delays
+etcd. The quick sweep in CI has 2,000 seeds, which covers every row above.
+
+## The long sweep
+
+Seeds 1 to 120,000 ran while faults were being fixed, so on several commits. None showed a violation
+caused by the server. They found these faults, beside those in the
+[replication design](replication-design.md#what-the-tests-found):
+
+| fault | fix |
+| --- | --- |
+| A draining node never exited while requests kept arriving, because it waited for an idle request router. | Once it has no replica, it refuses new requests. |
+| At 20 ticks/s, a client under burst loss was sent 18 snapshots in one second. | The minimum rate also applies to small recovery snapshots. |
+
+The other failures were wrong expectations of the checks. Each change below makes a check accept
+more, so each names the rule that makes the outcome unavoidable.
+
+| outcome | why it is allowed |
+| --- | --- |
+| Views differed from the journal after every replica died just after a takeover. | The newest journal ended in a deposed primary's unreleased frames. Only saved ticks are durable. |
+| A match stalled although its faults had ended. | A draining node does not exit while it holds a replica or a journal that no other machine can take, and it takes no new replica. It now counts as faulty until it has restarted. |
+| A second had fewer than 20 snapshots. | A handover was waiting for an etcd election. |
+| A client timed out while the match ran. | Every member that it knew had failed for good within a second. |
+| A new player was refused with `match_full`. | A failover had cut off the leave of its predecessor, whose seat was kept for a reconnect. |
+| A client had no view at its resume deadline. | It had resumed, and the run had then ended the match. |
+| A match aborted "without losing two replicas". | It had lost two. The check had not seen a configuration that committed after its proposer's death, or a crash of a draining node. |
+
+The final run, at commit 7ce113b, was `tickwire scenario sweep` over seeds 1 to 100,000: 573,010 faults,
+134,286 primary changes and 8,938 aborts after double faults or game crashes. It checked
+31,091,228 inputs, 11,962,685 events and 27,474,500 views, with no violation.
+
+Three seeds failed, and the cause remains: 995, 39912 and 48889. Each has 20 ticks/s, one standby,
+and 9 to 14% loss between the nodes. A repeated loss delays a release past the end of a second, which
+then has 18 or 19 snapshots. At that tick rate the minimum of 20 leaves no margin. The check was not
+changed. The three seeds pass at a4cce44, but that commit has other simulated CPU costs, so the timing
+differs and other seeds will fail in the same way.
+
+## Drains on real processes
+
+`rolling_drain` passed in the simulator with a gap of 28 ms at p99, and failed its 60 ms bound on real
+processes, with 101 ms while the machine was heavily loaded. In the node logs of a second run
+(55 ms), a handover took only 7 to 13 ms. But every match of the drained node started to
+seed a standby at the same moment, and those checkpoints ran on the workers that had just become
+primaries. Handovers and planned seedings now start after random delays.
+
+| build, alternating | gap p50, ms | gap p99, ms |
+| --- | --- | --- |
+| all moves at once | 27.2, 27.7 | 37.4, 41.2 |
+| with random delays | 20.8, 21.2 | 36.7, 35.3 |
+
+The median fell to the simulator's value. The gain at p99 is small on a quiet machine, and the loaded
+case was not repeated.
+
+## Fuzzing
+
+`replica_fuzzer` corrupts messages and store records inside a running match. One run of 10 minutes on
+a shared core made 21,981 executions of up to 3 s of match time each, and found nothing. Writing it
+had shown two ways in which an edited record could crash a node: a `min_tick` past the primary's log,
+and a standby that the primary had never seeded. The first now discards the replica, and the second
+is treated like any listed standby.
