@@ -11,7 +11,7 @@ the ideal sender's. The set-up is in `docs/scale.md`. All figures are from real 
 
 | run | commit | servers, matches | killed | view lag p50 / p99.9 | excess | round trip p99 | seconds below 20/s | us per tick |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 27098dc | 12, 120 | 0 | 21 to 27 / 102 to 126 by shard | | not measured | 0 | 2,525 |
+| 1 | 27098dc | 12, 120 | 0 | 21 to 27 / 102 to 126 by shard | | not measured | 0 | 2,548 |
 | 2 | 27098dc | 12, 120 | 2 | 24.8 / 130.8 | 37.7 | not measured | 8 | 2,579 |
 | 3 | 554e568 | 50, 500 | 2 | 23.8 / 164.3 | 71.1 | not measured | in 25 of 84 shards | 2,379 |
 | 4 | 8874d0d | 12, 40 | 0 | 21.3 / 102.7 | 9.8 | 9.2 | 0 | 3,196 |
@@ -37,12 +37,12 @@ was wrong, since the median did not move (24.8 and 24.9 ms).
 
 **The servers (runs 2 and 3), a wrong guess.** The misses looked like overload. But the workers were at
 a load of about 0.5 at most, none lowered its rate, and on a sampled node 99.9% of ticks started within
-2.5 ms. All of run 2's misses were on one machine that had inherited its way to 15 primaries, and run
-3's on four of the 50.
+2.5 ms. The first miss of each shard was, in run 2, on one machine that had inherited its way to 15 primaries, and in run
+3 on four of the 50.
 
 **The network (runs 4 to 7).** A UDP echo beside the product gave a p99 round trip of 9 ms at three
 matches per machine, 16 ms at six, and 23 to 33 ms at ten. In run 6 the four machines with the worst
-echo, which also lost 0.7 to 2% of it, were the four with the most misses. Their tunnels were full. The
+echo, which also lost 0.7 to 2% of it, were the four where most shards had their first miss. Their tunnels were full. The
 clients' budgets saw real queueing delay and cut the rate, as they should, and the check blamed the
 server because it knows only the modelled link. At six matches per machine, the same 50 machines held.
 
