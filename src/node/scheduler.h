@@ -17,8 +17,12 @@ class Scheduler {
   [[nodiscard]] TimePoint get_now() const { return now_; }
   void set_now(TimePoint now) { now_ = now; }
 
+  // Timers of equal times run in the order of their creation.
+  void run_at(TimePoint time, std::function<void()> callback) {
+    timers_.emplace(time, std::move(callback));
+  }
   void run_after(Duration delay, std::function<void()> callback) {
-    timers_.emplace(now_ + delay, std::move(callback));
+    run_at(now_ + delay, std::move(callback));
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const {

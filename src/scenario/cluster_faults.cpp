@@ -32,7 +32,7 @@ bool has_fault_during(std::span<const AppliedFault> faults, const TimeInterval& 
 
 }  // namespace
 
-ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, TimerQueue& timers)
+ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers)
     : cluster_(cluster),
       host_(host),
       timers_(timers),

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "node/scheduler.h"
 #include "scenario/scenario_host.h"
-#include "scenario/timer_queue.h"
 
 namespace tickwire {
 
@@ -27,7 +27,7 @@ struct AppliedFault {
 class ClusterFaults {
  public:
   // `host` and `timers` must outlive this object.
-  ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, TimerQueue& timers);
+  ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers);
 
   // Returns false if the fault has no effect, because the node's process has ended already.
   bool start_node_fault(int node_index, const Fault& fault, TimePoint end_time);
@@ -65,7 +65,7 @@ class ClusterFaults {
 
   ClusterSection cluster_;
   ScenarioHost& host_;
-  TimerQueue& timers_;
+  Scheduler& timers_;
   std::vector<Node> nodes_;
   std::vector<StoreMember> store_members_;
 };

@@ -10,7 +10,7 @@ constexpr int kMaxBackoffFactor = 8;
 
 }  // namespace
 
-ControlCaller::ControlCaller(int node_count, int first_node, ScenarioHost& host, TimerQueue& timers,
+ControlCaller::ControlCaller(int node_count, int first_node, ScenarioHost& host, Scheduler& timers,
                              const ClusterFaults& faults)
     : node_count_(node_count),
       host_(host),

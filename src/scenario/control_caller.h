@@ -14,7 +14,7 @@ class ControlCaller {
   using Callback = std::function<void(const ControlResponse& response, TimePoint send_time)>;
 
   // The references must outlive the caller.
-  ControlCaller(int node_count, int first_node, ScenarioHost& host, TimerQueue& timers,
+  ControlCaller(int node_count, int first_node, ScenarioHost& host, Scheduler& timers,
                 const ClusterFaults& faults);
 
   // Tries one node after another until the answer is not kUnavailable, starting at `first_node` if
@@ -42,7 +42,7 @@ class ControlCaller {
 
   int node_count_;
   ScenarioHost& host_;
-  TimerQueue& timers_;
+  Scheduler& timers_;
   const ClusterFaults& faults_;
   int next_node_;
   std::uint64_t next_request_id_ = 1;

@@ -234,7 +234,10 @@ void Director::handle_player_notice(const PlayerNotice& notice, TimePoint now) {
 }
 
 void Director::handle_timeout(TimePoint now) {
-  implementation_->advance_to(now).timers.run_due_timers();
+  Scheduler& timers = implementation_->advance_to(now).timers;
+  while (timers.get_next_deadline() <= now) {
+    timers.run_next_timer();
+  }
 }
 
 TimePoint Director::get_next_deadline() const {

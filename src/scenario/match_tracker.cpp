@@ -274,7 +274,7 @@ void MatchTracker::handle_primary_change(TrackedMatch& match, Term term,
 }
 
 // The loss dates from the fault that caused it, if there is one.
-void MatchTracker::record_replica_loss(TrackedMatch& match, TimePoint detection_time) {
+void MatchTracker::record_replica_loss(TrackedMatch& match, TimePoint detection_time) const {
   if (match.replica_loss_time || match.configurations.empty()) {
     return;
   }

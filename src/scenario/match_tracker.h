@@ -30,7 +30,7 @@ class MatchTracker {
   void update_start_time(TrackedMatch& match, const MatchStatus& status, TimePoint send_time);
   [[nodiscard]] std::optional<TimeInterval> convert_start_time(const MatchStatus& status) const;
   void handle_primary_change(TrackedMatch& match, Term term, std::optional<int> node_index);
-  void record_replica_loss(TrackedMatch& match, TimePoint detection_time);
+  void record_replica_loss(TrackedMatch& match, TimePoint detection_time) const;
   [[nodiscard]] std::optional<int> find_node(const ReplicaEndpoint& replica) const;
 
   RunState& state_;

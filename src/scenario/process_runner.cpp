@@ -273,7 +273,7 @@ Result<std::unique_ptr<LocalCluster>> start_cluster(const Scenario& scenario,
 
 // Nodes that are not pinned share the bots' cores, and are left up to half of them.
 std::size_t count_bot_cores(const ClusterSection& cluster, std::size_t spare_core_count) {
-  const auto worker_count = static_cast<std::size_t>(cluster.node_count * cluster.threads_per_node);
+  const auto worker_count = static_cast<std::size_t>(cluster.node_count) * cluster.threads_per_node;
   return spare_core_count - (cluster.pin_cores ? 0 : std::min(worker_count, spare_core_count / 2));
 }
 

@@ -119,7 +119,7 @@ struct RunState {
   TimePoint start_time;
   TimeInterval measured_interval;
   Random random;
-  TimerQueue timers;
+  Scheduler timers;
   ClusterFaults faults;
   ControlCaller control;
 

@@ -76,9 +76,8 @@ std::string format_changed_keys(const Section& section) {
 }
 
 std::string format_parameters(const ParameterValues& parameters, bool is_match_section) {
-  const auto format_value =
-      Overloaded{[](const std::string& text) { return quote_text(text); },
-                 [](const auto& value) { return fmt::format("{}", value); }};
+  const auto format_value = Overloaded{[](const std::string& text) { return quote_text(text); },
+                                       [](const auto& value) { return fmt::format("{}", value); }};
   std::string text;
   for (const auto& [name, value] : parameters) {
     if ((std::ranges::count(kMatchParameterNames, name) > 0) == is_match_section) {

@@ -91,8 +91,9 @@ void expect_full_scenario(const Scenario& scenario) {
               ElementsAre(FaultTarget::kPrimary, FaultTarget::kEtcdLeader));
   EXPECT_EQ(scenario.faults[0].on, FaultTrigger::kTakeover);
   EXPECT_EQ(scenario.faults[1].count, 200);
-  EXPECT_THAT(scenario.bounds, ElementsAre(testing::FieldsAre("snapshot_rate_hz.max", 59, 61.5),
-                                           testing::FieldsAre("view_lag_ms.p999", std::nullopt, 100)));
+  EXPECT_THAT(scenario.bounds,
+              ElementsAre(testing::FieldsAre("snapshot_rate_hz.max", 59, 61.5),
+                          testing::FieldsAre("view_lag_ms.p999", std::nullopt, 100)));
 }
 
 TEST(ScenarioFileTest, ReadsEverySection) { expect_full_scenario(*parse(kFullScenario)); }
@@ -116,7 +117,8 @@ TEST(ScenarioFileTest, IntegersAndWholeFloatsAreInterchangeable) {
 
 TEST(ScenarioFileTest, ErrorsNameTheFileLineKeyAndAllowedValues) {
   const std::vector<std::pair<std::string_view, std::string_view>> cases{
-      {"[match]\n\ncuont = 4", "test.toml:3: unknown key match.cuont; allowed: count, player_count"},
+      {"[match]\n\ncuont = 4",
+       "test.toml:3: unknown key match.cuont; allowed: count, player_count"},
       {"[clutser]", "test.toml:1: unknown key clutser; allowed: name, seed"},
       {"[world]\nrelevance = 1", ":2: unknown key world.relevance; allowed: size_m, float_physics"},
       {"[match]\ntick_rate = 5", ":2: match.tick_rate is 5; allowed: an integer from 20 to 128"},
@@ -148,10 +150,10 @@ TEST(ScenarioFileTest, ErrorsNameTheFileLineKeyAndAllowedValues) {
 }
 
 TEST(ScenarioFileTest, OverridesReplaceAndAddKeys) {
-  const Scenario scenario = *parse(
-      kFullScenario, {"seed=5", "name=plain text", "match.count=2", "cluster.node_count=7",
-                      "link.loss_percent=3", "link.fast.rtt_ms=[1, 2]", "fault.1.count=9",
-                      "expect.view_lag_ms.p999.max=80", "expect.matches_aborted={max=0}"});
+  const Scenario scenario =
+      *parse(kFullScenario, {"seed=5", "name=plain text", "match.count=2", "cluster.node_count=7",
+                             "link.loss_percent=3", "link.fast.rtt_ms=[1, 2]", "fault.1.count=9",
+                             "expect.view_lag_ms.p999.max=80", "expect.matches_aborted={max=0}"});
 
   EXPECT_EQ(scenario.seed, 5);
   EXPECT_EQ(scenario.name, "plain text");

@@ -1,0 +1,46 @@
+// Proves that the checks of every run can fail, by simulating a cluster that breaks each promise.
+#include <gmock/gmock.h>
+
+#include "arena/bot.h"
+#include "arena/game.h"
+#include "scenario/simulation/simulation.h"
+
+namespace tickwire {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::string_view kScenario = R"(
+warmup_s = 2
+duration_s = 6
+match = { player_count = 2 }
+world = { projectile_count = 4, bouncing_count = 1, steered_count = 1, pickup_count = 2 }
+players = { frame_rate = 60 }
+)";
+
+std::vector<std::string> list_failures(const std::vector<std::string>& overrides) {
+  const Application application{.game = arena::make_game_definition(),
+                                .create_bot = arena::create_bot};
+  const Scenario scenario =
+      *parse_scenario(kScenario, "checks.toml", application.game.parameters, overrides);
+  return simulate_scenario(scenario, application, {}).record.director.failures;
+}
+
+TEST(AlwaysOnChecksTest, FailoverThatTakesOverTwoSecondsFails) {
+  EXPECT_THAT(list_failures({"fault.at_s=1"}), IsEmpty());
+  EXPECT_THAT(list_failures({"fault.at_s=1", "simulation.failure_timeout_ms=3000"}),
+              Contains(HasSubstr("2 clients with a working link did not resume")));
+}
+
+TEST(AlwaysOnChecksTest, SilenceAfterTheExclusionFailsUnlessTheLinkCausesIt) {
+  EXPECT_THAT(list_failures({"fault.at_s=0", "simulation.failure_timeout_ms=4000"}),
+              Contains(HasSubstr("fewer than 20 snapshots")));
+  EXPECT_THAT(
+      list_failures({"link.outage_mean_ms=900", "link.outage_max_ms=1500", "link.loss_percent=30"}),
+      IsEmpty());
+}
+
+}  // namespace
+}  // namespace tickwire
