@@ -20,14 +20,20 @@ Status make_section_error(const Checkpoint& checkpoint, std::string_view section
 
 }  // namespace
 
+// Page faults in fresh buffers are most of the cost, so one buffer serves twice and none grows.
 Bytes encode_checkpoint(const CheckpointHeader& header, const EventLog& events, ByteSpan state) {
-  Bytes event_bytes;
-  ByteWriter writer(event_bytes);
+  constexpr std::size_t kHeaderReserveBytes = 4096;
+  Bytes bytes;
+  bytes.reserve(events.get_memory_bytes() + state.size() + kHeaderReserveBytes);
+  ByteWriter writer(bytes);
   events.save(writer);
-  return wrap_content(
-      kCheckpointFormatVersion,
-      serialize(Checkpoint{header, compress_bytes(event_bytes, kEventCompressionLevel),
-                           compress_bytes(state, kStateCompressionLevel)}));
+  const Bytes compressed_events = compress_bytes(bytes, kEventCompressionLevel);
+  const Bytes compressed_state = compress_bytes(state, kStateCompressionLevel);
+  bytes.clear();
+  writer.write_fixed(kCheckpointFormatVersion);
+  write_values(writer, Checkpoint{header, compressed_events, compressed_state});
+  append_checksum(bytes);
+  return bytes;
 }
 
 Result<Checkpoint> decode_checkpoint(ByteSpan bytes) {

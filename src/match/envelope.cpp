@@ -6,13 +6,17 @@
 
 namespace tickwire {
 
+void append_checksum(Bytes& bytes) {
+  ByteWriter(bytes).write_fixed<std::uint64_t>(XXH3_64bits(bytes.data(), bytes.size()));
+}
+
 Bytes wrap_content(std::uint8_t version, ByteSpan content) {
   Bytes bytes;
   bytes.reserve(sizeof version + content.size() + sizeof(std::uint64_t));
   ByteWriter writer(bytes);
   writer.write_fixed(version);
   writer.write_bytes(content);
-  writer.write_fixed<std::uint64_t>(XXH3_64bits(bytes.data(), bytes.size()));
+  append_checksum(bytes);
   return bytes;
 }
 

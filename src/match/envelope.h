@@ -10,6 +10,9 @@ namespace tickwire {
 // Returns the version byte, `content`, and the XXH3 hash of both.
 [[nodiscard]] Bytes wrap_content(std::uint8_t version, ByteSpan content);
 
+// Turns `bytes`, a version byte and the content, into the same without a copy.
+void append_checksum(Bytes& bytes);
+
 // Returns the content, or kDataLoss with a message that starts with `label`.
 Result<ByteSpan> unwrap_content(std::string_view label, std::uint8_t version, ByteSpan bytes);
 

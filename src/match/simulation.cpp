@@ -98,6 +98,7 @@ Bytes Simulation::save_private_state() const {
 
 Bytes Simulation::save(const EventLog& events) const {
   Bytes state;
+  state.reserve(3 * world_.get_words().size_bytes());  // Usually covers the other parts too.
   ByteWriter writer(state);
   WorldAccess::save(world_, writer);
   seats_.save(writer);

@@ -52,8 +52,8 @@ struct MatchConfig {
   MatchPhase phase = MatchPhase::kRunning;
   std::string end_reason;
   WallTime end_time;
-  bool is_result_acknowledged = false;      // The backend has allowed the deletion of the copies.
-  std::vector<ArchiveCopy> archive_copies;  // Each holder lists itself.
+  bool is_result_acknowledged = false;  // The backend has allowed the deletion of the copies.
+  std::vector<ArchiveCopy> archive_copies;
 
   // Returns the standby with `id`, or nullptr.
   [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;
