@@ -58,6 +58,20 @@ TEST_F(JournalToolsTest, FixtureReplaysAndShowsATick) {
             read_json({"replay", "fixture", kFixture, "--tick=60"})["objects"].size());
 }
 
+TEST_F(JournalToolsTest, BandwidthAccountsForEveryByteOfTheFixturesSnapshots) {
+  const Json output = read_json({"bandwidth", "fixture", kFixture});
+  EXPECT_GT(output["snapshot_count"], 100);
+  double sum = 0;
+  for (const char* name : {"index_bytes", "codebook_bytes", "other_bytes"}) {
+    sum += output[name].get<double>();
+  }
+  for (const Json& type : output["types"]) {
+    sum += type["bytes"]["all"].get<double>();
+  }
+  EXPECT_GT(output["types"][0]["bytes"]["all"], 0);
+  EXPECT_NEAR(sum, output["total_bytes"].get<double>(), 0.01);
+}
+
 TEST_F(JournalToolsTest, PublicReplaySeeksInBothDirections) {
   const GameDefinition game = make_test_game();
   Replay replay = *Replay::open(game, {kFixture}, "fixture");
