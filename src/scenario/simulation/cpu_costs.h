@@ -8,7 +8,7 @@ namespace tickwire {
 
 struct CpuCosts {
   Duration wakeup = 40us;  // After a wait.
-  Duration task = 500ns;  // Each pass of the worker's loop.
+  Duration task = 500ns;   // Each pass of the worker's loop.
   Duration match_tick = 110us;
   Duration snapshot_encode = 10us;
   Duration checkpoint = 800us;
