@@ -49,6 +49,7 @@ their rate to 40 snapshots/s at a load of 0.88.
 
 - **A silent etcd follower cost 200 ms.** The takeover's first read went to the member on the dead
   machine and waited for its timeout. On loopback a killed member refuses the connection at once.
+  Reads now go to a second member after 25 ms, which has not been retested on real machines.
 - **A slow takeover was followed by a needless handover** 420 ms later, because clients were still
   probing ([measurement method](measurement-method.md)).
 - Three of the eight faults hit the etcd leader, since each election moved it to the next victim. An
