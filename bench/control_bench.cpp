@@ -1,7 +1,7 @@
 // Creates 200 small arena matches per second on a local cluster of at least 3 nodes. Prints the
 // latency of a creation, and what an idle node costs. journal/node-scale.md has the results.
 //
-//   control_bench PATH_OF_TICKWIRE NODE_COUNT [--end-matches]
+//   control_bench PATH_OF_TICKWIRE NODE_COUNT MATCH_COUNT [--end-matches]
 //
 // With --end-matches, each match is ended a second after its creation.
 #include <latch>
@@ -15,8 +15,7 @@ namespace tickwire {
 namespace {
 
 constexpr int kCreationsPerSecond = 200;
-constexpr int kCreationCount = 3 * kCreationsPerSecond;
-constexpr Duration kIdleTime = 5s;
+constexpr Duration kIdleTime = 3s;
 
 Json measure_idle_cost(const LocalCluster& cluster) {
   const ProcessUsage nodes = cluster.get_node_usage();
@@ -34,13 +33,13 @@ Json measure_idle_cost(const LocalCluster& cluster) {
 
 // A request's latency counts from its scheduled time, so a stall cannot hide the requests behind
 // it.
-Json measure_creations(const LocalCluster& cluster, bool ends_matches) {
+Json measure_creations(const LocalCluster& cluster, int match_count, bool ends_matches) {
   Histogram latencies_ms;
   Json errors = Json::object();
-  std::latch pending_count(kCreationCount);
+  std::latch pending_count(match_count);
   ApiClient api(cluster.get_api_client_options());
   const TimePoint start_time = read_monotonic_clock();
-  for (int index = 0; index < kCreationCount; ++index) {
+  for (int index = 0; index < match_count; ++index) {
     const TimePoint scheduled_time = start_time + get_tick_offset(index, kCreationsPerSecond);
     std::this_thread::sleep_until(scheduled_time);
     const std::string& url = cluster.get_nodes()[index % cluster.get_nodes().size()].api_url;
@@ -69,14 +68,15 @@ Json measure_creations(const LocalCluster& cluster, bool ends_matches) {
           {"errors", errors}};
 }
 
-void run_benchmark(const std::string& executable, std::size_t node_count, bool ends_matches) {
+void run_benchmark(const std::string& executable, std::size_t node_count, int match_count,
+                   bool ends_matches) {
   const TimePoint start_time = read_monotonic_clock();
   const auto cluster =
       *LocalCluster::start({.executable = executable, .node_count = node_count, .zone_count = 3});
   Json result{{"node_count", node_count},
               {"start_s", to_seconds(read_monotonic_clock() - start_time)}};
   result["idle"] = measure_idle_cost(*cluster);
-  result["create"] = measure_creations(*cluster, ends_matches);
+  result["create"] = measure_creations(*cluster, match_count, ends_matches);
   fmt::print("{}\n", format_json(result));
 }
 
@@ -84,10 +84,11 @@ void run_benchmark(const std::string& executable, std::size_t node_count, bool e
 }  // namespace tickwire
 
 int main(int argc, char** argv) {
-  const bool ends_matches = argc == 4 && std::string_view(argv[3]) == "--end-matches";
-  if (argc != (ends_matches ? 4 : 3) || std::atoi(argv[2]) < 3) {
-    fmt::print(stderr, "usage: control_bench PATH_OF_TICKWIRE NODE_COUNT [--end-matches]\n");
+  const bool ends_matches = argc == 5 && std::string_view(argv[4]) == "--end-matches";
+  if (argc != (ends_matches ? 5 : 4) || std::atoi(argv[2]) < 3 || std::atoi(argv[3]) < 1) {
+    fmt::print(stderr,
+               "usage: control_bench PATH_OF_TICKWIRE NODE_COUNT MATCH_COUNT [--end-matches]\n");
     return 2;
   }
-  tickwire::run_benchmark(argv[1], std::atoi(argv[2]), ends_matches);
+  tickwire::run_benchmark(argv[1], std::atoi(argv[2]), std::atoi(argv[3]), ends_matches);
 }
