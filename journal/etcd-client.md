@@ -33,6 +33,20 @@ Milliseconds from the signal to the first answered request: median (range) of 7 
 
 After the leader's failure, the election takes nearly all of the time.
 
+**Repeats feed an overload.** A replica repeats an unanswered request every 60 ms, and each could get a second copy, so a
+slow etcd received up to eight requests for one. `CoalescingStore` now keeps one of several equal requests in flight, and
+a node with over 16 pending calls sends no second copies. `control_bench TICKWIRE 20 600 --end-matches`, with etcd moved
+to one core so that it is the bottleneck, three alternating runs:
+
+| | Creations that failed, of 600 | Latency p99, s |
+| --- | --- | --- |
+| Before | 383 / 368 / 0 | 7.6 / 7.7 / 0.4 |
+| After | 0 / 0 / 0 | 2.6 / 2.6 / 2.6 |
+
+The collapse is gone, but the best run was one without the change. With nodes and etcd sharing five saturated cores, six
+runs each showed no gain (p99 of 0.3 to 3.9 s before, 0.6 to 1.9 s after). The price: after an election, the next
+attempt can be 200 ms away instead of 60. Not built: a priority for a takeover's requests over all others.
+
 **Checks.** The gateway ignores unknown fields, so one misspelled key would make every compare-and-swap unconditional. A test
 therefore runs 300 random requests against a real etcd and the in-memory store of the simulator, and compares every
 entry and revision. A reply without `header` is an error, never "the key does not exist".

@@ -25,6 +25,8 @@ struct StoreRequest {
   Revision expected_revision = 0;
   std::string range_end;
   std::size_t limit = 0;
+
+  auto operator<=>(const StoreRequest&) const = default;
 };
 
 struct StoreEntry {

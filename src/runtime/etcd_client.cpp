@@ -14,6 +14,8 @@ constexpr Duration kMaxAdaptiveTimeout = 1s;
 constexpr Duration kMinFailureLatency = 25ms;
 // Several times etcd's usual latency.
 constexpr Duration kMinHedgeDelay = 25ms;
+// With more, second copies could overload etcd. One that succeeds redirects all later requests.
+constexpr std::size_t kMaxPendingCallsForHedging = 16;
 
 // A copy of a comparison with a revision cannot commit once either copy is answered, because
 // revisions are never reused. A late copy of any other write could undo a later request.
@@ -57,7 +59,7 @@ void EtcdClient::start_attempt(const std::shared_ptr<Attempt>& attempt) {
 }
 
 void EtcdClient::send_hedged_call(const std::shared_ptr<Attempt>& attempt) {
-  if (!attempt->callback) {
+  if (!attempt->callback || pending_call_count_ > kMaxPendingCallsForHedging) {
     return;
   }
   if (const std::size_t index = select_member(attempt->member_index + 1);
@@ -72,8 +74,10 @@ void EtcdClient::send_call(const std::shared_ptr<Attempt>& attempt, std::size_t 
   call.timeout = std::max<Duration>(attempt->deadline - read_monotonic_clock(), 1ms);
   attempt->member_index = member_index;
   ++attempt->pending_call_count;
+  ++pending_call_count_;
   http_client_.submit(std::move(call), [this, attempt, member_index](const HttpReply& reply) {
     --attempt->pending_call_count;
+    --pending_call_count_;
     members_[member_index].is_suspect = !reply.transport_status.is_ok();
     if (attempt->callback) {
       handle_reply(attempt, member_index, reply);

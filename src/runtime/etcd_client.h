@@ -73,6 +73,7 @@ class EtcdClient final : public StoreService {
   // Used only on the thread of `http_client_`.
   std::vector<Member> members_;
   std::size_t preferred_index_ = 0;
+  std::size_t pending_call_count_ = 0;
   Duration last_success_latency_{};
   std::optional<TimePoint> first_failure_time_;  // Since the last success.
   Duration failing_duration_{};

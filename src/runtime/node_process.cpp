@@ -9,6 +9,7 @@
 #include "replication/memory_store.h"
 #include "runtime/api_fields.h"
 #include "runtime/api_router.h"
+#include "runtime/coalescing_store.h"
 #include "runtime/disk_file_system.h"
 #include "runtime/node_monitor.h"
 #include "runtime/signals.h"
@@ -221,7 +222,8 @@ void NodeProcess::start_store() {
   const auto observe = [this](const Status& status, Duration latency) {
     monitor_.handle_etcd_request(status, latency);
   };
-  store_ = std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get());
+  store_ = std::make_unique<CoalescingStore>(
+      std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get()));
   etcd_check_thread_ = std::jthread([this] { monitor_.log_etcd_findings(config_.etcd); });
 }
 
