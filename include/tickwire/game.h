@@ -90,7 +90,8 @@ class Game {
   virtual void handle_player_command(TickContext& /*context*/, PlayerIndex /*player*/,
                                      ByteSpan /*command*/) {}
   virtual void handle_backend_command(TickContext& /*context*/, std::string_view /*command*/) {}
-  // The backend has ended the match with this tick. Call `context.finish` to supply a result.
+  // The backend has ended the match with this tick. Called after `step`, unless the game has
+  // already called `context.finish`. Call that here to supply a result.
   virtual void handle_end_request(TickContext& /*context*/) {}
 
   virtual void step(TickContext& context) = 0;

@@ -198,12 +198,13 @@ Status Simulation::complete_tick(const Frame& frame) {
   for (const std::string& command : frame.backend_commands) {
     run_backend_command(command);
   }
-  if (frame.has_end_request) {
-    setup_.game->handle_end_request(*this);
-  }
   run_inputs(frame.inputs);
   TICKWIRE_RETURN_IF_ERROR(error_);
   setup_.game->step(*this);
+  // After `step`, so that the result includes the inputs and events of the last tick.
+  if (frame.has_end_request && !is_finishing_) {
+    setup_.game->handle_end_request(*this);
+  }
   while (!kicked_players_.empty()) {
     const PlayerIndex player = kicked_players_.front();
     kicked_players_.erase(kicked_players_.begin());

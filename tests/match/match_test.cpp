@@ -165,14 +165,14 @@ TEST(MatchTest, GroupAudienceIsFixedWhenTheEventIsEmitted) {
   EXPECT_FALSE(events.is_in_audience(private_sequence, 1));
 }
 
-TEST(MatchTest, EndRequestMakesTheLastFrameWithTheResult) {
+TEST(MatchTest, EndRequestMakesTheLastFrameWithAResultThatIncludesItsInputs) {
   ScriptedMatch primary(make_test_game());
   primary.add_players(3);
   EXPECT_FALSE(primary.run_tick().is_last);
   primary.get_next_frame().has_end_request = true;
   const Frame& frame = primary.run_tick();
   EXPECT_TRUE(frame.is_last);
-  EXPECT_EQ(frame.result, "joins=3 inputs=0");
+  EXPECT_EQ(frame.result, "joins=3 inputs=3");
   EXPECT_TRUE(primary.get_match().is_over());
 }
 
