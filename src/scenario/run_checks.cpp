@@ -94,22 +94,6 @@ bool was_cluster_up(const RunState& state, const TimeInterval& interval, int mac
           state.faults.count_healthy_machines(extended) >= machine_count);
 }
 
-// True if no design could have kept the match playing during `interval`. Without the store's
-// majority, that takes only one disabled replica: the primary, or the only standby.
-bool was_match_disabled(const RunState& state, const TrackedMatch& match,
-                        const TimeInterval& interval) {
-  if (match.state == TrackedMatch::State::kAborted &&
-      interval.end > match.end_time - kMaxAbortDelay) {
-    return true;
-  }
-  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
-  const int machine_count = state.scenario.cluster.get_machine_count();
-  const int healthy_count = state.faults.count_healthy_machines(extended);
-  return has_two_hits(state, match, extended, disables_replicas) ||
-         (healthy_count < machine_count &&
-          (healthy_count < 2 || !state.faults.had_store_majority(extended)));
-}
-
 // Nothing is released from one copy, so a match stalls while its only standby is replaced.
 bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
                           const TimeInterval& interval) {
@@ -118,6 +102,41 @@ bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
            part.overlaps_any(list_hits(state, configuration.replicas.back(), disables_replicas));
   };
   return holds_in_any_configuration(match, interval, is_hit);
+}
+
+// Any fault of a primary can start a takeover or a handover.
+bool was_primary_hit(const RunState& state, const TrackedMatch& match,
+                     const TimeInterval& interval) {
+  const auto is_hit = [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
+    return !configuration.replicas.empty() &&
+           part.overlaps_any(list_hits(state, configuration.replicas.front(),
+                                       [](FaultAction /*action*/) { return true; }));
+  };
+  return holds_in_any_configuration(match, interval, is_hit);
+}
+
+// True if the match aborted, and the cause of the abort may precede `time`.
+bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoint time) {
+  if (match.state != TrackedMatch::State::kAborted) {
+    return false;
+  }
+  const TimeInterval cause_interval{match.end_time - kMaxAbortDelay, time};
+  return !cause_interval.is_empty() && (state.options.allows_aborts || match.has_crashed_game ||
+                                        has_lost_two_replicas(state, match, cause_interval));
+}
+
+// True if no design could have kept the match playing during `interval`. Without the store's
+// majority, that takes only one disabled replica: the primary, or the only standby.
+bool was_match_disabled(const RunState& state, const TrackedMatch& match,
+                        const TimeInterval& interval) {
+  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
+  const int machine_count = state.scenario.cluster.get_machine_count();
+  return was_abort_pending(state, match, interval.end) ||
+         has_two_hits(state, match, extended, disables_replicas) ||
+         state.faults.count_healthy_machines(extended) < std::min(machine_count, 2) ||
+         (!state.faults.had_store_majority(extended) &&
+          (was_primary_hit(state, match, extended) ||
+           was_only_standby_hit(state, match, extended)));
 }
 
 // A primary does not tick while its handover is undecided, which lasts through an election.

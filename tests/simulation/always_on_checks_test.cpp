@@ -20,11 +20,12 @@ world = { projectile_count = 4, bouncing_count = 1, steered_count = 1, pickup_co
 players = { frame_rate = 60 }
 )";
 
-std::vector<std::string> list_failures(const std::vector<std::string>& overrides) {
+std::vector<std::string> list_failures(const std::vector<std::string>& overrides,
+                                       const std::string& faults = "") {
   const Application application{.game = arena::make_game_definition(),
                                 .create_bot = arena::create_bot};
-  const Scenario scenario =
-      *parse_scenario(kScenario, "checks.toml", application.game.parameters, overrides);
+  const Scenario scenario = *parse_scenario(std::string(kScenario) + faults, "checks.toml",
+                                            application.game.parameters, overrides);
   return simulate_scenario(scenario, application, {}).record.director.failures;
 }
 
@@ -40,6 +41,15 @@ TEST(AlwaysOnChecksTest, SilenceAfterTheExclusionFailsUnlessTheLinkCausesIt) {
   EXPECT_THAT(
       list_failures({"link.outage_mean_ms=900", "link.outage_max_ms=1500", "link.loss_percent=30"}),
       IsEmpty());
+}
+
+TEST(AlwaysOnChecksTest, AbortDoesNotExcuseSilenceBeforeItsCause) {
+  const std::string faults = R"(fault = [
+    { at_s = 0, action = "pause", target = "primary", duration_s = 3.5 },
+    { at_s = 5, action = "power_loss", target = "all_nodes", duration_s = 0.5 }])";
+  EXPECT_THAT(list_failures({}, faults), IsEmpty());
+  EXPECT_THAT(list_failures({"simulation.failure_timeout_ms=4000"}, faults),
+              Contains(HasSubstr("fewer than 20 snapshots")));
 }
 
 }  // namespace
