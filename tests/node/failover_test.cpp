@@ -153,6 +153,7 @@ TEST_F(FailoverTest, DrainThatRacesWithCreatesMovesEveryMatchAndExits) {
   SimulatedClient& player = start_playing();
   SimulatedNode& node = get_node(match.primary);
   std::vector<ControlRequest> requests;
+  requests.reserve(10);
   for (int index = 0; index < 10; ++index) {
     requests.emplace_back(CreateMatchRequest{make_test_spec("racing-" + std::to_string(index))});
   }
