@@ -55,11 +55,16 @@ The final run, at commit 7ce113b, was `tickwire scenario sweep` over seeds 1 to 
 134,286 primary changes and 8,938 aborts after double faults or game crashes. It checked
 31,091,228 inputs, 11,962,685 events and 27,474,500 views, with no violation.
 
-Three seeds failed, and the cause remains: 995, 39912 and 48889. Each has 20 ticks/s, one standby,
+Three seeds failed: 995, 39912 and 48889. Each has 20 ticks/s, one standby,
 and 9 to 14% loss between the nodes. A repeated loss delays a release past the end of a second, which
 then has 18 or 19 snapshots. At that tick rate the minimum of 20 leaves no margin. The check was not
 changed. The three seeds pass at a4cce44, but that commit has other simulated CPU costs, so the timing
-differs and other seeds will fail in the same way.
+differs and the cause remained.
+
+The retransmission timeout on such a link is about 25 ms, so four losses in a row delayed a release by 100 ms.
+At up to 24 ticks/s, the primary now repeats an unacknowledged slice every 6 ms while a release waits for it.
+A link with a shorter round trip sends no extra message. The scenario of seed 995, with 14% loss, a 500 ms
+failure timeout and 300 s, had 69, 81 and 63 failing client-seconds with seeds 1 to 3 before, and has none now.
 
 ## Drains on real processes
 

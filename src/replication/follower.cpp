@@ -7,6 +7,10 @@ constexpr std::size_t kWindowBytes = std::size_t{64} << 10;
 // Covers the other tasks that a standby's worker may run before it reads its socket.
 constexpr Duration kAckDelayAllowance = 3ms;
 constexpr int kMaxBackoffExponent = 4;
+// Near the lowest tick rate, no other snapshots make up for ticks that are released late. There, an
+// unacknowledged slice is repeated at this interval, without waiting for a round trip.
+constexpr int kMaxRedundantTickRate = 24;
+constexpr Duration kRedundantSliceInterval = 6ms;
 
 }  // namespace
 
@@ -113,6 +117,10 @@ TimePoint Follower::get_next_deadline() const {
   if (is_awaited_ && !progress_.seal_time) {
     const Duration timeout = smoothed_round_trip_ * 3 / 2 + kAckDelayAllowance;
     interval = std::min(interval, timeout * (1 << unanswered_probe_count_));
+    if (state_->options.tick_rate <= kMaxRedundantTickRate && !is_lost() &&
+        acknowledged_offset_.value_or(sent_offset_) < sent_offset_) {
+      interval = std::min(interval, kRedundantSliceInterval);
+    }
   }
   return send_time_ + interval;
 }

@@ -51,6 +51,18 @@ TEST(SimulationTest, TicksThatAreReleasedTogetherKeepTheLowestSnapshotRate) {
   EXPECT_GT(result.record.players.by_link.at("default").snapshot_rate_hz.get_mean(), 19.92);
 }
 
+TEST(SimulationTest, LossBetweenNodesLeavesEachSecondTwentySnapshotsAtTheLowestTickRate) {
+  const Scenario scenario{
+      .duration_s = 60,
+      .cluster = {.standby_count = 1, .link_loss_percent = 14},
+      .simulation = {.link_jitter_ms = 17, .failure_timeout_ms = 500},
+      .match = {.player_count = 1, .tick_rate = kMinTickRate},
+      .parameters = generate_scenario(1, make_arena().game.parameters).parameters,
+      .links = {{.options = {.loss_percent = 0}}}};
+  EXPECT_EQ(simulate_scenario(scenario, make_arena()).record.director.failures,
+            std::vector<std::string>());
+}
+
 TEST(SweepTest, GeneratedScenariosAreValidAndCoverEveryFault) {
   std::set<FaultAction> actions;
   std::set<FaultTarget> targets;
