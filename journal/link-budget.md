@@ -76,9 +76,10 @@ players over the whole 120 s trace (runs of similar settings differ by about 15 
 | No minimum rate once a stall is 100 ms old | 157 | 48 |
 
 With 64 players, whose snapshots are larger, the scenario measures **about 210 ms, against 657 ms without
-these rules, and misses the target** (205 ms in a real run). It also has 3 to 10 of its 3,840 client-seconds
+these rules, and misses the target** (205 ms in a real run). It also had 3 to 10 of its 3,840 client-seconds
 below 20 snapshots: the capacity falls to 200 kbit/s for half a second, the queue reaches 600 ms, and the
-server waits for it although the second's mean capacity would have sufficed.
+server waits for it although the second's mean capacity would have sufficed. [Short drops in capacity](#short-drops-in-capacity)
+has the fix and the current figures.
 
 The trace's three long stalls alone keep an ideal sender above the target's threshold for half of the
 1% that p99 allows. Reacting to two late reports without waiting for a sample gained 3 to 18 ms, and was not
@@ -91,6 +92,36 @@ and it breaks the rule that only an acknowledged view is a baseline.
 Forcing one snapshot per 50 ms slot did not hold the minimum: a slot that a late tick or a backoff skipped
 was never made up. The pacer now keeps a bit per tick of the last second, and sends whenever fewer than 20 are
 set, unless the link is interrupted or too slow.
+
+## Short drops in capacity
+
+A log of the pacer's decision in each tick showed two causes of the LTE trace's seconds below 20 snapshots.
+After the wait for the queue, the baseline was stale, and the unsent shards of the large recovery snapshot
+blocked the next ones for up to 28 ticks. The budget's rate had also fallen, so the link counted as too slow
+for the minimum. Now a snapshot that the minimum requires first flushes the unsent shards, and a link is too slow
+only if its mean rate over about 2.4 s is too low as well.
+
+All rows are from 128 clients for 30 s with seed 25. The target for the last column is 150 ms.
+
+| Variant | Seconds below 20, of 3,840 | p99 above the floor, ms |
+| --- | --- | --- |
+| Before | 8 | 222 |
+| A link that stalls never counts as too slow | 7 | 229 |
+| The same, with 20/s outside stalls | 8 | 270 |
+| The same, with one per 600 ms in a stall instead | 8 | 250 |
+| No link counts as too slow | 4 | 240 |
+| Reports also count later shards, so that a slow link does not count as interrupted | 6 | 234 |
+| Flush the unsent shards | 5 | 235 |
+| Flush, and no link counts as too slow | 0 | 287 |
+| Flush, and compare the long-term rate with the size of normal deltas | 0 | 265 |
+| The same, with at least one snapshot per 100 ms | 0 | 264 |
+| **Flush, and compare the long-term rate with the size of the snapshots being sent** | 0 | 234 |
+| The same, and stop when reports are 8 ms overdue instead of 25 ms | 0 | 231 |
+| The same, and no parity on a link that stalls instead | 0 | 231 |
+
+With seeds 26 to 28, the chosen variant has no second below 20, and is 213, 202 and 227 ms above the floor.
+On seed 25, the minimum costs 12 ms at p99, and raises the maximum view lag from 2.6 to 3.5 s. The last two rows gain
+less than the difference between seeds, and were not kept. **No variant meets the target for view lag.**
 
 ## Parity
 

@@ -58,6 +58,7 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   estimator.set_has_room(!std::exchange(was_limited_, false));
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
   mean_rate_ += (rate_ - mean_rate_) / 6;
+  long_term_rate_ += (rate_ - long_term_rate_) / 24;
   idle_time_ = estimator.predict_idle_time(rate_, is_congested) - kBurstTime;
 }
 

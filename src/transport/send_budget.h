@@ -22,6 +22,8 @@ class SendBudget {
   [[nodiscard]] double get_rate() const { return rate_; }
   // Over the last few samples.
   [[nodiscard]] double get_mean_rate() const { return mean_rate_; }
+  // Over the last few seconds. It starts at 0, because the initial rate is not a measurement.
+  [[nodiscard]] double get_long_term_rate() const { return long_term_rate_; }
 
  private:
   // A run of congested samples whose delays are about equal.
@@ -38,6 +40,7 @@ class SendBudget {
 
   double rate_ = 250'000;
   double mean_rate_ = rate_;
+  double long_term_rate_ = 0;
   double growth_ = 0.25;  // Per sample.
   TimePoint idle_time_ = TimePoint::min();
   bool was_limited_ = false;        // Since the last sample.

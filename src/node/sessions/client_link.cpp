@@ -108,25 +108,26 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
   if (!is_recovery) {
     mean_snapshot_bytes_ += (snapshot_bytes_ - mean_snapshot_bytes_) / 8;
   }
-  send_burst(payload, now);
+  send_burst(payload, /*ignores_budget=*/false, now);
   if (has_unsent_shards()) {
     unsent_payload_ = payload;
   }
   return true;
 }
 
-void ClientLink::send_unsent_shards(TimePoint now) {
-  send_burst(unsent_payload_, now);
+void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
+  send_burst(unsent_payload_, ignores_budget, now);
   if (!has_unsent_shards()) {
     unsent_payload_ = Bytes();
   }
 }
 
-void ClientLink::send_burst(ByteSpan payload, TimePoint now) {
+void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now) {
   DatagramSink& sink = gateway_.io.get_client_sink();
   Bytes& header = gateway_.scratch.shard_header;
   for (std::size_t& index = transfer_.next_index; index < transfer_.shard_count; ++index) {
-    if (index >= kMinBurstShardCount && !budget_.check_credit(now + kMaxBurstQueue)) {
+    if (!ignores_budget && index >= kMinBurstShardCount &&
+        !budget_.check_credit(now + kMaxBurstQueue)) {
       return;
     }
     header.clear();
@@ -157,9 +158,12 @@ Duration ClientLink::get_snapshot_duration() const {
 }
 
 bool ClientLink::can_carry_min_rate(bool is_recovery) const {
-  // Recovery snapshots are larger, and leave half of the link to the deltas that follow them.
-  const double size = is_recovery ? 2 * snapshot_bytes_ : mean_snapshot_bytes_;
-  return size * kMinSnapshotRate <= std::max(budget_.get_rate(), budget_.get_mean_rate());
+  const double min_rate = (is_recovery ? snapshot_bytes_ : mean_snapshot_bytes_) * kMinSnapshotRate;
+  // Recovery snapshots leave half of the current rate to the deltas that follow them.
+  const double current_rate =
+      std::max(budget_.get_rate(), budget_.get_mean_rate()) / (is_recovery ? 2 : 1);
+  // A drop in capacity that is shorter than a second does not suspend the minimum.
+  return min_rate <= std::max(current_rate, budget_.get_long_term_rate());
 }
 
 LinkStatus ClientLink::get_status() const {

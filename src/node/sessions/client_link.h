@@ -28,8 +28,8 @@ class ClientLink {
   // that fits in kMinFirstShardBytes. Returns false if the snapshot exceeds kMaxDataShardCount.
   bool send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
                      TimePoint now);
-  // Sends the next burst of a snapshot, if the budget allows.
-  void send_unsent_shards(TimePoint now);
+  // Sends the next burst of a snapshot, if the budget allows, or all of it if `ignores_budget`.
+  void send_unsent_shards(bool ignores_budget, TimePoint now);
 
   [[nodiscard]] bool has_unsent_shards() const {
     return transfer_.next_index < transfer_.shard_count;
@@ -57,7 +57,7 @@ class ClientLink {
 
   void validate_path(const ClientMessage& message, const Address& source, bool is_newest,
                      TimePoint now);
-  void send_burst(ByteSpan payload, TimePoint now);
+  void send_burst(ByteSpan payload, bool ignores_budget, TimePoint now);
   // Accounts for the datagram that was sealed last.
   void record_send(std::size_t size, TimePoint now);
 

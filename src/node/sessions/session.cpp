@@ -220,10 +220,13 @@ ServerMessage Session::make_message() const {
 void Session::send_update(const TickUpdate& update, TimePoint now) {
   released_tick_ = update.tick;
   released_input_ = update.applied_input;
-  const bool has_snapshot = update.plan && !link_.has_unsent_shards();
   if (!can_send()) {
     return;
   }
+  if (update.plan && update.plan->is_required && link_.has_unsent_shards()) {
+    link_.send_unsent_shards(/*ignores_budget=*/true, now);
+  }
+  const bool has_snapshot = update.plan && !link_.has_unsent_shards();
   if (handshake_cipher_ && has_snapshot) {
     send_admission();
   }
@@ -242,7 +245,7 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   ServerMessage message = make_message();
   message.event_block = send_event_blocks(must_send, now);
   if (link_.has_unsent_shards()) {
-    link_.send_unsent_shards(now);
+    link_.send_unsent_shards(/*ignores_budget=*/false, now);
   }
   if (!must_send) {
     return;

@@ -64,7 +64,7 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
                                                          const TickHistory& history,
                                                          ClientLink& link, TimePoint now) {
   const Tick tick = context.match.get_tick();
-  if (sent_tick_ == tick || baseline_ >= tick || link.has_unsent_shards() ||
+  if (sent_tick_ == tick || baseline_ >= tick ||
       link.get_estimator().get_silence(now) > kStopSilence) {
     return std::nullopt;
   }
@@ -83,9 +83,12 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
   const Duration min_interval =
       get_min_interval(plan, was_recovery_ && plan.baseline != sent_tick_, link, now);
   const bool is_early = sent_tick_ && tick - *sent_tick_ < context.count_ticks(min_interval);
-  if ((is_early || !is_within_limit(context) || !link.get_budget().check_credit(now)) &&
-      !is_below_min_rate(context, plan, link, now)) {
-    return std::nullopt;
+  if (is_early || link.has_unsent_shards() || !is_within_limit(context) ||
+      !link.get_budget().check_credit(now)) {
+    plan.is_required = is_below_min_rate(context, plan, link, now);
+    if (!plan.is_required) {
+      return std::nullopt;
+    }
   }
   window_[0] = true;
   sent_tick_ = tick;

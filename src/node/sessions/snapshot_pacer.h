@@ -13,6 +13,7 @@ namespace tickwire {
 struct SnapshotPlan {
   std::optional<Tick> baseline;
   bool is_recovery = false;  // The baseline is missing or stale, so the snapshot is large.
+  bool is_required = false;  // The minimum rate needs it, so no earlier snapshot may delay it.
 };
 
 class SnapshotPacer {
