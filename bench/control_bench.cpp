@@ -1,7 +1,7 @@
 // Creates 200 small arena matches per second on a local cluster of at least 3 nodes. Prints the
 // latency of a creation, and what an idle node costs. journal/node-scale.md has the results.
 //
-//   control_bench PATH_OF_TICKWIRE NODE_COUNT MATCH_COUNT [--end-matches]
+//   control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches]
 //
 // With --end-matches, each match is ended a second after its creation.
 #include <latch>
@@ -86,8 +86,7 @@ void run_benchmark(const std::string& executable, std::size_t node_count, int ma
 int main(int argc, char** argv) {
   const bool ends_matches = argc == 5 && std::string_view(argv[4]) == "--end-matches";
   if (argc != (ends_matches ? 5 : 4) || std::atoi(argv[2]) < 3 || std::atoi(argv[3]) < 1) {
-    fmt::print(stderr,
-               "usage: control_bench PATH_OF_TICKWIRE NODE_COUNT MATCH_COUNT [--end-matches]\n");
+    fmt::print(stderr, "usage: control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches]\n");
     return 2;
   }
   tickwire::run_benchmark(argv[1], std::atoi(argv[2]), std::atoi(argv[3]), ends_matches);

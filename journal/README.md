@@ -1,0 +1,55 @@
+# Journal
+
+One file per design decision: the problem, every option that was tried with its numbers, what failed,
+and the choice. Figures are as measured at the time; `docs/` has the current ones.
+
+## The job
+
+- [The main job and its target](main-job.md)
+- [Measuring what players see](measurement-method.md)
+- [The arena as a workload](arena.md)
+
+## Snapshots
+
+- [Snapshot design](snapshot-design.md)
+- [Snapshot bytes](snapshot-bytes.md)
+- [Encoder and decoder CPU](encoder-cpu.md)
+
+## Clients and links
+
+- [Client sessions across replicas](client-sessions.md)
+- [The send budget: no spiral, and no reaction to random loss](link-budget.md)
+- [When to send events](event-lane.md)
+- [The input buffer](input-buffer.md)
+- [Prediction and interpolation](prediction-and-interpolation.md)
+- [Cipher and keys](cipher-and-keys.md)
+
+## Replication and storage
+
+- [Replication design](replication-design.md)
+- [One standby or two](standby-count.md)
+- [Does the second standby need to simulate?](passive-standby.md)
+- [The failure timeout](failure-detection.md)
+- [The state hash and checkpoints](state-hash-and-checkpoints.md)
+- [The journal's format](journal-format.md)
+- [The CPU time of an fsync](journal-sync.md)
+- [Keeping finished matches](archive.md)
+
+## Nodes and the fleet
+
+- [The cost of a match tick](tick-cost.md)
+- [Load control and placement](load-control.md)
+- [The worker loop: sendmmsg with GSO, and few wake-ups](worker-loop.md)
+- [The etcd client: short timeouts, and a probe for silent members](etcd-client.md)
+- [The HTTP server, and how faults reach a real node](http-server.md)
+- [Many nodes on one machine, and many workers in one node](node-scale.md)
+- [From 12 to 50 machines](scale-runs.md)
+
+## Testing and packaging
+
+- [The simulator and the sweep](simulator.md)
+- [The checker](checker.md)
+- [Fault testing](fault-testing.md)
+- [Faults on real machines](real-machine-faults.md)
+- [A second check of the promises](promise-check.md)
+- [Packaging and the C API](packaging.md)
