@@ -167,9 +167,12 @@ class World {
   [[nodiscard]] std::size_t locate_word(ObjectId id, Column column) const {
     const TypeRange& range = get_range(column.type);
     const std::size_t slot = id.index - range.first_index;
-    check(slot < range.stride && !id.is_null(), "the object is null or not of the field's type");
+    if (slot >= range.stride || id.is_null()) [[unlikely]] {
+      fail_field_access(id, column);
+    }
     return locate_column(column) + slot;
   }
+  [[noreturn]] void fail_field_access(ObjectId id, Column column) const;
 
   std::shared_ptr<const WorldLayout> layout_;
   Tick tick_ = 0;

@@ -57,7 +57,9 @@ ViewTime RewindHistory::clamp_time(ViewTime time) const {
 std::optional<RewindHistory::Samples> RewindHistory::find_samples(ViewTime time, ObjectId id,
                                                                   Column column) const {
   const TypeInfo& type = layout_->schema->get_type(column.type);
-  check(type.options.rewindable, "TickContext::rewind requires TypeOptions::rewindable");
+  if (!type.options.rewindable) {
+    fail_missing_option(type, "TickContext::rewind", "rewindable");
+  }
   const TypeRange& range = layout_->ranges[column.type.index];
   const std::size_t slot = id.index - range.first_index;
   if (id.is_null() || slot >= range.stride) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "world/fields.h"
+
 namespace tickwire {
 namespace {
 
@@ -12,8 +14,11 @@ constexpr int kMaxOrdinal = (1 << (31 - kSequenceBits)) - 2;
 }  // namespace
 
 ObjectId InputContext::spawn(TypeId type) {
-  const auto& key_field = world.get_schema().get_type(type).spawn_key_field;
-  check(key_field.has_value(), "InputContext::spawn requires TypeOptions::predicted_spawn");
+  const TypeInfo& type_info = world.get_schema().get_type(type);
+  const auto& key_field = type_info.spawn_key_field;
+  if (!key_field) {
+    fail_missing_option(type_info, "InputContext::spawn", "predicted_spawn");
+  }
   // A failed spawn takes an ordinal too: a type can be full on the server and not on the client.
   const int ordinal = spawn_count++;
   const ObjectId id = world.spawn(type);

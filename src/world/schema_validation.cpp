@@ -67,12 +67,12 @@ Status validate_field(const TypeInfo& type, const FieldInfo& field) {
 }
 
 // Checks a column that `function` has received, and adds it to `used`.
-Status validate_numeric_column(const TypeInfo& type, Column column, std::string_view function,
-                               std::set<Column>& used) {
+Status validate_numeric_column(const Schema& schema, const TypeInfo& type, Column column,
+                               std::string_view function, std::set<Column>& used) {
   const FieldInfo* field = find_field(type, column);
   if (field == nullptr) {
-    return make_schema_error("type \"{}\": {} names column {} of type index {}, not a field of it",
-                             type.name, function, column.index, column.type.index);
+    return make_schema_error("type \"{}\": {} requires fields of one type, but names {}", type.name,
+                             function, describe_column(schema, column));
   }
   if (field->kind != FieldKind::kInt && field->kind != FieldKind::kFloat) {
     return make_field_error(type, *field,
@@ -84,9 +84,10 @@ Status validate_numeric_column(const TypeInfo& type, Column column, std::string_
   return {};
 }
 
-Status validate_motion(const TypeInfo& type, const MotionInfo& motion, std::set<Column>& used) {
+Status validate_motion(const Schema& schema, const TypeInfo& type, const MotionInfo& motion,
+                       std::set<Column>& used) {
   for (const Column column : {motion.position, motion.velocity}) {
-    TICKWIRE_RETURN_IF_ERROR(validate_numeric_column(type, column, "add_motion", used));
+    TICKWIRE_RETURN_IF_ERROR(validate_numeric_column(schema, type, column, "add_motion", used));
     const FieldInfo& field = *find_field(type, column);
     if (field.kind == FieldKind::kFloat && field.precision == 0) {
       return make_field_error(type, field, "add_motion requires a precision above 0");
@@ -103,7 +104,7 @@ Status validate_motion(const TypeInfo& type, const MotionInfo& motion, std::set<
   return {};
 }
 
-Status validate_type(const TypeInfo& type) {
+Status validate_type(const Schema& schema, const TypeInfo& type) {
   TICKWIRE_RETURN_IF_ERROR(
       validate_names(type.fields, fmt::format("type \"{}\", field", type.name)));
   for (const FieldInfo& field : type.fields) {
@@ -111,7 +112,7 @@ Status validate_type(const TypeInfo& type) {
   }
   std::set<Column> motion_columns;
   for (const MotionInfo& motion : type.motions) {
-    TICKWIRE_RETURN_IF_ERROR(validate_motion(type, motion, motion_columns));
+    TICKWIRE_RETURN_IF_ERROR(validate_motion(schema, type, motion, motion_columns));
   }
   if (type.position.size() == 1 || type.position.size() > 3) {
     return make_schema_error("type \"{}\": set_position requires 2 or 3 axes, not {}", type.name,
@@ -119,7 +120,7 @@ Status validate_type(const TypeInfo& type) {
   }
   std::set<Column> axes;
   for (const Column axis : type.position) {
-    TICKWIRE_RETURN_IF_ERROR(validate_numeric_column(type, axis, "set_position", axes));
+    TICKWIRE_RETURN_IF_ERROR(validate_numeric_column(schema, type, axis, "set_position", axes));
   }
   return {};
 }
@@ -132,7 +133,7 @@ Status Schema::validate() const {
   TICKWIRE_RETURN_IF_ERROR(validate_names(inputs_, "input"));
   TICKWIRE_RETURN_IF_ERROR(validate_names(event_names_, "event"));
   for (const TypeInfo& type : types_) {
-    TICKWIRE_RETURN_IF_ERROR(validate_type(type));
+    TICKWIRE_RETURN_IF_ERROR(validate_type(*this, type));
   }
   for (const InputFieldInfo& input : inputs_) {
     if (input.min > input.max) {

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "world/bit_set.h"
+#include "world/fields.h"
 
 namespace tickwire {
 namespace {
@@ -13,9 +14,28 @@ namespace {
 // A bytes field packs its size and then its content into consecutive columns.
 using PackedBytes = std::array<char, 64>;
 
+constexpr std::string_view kNullIdMessage =
+    "the ObjectId is null; spawn returns null when a type is at its capacity, and an avatar is "
+    "null until set_viewer assigns one";
+
 const TypeInfo& get_type_info(const World& world, ObjectId id) {
   check(id.index < world.get_layout().index_count, "the object index is out of range");
   return world.get_schema().get_type(world.get_type(id));
+}
+
+// Returns the built-in field that `function` writes, which the type has only with `option`.
+IntField get_required_field(const World& world, ObjectId id,
+                            std::optional<IntField> TypeInfo::* member, std::string_view function,
+                            std::string_view option) {
+  if (id.is_null()) {
+    fail_check(fmt::format("{}: {}", function, kNullIdMessage), std::source_location::current());
+  }
+  const TypeInfo& type = get_type_info(world, id);
+  const std::optional<IntField>& field = type.*member;
+  if (!field) {
+    fail_missing_option(type, function, option);
+  }
+  return *field;
 }
 
 Status validate_capacities(const Schema& schema, std::span<const std::size_t> capacities,
@@ -124,7 +144,11 @@ std::string World::get(ObjectId id, BytesField field) const {
 }
 
 void World::set(ObjectId id, BytesField field, std::string_view value) {
-  check(value.size() <= field.max_size, "the value is longer than the field's max_size");
+  if (value.size() > field.max_size) {
+    fail_check(fmt::format("{}: the value has {} bytes, but max_size is {}",
+                           describe_column(get_schema(), field), value.size(), field.max_size),
+               std::source_location::current());
+  }
   PackedBytes packed{static_cast<char>(value.size())};
   value.copy(&packed[1], value.size());
   const std::size_t first_word = locate_word(id, field);
@@ -141,9 +165,9 @@ PlayerIndex World::get_owner(ObjectId id) const {
 }
 
 void World::set_owner(ObjectId id, PlayerIndex owner) {
-  const auto& field = get_type_info(*this, id).owner_field;
-  check(field.has_value(), "set_owner requires TypeOptions::has_owner");
-  set(id, *field, owner == kNoPlayer ? 0 : owner + 1);
+  const IntField field =
+      get_required_field(*this, id, &TypeInfo::owner_field, "set_owner", "has_owner");
+  set(id, field, owner == kNoPlayer ? 0 : owner + 1);
 }
 
 GroupId World::get_group(ObjectId id) const {
@@ -152,15 +176,23 @@ GroupId World::get_group(ObjectId id) const {
 }
 
 void World::set_group(ObjectId id, GroupId group) {
-  const auto& field = get_type_info(*this, id).group_field;
-  check(field.has_value(), "set_group requires TypeOptions::has_group");
-  set(id, *field, group);
+  const IntField field =
+      get_required_field(*this, id, &TypeInfo::group_field, "set_group", "has_group");
+  set(id, field, group);
 }
 
 void World::mark_teleported(ObjectId id) {
-  const auto& field = get_type_info(*this, id).teleport_field;
-  check(field.has_value(), "mark_teleported requires TypeOptions::can_teleport");
-  set(id, *field, static_cast<std::uint8_t>(get(id, *field)) + 1);
+  const IntField field =
+      get_required_field(*this, id, &TypeInfo::teleport_field, "mark_teleported", "can_teleport");
+  set(id, field, static_cast<std::uint8_t>(get(id, field)) + 1);
+}
+
+void World::fail_field_access(ObjectId id, Column column) const {
+  const std::string cause =
+      id.is_null() ? std::string(kNullIdMessage)
+                   : fmt::format("the object is of type \"{}\"", get_type_info(*this, id).name);
+  fail_check(fmt::format("{}: {}", describe_column(get_schema(), column), cause),
+             std::source_location::current());
 }
 
 bool World::operator==(const World& other) const {

@@ -51,7 +51,7 @@ TEST(SchemaTest, EachMistakeIsReportedWithItsTypeAndField) {
       {[](auto& s) { s.schema.add_motion(s.x, s.schema.add_float(s.ship, "z", 0)); },
        "a precision above 0"},
       {[](auto& s) { s.schema.add_motion(s.x, s.schema.add_int(s.schema.add_type("rock"), "z")); },
-       "not a field of it"},
+       R"(add_motion requires fields of one type, but names type "rock", field "z")"},
       {[](auto& s) { s.schema.set_position({s.x}); }, "requires 2 or 3 axes, not 1"},
       {[](auto& s) { s.schema.set_position({s.x, s.schema.add_reference(s.ship, "z")}); },
        R"(field "z": set_position requires an integer or float)"},

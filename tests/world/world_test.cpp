@@ -32,6 +32,20 @@ TEST_F(WorldTest, ReusedSlotHasANewGenerationAndNoOldFields) {
   EXPECT_TRUE(world.contains(second));
 }
 
+using WorldDeathTest = WorldTest;
+
+TEST_F(WorldDeathTest, InvalidAccessNamesTheTypeAndTheField) {
+  const ObjectId unit_id = world.spawn(unit);
+  const ObjectId flag_id = world.spawn(flag);
+  EXPECT_DEATH(world.set(ObjectId{}, y, 1), R"(type "unit", field "y": the ObjectId is null)");
+  EXPECT_DEATH(world.set(flag_id, y, 1), R"(field "y": the object is of type "flag")");
+  EXPECT_DEATH(world.set(unit_id, name, "12345678"),
+               R"(field "name": the value has 8 bytes, but max_size is 7)");
+  EXPECT_DEATH(world.set_group(ObjectId{}, 1), "set_group: the ObjectId is null");
+  EXPECT_DEATH(world.set_owner(flag_id, 0),
+               R"(type "flag": set_owner requires TypeOptions::has_owner)");
+}
+
 TEST_F(WorldTest, GenerationWrapsWithoutBecomingNull) {
   for (int count = 0; count < 70'000; ++count) {
     const ObjectId id = world.spawn(unit);
