@@ -127,6 +127,9 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
         state_.record.standby_rebuild_ms.record(to_milliseconds(event.time - *loss_time));
       }
       break;
+    case NodeEventKind::kStandbyDiverged:
+      state_.add_incident(Incident::Kind::kStandbyDiverged, match, "diverged: " + event.detail);
+      return;
     case NodeEventKind::kScheduleReset:
       ++state_.record.schedule_reset_count;
       return;

@@ -239,6 +239,8 @@ bool is_excused(const RunState& state, const Incident& incident) {
       return was_only_standby_hit(state, match, interval) ||
              was_handover_hit_by_election(state, match, interval) ||
              was_match_disabled(state, match, interval);
+    case Incident::Kind::kStandbyDiverged:
+      return false;
     case Incident::Kind::kNotDrained:
       return was_match_disabled(state, match, interval);
   }
@@ -251,7 +253,8 @@ std::string_view describe_check(Incident::Kind kind) {
        "refusals for a reason other than overload", "clients with a working link were disconnected",
        "clients with a working link did not resume in time",
        "seconds with fewer than 20 snapshots on a link that carries them",
-       "requests or joins had no outcome", "clients or matches did not drain"});
+       "requests or joins had no outcome", "clients or matches did not drain",
+       "standbys diverged, so the game is not deterministic or its save and load omit state"});
   return kDescriptions.at(static_cast<std::size_t>(kind));
 }
 

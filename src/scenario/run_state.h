@@ -77,6 +77,7 @@ struct Incident {
     kRateMissed,
     kUnanswered,  // A request or a join had no outcome by the end of the drain.
     kNotDrained,
+    kStandbyDiverged,
   };
 
   Kind kind = Kind::kOverloadRefusal;

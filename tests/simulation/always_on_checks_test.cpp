@@ -4,6 +4,7 @@
 #include "arena/bot.h"
 #include "arena/game.h"
 #include "scenario/simulation/simulation.h"
+#include "support/test_game.h"
 
 namespace tickwire {
 namespace {
@@ -50,6 +51,23 @@ TEST(AlwaysOnChecksTest, AbortDoesNotExcuseSilenceBeforeItsCause) {
   EXPECT_THAT(list_failures({}, faults), IsEmpty());
   EXPECT_THAT(list_failures({"simulation.failure_timeout_ms=4000"}, faults),
               Contains(HasSubstr("fewer than 20 snapshots")));
+}
+
+class GameWithoutLoad : public test::TestGame {
+ public:
+  using TestGame::TestGame;
+  Status load(ByteSpan /*saved*/) override { return {}; }
+};
+
+// The journals replay correctly from tick 0, so only the replacement standby shows the mistake.
+TEST(AlwaysOnChecksTest, StandbyThatDivergesAfterItsSeedFails) {
+  const Application application{.game = test::make_test_game<GameWithoutLoad>(),
+                                .create_bot = test::create_test_bot};
+  const std::vector<std::string> overrides{"fault.at_s=1"};
+  const Scenario scenario = *parse_scenario("duration_s = 3\nmatch.player_count = 2", "checks.toml",
+                                            application.game.parameters, overrides);
+  EXPECT_THAT(simulate_scenario(scenario, application, {}).record.director.failures,
+              Contains(HasSubstr("standbys diverged")));
 }
 
 }  // namespace
