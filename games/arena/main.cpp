@@ -22,7 +22,8 @@ int execute_viewer(std::vector<std::string> arguments) {
   execv(path.c_str(), pointers.data());
   const char* cause = std::strerror(errno);
   std::cerr << "error: cannot run " << path << ": " << cause
-            << "; it is built with TICKWIRE_BUILD_VIEWER=ON\n";
+            << "; build it with TICKWIRE_BUILD_VIEWER=ON, and install it with "
+               "`cmake --install BUILD_DIRECTORY --component viewer`\n";
   return 1;
 }
 

@@ -124,6 +124,7 @@ void add_bandwidth_commands(CommandLine& command_line) {
       "Columns: update (a known object left its prediction), absolute (an object entered the "
       "view),\n"
       "spawn (a new object near a visible avatar), private (owner-only and group-only fields).\n"
+      "Rows: (records) counts objects, not bytes; $record is their generations and flags.\n"
       "The figures exclude datagram headers, events, parity and snapshots without a baseline.");
 }
 

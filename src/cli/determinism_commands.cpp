@@ -192,7 +192,8 @@ void add_determinism_commands(CommandLine& command_line) {
   const std::array random_match_options{
       command.add_option("--ticks", arguments->tick_count, "Ticks to run")->check(tick_range),
       command.add_option("--seed", arguments->spec.seed, "Seeds the match and the random inputs"),
-      command.add_option("--players", arguments->spec.player_capacity, "Seats"),
+      command.add_option("--players", arguments->spec.player_capacity,
+                         "Player seats; at most what the game's capacities allow"),
       command.add_option("--tick-rate", arguments->spec.tick_rate, "Ticks per second"),
       add_parameter_option(command, game, arguments->spec),
       command.add_option("--record", arguments->record_directory,
@@ -202,7 +203,9 @@ void add_determinism_commands(CommandLine& command_line) {
   }
   command.add_flag("--json", arguments->prints_json, "Print one JSON object");
   command.footer(
-      "Without --journal, the players' inputs are random. To compare two compilers or machines,\n"
+      "Without --journal, the players' inputs are random, and may never reach rules such as\n"
+      "scoring. For the inputs of your bots, pass the directory of `scenario sim --history`\n"
+      "as --journal, with --match match-0. To compare two compilers or machines,\n"
       "run with --record DIRECTORY on one and with --journal DIRECTORY on the other.\n"
       "Exit status: 0 deterministic, 1 not deterministic or the game failed, 2 bad input.");
 }

@@ -60,7 +60,19 @@ void add_output_options(CLI::App& command, ReportOutput& output) {
   command.add_flag("--json", output.prints_json, "Prints the report instead of the summary");
 }
 
+Status validate_application(const Application& application) {
+  if (!application.game.schema) {
+    return {StatusCode::kInvalidArgument, "GameDefinition::schema is null"};
+  }
+  TICKWIRE_RETURN_IF_ERROR(application.game.schema->validate());
+  if (!application.create_bot) {
+    return {StatusCode::kInvalidArgument, "a scenario requires Application::create_bot"};
+  }
+  return {};
+}
+
 Result<Scenario> load_scenario(const ScenarioInput& input, const Application& application) {
+  TICKWIRE_RETURN_IF_ERROR(validate_application(application));
   std::vector<std::string> overrides = input.overrides;
   if (input.seed) {
     overrides.push_back("seed=" + *input.seed);

@@ -30,6 +30,8 @@ void add_input_options(CLI::App& command, ScenarioInput& input);
 // --report, --html and --json.
 void add_output_options(CLI::App& command, ReportOutput& output);
 
+// Fails if the schema is invalid or the game has no bot.
+Status validate_application(const Application& application);
 Result<Scenario> load_scenario(const ScenarioInput& input, const Application& application);
 // Fails before a run, and not after it, if an output file cannot be written.
 Status validate_output(const ReportOutput& output);

@@ -113,6 +113,9 @@ void print_sweep_summary(const SweepSummary& summary, bool prints_json) {
 }
 
 int run_sweep_command(const SweepArguments& arguments, const Application& application) {
+  if (const Status status = validate_application(application); !status.is_ok()) {
+    return report_status(status);
+  }
   SweepOptions options = arguments.options;
   options.handle_start = [](const Scenario& scenario) {
     crash_report = format_failure({.scenario = scenario, .messages = {"the process crashed"}});

@@ -91,8 +91,10 @@ class TableReader {
   void reject_unknown_keys() {
     for (const auto& [key, node] : table_) {
       if (std::ranges::find(known_keys_, key.str()) == known_keys_.end()) {
-        errors_.add_error(node, fmt::format("unknown key {}{}; allowed: {}", prefix_, key.str(),
-                                            fmt::join(known_keys_, ", ")));
+        errors_.add_error(
+            node, fmt::format("unknown key {}{}; allowed: {}", prefix_, key.str(),
+                              known_keys_.empty() ? "no key in this section"
+                                                  : fmt::to_string(fmt::join(known_keys_, ", "))));
       }
     }
   }
