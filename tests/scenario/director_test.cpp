@@ -277,7 +277,9 @@ TEST_F(DirectorTest, AbortAfterOneLostReplicaFails) {
   const DirectorRecord record = finish_run();
 
   EXPECT_THAT(record.matches_aborted, ElementsAre(Pair("lost", 1)));
-  EXPECT_THAT(record.failures, ElementsAre(HasSubstr("match-0 aborted")));
+  // An abort without a cause does not excuse the inputs that it left unacknowledged.
+  EXPECT_THAT(record.failures,
+              ElementsAre(HasSubstr("match-0 aborted"), HasSubstr("did not drain")));
 }
 
 TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExcusesItsClients) {
