@@ -32,4 +32,5 @@ All 8,017 matches ended with a result, through 326 changes of primary.
   does not reach that expiry. After compaction a key costs roughly 1.7 KiB, so 576,000 matches a day (4,000 at a time, of 10 minutes) would
   hold about 1 GiB (extrapolated), half of etcd's default quota. Raise `--quota-backend-bytes` for such a region.
 
-Nodes also logged `journal_unhealthy` four times, and recovered each time. The cause was not traced.
+Nodes also logged `journal_unhealthy` four times. The two that were inspected came right after a restart and lasted 0.2 s. Probably the
+journal was just over its quota while recovery still needed the old segments; the message then blames free disk space.
