@@ -1,11 +1,20 @@
 #include "scenario/scenario_overrides.h"
 
+#include <nlohmann/json.hpp>
 #include <string>
 
 #include "common/error.h"
 
 namespace tickwire {
 namespace {
+
+bool is_valid_utf8(std::string_view text) {
+  try {
+    return !nlohmann::json(text).dump().empty();
+  } catch (const nlohmann::json::type_error&) {
+    return false;
+  }
+}
 
 // Returns a table whose only key is "value".
 toml::table parse_value(std::string_view text) {
@@ -66,6 +75,9 @@ Status set_in_entries(toml::table& root, std::string_view section, std::string_v
 }  // namespace
 
 Status apply_scenario_override(toml::table& root, std::string_view assignment) {
+  if (!is_valid_utf8(assignment)) {
+    return {StatusCode::kInvalidArgument, "--set: the key or the value is not valid UTF-8"};
+  }
   const std::size_t equals = assignment.find('=');
   if (equals == std::string_view::npos || equals == 0) {
     return make_error(StatusCode::kInvalidArgument,

@@ -173,6 +173,7 @@ TEST(ScenarioFileTest, OverridesReplaceAndAddKeys) {
 TEST(ScenarioFileTest, BadOverrideIsBlamedAndNotTheFile) {
   EXPECT_THAT(get_error("seed = 1", {"seed=x"}), HasSubstr("--set: seed is \"x\""));
   EXPECT_THAT(get_error("", {"match.cuont=1"}), HasSubstr("--set: unknown key match.cuont"));
+  EXPECT_THAT(get_error("", {"name=\xff"}), HasSubstr("not valid UTF-8"));
   EXPECT_THAT(get_error("", {"seed"}), HasSubstr("expected key=value"));
   EXPECT_THAT(get_error(kFullScenario, {"link.slow.mtu=900"}), HasSubstr("name \"slow\""));
 }
