@@ -83,3 +83,19 @@ Under ASan and UBSan for 10 minutes each, the scenario reader ran 1,454,298 inpu
 reader 257,428, without a finding. Of 29 respellings of a scenario file, such as a byte order mark, CRLF
 and other indentation, none was misread. Seven were rejected with their line and cause, because they
 are not TOML or have a value of another type or spelling.
+
+## A busy machine against an idle one
+
+The link scenarios were run with `scenario run` twice: beside a linter, builds and a second scenario on
+the same disk, and half an hour later, a few commits on, with the machine otherwise nearly idle.
+
+| Scenario, figure, bound | Busy | Idle |
+| --- | --- | --- |
+| `peak`, view lag p99.9, 100 ms | 110.9 / 99.0 / 96.5 | 98.1 / 99.0 / 95.8 |
+| `peak`, event lag p99, 68 ms | 79.8 / 72.5 / 65.8 | 65.2 / 66.0 / 65.6 |
+| `event_storm`, event lag p99, 100 ms | 129.5 / 234.0 | 67.5 / 65.1 |
+| `hard_motion`, excess p99.9, 15 ms | 20.0 / 16.8 | 8.4 / 8.6 |
+| `rolling_drain`, gap p99, 60 ms | 85.4 | 34.3 / 28.2 / 28.5 |
+
+Events and handovers wait for an fsync, so a shared disk is the likely cause of most misses. No run had a
+violation.
