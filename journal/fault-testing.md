@@ -89,3 +89,14 @@ a shared core made 21,981 executions of up to 3 s of match time each, and found 
 had shown two ways in which an edited record could crash a node: a `min_tick` past the primary's log,
 and a standby that the primary had never seeded. The first now discards the replica, and the second
 is treated like any listed standby.
+
+## The sweep again, at commit f8bf439
+
+Seeds 1 to 100,000 had 573,047 faults, 133,923 primary changes and no violation. Three seeds, which
+passed before the later changes of timing, miss a liveness check. They are not fixed.
+
+| Seed | Miss | Conditions |
+| --- | --- | --- |
+| 80918 | One client got 18 snapshots in one second | One standby, 30 ticks/s, 13% loss and 27 ms between nodes |
+| 85435 | Play resumed after 2.6 s | The only remaining standby took over while two of the four other nodes were killed and one was cut off, with 13% of store requests timing out |
+| 91542 | A join was refused with `match_full` | One standby and rapid churn; the primary changed just after a player had left |
