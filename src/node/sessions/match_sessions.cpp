@@ -220,11 +220,6 @@ double MatchSessions::get_probing_share(TimePoint now) const {
   });
 }
 
-double MatchSessions::get_reachable_share(TimePoint now) const {
-  return implementation_->get_share(
-      [&](const Session& session) { return now - session.get_receive_time() < kRecentTime; });
-}
-
 std::size_t MatchSessions::get_session_count() const {
   const auto sessions = implementation_->table.get_sessions();
   return sessions.size() -

@@ -71,8 +71,6 @@ class MatchSessions {
   // Standby: returns the share of sessions whose clients have had no new tick for 300 ms and say so
   // to this replica. Returns 0 for a match without sessions.
   [[nodiscard]] double get_probing_share(TimePoint now) const;
-  // Primary: returns the share of sessions from which a datagram arrived in the last 300 ms.
-  [[nodiscard]] double get_reachable_share(TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;
 
  private:
