@@ -1,6 +1,7 @@
 #include "match/frame.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/error.h"
 
@@ -208,6 +209,8 @@ std::optional<FrameHeader> peek_frame(ByteSpan bytes) {
   ByteReader reader(bytes);
   FrameHeader header;
   read_header(reader, header);
+  std::ignore = reader.read_varint();  // first_event.
+  header.has_seat_changes = reader.read_varint() != 0;
   return reader.is_ok() ? std::optional(header) : std::nullopt;
 }
 

@@ -120,6 +120,7 @@ Status decode_frame(ByteSpan bytes, Frame& frame);
 struct FrameHeader {
   Tick tick = 0;
   Term term = 0;
+  bool has_seat_changes = false;
   bool has_events = false;
   bool is_last = false;
   std::uint64_t state_hash = 0;

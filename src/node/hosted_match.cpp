@@ -40,7 +40,8 @@ HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerD
                 .endpoint = {id_, context.options.endpoint},
                 .tick_rate = spec_.tick_rate,
                 .failure_timeout = context.options.failure_timeout},
-               *this, context.store, context.get_now()) {
+               *this, context.store, context.get_now()),
+      batch_(spec_.tick_rate) {
   select_next_task();
 }
 
@@ -76,8 +77,10 @@ void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint
 }
 
 bool HostedMatch::handle_message(const Peer& source, ByteSpan message) {
+  const Tick previous_tick = replica_.get_last_tick();
   const bool is_valid = replica_.handle_message({.id = source.id, .peer_address = source.address},
                                                 message, context_.get_now());
+  batch_.record_message(replica_.get_last_tick() > previous_tick, context_.get_now());
   poll_replica();
   return is_valid;
 }
@@ -232,6 +235,9 @@ void HostedMatch::journal_new_frames() {
     const ByteSpan frame = replica_.get_frame(journal.get_last_tick() + 1);
     const FrameHeader header = peek_frame(frame).value_or(FrameHeader());
     journal.append_frame(frame, header.has_events || header.is_last);
+    if (header.has_seat_changes || header.is_last) {
+      batch_.start();  // A client that has joined is about to connect to this replica.
+    }
   }
   journal.record_saved_tick(replica_.get_saved_tick());
 }
@@ -298,6 +304,9 @@ bool HostedMatch::has_unsimulated_frame() const {
 }
 
 TimePoint HostedMatch::get_release_time() {
+  if (gateway_.is_busy()) {
+    return context_.get_now();
+  }
   const EventLog& log = runner_->get_match().get_event_log();
   return event_hold_.get_release_time(log.count_events_through(replica_.get_replicated_tick()) >
                                           log.count_events_through(replica_.get_saved_tick()),
@@ -326,12 +335,18 @@ void HostedMatch::select_next_task() {
   if (deadline <= now) {
     return;
   }
+  const TimePoint batch_time = batch_.poll_simulation_time(
+      has_unsimulated_frame() ? replica_.get_last_tick() - runner_->get_tick() : 0, now);
   if (has_unsimulated_frame()) {
     const TimePoint tick_time = get_tick_time(runner_->get_tick() + 1);
     // A deferred backlog must not hold up the ticks of other matches.
     const TimePoint standby_time =
-        (passive_standby_->has_backlog() ? now : tick_time) + kStandbySlack;
-    if (const TimePoint due_time = passive_standby_->get_simulation_time(); due_time < deadline) {
+        (passive_standby_->has_backlog() ? now : tick_time + StandbyBatch::kMaxDelay) +
+        kStandbySlack;
+    const bool is_standby = replica_.get_role() == ReplicaRole::kStandby;
+    if (const TimePoint due_time =
+            std::max(passive_standby_->get_simulation_time(), is_standby ? batch_time : now);
+        due_time < deadline) {
       next_task_ = {Kind::kSimulate, due_time,
                     std::min(deadline, is_primary() ? tick_time : standby_time)};
     }

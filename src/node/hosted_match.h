@@ -9,6 +9,7 @@
 #include "node/load_controller.h"
 #include "node/match_runner.h"
 #include "node/passive_standby.h"
+#include "node/standby_batch.h"
 #include "replication/replica.h"
 
 namespace tickwire {
@@ -119,6 +120,7 @@ class HostedMatch final : private ReplicaHost {
   ReplicaId id_;
   MatchSpec spec_;
   Replica replica_;
+  StandbyBatch batch_;
   std::unique_ptr<MatchRunner> runner_;            // From the seed on.
   std::optional<PassiveStandby> passive_standby_;  // While there is a runner.
   std::function<TimePoint()> choose_start_time_;

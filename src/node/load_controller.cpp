@@ -10,6 +10,9 @@ namespace {
 // work is admitted up to kNormalLoad at the lowest rate; the rest is slack for a failed neighbour.
 constexpr double kMaxLoad = 0.9;
 constexpr double kNormalLoad = 0.8;
+// A busy worker saves up to a third of its load, so the two thresholds are further apart than that.
+constexpr double kBusyStartLoad = 0.5;
+constexpr double kBusyEndLoad = 0.28;
 constexpr Duration kRaiseDelay = 2s;
 constexpr double kAveragingSeconds = 1;
 // A longer sample is a pause of the process, not work.
@@ -77,6 +80,7 @@ void LoadController::update(const Demand& current, const Demand& promised, TimeP
   last_update_time_ = now;
   current_ = current;
   promised_ = promised;
+  is_busy_ = get_full_rate_load(current) > (is_busy_ ? kBusyEndLoad : kBusyStartLoad);
   lower_rate_to_fit(now);
   raise_rate_if_stable(now);
 }

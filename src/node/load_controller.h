@@ -56,6 +56,8 @@ class LoadController {
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
   [[nodiscard]] int get_snapshot_rate_limit() const { return kSnapshotRateLimits[rate_index_]; }
+  // True while the worker cannot afford work that only shortens the event lag.
+  [[nodiscard]] bool is_busy() const { return is_busy_; }
   [[nodiscard]] Duration get_tick_cost() const {
     return from_seconds(simulation_cost_.get_seconds());
   }
@@ -92,6 +94,7 @@ class LoadController {
   Duration activity_time_{};  // Since the last update.
   TimePoint last_update_time_;
   double measured_load_ = 0;
+  bool is_busy_ = false;
   Demand current_;
   Demand promised_;
   std::size_t rate_index_ = kSnapshotRateLimits.size() - 1;

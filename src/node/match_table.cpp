@@ -231,6 +231,8 @@ void MatchTable::update_load() {
     max_tick_rate_ = std::max(max_tick_rate_, spec.tick_rate);
   }
   load_.update(current, promised, context_.get_now());
+  context_.commit_pacer.set_busy(load_.is_busy());
+  gateway_.set_busy(load_.is_busy());
   for (const auto& match : matches_) {
     match->set_load(load_.get_promised_load());
   }

@@ -27,6 +27,9 @@ class Worker::Implementation final : private PeerReceiver {
     matches.finish_task_measurement();
     function();
     context.link.flush(context.io.get_peer_sink());
+    if (context.commit_pacer.poll_commit(now)) {
+      context.io.start_journal_commit();
+    }
   }
 
   void handle_peer_datagram(std::span<std::byte> datagram) {
@@ -206,8 +209,9 @@ bool Worker::run_next_task(TimePoint now) {
 }
 
 TimePoint Worker::get_next_deadline() const {
-  return std::min(implementation_->context.scheduler.get_next_deadline(),
-                  implementation_->matches.get_next_deadline());
+  return std::min({implementation_->context.scheduler.get_next_deadline(),
+                   implementation_->context.commit_pacer.get_next_deadline(),
+                   implementation_->matches.get_next_deadline()});
 }
 
 void Worker::record_busy_time(Duration duration) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/archive/archive_dispatcher.h"
+#include "node/commit_pacer.h"
 #include "node/rpc.h"
 #include "node/store_dispatcher.h"
 #include "node/worker.h"
@@ -33,6 +34,9 @@ struct WorkerContext {
   // record is durable.
   std::uint64_t append_journal_record(ByteSpan record, bool is_urgent) {
     io.append_journal_record(record, is_urgent);
+    if (is_urgent) {
+      commit_pacer.request_commit();
+    }
     return ++journal_record_count;
   }
 
@@ -46,6 +50,7 @@ struct WorkerContext {
   PeerLink link;
   PeerSender sender;
   Rpc rpc;
+  CommitPacer commit_pacer;
   std::uint64_t journal_record_count = 0;
 };
 

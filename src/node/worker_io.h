@@ -10,6 +10,8 @@
 
 namespace tickwire {
 
+inline constexpr Duration kBackgroundCommitInterval = 100ms;
+
 // Units of work for which the simulator charges virtual time. It charges datagrams at the sinks.
 enum class WorkKind : std::uint8_t { kMatchTick, kSnapshotEncode, kCheckpoint };
 
@@ -25,9 +27,11 @@ class WorkerIo {
 
   // Answered through Worker::handle_store_response.
   virtual void submit_store_request(std::uint64_t request_id, StoreRequest request) = 0;
-  // Appends one encoded record to the node's journal. If `is_urgent`, an fsync starts at once.
-  // Answered through Worker::handle_journal_progress.
+  // Appends one encoded record to the node's journal. Answered through
+  // Worker::handle_journal_progress, without delay after its fsync if `is_urgent`.
   virtual void append_journal_record(ByteSpan record, bool is_urgent) = 0;
+  // Starts the fsync of the appended records now, instead of within kBackgroundCommitInterval.
+  virtual void start_journal_commit() = 0;
   // Runs `task` on another thread, after the node's earlier tasks. Answered through
   // Worker::handle_archive_completion.
   virtual void submit_archive_task(std::uint64_t task_id, ArchiveTask task) = 0;

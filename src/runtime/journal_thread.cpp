@@ -7,18 +7,11 @@ void JournalQueue::append_record(ByteSpan record, bool is_urgent) {
     ByteWriter(batch.records).write_sized_bytes(record);
     batch.has_urgent_record = batch.has_urgent_record || is_urgent;
   });
-  needs_commit_ = needs_commit_ || is_urgent;
-}
-
-void JournalQueue::start_urgent_commit() {
-  if (std::exchange(needs_commit_, false)) {
-    journal_wakeup_.notify();
-  }
 }
 
 JournalThread::JournalThread(std::unique_ptr<JournalWriter> writer, std::size_t worker_count,
                              Observer observer)
-    : writer_(std::move(writer)), observer_(std::move(observer)), pacer_(worker_count) {
+    : writer_(std::move(writer)), observer_(std::move(observer)) {
   for (std::size_t index = 0; index < worker_count; ++index) {
     queues_.emplace_back(wakeup_).is_healthy_ = writer_->is_healthy();
   }
@@ -35,7 +28,6 @@ void JournalThread::run_loop() {
   set_thread_name("journal");
   for (bool is_last_commit = false; !is_last_commit;) {
     std::ignore = wakeup_.wait_until(read_monotonic_clock() + kBackgroundCommitInterval);
-    wait_for_commit_allowance();
     is_last_commit = is_stopping_;
     for (JournalQueue& queue : queues_) {
       collect_records(queue);
@@ -46,16 +38,6 @@ void JournalThread::run_loop() {
       std::this_thread::sleep_for(kBackgroundCommitInterval);
       wakeup_.notify();
     }
-  }
-}
-
-void JournalThread::wait_for_commit_allowance() {
-  const TimePoint now = read_monotonic_clock();
-  const TimePoint start_time = std::max(now, pacer_.get_allowed_time());
-  pacer_.record_commit(start_time);
-  if (start_time > now) {
-    std::this_thread::sleep_until(start_time);
-    wakeup_.reset();
   }
 }
 

@@ -6,7 +6,6 @@
 
 #include "journal/journal_writer.h"
 #include "node/worker.h"
-#include "runtime/commit_pacer.h"
 #include "runtime/mailbox.h"
 #include "runtime/system.h"
 
@@ -18,9 +17,7 @@ class JournalQueue {
   explicit JournalQueue(const WakeupEvent& journal_wakeup) : journal_wakeup_(journal_wakeup) {}
 
   void append_record(ByteSpan record, bool is_urgent);
-  // Starts a commit if an urgent record was appended since the previous call. It is apart from
-  // `append_record`, so that the journal thread cannot preempt the worker in the middle of a tick.
-  void start_urgent_commit();
+  void start_commit() const { journal_wakeup_.notify(); }
   [[nodiscard]] JournalProgress get_progress() const { return {durable_count_, is_healthy_}; }
   // Notified when an urgent record is durable, and when the health changes. The worker may use it
   // for its other notifications too.
@@ -38,7 +35,6 @@ class JournalQueue {
   DoubleBuffer<Batch> batches_;
   std::atomic<std::uint64_t> durable_count_ = 0;
   std::atomic<bool> is_healthy_ = true;
-  bool needs_commit_ = false;  // The worker's.
   // The journal thread's.
   std::uint64_t appended_count_ = 0;
   bool awaits_notification_ = false;
@@ -64,13 +60,11 @@ class JournalThread {
 
  private:
   void run_loop();
-  void wait_for_commit_allowance();
   void collect_records(JournalQueue& queue);
   Status commit_records();
 
   std::unique_ptr<JournalWriter> writer_;
   Observer observer_;
-  CommitPacer pacer_;
   WakeupEvent wakeup_;
   std::deque<JournalQueue> queues_;
   std::atomic<bool> is_stopping_ = false;

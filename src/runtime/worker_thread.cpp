@@ -119,7 +119,10 @@ void WorkerThread::run_loop(WorkerOptions options) {
     const TimePoint now = read_monotonic_clock();
     record_busy_time(now - std::exchange(start_time, now));
     publish_state(now);
-    services_.journal.start_urgent_commit();
+    // Not earlier, or the journal thread could preempt the worker in the middle of a tick.
+    if (std::exchange(needs_journal_commit_, false)) {
+      services_.journal.start_commit();
+    }
     readiness = {.has_peer_input = false, .has_client_input = false};
     if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now) {
       readiness =

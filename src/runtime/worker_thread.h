@@ -53,6 +53,7 @@ class WorkerThread final : private WorkerIo {
   WallTime get_wall_time() override { return read_wall_clock() + faults_.wall_clock_offset; }
   void submit_store_request(std::uint64_t request_id, StoreRequest request) override;
   void append_journal_record(ByteSpan record, bool is_urgent) override;
+  void start_journal_commit() override { needs_journal_commit_ = true; }
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override { report_.events.push_back(event); }
@@ -81,6 +82,7 @@ class WorkerThread final : private WorkerIo {
   NodeFaults faults_;
   std::optional<Worker> worker_;
   JournalProgress journal_progress_;
+  bool needs_journal_commit_ = false;
   std::map<std::uint64_t, ControlCallback> control_callbacks_;
   std::uint64_t last_control_request_id_ = 0;
   WorkerReport report_;

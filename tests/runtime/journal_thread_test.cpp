@@ -21,7 +21,9 @@ class JournalThreadTest : public DirectoryTest {
     Bytes record;
     encode_record({worker_index + 1, ReplicaCloseRecord{.reason = reason}}, record);
     journal->get_queue(worker_index).append_record(record, is_urgent);
-    journal->get_queue(worker_index).start_urgent_commit();
+    if (is_urgent) {
+      journal->get_queue(worker_index).start_commit();
+    }
   }
 
   JournalProgress get_progress(std::size_t worker_index) {

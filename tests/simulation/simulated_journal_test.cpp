@@ -12,7 +12,10 @@ class SimulatedJournalTest : public testing::Test {
   void append(bool is_urgent) {
     Bytes record;
     encode_record({.replica_id = 1, .body = SavedTickRecord{}}, record);
-    journal.append_record(1, record, is_urgent, queue.get_time());
+    journal.append_record(1, record, queue.get_time());
+    if (is_urgent) {
+      journal.request_commit(queue.get_time());
+    }
   }
   void run_for(Duration duration) {
     queue.run_until(queue.get_time() + duration, [] { return false; });

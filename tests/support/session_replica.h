@@ -23,6 +23,7 @@ class SessionIo final : public WorkerIo {
     refuse_call();
   }
   void append_journal_record(ByteSpan /*record*/, bool /*is_urgent*/) override { refuse_call(); }
+  void start_journal_commit() override { refuse_call(); }
   void submit_archive_task(std::uint64_t /*id*/, ArchiveTask /*task*/) override { refuse_call(); }
   void complete_control_request(std::uint64_t /*id*/, ControlResponse /*response*/) override {
     refuse_call();

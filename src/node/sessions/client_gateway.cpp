@@ -134,6 +134,10 @@ void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> 
   state_->count_fault(fault);
 }
 
+void ClientGateway::set_busy(bool is_busy) { state_->is_busy = is_busy; }
+
+bool ClientGateway::is_busy() const { return state_->is_busy; }
+
 void ClientGateway::set_keyring(std::shared_ptr<const Keyring> keyring) {
   state_->keyring = std::move(keyring);
 }

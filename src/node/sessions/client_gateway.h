@@ -48,6 +48,10 @@ class ClientGateway {
   void handle_datagram(const Address& source, std::span<std::byte> datagram, TimePoint receive_time,
                        TimePoint now);
 
+  // A send to each client costs as much as a third of a match tick. While the worker is busy, saved
+  // events therefore wait for the next tick's datagrams.
+  void set_busy(bool is_busy);
+  [[nodiscard]] bool is_busy() const;
   void set_keyring(std::shared_ptr<const Keyring> keyring);
   void set_join_filter(JoinFilter filter);
   // Lets the gateway refer clients to matches that have no replica on this worker.

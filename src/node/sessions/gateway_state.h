@@ -43,6 +43,7 @@ struct GatewayState {
   std::shared_ptr<const Keyring> keyring;
   WorkerIo& io;
   JoinFilter join_filter;
+  bool is_busy = false;
   GatewayStats stats;
   ScratchBuffers scratch;
 

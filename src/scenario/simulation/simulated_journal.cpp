@@ -20,7 +20,6 @@ SimulatedJournal::SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk,
       conditions_(conditions),
       random_(seed),
       callback_(std::move(callback)),
-      pacer_(worker_count),
       timer_(queue, [this] { run(); }),
       archive_timer_(queue, [this] { run_archive_tasks(); }),
       appended_counts_(worker_count),
@@ -36,14 +35,20 @@ SimulatedJournal::SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk,
   }
 }
 
-void SimulatedJournal::append_record(std::size_t worker_index, ByteSpan record, bool is_urgent,
-                                     TimePoint time) {
+void SimulatedJournal::append_record(std::size_t worker_index, ByteSpan record, TimePoint time) {
   queued_records_.emplace_back(record.begin(), record.end());
   ++appended_counts_[worker_index];
-  const bool starts_now = is_urgent && writer_->is_healthy();
-  const TimePoint start_time = starts_now ? time : time + kBackgroundCommitInterval;
-  commit_start_time_ =
-      std::min(commit_start_time_, std::max(start_time, pacer_.get_allowed_time()));
+  schedule_commit(time + kBackgroundCommitInterval);
+}
+
+void SimulatedJournal::request_commit(TimePoint time) {
+  if (!queued_records_.empty() && writer_->is_healthy()) {
+    schedule_commit(time);
+  }
+}
+
+void SimulatedJournal::schedule_commit(TimePoint time) {
+  commit_start_time_ = std::min(commit_start_time_, time);
   if (commit_end_time_ == kNever) {
     timer_.schedule(commit_start_time_);
   }
@@ -112,7 +117,6 @@ void SimulatedJournal::start_commit() {
   }
   queued_records_.clear();
   submitted_counts_ = appended_counts_;
-  pacer_.record_commit(queue_.get_time());
   commit_start_time_ = kNever;
   commit_end_time_ = queue_.get_time() + conditions_.fsync_delay +
                      draw_duration(random_, kMinSyncTime, kMaxSyncTime);

@@ -9,7 +9,6 @@
 #include "journal/journal_writer.h"
 #include "journal/memory_file_system.h"
 #include "node/worker.h"
-#include "runtime/commit_pacer.h"
 #include "scenario/scenario_host.h"
 #include "scenario/simulation/event_queue.h"
 
@@ -24,7 +23,8 @@ class SimulatedJournal {
   SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk, const NodeConditions& conditions,
                    std::size_t worker_count, std::uint64_t seed, ProgressCallback callback);
 
-  void append_record(std::size_t worker_index, ByteSpan record, bool is_urgent, TimePoint time);
+  void append_record(std::size_t worker_index, ByteSpan record, TimePoint time);
+  void request_commit(TimePoint time);
   // Stands in for the archive thread. Each task takes as long as a sync.
   void submit_archive_task(ArchiveTask task, TimePoint time);
   // Call after a change of the conditions.
@@ -36,6 +36,7 @@ class SimulatedJournal {
   void interrupt();
 
  private:
+  void schedule_commit(TimePoint time);
   void run();
   void run_archive_tasks();
   void start_commit();
@@ -47,7 +48,6 @@ class SimulatedJournal {
   const NodeConditions& conditions_;
   Random random_;
   ProgressCallback callback_;
-  CommitPacer pacer_;
   std::unique_ptr<JournalWriter> writer_;
   Timer timer_;
   Timer archive_timer_;

@@ -184,9 +184,15 @@ void SimulatedWorker::handle_store_response(std::uint64_t request_id, std::size_
   });
 }
 
-void SimulatedWorker::append_journal_record(ByteSpan record, bool is_urgent) {
+void SimulatedWorker::append_journal_record(ByteSpan record, bool /*is_urgent*/) {
   if (!process_.has_crashed) {
-    process_.journal->append_record(worker_index_, record, is_urgent, cpu_time_);
+    process_.journal->append_record(worker_index_, record, cpu_time_);
+  }
+}
+
+void SimulatedWorker::start_journal_commit() {
+  if (!process_.has_crashed) {
+    process_.journal->request_commit(cpu_time_);
   }
 }
 

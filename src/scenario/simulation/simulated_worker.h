@@ -60,6 +60,7 @@ class SimulatedWorker final : private WorkerIo {
   WallTime get_wall_time() override;
   void submit_store_request(std::uint64_t request_id, StoreRequest request) override;
   void append_journal_record(ByteSpan record, bool is_urgent) override;
+  void start_journal_commit() override;
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override;

@@ -1,0 +1,39 @@
+// When a worker asks for the fsync of its urgent journal records.
+#pragma once
+
+#include <algorithm>
+
+#include "common/time.h"
+
+namespace tickwire {
+
+// A commit costs 100 to 250 us of CPU time. Up to 250 a second start at once; beyond that they are
+// spaced, so that each takes several matches' events (journal/journal-sync.md).
+class CommitPacer {
+ public:
+  // A busy worker sends events with the next tick, so they need only be saved by then.
+  void set_busy(bool is_busy) { spacing_ = is_busy ? kBusySpacing : kSpacing; }
+  void request_commit() { is_requested_ = true; }
+
+  // Returns true if the requested commit is to start now.
+  bool poll_commit(TimePoint now) {
+    if (now < get_next_deadline()) {
+      return false;
+    }
+    is_requested_ = false;
+    paid_time_ = std::max(paid_time_, now - kMaxCredit) + spacing_;
+    return true;
+  }
+  [[nodiscard]] TimePoint get_next_deadline() const { return is_requested_ ? paid_time_ : kNever; }
+
+ private:
+  static constexpr Duration kSpacing = 4ms;
+  static constexpr Duration kBusySpacing = 12ms;
+  static constexpr Duration kMaxCredit = 12ms;
+
+  Duration spacing_ = kSpacing;
+  TimePoint paid_time_;
+  bool is_requested_ = false;
+};
+
+}  // namespace tickwire
