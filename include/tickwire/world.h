@@ -68,7 +68,8 @@ struct Viewer {
 };
 
 // Objects stored by column. Assigning between worlds of one layout does not allocate.
-// Field accessors require an `id` whose index belongs to the field's type.
+// Field accessors require an `id` whose index belongs to the field's type. A call that violates a
+// requirement throws std::logic_error, which on a server aborts only that match.
 class World {
  public:
   explicit World(std::shared_ptr<const WorldLayout> layout);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <stdexcept>
+
 namespace tickwire {
 
 std::string describe_column(const Schema& schema, Column column) {
@@ -14,10 +16,9 @@ std::string describe_column(const Schema& schema, Column column) {
   return fmt::format("undeclared column {} of type index {}", column.index, column.type.index);
 }
 
-void fail_missing_option(const TypeInfo& type, std::string_view function, std::string_view option,
-                         const std::source_location& location) {
-  fail_check(fmt::format("type \"{}\": {} requires TypeOptions::{}", type.name, function, option),
-             location);
+void fail_missing_option(const TypeInfo& type, std::string_view function, std::string_view option) {
+  throw std::logic_error(
+      fmt::format("type \"{}\": {} requires TypeOptions::{}", type.name, function, option));
 }
 
 }  // namespace tickwire

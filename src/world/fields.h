@@ -19,10 +19,9 @@ namespace tickwire {
 // Returns `type "NAME", field "NAME"`, for messages about a column that may not be of `schema`.
 [[nodiscard]] std::string describe_column(const Schema& schema, Column column);
 
-// Aborts with a message that says that `function` requires `option` in the options of `type`.
-[[noreturn]] void fail_missing_option(
-    const TypeInfo& type, std::string_view function, std::string_view option,
-    const std::source_location& location = std::source_location::current());
+// Throws std::logic_error, which says that `function` requires `option` in the options of `type`.
+[[noreturn]] void fail_missing_option(const TypeInfo& type, std::string_view function,
+                                      std::string_view option);
 
 // Returns the bits that the stored values of `field` may have set at the end of a tick.
 [[nodiscard]] inline std::uint32_t get_value_mask(const FieldInfo& field) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <stdexcept>
 
 #include "common/error.h"
 #include "world/bit_set.h"
@@ -19,7 +20,9 @@ constexpr std::string_view kNullIdMessage =
     "null until set_viewer assigns one";
 
 const TypeInfo& get_type_info(const World& world, ObjectId id) {
-  check(id.index < world.get_layout().index_count, "the object index is out of range");
+  if (id.index >= world.get_layout().index_count) {
+    throw std::logic_error(fmt::format("the object index {} is out of range", id.index));
+  }
   return world.get_schema().get_type(world.get_type(id));
 }
 
@@ -28,7 +31,7 @@ IntField get_required_field(const World& world, ObjectId id,
                             std::optional<IntField> TypeInfo::* member, std::string_view function,
                             std::string_view option) {
   if (id.is_null()) {
-    fail_check(fmt::format("{}: {}", function, kNullIdMessage), std::source_location::current());
+    throw std::logic_error(fmt::format("{}: {}", function, kNullIdMessage));
   }
   const TypeInfo& type = get_type_info(world, id);
   const std::optional<IntField>& field = type.*member;
@@ -145,9 +148,9 @@ std::string World::get(ObjectId id, BytesField field) const {
 
 void World::set(ObjectId id, BytesField field, std::string_view value) {
   if (value.size() > field.max_size) {
-    fail_check(fmt::format("{}: the value has {} bytes, but max_size is {}",
-                           describe_column(get_schema(), field), value.size(), field.max_size),
-               std::source_location::current());
+    throw std::logic_error(fmt::format("{}: the value has {} bytes, but max_size is {}",
+                                       describe_column(get_schema(), field), value.size(),
+                                       field.max_size));
   }
   PackedBytes packed{static_cast<char>(value.size())};
   value.copy(&packed[1], value.size());
@@ -191,8 +194,7 @@ void World::fail_field_access(ObjectId id, Column column) const {
   const std::string cause =
       id.is_null() ? std::string(kNullIdMessage)
                    : fmt::format("the object is of type \"{}\"", get_type_info(*this, id).name);
-  fail_check(fmt::format("{}: {}", describe_column(get_schema(), column), cause),
-             std::source_location::current());
+  throw std::logic_error(fmt::format("{}: {}", describe_column(get_schema(), column), cause));
 }
 
 bool World::operator==(const World& other) const {

@@ -32,18 +32,22 @@ TEST_F(WorldTest, ReusedSlotHasANewGenerationAndNoOldFields) {
   EXPECT_TRUE(world.contains(second));
 }
 
-using WorldDeathTest = WorldTest;
-
-TEST_F(WorldDeathTest, InvalidAccessNamesTheTypeAndTheField) {
+TEST_F(WorldTest, InvalidAccessThrowsWithTheTypeAndTheField) {
+  const auto throws_message = [](const char* text) {
+    return testing::ThrowsMessage<std::logic_error>(testing::HasSubstr(text));
+  };
   const ObjectId unit_id = world.spawn(unit);
   const ObjectId flag_id = world.spawn(flag);
-  EXPECT_DEATH(world.set(ObjectId{}, y, 1), R"(type "unit", field "y": the ObjectId is null)");
-  EXPECT_DEATH(world.set(flag_id, y, 1), R"(field "y": the object is of type "flag")");
-  EXPECT_DEATH(world.set(unit_id, name, "12345678"),
-               R"(field "name": the value has 8 bytes, but max_size is 7)");
-  EXPECT_DEATH(world.set_group(ObjectId{}, 1), "set_group: the ObjectId is null");
-  EXPECT_DEATH(world.set_owner(flag_id, 0),
-               R"(type "flag": set_owner requires TypeOptions::has_owner)");
+  EXPECT_THAT([&] { world.set(ObjectId{}, y, 1); },
+              throws_message(R"(type "unit", field "y": the ObjectId is null)"));
+  EXPECT_THAT([&] { world.set(flag_id, y, 1); },
+              throws_message(R"(field "y": the object is of type "flag")"));
+  EXPECT_THAT([&] { world.set(unit_id, name, "12345678"); },
+              throws_message(R"(field "name": the value has 8 bytes, but max_size is 7)"));
+  EXPECT_THAT([&] { world.set_group(ObjectId{}, 1); },
+              throws_message("set_group: the ObjectId is null"));
+  EXPECT_THAT([&] { world.set_owner(flag_id, 0); },
+              throws_message(R"(type "flag": set_owner requires TypeOptions::has_owner)"));
 }
 
 TEST_F(WorldTest, GenerationWrapsWithoutBecomingNull) {
