@@ -13,8 +13,9 @@ events/s per match, up to 720 fsyncs/s per core. One shared log commits all of t
 ([journal-sync.md](journal-sync.md)). The per-replica design was rejected on that count and not built.
 
 The price is that a segment mixes live and finished matches, so retention can only delete a prefix of
-the log: one long match pins everything written since its start. A node over its quota therefore
-reports itself unhealthy, which moves its replicas elsewhere and frees the prefix.
+the log: one long match pins everything written since its start. A node that is short of disk therefore
+reports itself unhealthy, which moves its replicas elsewhere and frees the prefix. At first the quota
+had the same effect; [the release review](release-review.md) says why it no longer has.
 
 ## Telling a torn tail from corruption
 

@@ -184,7 +184,7 @@ bool JournalWriter::delete_expired_segments() {
     }
     // Deleting in order keeps each remaining replica's log free of gaps.
     if (segments_.size() <= 1 || segments_.front().index >= find_oldest_open_index()) {
-      return false;
+      return has_space;
     }
     const Status status = files_.remove_file(make_segment_name(segments_.front().index));
     if ((!status.is_ok() && status.get_code() != StatusCode::kNotFound) ||

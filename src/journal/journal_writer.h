@@ -15,7 +15,7 @@ namespace tickwire {
 struct JournalOptions {
   std::uint64_t segment_bytes = std::uint64_t{64} << 20;
   // Above this size or with less free space, the oldest segments that no open replica needs are
-  // deleted. If that is not enough, the journal is unhealthy.
+  // deleted. The journal is unhealthy if that leaves less free space, but not above the quota.
   std::uint64_t quota_bytes = std::uint64_t{16} << 30;
   std::uint64_t min_free_bytes = std::uint64_t{256} << 20;
 };
@@ -59,7 +59,7 @@ class JournalWriter {
   void abandon_segment();
   void track_replica(ByteSpan record);
   [[nodiscard]] SegmentIndex find_oldest_open_index() const;
-  // Returns false if the disk is still short of space, or the journal over its quota.
+  // Returns false if the disk is still short of space, or a deletion failed.
   bool delete_expired_segments();
 
   FileSystem& files_;

@@ -28,10 +28,10 @@ class RetentionTest : public JournalTest {
   }
 };
 
-TEST_F(RetentionTest, LiveMatchStaysReplayablePastTheQuotaAndTheJournalIsUnhealthy) {
+TEST_F(RetentionTest, LiveMatchStaysReplayablePastTheQuotaAndTheJournalStaysHealthy) {
   commit_ticks(400);
   EXPECT_GT(node.get_writer().get_disk_bytes(), 2 * kQuotaBytes);
-  EXPECT_FALSE(node.get_writer().is_healthy());
+  EXPECT_TRUE(node.get_writer().is_healthy());
   EXPECT_EQ(read_last_tick(), 400U);
 
   close_replica(1);
