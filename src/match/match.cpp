@@ -160,6 +160,16 @@ Result<Bytes> Match::save_private_state() const {
   return catch_game_exception([&]() -> Result<Bytes> { return simulation_->save_private_state(); });
 }
 
+Status Match::call_game_code(const std::function<void()>& function) const {
+  is_executing_.store(true, std::memory_order_relaxed);
+  Status status = catch_game_exception([&] {
+    function();
+    return Status();
+  });
+  is_executing_.store(false, std::memory_order_relaxed);
+  return status;
+}
+
 const MatchSpec& Match::get_spec() const { return simulation_->get_header().spec; }
 
 Tick Match::get_tick() const { return simulation_->get_header().tick; }

@@ -60,6 +60,10 @@ class Match {
   // Returns the output of Game::save, for diagnostics.
   [[nodiscard]] Result<Bytes> save_private_state() const;
 
+  // Runs game code outside a step, such as the relevance rule. Returns its exception as kInternal,
+  // and `is_executing` attributes its crash to this match.
+  Status call_game_code(const std::function<void()>& function) const;
+
   // Both are safe in a signal handler on the thread that steps the match.
   [[nodiscard]] bool is_executing() const;
   // The player whose join, input or command the game is handling, or kNoPlayer.
@@ -77,7 +81,7 @@ class Match {
 
   std::unique_ptr<Simulation> simulation_;
   Status error_;
-  std::atomic<bool> is_executing_ = false;
+  mutable std::atomic<bool> is_executing_ = false;
 };
 
 }  // namespace tickwire

@@ -440,9 +440,15 @@ std::size_t HostedMatch::encode_snapshots() {
   is_encode_pending_ = false;
   last_encode_time_ = context_.get_now();
   is_release_pending_ |= released_tick_ >= runner_->get_tick();
-  const std::size_t snapshot_count = runner_->get_sessions().encode_snapshots(last_encode_time_);
-  context_.io.record_work(WorkKind::kSnapshotEncode, snapshot_count);
-  return snapshot_count;
+  const Result<std::size_t> snapshot_count =
+      runner_->get_sessions().encode_snapshots(last_encode_time_);
+  if (!snapshot_count.is_ok()) {
+    has_failed_ = true;
+    replica_.abort_match(snapshot_count.get_status().get_message(), last_encode_time_);
+    return 0;
+  }
+  context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);
+  return *snapshot_count;
 }
 
 void HostedMatch::release_output() {

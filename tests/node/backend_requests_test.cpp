@@ -141,6 +141,36 @@ TEST_F(BackendRequestsTest, ExceptionEndsOnlyItsMatch) {
   EXPECT_TRUE(call<MatchStatus>(GetMatchRequest{"healthy"}).progress.has_value());
 }
 
+// Reads the viewer's avatar, which a spectator does not have.
+class AvatarReadingRule : public RelevanceRule {
+  void select_objects(const World& world, PlayerIndex viewer, ObjectMask& /*mask*/) const override {
+    std::ignore = world.get(world.get_viewer(viewer).avatar, get_test_schema().avatar_x);
+  }
+};
+
+TEST_F(ClusterTest, ExceptionOfTheRelevanceRuleEndsOnlyItsMatch) {
+  game.create_match = [create_match = game.create_match](const MatchInfo& info) {
+    Result<MatchSetup> setup = create_match(info);
+    setup->relevance = std::make_shared<AvatarReadingRule>();
+    return setup;
+  };
+  start_cluster();
+  create_match("healthy");
+  create_match("broken");
+  const Client& bystander = join_match({"healthy", "player"}).get_client();
+  const Client& player = join_match({"broken", "player"}).get_client();
+  ASSERT_TRUE(player.has_view());
+  const Client& spectator =
+      join_match({.match_id = "broken", .player_id = "spectator", .is_spectator = true})
+          .get_client();
+  cluster->run_for(1s);
+  EXPECT_FALSE(spectator.has_view());
+  EXPECT_EQ(player.get_disconnect_reason(), DisconnectReason::kMatchAborted);
+  EXPECT_THAT(call<MatchStatus>(GetMatchRequest{"broken"}).summary.end_reason,
+              testing::HasSubstr("the ObjectId is null"));
+  EXPECT_EQ(bystander.get_state(), ConnectionState::kConnected);
+}
+
 TEST_F(BackendRequestsTest, ListingsPageThroughEveryEntryOnce) {
   for (const char* match_id : {"c", "a", "e", "b", "d"}) {
     create_match(match_id);

@@ -223,7 +223,7 @@ class SessionCluster {
       run_tick(primary);
     }
     if (primary.match->get_tick() != first_tick) {
-      primary.sessions.encode_snapshots(now);
+      check(primary.sessions.encode_snapshots(now).is_ok(), "the relevance rule threw");
     }
     replicated_tick = is_replicating ? primary.match->get_tick() : replicated_tick;
     primary.sessions.release(replicated_tick, saved_tick, now);

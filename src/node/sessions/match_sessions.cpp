@@ -80,7 +80,7 @@ class MatchSessions::Implementation {
           session->allow_repeated_snapshot();
         }
       }
-      updates->encode_tick(now);
+      std::ignore = updates->encode_tick(now);
       updates->release_ticks(now);
       return;
     }
@@ -144,9 +144,9 @@ void MatchSessions::record_tick(TimePoint now) {
   self.table.serve_ended_sessions(now);
 }
 
-std::size_t MatchSessions::encode_snapshots(TimePoint now) {
+Result<std::size_t> MatchSessions::encode_snapshots(TimePoint now) {
   std::optional<UpdateQueue>& updates = implementation_->updates;
-  return updates ? updates->encode_tick(now) : 0;
+  return updates ? updates->encode_tick(now) : Result<std::size_t>(0);
 }
 
 void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now) {

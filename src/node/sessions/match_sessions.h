@@ -44,7 +44,8 @@ class MatchSessions {
   // Call after every simulated tick, on every replica.
   void record_tick(TimePoint now);
   // Primary: encodes the newest recorded tick for each client that is due, and returns their count.
-  std::size_t encode_snapshots(TimePoint now);
+  // An error is an exception of the relevance rule, and the caller aborts the match.
+  Result<std::size_t> encode_snapshots(TimePoint now);
   // Primary: sends the snapshots, input acknowledgements, admissions and disconnects of ticks up to
   // `replicated_tick`, and the events of ticks up to `saved_tick`. Cheap if nothing is new.
   void release(Tick replicated_tick, Tick saved_tick, TimePoint now);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/error.h"
+
 namespace tickwire {
 namespace {
 
@@ -14,7 +16,8 @@ UpdateQueue::UpdateQueue(const SessionContext& context, const SessionTable& tabl
                          TickHistory& history)
     : context_(context), table_(table), history_(history), encoder_(history) {}
 
-std::size_t UpdateQueue::encode_tick(TimePoint now) {
+Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(encoder_error_);
   batch_count_ = std::min(batch_count_ + 1, kMaxBatchCount);
   batches_.resize(std::max(batches_.size(), batch_count_));
   Batch& batch = batches_[batch_count_ - 1];
@@ -36,6 +39,15 @@ std::size_t UpdateQueue::encode_tick(TimePoint now) {
       encode_order_.push_back(player);
     }
   }
+  encoder_error_ = context_.match.call_game_code([this, &batch] { encode_batch(batch); });
+  if (!encoder_error_.is_ok()) {
+    --batch_count_;
+    return encoder_error_;
+  }
+  return encode_order_.size();
+}
+
+void UpdateQueue::encode_batch(Batch& batch) {
   // The encoder is fastest with the newest baseline first.
   std::ranges::sort(encode_order_, std::greater(), [&](PlayerIndex player) {
     return std::pair(batch.entries[player].plan->baseline.value_or(0), player);
@@ -46,7 +58,6 @@ std::size_t UpdateQueue::encode_tick(TimePoint now) {
     encoder_.encode(player, entry.plan->baseline, batch.payloads);
     entry.size = batch.payloads.size() - entry.offset;
   }
-  return encode_order_.size();
 }
 
 std::optional<TickUpdate> UpdateQueue::select_update(std::size_t player, Tick join_tick,

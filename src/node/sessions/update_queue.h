@@ -13,7 +13,8 @@ class UpdateQueue {
   UpdateQueue(const SessionContext& context, const SessionTable& table, TickHistory& history);
 
   // Queues the match's current tick, and returns the number of snapshots that it encoded.
-  std::size_t encode_tick(TimePoint now);
+  // Once the game's relevance rule has thrown, it queues nothing and returns that error.
+  Result<std::size_t> encode_tick(TimePoint now);
   // Sends each client its newest replicated update. Returns false if no tick was waiting.
   bool release_ticks(TimePoint now);
 
@@ -30,6 +31,7 @@ class UpdateQueue {
     Bytes payloads;
   };
 
+  void encode_batch(Batch& batch);
   // Returns the update of `player` from the newest of the first `batch_count` batches that has a
   // snapshot for it, and otherwise from the newest. Nullopt if all precede its session.
   [[nodiscard]] std::optional<TickUpdate> select_update(std::size_t player, Tick join_tick,
@@ -41,6 +43,7 @@ class UpdateQueue {
   const SessionTable& table_;
   const TickHistory& history_;
   SnapshotEncoder encoder_;
+  Status encoder_error_;
   std::vector<PlayerIndex> encode_order_;
   // The first `batch_count_` are waiting, oldest first. The others keep their capacity.
   std::vector<Batch> batches_;
