@@ -151,7 +151,7 @@ class Measurement {
 
   // The time excludes relevance and the copying of views, which favours the baseline.
   Status measure_plain_baseline(const CodecLoopback::Client& client, Tick baseline) {
-    plain_view_ = **std::ranges::find(client.decoder->get_views(), baseline, &World::get_tick);
+    plain_view_ = client.decoder->get_view(baseline);
     plain_payload_.clear();
     plain_us_.add(time_microseconds(
         [&] { encode_plain_delta(plain_view_, expected_view_, plain_payload_); }));

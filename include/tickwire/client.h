@@ -44,6 +44,19 @@ enum class EventTiming : std::uint8_t {
   kAfterRender,  // Once `interpolate` has reached the event's tick.
 };
 
+// The memory in which clients decode snapshots and hold their views. Many clients on one thread,
+// such as the bots of a load test, run much faster if they share one. Not thread-safe.
+class ClientWorkspace {
+ public:
+  ClientWorkspace();
+  ~ClientWorkspace();
+
+ private:
+  friend class Client;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
 struct ClientOptions {
   std::shared_ptr<const Schema> schema;
   // If not empty, a match whose GameDefinition::build differs refuses the client.
@@ -66,6 +79,10 @@ struct ClientOptions {
 
   // For simulations only: makes the handshake's random values reproducible, and so predictable.
   std::optional<std::uint64_t> entropy_seed{};
+
+  // Null gives the client a workspace of its own. With a shared one, the client's views, frames and
+  // changes are valid only until the next call, const or not, of another client that shares it.
+  std::shared_ptr<ClientWorkspace> workspace{};
 };
 
 // Fixed for the duration of a connection.
@@ -161,6 +178,9 @@ class Client {
   // Returns what to draw for all other objects, or nullopt without a view. The drawn time never
   // goes back.
   [[nodiscard]] std::optional<RenderFrame> interpolate(TimePoint now);
+  // `interpolate` for a client that draws nothing: returns only RenderFrame::get_render_tick, which
+  // saves unpacking the frame's views.
+  std::optional<double> advance_render_tick(TimePoint now);
 
   [[nodiscard]] ConnectionState get_state() const;
   [[nodiscard]] DisconnectReason get_disconnect_reason() const;

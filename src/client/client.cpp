@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/client_workspace.h"
 #include "client/datagram_queue.h"
 #include "client/field_math.h"
 #include "client/replicated_state.h"
@@ -103,23 +104,28 @@ class Client::Implementation {
     }
   }
 
-  [[nodiscard]] const World* find_view() const {
-    return state ? state->get_decoder().get_newest_view() : nullptr;
-  }
+  [[nodiscard]] bool has_view() const { return state && !state->get_decoder().get_ticks().empty(); }
+
+  // Requires a view.
+  [[nodiscard]] Tick get_newest_tick() const { return state->get_decoder().get_ticks().back(); }
 
   [[nodiscard]] const ReplicatedState& get_state_with_view() const {
-    check(find_view() != nullptr, "this function requires Client::has_view()");
+    check(has_view(), "this function requires Client::has_view()");
     return *state;
   }
 
   // Requires a view.
   [[nodiscard]] double estimate_arriving_tick(TimePoint now) const {
-    return connection.estimate_arriving_tick(now).value_or(
-        static_cast<double>(find_view()->get_tick()));
+    return connection.estimate_arriving_tick(now).value_or(static_cast<double>(get_newest_tick()));
+  }
+
+  // Requires a view.
+  RenderTime advance_render_time(TimePoint now) {
+    return state->advance_render_time(estimate_arriving_tick(now));
   }
 
   [[nodiscard]] Status check_view() const {
-    if (find_view() == nullptr) {
+    if (!has_view()) {
       return make_error(StatusCode::kFailedPrecondition,
                         "the client has no view to act on; its state is {}",
                         to_string(connection.get_state()));
@@ -133,11 +139,11 @@ class Client::Implementation {
         connection.get_state() == ConnectionState::kDisconnected) {
       return true;
     }
-    if (find_view() == nullptr) {
+    if (!has_view()) {
       return false;
     }
     return options.event_timing == EventTiming::kAfterView
-               ? event.tick <= find_view()->get_tick()
+               ? event.tick <= get_newest_tick()
                : static_cast<double>(event.tick) <= state->get_render_tick();
   }
 
@@ -154,14 +160,16 @@ class Client::Implementation {
     if (admission == nullptr || admission->player >= admission->viewer_capacity) {
       return false;
     }
-    auto layout = WorldLayout::create(options.schema, admission->object_capacities,
-                                      admission->viewer_capacity);
-    if (layout.is_ok()) {
+    const std::shared_ptr<ClientWorkspace> workspace =
+        options.workspace ? options.workspace : std::make_shared<ClientWorkspace>();
+    auto decoder_workspace = workspace->implementation_->find_or_create(
+        options.schema, admission->object_capacities, admission->viewer_capacity);
+    if (decoder_workspace.is_ok()) {
       state.emplace(options,
                     SessionInfo{admission->player, admission->is_spectator, admission->tick_rate},
-                    std::move(*layout));
+                    std::move(*decoder_workspace));
     }
-    return layout.is_ok();
+    return decoder_workspace.is_ok();
   }
 
   void report_term(Term term) {
@@ -252,7 +260,7 @@ std::optional<Event> Client::poll_event() {
   return implementation_->connection.poll_event();
 }
 
-bool Client::has_view() const { return implementation_->find_view() != nullptr; }
+bool Client::has_view() const { return implementation_->has_view(); }
 
 const SessionInfo& Client::get_session() const {
   return implementation_->get_state_with_view().get_session();
@@ -290,7 +298,17 @@ std::optional<RenderFrame> Client::interpolate(TimePoint now) {
   if (!has_view()) {
     return std::nullopt;
   }
-  return implementation_->state->interpolate(implementation_->estimate_arriving_tick(now));
+  const RenderTime time = implementation_->advance_render_time(now);
+  const SnapshotDecoder& decoder = implementation_->state->get_decoder();
+  return RenderFrame{decoder.get_view(time.from_tick), decoder.get_view(time.to_tick),
+                     time.fraction};
+}
+
+std::optional<double> Client::advance_render_tick(TimePoint now) {
+  if (!has_view()) {
+    return std::nullopt;
+  }
+  return implementation_->advance_render_time(now).get_render_tick();
 }
 
 ConnectionState Client::get_state() const { return implementation_->connection.get_state(); }
@@ -309,8 +327,8 @@ ClientStats Client::get_stats(TimePoint now) const {
   stats.connection = implementation_->connection.get_stats();
   stats.primary_change_count = implementation_->primary_change_count;
   if (has_view()) {
-    const double lag_ticks =
-        implementation_->estimate_arriving_tick(now) - static_cast<double>(get_view().get_tick());
+    const double lag_ticks = implementation_->estimate_arriving_tick(now) -
+                             static_cast<double>(implementation_->get_newest_tick());
     stats.view_age = from_seconds(std::max(0.0, lag_ticks) / get_session().tick_rate) +
                      stats.connection.round_trip_time / 2;
   }

@@ -45,29 +45,29 @@ void Interpolator::update_target_delay() {
   target_delay_ticks_ = std::clamp(double{*quantile}, 0.0, max_delay_ticks_);
 }
 
-RenderFrame Interpolator::select_frame(std::span<const World* const> views, double arriving_tick) {
+RenderTime Interpolator::select_frame(std::span<const Tick> ticks, double arriving_tick) {
   const double elapsed = std::max(0.0, arriving_tick - last_arriving_tick_.value_or(arriving_tick));
   last_arriving_tick_ = arriving_tick;
   delay_ticks_ += std::clamp(target_delay_ticks_ - delay_ticks_, -kMaxSpeedup * elapsed,
                              kMaxSlowdown * elapsed);
 
-  const auto get_tick = [](const World* view) { return static_cast<double>(view->get_tick()); };
   const double desired_tick = std::max(arriving_tick - delay_ticks_, render_tick_);
-  // Searching from the newest view reads only the few views that are still in the cache.
-  auto next = views.end();
-  while (next - 1 != views.begin() && get_tick(*(next - 1)) > desired_tick) {
+  auto next = ticks.end();
+  while (next - 1 != ticks.begin() && static_cast<double>(*(next - 1)) > desired_tick) {
     --next;
   }
-  const World* const from = *(next - 1);
-  render_tick_ = std::clamp(desired_tick, get_tick(from), get_tick(views.back()));
+  const Tick from = *(next - 1);
+  render_tick_ =
+      std::clamp(desired_tick, static_cast<double>(from), static_cast<double>(ticks.back()));
   ++frame_count_;
   starved_frame_count_ += desired_tick > render_tick_ ? 1 : 0;
 
-  if (next == views.end()) {
-    return {*from, *from, 0};
+  if (next == ticks.end()) {
+    return {from, from, 0};
   }
-  const double fraction = (render_tick_ - get_tick(from)) / (get_tick(*next) - get_tick(from));
-  return {*from, **next, static_cast<float>(fraction)};
+  const double fraction =
+      (render_tick_ - static_cast<double>(from)) / static_cast<double>(*next - from);
+  return {from, *next, static_cast<float>(fraction)};
 }
 
 }  // namespace tickwire

@@ -1,13 +1,29 @@
 // Chooses the time that each frame draws. See journal/prediction-and-interpolation.md.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "tickwire/render_frame.h"
+#include "tickwire/input.h"
 
 namespace tickwire {
+
+// A RenderFrame by the ticks of its views.
+struct RenderTime {
+  Tick from_tick = 0;
+  Tick to_tick = 0;
+  float fraction = 0;
+
+  [[nodiscard]] double get_render_tick() const {
+    return static_cast<double>(from_tick) + fraction * static_cast<double>(to_tick - from_tick);
+  }
+  [[nodiscard]] ViewTime get_view_time() const {
+    return {from_tick, to_tick,
+            static_cast<std::uint8_t>(std::clamp(fraction * 256, 0.0F, 255.0F))};
+  }
+};
 
 // All times are fractional ticks. `arriving_tick` is the tick whose view would arrive now on a path
 // without jitter or loss; the drawn time follows it at an adaptive delay.
@@ -17,8 +33,8 @@ class Interpolator {
   Interpolator(double coverage, double max_delay_ticks);
 
   void record_view(Tick tick, double arriving_tick);
-  // `views` is not empty and in tick order.
-  [[nodiscard]] RenderFrame select_frame(std::span<const World* const> views, double arriving_tick);
+  // `ticks` are those of the retained views: not empty, and in ascending order.
+  [[nodiscard]] RenderTime select_frame(std::span<const Tick> ticks, double arriving_tick);
 
   [[nodiscard]] double get_delay_ticks() const { return delay_ticks_; }
   // Returns the time of the last frame, or 0.

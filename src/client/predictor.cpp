@@ -71,8 +71,8 @@ void advance_motion(World& world, ObjectId id, const MotionInfo& motion, std::in
 
 }  // namespace
 
-Predictor::Predictor(const ClientOptions& options, const SessionInfo& session, const World& view,
-                     TimePoint now)
+InputPredictor::InputPredictor(const ClientOptions& options, const SessionInfo& session,
+                               const World& view, TimePoint now)
     : options_(options),
       session_(session),
       world_(view.share_layout()),
@@ -80,8 +80,8 @@ Predictor::Predictor(const ClientOptions& options, const SessionInfo& session, c
   reconcile(view, 0, now);
 }
 
-bool Predictor::add_input(InputSequence sequence, const Input& input, const ViewTime& view_time,
-                          TimePoint input_time) {
+bool InputPredictor::add_input(InputSequence sequence, const Input& input,
+                               const ViewTime& view_time, TimePoint input_time) {
   if (pending_inputs_.size() == kMaxQueuedInputCount) {
     const PendingInput& dropped = pending_inputs_.front();
     for (int ordinal = 0; ordinal < dropped.spawn_count; ++ordinal) {
@@ -101,7 +101,7 @@ bool Predictor::add_input(InputSequence sequence, const Input& input, const View
   return true;
 }
 
-bool Predictor::reconcile(const World& view, InputSequence last_applied_input, TimePoint now) {
+bool InputPredictor::reconcile(const World& view, InputSequence last_applied_input, TimePoint now) {
   const bool was_paused = applied_count_ != pending_inputs_.size();
   find_own_objects(view);
   copy_view(view);
@@ -122,7 +122,7 @@ bool Predictor::reconcile(const World& view, InputSequence last_applied_input, T
   return smoother_.record_resimulation(world_, controlled_objects_, now);
 }
 
-void Predictor::report_spawns(ClientListener& listener) const {
+void InputPredictor::report_spawns(ClientListener& listener) const {
   for (const SpawnOutcome& outcome : spawn_outcomes_) {
     if (outcome.id.is_null()) {
       listener.handle_spawn_rejected(outcome.spawn_key);
@@ -132,7 +132,7 @@ void Predictor::report_spawns(ClientListener& listener) const {
   }
 }
 
-void Predictor::find_own_objects(const World& view) {
+void InputPredictor::find_own_objects(const World& view) {
   const ObjectId avatar = view.get_viewer(session_.player).avatar;
   controlled_objects_.assign(view.contains(avatar) ? 1 : 0, avatar);
   spawned_objects_.clear();
@@ -155,7 +155,7 @@ void Predictor::find_own_objects(const World& view) {
   std::ranges::sort(controlled_objects_);
 }
 
-void Predictor::copy_view(const World& view) {
+void InputPredictor::copy_view(const World& view) {
   WorldAccess::set_tick(world_, view.get_tick());
   world_.set_viewer(session_.player, view.get_viewer(session_.player));
   // With all generations, a predicted spawn never gets the id of an omitted object.
@@ -173,7 +173,7 @@ void Predictor::copy_view(const World& view) {
   }
 }
 
-void Predictor::retire_inputs(InputSequence last_applied_input) {
+void InputPredictor::retire_inputs(InputSequence last_applied_input) {
   last_applied_input_ = last_applied_input;
   spawn_outcomes_.clear();
   const auto resolve_spawn = [&](std::int32_t spawn_key) {
@@ -193,7 +193,7 @@ void Predictor::retire_inputs(InputSequence last_applied_input) {
   pending_inputs_.erase(pending_inputs_.begin(), end);
 }
 
-ObjectId Predictor::find_spawned_object(std::int32_t spawn_key) const {
+ObjectId InputPredictor::find_spawned_object(std::int32_t spawn_key) const {
   const auto has_key = [&](ObjectId id) {
     const auto& field = world_.get_schema().get_type(world_.get_type(id)).spawn_key_field;
     return field && world_.get(id, *field) == spawn_key;
@@ -206,7 +206,7 @@ ObjectId Predictor::find_spawned_object(std::int32_t spawn_key) const {
   return controlled == controlled_objects_.end() ? ObjectId{} : *controlled;
 }
 
-void Predictor::apply_input(PendingInput& pending) {
+void InputPredictor::apply_input(PendingInput& pending) {
   WorldAccess::set_tick(world_, world_.get_tick() + 1);
   InputContext context{.world = world_,
                        .player = session_.player,
@@ -228,7 +228,7 @@ void Predictor::apply_input(PendingInput& pending) {
 }
 
 // Adds the objects that the last input has spawned.
-void Predictor::find_new_spawns() {
+void InputPredictor::find_new_spawns() {
   const std::span<const std::uint64_t> alive_words = world_.get_alive_mask().get_words();
   for (std::size_t block = 0; block < alive_words.size(); ++block) {
     const std::uint64_t new_bits = alive_words[block] & ~alive_before_input_.get_words()[block];
@@ -242,7 +242,7 @@ void Predictor::find_new_spawns() {
 
 // Without this, a predicted projectile would hang in the air until the server confirms it. One step
 // for all resimulated inputs keeps the cost independent of their number.
-void Predictor::advance_spawned_objects() {
+void InputPredictor::advance_spawned_objects() {
   for (auto& [id, advanced_count] : spawned_objects_) {
     const auto tick_count = static_cast<std::int64_t>(applied_count_ - advanced_count);
     advanced_count = applied_count_;
@@ -255,7 +255,7 @@ void Predictor::advance_spawned_objects() {
 }
 
 // The server does the same at the end of each tick.
-void Predictor::wrap_predicted_fields() {
+void InputPredictor::wrap_predicted_fields() {
   for (const ObjectId id : controlled_objects_) {
     for_each_predicted_column(world_, id, [&](const FieldInfo& field, Column column) {
       if (field.options.wrap_bits != 0) {

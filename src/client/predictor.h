@@ -8,11 +8,11 @@
 
 namespace tickwire {
 
-class Predictor {
+class InputPredictor {
  public:
   // `view` is the first view. `options` must outlive the predictor and have a `predict_input`.
-  Predictor(const ClientOptions& options, const SessionInfo& session, const World& view,
-            TimePoint now);
+  InputPredictor(const ClientOptions& options, const SessionInfo& session, const World& view,
+                 TimePoint now);
 
   // Queues an input that was due at `input_time`. Returns true if it was also applied, which it is
   // unless `max_predicted_input_count` inputs are waiting.

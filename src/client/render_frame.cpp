@@ -1,8 +1,7 @@
 #include "tickwire/render_frame.h"
 
-#include <algorithm>
-
 #include "client/field_blender.h"
+#include "client/interpolator.h"
 
 namespace tickwire {
 
@@ -20,13 +19,11 @@ double RenderFrame::blend(ObjectId id, IntField field) const {
 }
 
 double RenderFrame::get_render_tick() const {
-  return static_cast<double>(from.get_tick()) +
-         fraction * static_cast<double>(to.get_tick() - from.get_tick());
+  return RenderTime{from.get_tick(), to.get_tick(), fraction}.get_render_tick();
 }
 
 ViewTime RenderFrame::get_view_time() const {
-  return {from.get_tick(), to.get_tick(),
-          static_cast<std::uint8_t>(std::clamp(fraction * 256, 0.0F, 255.0F))};
+  return RenderTime{from.get_tick(), to.get_tick(), fraction}.get_view_time();
 }
 
 }  // namespace tickwire

@@ -17,10 +17,10 @@ class DecoderChanges final : public ViewChanges {
 }  // namespace
 
 ReplicatedState::ReplicatedState(const ClientOptions& options, const SessionInfo& session,
-                                 std::shared_ptr<const WorldLayout> layout)
+                                 std::shared_ptr<DecoderWorkspace> workspace)
     : options_(options),
       session_(session),
-      decoder_(std::move(layout), session.player),
+      decoder_(std::move(workspace), session.player),
       interpolator_(options.interpolation_coverage,
                     to_seconds(options.max_interpolation_delay) * session.tick_rate) {}
 
@@ -65,14 +65,14 @@ void ReplicatedState::predict_input(InputSequence sequence, const Input& input,
   }
 }
 
-RenderFrame ReplicatedState::interpolate(double arriving_tick) {
-  const RenderFrame frame = interpolator_.select_frame(decoder_.get_views(), arriving_tick);
-  drawn_time_ = frame.get_view_time();
-  return frame;
+RenderTime ReplicatedState::advance_render_time(double arriving_tick) {
+  const RenderTime time = interpolator_.select_frame(decoder_.get_ticks(), arriving_tick);
+  drawn_time_ = time.get_view_time();
+  return time;
 }
 
 ViewTime ReplicatedState::get_view_time() const {
-  const Tick newest_tick = decoder_.get_newest_view()->get_tick();
+  const Tick newest_tick = decoder_.get_ticks().back();
   return drawn_time_.value_or(ViewTime{newest_tick, newest_tick, 0});
 }
 

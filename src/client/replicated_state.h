@@ -14,7 +14,7 @@ class ReplicatedState {
  public:
   // `options` must outlive this object.
   ReplicatedState(const ClientOptions& options, const SessionInfo& session,
-                  std::shared_ptr<const WorldLayout> layout);
+                  std::shared_ptr<DecoderWorkspace> workspace);
 
   // Decodes `snapshot` and reconciles the prediction. Returns false, and changes no view, if it
   // cannot be decoded.
@@ -30,7 +30,7 @@ class ReplicatedState {
 
   // The remaining functions require a view.
   void predict_input(InputSequence sequence, const Input& input, TimePoint input_time);
-  [[nodiscard]] RenderFrame interpolate(double arriving_tick);
+  [[nodiscard]] RenderTime advance_render_time(double arriving_tick);
   // Returns the time of the last frame, or of the newest view if there was no frame.
   [[nodiscard]] ViewTime get_view_time() const;
   [[nodiscard]] const World& get_predicted_world() const;
@@ -41,7 +41,7 @@ class ReplicatedState {
   SessionInfo session_;
   SnapshotDecoder decoder_;
   Interpolator interpolator_;
-  std::optional<Predictor> predictor_;
+  std::optional<InputPredictor> predictor_;
   std::optional<ViewTime> drawn_time_;
   ClientStats counters_;
 };

@@ -75,7 +75,8 @@ Status BotPlayer::connect(const std::string& token) {
       Client::connect({.schema = context_.application.game.schema,
                        .predict_input = [this](InputContext& input) { bot_->predict_input(input); },
                        .listener = this,
-                       .entropy_seed = context_.host.get_entropy().draw_id()},
+                       .entropy_seed = context_.host.get_entropy().draw_id(),
+                       .workspace = context_.workspace},
                       token, get_client_time());
   TICKWIRE_RETURN_IF_ERROR(client);
   client_ = std::move(*client);
@@ -129,8 +130,8 @@ void BotPlayer::run_frame(TimePoint now) {
 
   const Duration floor_lag = monitor_.advance_to(now);
   receive_datagrams();
-  if (const std::optional<RenderFrame> frame = client_->interpolate(get_client_time())) {
-    meter_.record_frame(frame->get_render_tick(), floor_lag, now);
+  if (const std::optional<double> render_tick = client_->advance_render_tick(get_client_time())) {
+    meter_.record_frame(*render_tick, floor_lag, now);
   }
   submit_inputs();
   queue_datagrams();

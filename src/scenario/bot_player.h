@@ -19,6 +19,7 @@ struct PlayerContext {
   MatchParameters parameters;
   TimePoint start_time;
   PlayerRecord record{};
+  std::shared_ptr<ClientWorkspace> workspace = std::make_shared<ClientWorkspace>();
 };
 
 // The client library sees a clock of its own, which drifts, and runs only at the player's frames.

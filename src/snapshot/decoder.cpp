@@ -1,6 +1,8 @@
 #include "snapshot/decoder.h"
 
 #include "common/error.h"
+#include "common/prefetch.h"
+#include "snapshot/decoder_workspace.h"
 #include "snapshot/payload_format.h"
 #include "snapshot/payload_reader.h"
 #include "snapshot/view_checksum.h"
@@ -21,19 +23,30 @@ void clear_view(World& view) {
 }  // namespace
 
 struct SnapshotDecoder::State {
-  State(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer_index,
+  State(std::shared_ptr<DecoderWorkspace> shared_workspace, PlayerIndex viewer_index,
         std::size_t min_view_count)
-      : plan(std::move(layout)),
+      : workspace(std::move(shared_workspace)),
         viewer(viewer_index),
-        views(plan.layout, min_view_count),
-        notes(*plan.layout) {}
+        views(*workspace->plan.layout, min_view_count) {}
+
+  ViewCache& select_cache() {
+    workspace->views.select_owner(this, viewer);
+    return workspace->views;
+  }
+
+  void unpack_view(const StoredView& stored, World& view) const {
+    prefetch_elements(stored.packed);
+    workspace->packer.unpack_view(stored.packed, view);
+    view.set_viewer(viewer, stored.viewer);
+  }
 
   // Completes `view`, the prediction, and adopts the payload's tables if the result is valid.
   Status apply_payload(ByteSpan payload, Word age, World& view) {
     BitReader reader(payload);
     const auto checksum = static_cast<Word>(reader.read_bits(kChecksumBits));
+    Codebook& new_codebook = workspace->new_codebook;
     const bool has_new_tables =
-        read_codebook_changes(reader, default_codebook, codebook, new_codebook);
+        read_codebook_changes(reader, workspace->default_codebook, codebook, new_codebook);
     if (usage != nullptr) {
       ++usage->snapshot_count;
       usage->total_bits += payload.size() * 8;
@@ -43,8 +56,8 @@ struct SnapshotDecoder::State {
       const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(reader.read_bits(kAvatarBits)));
       view.set_viewer(viewer, {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))});
     }
-    read_object_sections(reader, {plan, has_new_tables ? new_codebook : codebook, age, view, notes,
-                                  index_storage, usage});
+    read_object_sections(reader, {workspace->plan, has_new_tables ? new_codebook : codebook, age,
+                                  view, workspace->notes, workspace->index_storage, usage});
     if (!reader.is_complete()) {
       return make_error(StatusCode::kDataLoss, "the snapshot of tick {} ({} bytes) is malformed",
                         view.get_tick(), payload.size());
@@ -59,14 +72,10 @@ struct SnapshotDecoder::State {
     return {};
   }
 
-  CodecPlan plan;
+  std::shared_ptr<DecoderWorkspace> workspace;
   PlayerIndex viewer;
   ViewStore views;
-  LifetimeNotes notes;
-  Codebook default_codebook = make_default_codebook(plan);
-  Codebook codebook = default_codebook;
-  Codebook new_codebook = default_codebook;
-  std::vector<std::uint32_t> index_storage = std::vector<std::uint32_t>(plan.layout->index_count);
+  Codebook codebook = workspace->default_codebook;
   std::vector<ViewChange> changes;
   bool has_unlisted_changes = false;
   BitUsage* usage = nullptr;
@@ -74,40 +83,48 @@ struct SnapshotDecoder::State {
 
 SnapshotDecoder::SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer,
                                  std::size_t min_view_count)
-    : state_(std::make_unique<State>(std::move(layout), viewer, min_view_count)) {
-  check(viewer < state_->plan.layout->viewer_capacity, "the viewer is out of range");
+    : SnapshotDecoder(std::make_shared<DecoderWorkspace>(std::move(layout)), viewer,
+                      min_view_count) {}
+
+SnapshotDecoder::SnapshotDecoder(std::shared_ptr<DecoderWorkspace> workspace, PlayerIndex viewer,
+                                 std::size_t min_view_count)
+    : state_(std::make_unique<State>(std::move(workspace), viewer, min_view_count)) {
+  check(viewer < state_->workspace->plan.layout->viewer_capacity, "the viewer is out of range");
 }
 
-SnapshotDecoder::~SnapshotDecoder() = default;
+SnapshotDecoder::~SnapshotDecoder() { state_->workspace->views.release_owner(state_.get()); }
 
 Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload) {
   state_->changes.clear();
   state_->has_unlisted_changes = false;
-  const World* previous = get_newest_view();
-  if (previous != nullptr && tick <= previous->get_tick()) {
+  if (const std::span ticks = get_ticks(); !ticks.empty() && tick <= ticks.back()) {
     return make_error(StatusCode::kFailedPrecondition, "tick {} is not newer than the view at {}",
-                      tick, previous->get_tick());
+                      tick, ticks.back());
   }
-  World& view = state_->views.get_draft();
-  Word age = 0;
+  const StoredView* const baseline_view = baseline ? state_->views.find_view(*baseline) : nullptr;
+  if (baseline && (baseline_view == nullptr || tick - *baseline > kMaxBaselineAge)) {
+    return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
+                      tick);
+  }
+  ViewCache& cache = state_->select_cache();
+  cache.start_snapshot();
+  World& view = cache.acquire_world();
+  const auto age = static_cast<Word>(tick - baseline.value_or(tick));
   if (baseline) {
-    const World* baseline_view = state_->views.find_view(*baseline);
-    if (baseline_view == nullptr || tick - *baseline > kMaxBaselineAge) {
-      return make_error(StatusCode::kNotFound, "baseline {} of tick {} is not retained", *baseline,
-                        tick);
-    }
-    age = static_cast<Word>(tick - *baseline);
-    view = *baseline_view;
-    advance_view(state_->plan, age, view);
+    state_->unpack_view(*baseline_view, view);
+    advance_view(state_->workspace->plan, age, view);
   } else {
     clear_view(view);
   }
+  state_->views.prefetch_storage();
   WorldAccess::set_tick(view, tick);
   if (Status status = state_->apply_payload(payload, age, view); !status.is_ok()) {
     state_->views.withdraw_acknowledgement();
     return status;
   }
-  state_->views.commit_draft(baseline);
+  cache.publish_world();
+  state_->views.add_view(tick, baseline, view.get_viewer(state_->viewer),
+                         state_->workspace->packer.pack_view(view));
   state_->has_unlisted_changes = true;
   return {};
 }
@@ -116,19 +133,32 @@ std::optional<Tick> SnapshotDecoder::get_acknowledged_tick() const {
   return state_->views.get_acknowledged_tick();
 }
 
-std::span<const World* const> SnapshotDecoder::get_views() const {
-  return state_->views.get_views();
+std::span<const Tick> SnapshotDecoder::get_ticks() const { return state_->views.get_ticks(); }
+
+const World& SnapshotDecoder::get_view(Tick tick) const {
+  ViewCache& cache = state_->select_cache();
+  if (const World* const view = cache.find_view(tick)) {
+    return *view;
+  }
+  const StoredView* const stored = state_->views.find_view(tick);
+  check(stored != nullptr, "no view is retained for the tick");
+  World& view = cache.acquire_world();
+  state_->unpack_view(*stored, view);
+  WorldAccess::set_tick(view, tick);
+  cache.publish_world();
+  return view;
 }
 
 const World* SnapshotDecoder::get_newest_view() const {
-  return get_views().empty() ? nullptr : get_views().back();
+  return get_ticks().empty() ? nullptr : &get_view(get_ticks().back());
 }
 
 std::span<const ViewChange> SnapshotDecoder::get_changes() const {
   if (std::exchange(state_->has_unlisted_changes, false)) {
-    const std::span views = get_views();
-    list_view_changes(state_->plan, views.size() > 1 ? views[views.size() - 2] : nullptr,
-                      *views.back(), state_->notes, state_->changes);
+    const std::span ticks = get_ticks();
+    list_view_changes(state_->workspace->plan,
+                      ticks.size() > 1 ? &get_view(ticks[ticks.size() - 2]) : nullptr,
+                      get_view(ticks.back()), state_->workspace->notes, state_->changes);
   }
   return state_->changes;
 }

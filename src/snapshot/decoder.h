@@ -10,12 +10,17 @@
 namespace tickwire {
 
 struct BitUsage;
+struct DecoderWorkspace;
 
 class SnapshotDecoder {
  public:
-  // Requires `viewer < layout->viewer_capacity`. Retains the views that fit 3 MiB, and at least
-  // `min_view_count`.
+  // Requires `viewer < layout->viewer_capacity`. Retains the views that would fit 3 MiB unpacked,
+  // and at least `min_view_count`.
   SnapshotDecoder(std::shared_ptr<const WorldLayout> layout, PlayerIndex viewer,
+                  std::size_t min_view_count = 0);
+  // The views and changes that this decoder returns are valid only until another decoder with the
+  // same `workspace` is used.
+  SnapshotDecoder(std::shared_ptr<DecoderWorkspace> workspace, PlayerIndex viewer,
                   std::size_t min_view_count = 0);
   SnapshotDecoder(const SnapshotDecoder&) = delete;
   SnapshotDecoder& operator=(const SnapshotDecoder&) = delete;
@@ -31,9 +36,12 @@ class SnapshotDecoder {
   // be older than the newest view. Nullopt asks for a snapshot without a baseline.
   [[nodiscard]] std::optional<Tick> get_acknowledged_tick() const;
 
-  // The retained views, oldest first; the last is the newest. The most recent ones are consecutive
-  // applied views. The span and the views are valid until the next `decode`.
-  [[nodiscard]] std::span<const World* const> get_views() const;
+  // The ticks of the retained views, in ascending order. The most recent ones are consecutive
+  // applied views. The span, and the results of the next three functions, are valid until the next
+  // `decode`.
+  [[nodiscard]] std::span<const Tick> get_ticks() const;
+  // Requires that `tick` is in `get_ticks()`. May unpack the view.
+  [[nodiscard]] const World& get_view(Tick tick) const;
   // Returns null before the first view.
   [[nodiscard]] const World* get_newest_view() const;
   // What the last `decode` changed, in index order; computed on first use. Where an index was

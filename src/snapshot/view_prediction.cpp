@@ -11,20 +11,34 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// The compiler vectorizes this loop. A free slot has generation 0.
+// The compiler vectorizes these loops. A free slot has generation 0.
 void advance_motion(const TypePlan& type, Motion motion, Word age,
                     const std::uint16_t* HWY_RESTRICT generations,
                     std::int32_t* HWY_RESTRICT positions, std::int32_t* HWY_RESTRICT velocities) {
   const Word position_mask = type.columns[motion.position_column].value_mask;
   const Word velocity_mask = type.columns[motion.velocity_column].value_mask;
   const std::size_t stride = type.range.stride;
-  for (std::size_t slot = 0; slot < stride; ++slot) {
-    const Word alive_mask = generations[slot] != 0 ? ~Word{0} : 0;
-    const auto velocity = static_cast<Word>(velocities[slot]);
-    const Word position = static_cast<Word>(positions[slot]) + motion.compute_travel(velocity, age);
-    positions[slot] = static_cast<std::int32_t>(position & position_mask & alive_mask);
-    velocities[slot] = static_cast<std::int32_t>((velocity + motion.acceleration * age) &
-                                                 velocity_mask & alive_mask);
+  const auto advance_positions = [&](auto compute_travel) HWY_ATTR {
+    for (std::size_t slot = 0; slot < stride; ++slot) {
+      const Word position =
+          static_cast<Word>(positions[slot]) + compute_travel(static_cast<Word>(velocities[slot]));
+      positions[slot] =
+          generations[slot] != 0 ? static_cast<std::int32_t>(position & position_mask) : 0;
+    }
+  };
+  if (motion.shift == 0) {
+    // Without rounding the travel is affine in the velocity, and needs no 64-bit product.
+    const Word offset = motion.compute_travel(0, age);
+    const Word slope = motion.compute_travel(1, age) - offset;
+    advance_positions([=](Word velocity) { return velocity * slope + offset; });
+  } else {
+    advance_positions([=](Word velocity) { return motion.compute_travel(velocity, age); });
+  }
+  const Word velocity_change = motion.acceleration * age;
+  for (std::size_t slot = 0; velocity_change != 0 && slot < stride; ++slot) {
+    const Word velocity = static_cast<Word>(velocities[slot]) + velocity_change;
+    velocities[slot] =
+        generations[slot] != 0 ? static_cast<std::int32_t>(velocity & velocity_mask) : 0;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/error.h"
+#include "common/prefetch.h"
 #include "snapshot/tick_log.h"
 
 namespace tickwire {
@@ -11,6 +13,7 @@ constexpr std::size_t kMemoryBudgetBytes = std::size_t{3} << 20;
 constexpr std::size_t kMinViewCount = 6;
 constexpr std::size_t kMaxViewCount = 48;
 
+// Counts unpacked views, because a game may hold a RenderFrame of every retained view.
 std::size_t compute_view_capacity(const WorldLayout& layout) {
   const std::size_t world_bytes = sizeof(World) + layout.word_count * sizeof(std::int32_t) +
                                   layout.index_count * sizeof(std::uint16_t);
@@ -19,35 +22,52 @@ std::size_t compute_view_capacity(const WorldLayout& layout) {
 
 }  // namespace
 
-ViewStore::ViewStore(const std::shared_ptr<const WorldLayout>& layout, std::size_t min_view_count)
-    : view_capacity_(std::max(compute_view_capacity(*layout), min_view_count)),
+ViewStore::ViewStore(const WorldLayout& layout, std::size_t min_view_count)
+    : view_capacity_(std::max(compute_view_capacity(layout), min_view_count)),
       recent_count_(view_capacity_ / 3),
-      draft_(&worlds_.emplace_back(layout)) {
-  views_.reserve(view_capacity_ + 1);
-  was_acknowledged_.reserve(view_capacity_ + 1);
+      views_(view_capacity_ + 1) {
+  check(view_capacity_ <= UINT8_MAX, "min_view_count must be at most 255");
+  ticks_.reserve(view_capacity_ + 1);
+  view_indices_.reserve(view_capacity_ + 1);
 }
 
-void ViewStore::commit_draft(std::optional<Tick> baseline) {
-  const Tick tick = draft_->get_tick();
-  newest_baseline_ = views_.empty() ? tick : std::max(newest_baseline_, baseline.value_or(0));
+void ViewStore::add_view(Tick tick, std::optional<Tick> baseline, const Viewer& viewer,
+                         ByteSpan packed) {
+  newest_baseline_ = ticks_.empty() ? tick : std::max(newest_baseline_, baseline.value_or(0));
   if (should_acknowledge(tick)) {
     acknowledged_tick_ = tick;
   }
-  views_.push_back(draft_);
-  was_acknowledged_.push_back(acknowledged_tick_ == tick);
-  if (views_.size() <= view_capacity_) {
-    draft_ = &worlds_.emplace_back(draft_->share_layout());
-    return;
+  if (free_storage_.capacity() < packed.size()) {
+    // The margin ends the allocations once the size of the views only fluctuates.
+    free_storage_.clear();
+    free_storage_.reserve(packed.size() * 3 / 2);
   }
-  const auto evicted = static_cast<std::ptrdiff_t>(select_eviction_index());
-  draft_ = views_[evicted];
-  views_.erase(views_.begin() + evicted);
-  was_acknowledged_.erase(was_acknowledged_.begin() + evicted);
+  free_storage_.assign(packed.begin(), packed.end());
+  views_[free_index_] = {std::move(free_storage_), viewer, acknowledged_tick_ == tick};
+  ticks_.push_back(tick);
+  view_indices_.push_back(free_index_);
+  if (ticks_.size() <= view_capacity_) {
+    ++free_index_;
+  } else {
+    const auto evicted = static_cast<std::ptrdiff_t>(select_eviction_index());
+    free_index_ = view_indices_[evicted];
+    ticks_.erase(ticks_.begin() + evicted);
+    view_indices_.erase(view_indices_.begin() + evicted);
+  }
+  free_storage_ = std::move(views_[free_index_].packed);
 }
 
-const World* ViewStore::find_view(Tick tick) const {
-  const auto view = std::ranges::find(views_, tick, &World::get_tick);
-  return view == views_.end() ? nullptr : *view;
+void ViewStore::prefetch_storage() const {
+  prefetch_elements(free_storage_);
+  prefetch_object(views_[free_index_]);
+  if (!view_indices_.empty()) {
+    prefetch_object(views_[view_indices_.front()]);
+  }
+}
+
+const StoredView* ViewStore::find_view(Tick tick) const {
+  const auto found = std::find(ticks_.rbegin(), ticks_.rend(), tick);
+  return found == ticks_.rend() ? nullptr : &views_[view_indices_[ticks_.rend() - found - 1]];
 }
 
 bool ViewStore::should_acknowledge(Tick tick) const {
@@ -63,12 +83,12 @@ bool ViewStore::should_acknowledge(Tick tick) const {
 // to.
 std::size_t ViewStore::select_eviction_index() const {
   std::optional<std::size_t> fallback;
-  for (std::size_t index = 0; index + recent_count_ < views_.size(); ++index) {
-    const Tick tick = views_[index]->get_tick();
+  for (std::size_t index = 0; index + recent_count_ < ticks_.size(); ++index) {
+    const Tick tick = ticks_[index];
     if (tick == newest_baseline_ || tick == acknowledged_tick_) {
       continue;
     }
-    if (tick < newest_baseline_ || !was_acknowledged_[index]) {
+    if (tick < newest_baseline_ || !views_[view_indices_[index]].was_acknowledged) {
       return index;
     }
     fallback = fallback.value_or(index);

@@ -1,42 +1,49 @@
-// The decoded views that a client retains, and which of them it acknowledges.
+// The packed views that a client retains, and which of them it acknowledges.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
+#include "common/byte_stream.h"
 #include "tickwire/world.h"
 
 namespace tickwire {
+
+struct StoredView {
+  Bytes packed;  // From ViewPacker.
+  Viewer viewer;
+  bool was_acknowledged = false;
+};
 
 // Holds a fixed number of views. When a round trip spans more ticks than that, it acknowledges only
 // every n-th view, so that each acknowledged one is still retained when the server refers to it.
 class ViewStore {
  public:
-  ViewStore(const std::shared_ptr<const WorldLayout>& layout, std::size_t min_view_count);
+  ViewStore(const WorldLayout& layout, std::size_t min_view_count);
 
-  // The world to decode into. Its content is unspecified.
-  [[nodiscard]] World& get_draft() { return *draft_; }
-  // Makes the draft, which was decoded against `baseline`, the newest view.
-  void commit_draft(std::optional<Tick> baseline);
-  // Acknowledges nothing until the next commit.
+  // Copies the newest view, which was decoded against `baseline`.
+  void add_view(Tick tick, std::optional<Tick> baseline, const Viewer& viewer, ByteSpan packed);
+  // Acknowledges nothing until the next `add_view`.
   void withdraw_acknowledgement() { acknowledged_tick_.reset(); }
+  // Prefetches the memory that the next `add_view` writes.
+  void prefetch_storage() const;
 
-  [[nodiscard]] const World* find_view(Tick tick) const;
-  // Oldest first.
-  [[nodiscard]] std::span<const World* const> get_views() const { return views_; }
+  [[nodiscard]] const StoredView* find_view(Tick tick) const;
+  // In ascending order.
+  [[nodiscard]] std::span<const Tick> get_ticks() const { return ticks_; }
   [[nodiscard]] std::optional<Tick> get_acknowledged_tick() const { return acknowledged_tick_; }
 
  private:
   [[nodiscard]] bool should_acknowledge(Tick tick) const;
   [[nodiscard]] std::size_t select_eviction_index() const;
 
-  std::deque<World> worlds_;  // The views and the draft.
   std::size_t view_capacity_;
   std::size_t recent_count_;  // This many of the newest views are never evicted.
-  World* draft_;
-  std::vector<World*> views_;
-  std::vector<bool> was_acknowledged_;  // Parallel to `views_`.
+  std::vector<Tick> ticks_;
+  std::vector<std::uint8_t> view_indices_;  // Parallel to `ticks_`: indices in `views_`.
+  std::vector<StoredView> views_;
+  std::uint8_t free_index_ = 0;  // The entry of `views_` that is not in `view_indices_`.
+  Bytes free_storage_;           // The buffer of that entry.
   std::optional<Tick> acknowledged_tick_;
   Tick newest_baseline_ = 0;  // The newest that the server has used, or else the first view.
 };

@@ -5,22 +5,23 @@
 #include <functional>
 
 #include "client/runner_schema.h"
+#include "tickwire/render_frame.h"
 
 namespace tickwire {
 namespace {
 
 constexpr double kMaxDelayTicks = 6;
 constexpr int kFramesPerTick = 4;
+constexpr std::size_t kRetainedViewCount = 16;
 
-class InterpolatorTest : public testing::Test, protected test::RunnerSchema {
+class InterpolatorTest : public testing::Test {
  protected:
   // Delivers the views for which `arrives` holds, and draws frames between them.
   void run(Tick tick_count, const std::function<bool(Tick)>& arrives, bool draws = true) {
     for (const Tick end = tick + tick_count; tick < end; ++tick) {
       if (arrives(tick)) {
-        WorldAccess::set_tick(worlds[view_count % worlds.size()], tick);
-        views.erase(views.begin(), views.begin() + (views.size() == worlds.size() ? 1 : 0));
-        views.push_back(&worlds[view_count++ % worlds.size()]);
+        ticks.erase(ticks.begin(), ticks.begin() + (ticks.size() == kRetainedViewCount ? 1 : 0));
+        ticks.push_back(tick);
         interpolator.record_view(tick, static_cast<double>(tick));
       }
       for (int frame = 0; draws && frame < kFramesPerTick; ++frame) {
@@ -31,7 +32,7 @@ class InterpolatorTest : public testing::Test, protected test::RunnerSchema {
 
   void draw(double arriving_tick) {
     const double previous = interpolator.get_render_tick();
-    const RenderFrame frame = interpolator.select_frame(views, arriving_tick);
+    const RenderTime frame = interpolator.select_frame(ticks, arriving_tick);
     ASSERT_GE(interpolator.get_render_tick(), previous);
     ASSERT_NEAR(frame.get_render_tick(), interpolator.get_render_tick(), 1e-4);
     ASSERT_TRUE(frame.fraction >= 0 && frame.fraction <= 1);
@@ -41,9 +42,7 @@ class InterpolatorTest : public testing::Test, protected test::RunnerSchema {
   static bool arrive_always(Tick /*tick*/) { return true; }
 
   Interpolator interpolator{0.99, kMaxDelayTicks};
-  std::vector<World> worlds{16, make_world()};
-  std::vector<const World*> views;
-  std::size_t view_count = 0;
+  std::vector<Tick> ticks;
   Tick tick = 0;
   double max_step = 0;
 };

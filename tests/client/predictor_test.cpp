@@ -58,7 +58,7 @@ class PredictorTest : public testing::Test, protected test::RunnerSchema {
                           modes.push_back(context.mode);
                           apply_input(context);
                         }};
-  Predictor predictor{options, {0, false, kTickRate}, server, now};
+  InputPredictor predictor{options, {0, false, kTickRate}, server, now};
 };
 
 TEST_F(PredictorTest, AnInputTakesEffectAtOnceAndIsResimulatedUntilAViewIncludesIt) {

@@ -55,8 +55,8 @@ class CodecResourceTest : public testing::Test, public UnitSchema {
 
 TEST_F(CodecResourceTest, MemoryIsBoundedAndTheSteadyStateDoesNotAllocate) {
   run_ticks(300);
-  EXPECT_GT(decoder_bytes, 1 << 20);
-  EXPECT_LT(decoder_bytes, 7 << 19);
+  EXPECT_GT(decoder_bytes, 1 << 18);
+  EXPECT_LT(decoder_bytes, 1 << 20);
   EXPECT_LT(loopback.get_history().get_log().get_capacity_bytes(), 1 << 20);
   history_bytes = encoder_bytes = decoder_bytes = 0;
   run_ticks(600);  // Long enough for every table to be fitted again.

@@ -1,0 +1,34 @@
+// Hints that start loading memory which the caller is about to use, and which is probably not in
+// the cache. Requests overlap, whereas each miss of a later access would wait for the one before
+// it.
+#pragma once
+
+#include <cstddef>
+#include <iterator>
+
+namespace tickwire {
+
+inline constexpr std::size_t kCacheLineBytes = 64;
+
+inline void prefetch_bytes(const void* address, std::size_t size) {
+  const auto* const bytes = static_cast<const char*>(address);
+  for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) {
+    __builtin_prefetch(bytes + offset);
+  }
+  if (size != 0) {
+    __builtin_prefetch(bytes + size - 1);
+  }
+}
+
+template <class Object>
+void prefetch_object(const Object& object) {
+  prefetch_bytes(&object, sizeof object);
+}
+
+// Requires a contiguous range.
+template <class Range>
+void prefetch_elements(const Range& range) {
+  prefetch_bytes(std::data(range), std::size(range) * sizeof(*std::data(range)));
+}
+
+}  // namespace tickwire

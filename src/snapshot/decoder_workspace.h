@@ -1,0 +1,26 @@
+// The memory in which a SnapshotDecoder works, apart from the state of its connection.
+#pragma once
+
+#include "snapshot/codebook.h"
+#include "snapshot/packed_view.h"
+#include "snapshot/view_cache.h"
+#include "snapshot/view_changes.h"
+
+namespace tickwire {
+
+// Decoders on one thread can share a workspace, which then stays in the processor's cache.
+struct DecoderWorkspace {
+  explicit DecoderWorkspace(std::shared_ptr<const WorldLayout> layout) : plan(std::move(layout)) {}
+  DecoderWorkspace(const DecoderWorkspace&) = delete;
+  DecoderWorkspace& operator=(const DecoderWorkspace&) = delete;
+
+  const CodecPlan plan;
+  const Codebook default_codebook = make_default_codebook(plan);
+  Codebook new_codebook = default_codebook;
+  ViewPacker packer{plan};
+  ViewCache views{plan.layout};
+  LifetimeNotes notes{*plan.layout};
+  std::vector<std::uint32_t> index_storage = std::vector<std::uint32_t>(plan.layout->index_count);
+};
+
+}  // namespace tickwire
