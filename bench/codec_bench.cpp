@@ -1,11 +1,12 @@
 // Measures the snapshot codec on a trace or on the arena game. docs/snapshots.md has the results.
 #include <fmt/format.h>
+#include <hwy/targets.h>
 
 #include <regex>
 
 #include "arena/game.h"
 #include "cli/parameter_option.h"
-#include "codec/measurement.h"
+#include "codec/cold_measurement.h"
 #include "common/error.h"
 #include "snapshot/tick_log.h"
 
@@ -18,6 +19,8 @@ struct Arguments {
   std::string relevance = "nearby";
   std::string age = "8";
   std::size_t tick_count = 1200;
+  std::optional<std::size_t> cold_match_count;
+  bool disables_avx512 = false;
   MatchSpec arena_spec;
   MeasurementOptions options;
 };
@@ -55,9 +58,15 @@ Result<WorldSource> open_source(Arguments& arguments) {
 
 Status run_benchmark(Arguments& arguments) {
   TICKWIRE_RETURN_IF_ERROR(parse_ages(arguments.age, arguments.options));
+  if (arguments.disables_avx512) {
+    hwy::DisableTargets(HWY_AVX2 - 1);  // Better targets have lower bits.
+  }
   Result<WorldSource> source = open_source(arguments);
   TICKWIRE_RETURN_IF_ERROR(source);
-  const Result<nlohmann::ordered_json> report = measure_codec(*source, arguments.options);
+  const Result<nlohmann::ordered_json> report =
+      arguments.cold_match_count
+          ? measure_cold_encoding(*source, arguments.options, *arguments.cold_match_count)
+          : measure_codec(*source, arguments.options);
   TICKWIRE_RETURN_IF_ERROR(report);
   fmt::print("{}\n", report->dump(2));
   return {};
@@ -83,6 +92,11 @@ void add_options(CLI::App& command, const GameDefinition& game, Arguments& argum
       .add_option("--batch-ticks", arguments.options.batch_tick_count,
                   "Ticks to encode before decoding; with 1, all caches are cold")
       ->check(CLI::Range(1, 600));
+  command
+      .add_option("--cold-match-count", arguments.cold_match_count,
+                  "Only time the encoding of this many matches in turn, with cold caches")
+      ->check(CLI::Range(1, 64));
+  command.add_flag("--no-avx512", arguments.disables_avx512, "Limit the codec to AVX2");
   command.add_flag("--breakdown", arguments.options.prints_breakdown,
                    "Print the bytes by type and field to standard error");
   command.add_option("--tick-count", arguments.tick_count, "The ticks of an arena match")

@@ -1,9 +1,9 @@
 #include "codec/measurement.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "codec/plain_delta.h"
+#include "codec/timing.h"
 #include "common/error.h"
 #include "snapshot/bandwidth_breakdown.h"
 #include "snapshot/codec_loopback.h"
@@ -12,33 +12,6 @@
 
 namespace tickwire {
 namespace {
-
-class Series {
- public:
-  void add(double value) { values_.push_back(value); }
-  [[nodiscard]] bool is_empty() const { return values_.empty(); }
-
-  // Both round to one decimal.
-  [[nodiscard]] double compute_mean(double factor = 1) const {
-    const double sum = std::accumulate(values_.begin(), values_.end(), 0.0);
-    return std::round(sum * factor / static_cast<double>(values_.size()) * 10) / 10;
-  }
-  [[nodiscard]] double compute_percentile(std::size_t percent) {
-    std::ranges::sort(values_);
-    return std::round(values_[(values_.size() - 1) * percent / 100] * 10) / 10;
-  }
-
- private:
-  std::vector<double> values_;
-};
-
-template <class Function>
-double time_microseconds(Function function) {
-  const auto start = std::chrono::steady_clock::now();
-  function();
-  return std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - start)
-      .count();
-}
 
 struct Snapshot {
   std::optional<Tick> baseline;
@@ -61,8 +34,7 @@ class Measurement {
         expected_view_(first_world),
         plain_view_(first_world) {
     for (std::size_t viewer = 0; viewer < options.client_count; ++viewer) {
-      loopback_.add_client(static_cast<PlayerIndex>(viewer),
-                           options.min_age + viewer % (options.max_age - options.min_age + 1));
+      loopback_.add_client(static_cast<PlayerIndex>(viewer), options.get_age(viewer));
     }
   }
 

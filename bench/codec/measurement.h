@@ -15,6 +15,10 @@ struct MeasurementOptions {
   // This many ticks are encoded before any is decoded. With 1, both sides find their caches cold.
   std::size_t batch_tick_count = 60;
   bool prints_breakdown = false;  // To standard error. Counting bits slows decoding.
+
+  [[nodiscard]] Tick get_age(std::size_t viewer) const {
+    return min_age + viewer % (max_age - min_age + 1);
+  }
 };
 
 // Returns an error if any decoded view differs from the projected one.

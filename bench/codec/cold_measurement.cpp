@@ -1,0 +1,110 @@
+#include "codec/cold_measurement.h"
+
+#include <deque>
+
+#include "codec/timing.h"
+#include "common/error.h"
+#include "snapshot/encoder.h"
+
+namespace tickwire {
+namespace {
+
+// The distance between the ticks of two matches, so that no match predicts the branches of the
+// next.
+constexpr std::size_t kTickOffset = 3;
+// Encoders allocate and fit their first tables in these ticks, which are not timed.
+constexpr std::size_t kWarmUpTickCount = 40;
+
+// Stands for a worker's other work. Each call replaces the second-level cache, and twelve calls
+// exceed a last-level cache.
+class CacheEvictor {
+ public:
+  void evict() {
+    for (std::size_t count = 0; count < kBytesPerCall / 64; ++count) {
+      ++memory_[offset_];
+      offset_ = (offset_ + 64) % kSize;
+    }
+  }
+
+ private:
+  static constexpr std::size_t kBytesPerCall = 4 << 20;
+  static constexpr std::size_t kSize = 32 * kBytesPerCall;
+
+  std::vector<std::uint8_t> memory_ = std::vector<std::uint8_t>(kSize);
+  std::size_t offset_ = 0;
+};
+
+struct EncodedMatch {
+  EncodedMatch(const World& first_world, const WorldSource& source)
+      : world(first_world), history(world.share_layout(), source.rule) {}
+
+  // `viewers` are in ascending order of age.
+  void encode_snapshots(std::span<const PlayerIndex> viewers, const MeasurementOptions& options) {
+    payloads.clear();
+    for (const PlayerIndex viewer : viewers) {
+      const Tick baseline = world.get_tick() - options.get_age(viewer);
+      encoder.encode(viewer,
+                     history.has_baseline(baseline) ? std::optional(baseline) : std::nullopt,
+                     payloads);
+    }
+  }
+
+  World world;
+  TickHistory history;
+  SnapshotEncoder encoder{history};
+  Bytes payloads;
+};
+
+}  // namespace
+
+Result<nlohmann::ordered_json> measure_cold_encoding(WorldSource& source,
+                                                     const MeasurementOptions& options,
+                                                     std::size_t match_count) {
+  std::deque<World> worlds;  // From the tick of the first match to that of the last.
+  std::deque<EncodedMatch> matches;
+  std::vector<PlayerIndex> viewers(options.client_count);
+  std::iota(viewers.begin(), viewers.end(), 0);
+  std::ranges::stable_sort(viewers, {},
+                           [&](PlayerIndex viewer) { return options.get_age(viewer); });
+  CacheEvictor evictor;
+  Series record_us;
+  Series tick_us;
+  Series bytes;
+  std::size_t tick_count = 0;
+  while (const World* newest = source.advance()) {
+    worlds.push_back(*newest);
+    if (worlds.size() < match_count * kTickOffset) {
+      continue;
+    }
+    const bool is_timed = ++tick_count > kWarmUpTickCount + options.max_age;
+    for (std::size_t index = 0; index < match_count; ++index) {
+      EncodedMatch& match =
+          index < matches.size() ? matches[index] : matches.emplace_back(*newest, source);
+      evictor.evict();
+      match.world = worlds[index * kTickOffset];  // The simulation leaves the world in the cache.
+      const double history_us = time_microseconds([&] { match.history.record(match.world); });
+      const double encode_us = time_microseconds([&] { match.encode_snapshots(viewers, options); });
+      if (is_timed) {
+        record_us.add(history_us);
+        tick_us.add(history_us + encode_us);
+        bytes.add(static_cast<double>(match.payloads.size()));
+      }
+    }
+    worlds.pop_front();
+  }
+  if (tick_us.is_empty()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "--cold-match-count {} with --age {} requires at least {} ticks", match_count,
+                      options.max_age,
+                      match_count * kTickOffset + kWarmUpTickCount + options.max_age);
+  }
+  return nlohmann::ordered_json{
+      {"bytes_mean", bytes.compute_mean(1 / static_cast<double>(options.client_count))},
+      {"encode_us_per_match_tick", tick_us.compute_mean()},
+      {"encode_us_per_match_tick_p99", tick_us.compute_percentile(99)},
+      {"record_us", record_us.compute_mean()},
+      {"match_count", match_count},
+      {"client_count", options.client_count}};
+}
+
+}  // namespace tickwire
