@@ -298,6 +298,13 @@ TimePoint MatchTable::get_next_deadline() const {
   return deadline;
 }
 
+bool MatchTable::is_tick_due(TimePoint now) const {
+  return std::ranges::any_of(matches_, [&](const auto& match) {
+    const MatchTask& task = match->get_next_task();
+    return task.kind == MatchTask::Kind::kTick && task.due_time <= now;
+  });
+}
+
 bool MatchTable::is_vacated() const {
   return matches_.empty() && context_.get_now() >= vacated_time_;
 }

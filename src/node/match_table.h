@@ -24,6 +24,7 @@ class MatchTable {
   // Runs the most urgent task that is due. Returns false if none is.
   bool run_next_task();
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool is_tick_due(TimePoint now) const;
   // Call at the start of every call into the worker: the time since the last task began is its
   // cost, which includes sending its output.
   void finish_task_measurement();

@@ -157,11 +157,9 @@ Worker::Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, 
 
 Worker::~Worker() = default;
 
-void Worker::handle_client_datagram(const Address& source, std::span<std::byte> datagram,
-                                    TimePoint receive_time, TimePoint now) {
-  implementation_->run_call(now, [&] {
-    implementation_->matches.get_gateway().handle_datagram(source, datagram, receive_time, now);
-  });
+void Worker::handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+  implementation_->run_call(
+      now, [&] { implementation_->matches.get_gateway().handle_datagrams(datagrams, now); });
 }
 
 // The link authenticates the sender's advertised address, so the source address is not needed.
@@ -213,6 +211,8 @@ TimePoint Worker::get_next_deadline() const {
                    implementation_->context.commit_pacer.get_next_deadline(),
                    implementation_->matches.get_next_deadline()});
 }
+
+bool Worker::is_tick_due(TimePoint now) const { return implementation_->matches.is_tick_due(now); }
 
 void Worker::record_busy_time(Duration duration) {
   implementation_->matches.get_load_controller().record_busy_time(duration);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/endpoints.h"
+#include "common/received_datagram.h"
 #include "match/fault_injection.h"
 #include "node/control.h"
 #include "node/worker_io.h"
@@ -36,16 +37,15 @@ struct JournalProgress {
 //
 // The driver repeats: deliver what has arrived, peer datagrams first; call `run_next_task` and send
 // what it produced; wait for `get_next_deadline` or an arrival if it returned false. Client
-// datagrams need not wake the driver, but must be delivered before the next task runs.
+// datagrams need not wake the driver, but must be delivered before a task if `is_tick_due`.
 class Worker {
  public:
   // `game` and `io` must outlive the worker.
   Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now);
   ~Worker();
 
-  // Both may overwrite `datagram`. `receive_time` is when it reached the socket.
-  void handle_client_datagram(const Address& source, std::span<std::byte> datagram,
-                              TimePoint receive_time, TimePoint now);
+  // Both may overwrite the datagrams' bytes.
+  void handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
   void handle_peer_datagram(const Address& source, std::span<std::byte> datagram, TimePoint now);
   void handle_store_response(std::uint64_t request_id, const StoreResponse& response,
                              TimePoint now);
@@ -57,6 +57,7 @@ class Worker {
   // Runs the most urgent task that is due, such as one match tick. Returns false if none was due.
   bool run_next_task(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool is_tick_due(TimePoint now) const;
   // Reports time that the driver spent not waiting. It is the measure of the worker's load.
   void record_busy_time(Duration duration);
 

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/datagram_sink.h"
+#include "common/received_datagram.h"
 #include "runtime/system.h"
 
 namespace tickwire {
@@ -51,12 +52,6 @@ class UdpSocket {
  private:
   FileDescriptor descriptor_;
   Address local_address_;
-};
-
-struct ReceivedDatagram {
-  Address source;
-  std::span<std::byte> bytes;
-  TimePoint receive_time;  // When the kernel received it.
 };
 
 class ReceiveBatch {

@@ -27,6 +27,9 @@ class WorkerNetwork {
   std::span<const ReceivedDatagram> receive_from_peers(TimePoint now);
   std::span<const ReceivedDatagram> receive_from_clients(TimePoint now);
   [[nodiscard]] bool has_more_input() const { return input_.is_full(); }
+  [[nodiscard]] bool is_client_poll_due(TimePoint now) const {
+    return now >= last_client_poll_time_ + kClientPollInterval;
+  }
 
   // Peers come first, because their acknowledgements hold back what the clients wait for.
   void flush_output();

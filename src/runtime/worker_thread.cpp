@@ -151,10 +151,7 @@ void WorkerThread::deliver_client_input() {
   int batch_count = 0;
   do {
     const auto datagrams = network_.receive_from_clients(read_monotonic_clock());
-    const TimePoint now = read_monotonic_clock();
-    for (const ReceivedDatagram& datagram : datagrams) {
-      worker_->handle_client_datagram(datagram.source, datagram.bytes, datagram.receive_time, now);
-    }
+    worker_->handle_client_datagrams(datagrams, read_monotonic_clock());
   } while (network_.has_more_input() && ++batch_count < kMaxBatchesPerDelivery);
 }
 
@@ -171,9 +168,13 @@ void WorkerThread::deliver_notifications() {
 }
 
 void WorkerThread::run_task() {
-  deliver_client_input();
+  TimePoint now = read_monotonic_clock();
+  if (worker_->is_tick_due(now) || network_.is_client_poll_due(now)) {
+    deliver_client_input();
+    now = read_monotonic_clock();
+  }
   is_running_task_ = true;
-  worker_->run_next_task(read_monotonic_clock());
+  worker_->run_next_task(now);
   is_running_task_ = false;
 }
 

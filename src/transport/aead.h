@@ -40,6 +40,7 @@ class Aead {
   [[nodiscard]] std::optional<ByteSpan> open_in_place(std::uint64_t nonce,
                                                       std::span<std::byte> packet,
                                                       std::size_t header_size);
+  void prefetch(std::size_t packet_size) const { cipher_.prefetch(packet_size); }
 
  private:
   GcmCipher cipher_;

@@ -22,6 +22,8 @@ class GcmCipher {
   // wrong.
   [[nodiscard]] bool decrypt(const GcmNonce& nonce, ByteSpan header, ByteSpan text,
                              std::span<const std::byte, kAeadTagBytes> tag, std::byte* output);
+  // Prefetches the part of the key schedule that a text of `text_size` bytes needs.
+  void prefetch(std::size_t text_size) const;
 
  private:
   struct KeySchedule;

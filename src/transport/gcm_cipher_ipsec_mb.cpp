@@ -1,6 +1,9 @@
 #include <intel-ipsec-mb.h>
 
+#include <algorithm>
+
 #include "common/byte_stream.h"
+#include "common/prefetch.h"
 #include "tickwire/status.h"
 #include "transport/aead.h"
 
@@ -33,6 +36,16 @@ void GcmCipher::KeyScheduleDeleter::operator()(KeySchedule* schedule) const {
 
 GcmCipher::GcmCipher(std::span<const std::byte, 16> key) : schedule_(new KeySchedule) {
   IMB_AES128_GCM_PRE(get_manager(), key.data(), &schedule_->key_data);
+}
+
+// The powers of the hash key descend, and a text uses as many of the last as it has blocks.
+void GcmCipher::prefetch(std::size_t text_size) const {
+  constexpr std::size_t kBlockBytes = 16;
+  constexpr std::size_t kRoundKeyCount = 11;
+  prefetch_bytes(schedule_->key_data.expanded_keys, kRoundKeyCount * kBlockBytes);
+  const std::span powers(schedule_->key_data.ghash_keys.vaes_avx512.shifted_hkey);
+  const auto used_powers = powers.last(std::min(text_size + 2 * kBlockBytes, powers.size()));
+  prefetch_bytes(used_powers.data(), used_powers.size());
 }
 
 void GcmCipher::encrypt(const GcmNonce& nonce, ByteSpan header, std::span<std::byte> text,

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "common/byte_stream.h"
+#include "common/prefetch.h"
 #include "tickwire/status.h"
 #include "transport/gcm_cipher.h"
 
@@ -51,6 +52,11 @@ GcmCipher::GcmCipher(std::span<const std::byte, 16> key) : schedule_(new KeySche
             EVP_EncryptInit_ex2(schedule_->context, EVP_aes_128_gcm(), to_unsigned(key.data()),
                                 nullptr, nullptr) == 1,
         "OpenSSL failed to create an AES-128-GCM context");
+}
+
+// OpenSSL's context is opaque, so only the pointer to it can be prefetched.
+void GcmCipher::prefetch(std::size_t /*text_size*/) const {
+  prefetch_bytes(schedule_.get(), sizeof(KeySchedule));
 }
 
 void GcmCipher::encrypt(const GcmNonce& nonce, ByteSpan header, std::span<std::byte> text,

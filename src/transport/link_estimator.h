@@ -4,6 +4,7 @@
 #include <array>
 #include <optional>
 
+#include "common/prefetch.h"
 #include "transport/client_message.h"
 #include "transport/packet_cipher.h"
 
@@ -35,6 +36,12 @@ class LinkEstimator {
   std::optional<LinkSample> handle_report(const LinkReport& report, TimePoint receive_time);
   // Forgets the datagrams in flight and the base delay, for a new path or a new term.
   void restart();
+  // Prefetches the entries of the sent log that the next report and the next send are likely to use.
+  void prefetch_sent_log() const {
+    prefetch_bytes(&get_sent(newest_reported_), 1);
+    prefetch_bytes(&get_sent(newest_reported_ + 4), 1);
+    prefetch_bytes(&get_sent(newest_sent_ + 1), 1);
+  }
   // Tells whether the link carries all that the server wants to send.
   void set_has_room(bool has_room) { has_room_ = has_room; }
   // Takes the delay of the last sample for the base delay: the path has become longer.

@@ -66,6 +66,9 @@ class PacketCipher {
   // Refuses `number` from now on. Returns true if it is the highest so far.
   bool accept(PacketNumber number);
 
+  void prefetch_for_seal() const { send_cipher_.prefetch(kMaxDatagramBytes); }
+  void prefetch_for_open(std::size_t size) const { receive_cipher_.prefetch(size); }
+
   [[nodiscard]] PacketNumber get_next_number() const { return next_number_; }
 
  private:

@@ -79,6 +79,11 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
   return DatagramFault::kNone;
 }
 
+Session* find_session(const GatewayState& state, std::optional<ConnectionId> id) {
+  const auto entry = id ? state.sessions.find(*id) : state.sessions.end();
+  return entry == state.sessions.end() ? nullptr : entry->second;
+}
+
 DatagramFault handle_client_data(GatewayState& state, const Address& source,
                                  std::span<std::byte> datagram, TimePoint receive_time,
                                  TimePoint now) {
@@ -86,10 +91,9 @@ DatagramFault handle_client_data(GatewayState& state, const Address& source,
   if (!id) {
     return DatagramFault::kMalformed;
   }
-  const auto entry = state.sessions.find(*id);
-  return entry == state.sessions.end()
-             ? DatagramFault::kForged
-             : entry->second->handle_datagram(source, datagram, receive_time, now);
+  Session* const session = find_session(state, id);
+  return session == nullptr ? DatagramFault::kForged
+                            : session->handle_datagram(source, datagram, receive_time, now);
 }
 
 }  // namespace
@@ -132,6 +136,22 @@ void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> 
     fault = handle_connect(*state_, source, datagram, now);
   }
   state_->count_fault(fault);
+}
+
+// No datagram deletes a session: only ticks do.
+void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
+  std::vector<const Session*>& receivers = state_->scratch.receivers;
+  receivers.clear();
+  for (const ReceivedDatagram& datagram : datagrams) {
+    receivers.push_back(find_session(*state_, peek_connection_id(datagram.bytes)));
+  }
+  for (std::size_t index = 0; index < datagrams.size(); ++index) {
+    prefetch_ahead(receivers, index, [&](std::size_t next) {
+      receivers[next]->prefetch_for_receive(datagrams[next].bytes.size());
+    });
+    const ReceivedDatagram& datagram = datagrams[index];
+    handle_datagram(datagram.source, datagram.bytes, datagram.receive_time, now);
+  }
 }
 
 void ClientGateway::set_busy(bool is_busy) { state_->is_busy = is_busy; }

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "common/received_datagram.h"
 #include "node/worker_io.h"
 #include "tickwire/connection_status.h"
 #include "tickwire/game.h"
@@ -47,6 +48,8 @@ class ClientGateway {
   // Decrypts `datagram` in place. An invalid datagram is counted and changes no other state.
   void handle_datagram(const Address& source, std::span<std::byte> datagram, TimePoint receive_time,
                        TimePoint now);
+  // The same for each of `datagrams`, with the cache misses overlapped.
+  void handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
 
   // A send to each client costs as much as a third of a match tick. While the worker is busy, saved
   // events therefore wait for the next tick's datagrams.

@@ -36,6 +36,7 @@ class ClientLink {
   }
   [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
+  [[nodiscard]] const PacketCipher& get_cipher() const { return cipher_; }
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
   [[nodiscard]] SendBudget& get_budget() { return budget_; }
   // Returns the time that the last snapshot takes at the budget's rate.

@@ -17,6 +17,7 @@ class SessionTable;
 
 // Reused by all sessions of a worker, so that they stay in the cache and do not allocate.
 struct ScratchBuffers {
+  std::vector<const Session*> receivers;
   std::vector<InputEntry> inputs;
   Bytes event_block;
   Bytes message;

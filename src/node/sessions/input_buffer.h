@@ -1,8 +1,10 @@
 // One player's inputs and commands, from their arrival to their frame.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "match/frame.h"
 #include "transport/admission.h"
 #include "transport/input_block.h"
@@ -20,6 +22,10 @@ class InputBuffer {
   // Moves as many of `entries`, which start at `get_next_sequence()`, as fit. `time_to_next_tick`
   // is from their arrival to the scheduled time of the next `take_inputs`.
   void add_entries(std::span<InputEntry> entries, Duration time_to_next_tick);
+  // Prefetches the entries that the next call of either function is likely to use.
+  void prefetch_entries() const {
+    prefetch_bytes(queue_.data(), std::min<std::size_t>(queue_.capacity(), 2) * sizeof(InputEntry));
+  }
   // Call once per tick.
   void take_inputs(PlayerIndex player, std::vector<FrameInput>& output);
 

@@ -61,16 +61,22 @@ Session::~Session() {
 }
 
 void Session::prefetch() const {
-  constexpr std::size_t kCacheLineBytes = 64;
-  for (std::size_t offset = 0; offset < sizeof(Session) - LinkEstimator::kSentLogBytes;
-       offset += kCacheLineBytes) {
-    __builtin_prefetch(reinterpret_cast<const std::byte*>(this) + offset);
-  }
+  prefetch_bytes(this, sizeof(Session) - LinkEstimator::kSentLogBytes);
+}
+
+void Session::prefetch_for_receive(std::size_t datagram_size) const {
+  link_.get_cipher().prefetch_for_open(datagram_size);
+  link_.get_estimator().prefetch_sent_log();
+  inputs_.prefetch_entries();
+}
+
+void Session::prefetch_for_send() const {
+  link_.get_cipher().prefetch_for_seal();
+  link_.get_estimator().prefetch_sent_log();
 }
 
 DatagramFault Session::handle_datagram(const Address& source, std::span<std::byte> datagram,
                                        TimePoint receive_time, TimePoint now) {
-  prefetch();
   const OpenedPacket packet = link_.open(datagram);
   if (packet.fault != DatagramFault::kNone) {
     return packet.fault;

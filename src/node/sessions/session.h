@@ -23,9 +23,12 @@ class Session {
   Session& operator=(const Session&) = delete;
   ~Session();
 
-  // A worker cycles through more sessions than its cache holds. This starts all the loads that the
-  // other functions need, which would otherwise miss one after the other.
+  // A loop over sessions prefetches each in two steps: first the object, and then what the object
+  // points to and the loop uses.
   void prefetch() const;
+  void prefetch_for_receive(std::size_t datagram_size) const;
+  void prefetch_inputs() const { inputs_.prefetch_entries(); }
+  void prefetch_for_send() const;
 
   DatagramFault handle_datagram(const Address& source, std::span<std::byte> datagram,
                                 TimePoint receive_time, TimePoint now);
@@ -111,5 +114,21 @@ class Session {
   SessionIdentity identity_;
   ClientLink link_;  // Last, because it ends with the part that `prefetch` leaves out.
 };
+
+// Call in each step of a loop over `sessions`, which are pointers that may be null. Prefetches the
+// next sessions, and calls `prefetch_details` with the index of each once it has arrived.
+template <class Sessions, class Function>
+void prefetch_ahead(const Sessions& sessions, std::size_t index, Function prefetch_details) {
+  const auto visit_ahead = [&](std::size_t distance, auto visit) {
+    const std::size_t end = std::min(index + distance + 1, sessions.size());
+    for (std::size_t next = index == 0 ? 0 : index + distance; next < end; ++next) {
+      if (sessions[next]) {
+        visit(next);
+      }
+    }
+  };
+  visit_ahead(5, [&](std::size_t next) { sessions[next]->prefetch(); });
+  visit_ahead(2, prefetch_details);
+}
 
 }  // namespace tickwire

@@ -166,19 +166,15 @@ void SessionTable::send_reply(JoinRequest& request, DisconnectReason refusal) {
   request.send_reply(std::move(reply), context_.gateway.io);
 }
 
-void SessionTable::prefetch_ahead(std::size_t index) const {
-  constexpr std::size_t kDistance = 3;
-  if (index + kDistance < sessions_.size() && sessions_[index + kDistance]) {
-    sessions_[index + kDistance]->prefetch();
-    __builtin_prefetch(&context_.seats.get_seats()[index + kDistance]);
-  }
-}
-
 void SessionTable::fill_frame(Frame& frame, TimePoint now) {
+  for (const Seat& seat : context_.seats.get_seats().first(sessions_.size())) {
+    prefetch_bytes(&seat, 1);
+  }
   add_joins(frame);
   for (std::size_t index = 0; index < sessions_.size(); ++index) {
     const auto player = static_cast<PlayerIndex>(index);
-    prefetch_ahead(index);
+    prefetch_ahead(get_sessions(), index,
+                   [&](std::size_t next) { sessions_[next]->prefetch_inputs(); });
     if (!context_.seats.is_occupied(player) || has_seat_change(frame, player)) {
       continue;
     }

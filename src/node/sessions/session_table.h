@@ -33,8 +33,6 @@ class SessionTable {
 
   // By PlayerIndex, up to the last seat that has had a session. Null where there is none.
   [[nodiscard]] std::span<const std::unique_ptr<Session>> get_sessions() const { return sessions_; }
-  // Call in each step of a loop over the sessions.
-  void prefetch_ahead(std::size_t index) const;
   [[nodiscard]] bool has_ended_sessions() const { return !ended_sessions_.empty(); }
 
  private:

@@ -27,7 +27,6 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
   batch.payloads.clear();
   encode_order_.clear();
   for (std::size_t index = 0; index < sessions.size(); ++index) {
-    table_.prefetch_ahead(index);
     if (!sessions[index]) {
       continue;
     }
@@ -97,7 +96,8 @@ bool UpdateQueue::release_ticks(TimePoint now) {
 void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
   const auto sessions = table_.get_sessions();
   for (std::size_t player = 0; player < sessions.size(); ++player) {
-    table_.prefetch_ahead(player);
+    prefetch_ahead(sessions, player,
+                   [&](std::size_t next) { sessions[next]->prefetch_for_send(); });
     if (Session* const session = sessions[player].get()) {
       if (const auto update = select_update(player, session->get_join_tick(), count)) {
         session->send_update(*update, now);

@@ -101,9 +101,9 @@ void SimulatedWorker::deliver_arrivals() {
     SimulatedDatagram datagram = client_socket_.take_datagram();
     if (!process_.conditions.blocks_client_input) {
       cpu_time_ += receive_cost;
-      worker_->handle_client_datagram(datagram.source, datagram.payload,
-                                      process_.clock.to_local(datagram.arrival_time),
-                                      get_local_time());
+      const ReceivedDatagram received{datagram.source, datagram.payload,
+                                      process_.clock.to_local(datagram.arrival_time)};
+      worker_->handle_client_datagrams(std::span(&received, 1), get_local_time());
     }
   }
 }
