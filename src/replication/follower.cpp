@@ -7,10 +7,12 @@ constexpr std::size_t kWindowBytes = std::size_t{64} << 10;
 // Covers the other tasks that a standby's worker may run before it reads its socket.
 constexpr Duration kAckDelayAllowance = 3ms;
 constexpr int kMaxBackoffExponent = 4;
-// Near the lowest tick rate, no other snapshots make up for ticks that are released late. There, an
-// unacknowledged slice is repeated at this interval, without waiting for a round trip.
-constexpr int kMaxRedundantTickRate = 24;
+// Ticks that are released together yield one snapshot. After a loss on the link, and always near
+// the lowest tick rate, an unacknowledged slice is therefore repeated without waiting for a round
+// trip.
 constexpr Duration kRedundantSliceInterval = 6ms;
+constexpr Duration kRedundancyTimeAfterLoss = 10s;
+constexpr int kMaxRedundantTickRate = 24;
 
 }  // namespace
 
@@ -28,6 +30,7 @@ void Follower::start_term(Term term, TimePoint now) {
   progress_.acknowledged_tick = 0;
   progress_.seal_time.reset();
   acknowledged_offset_.reset();
+  answered_sequence_ = sequence_;
   sent_offset_ = state_->log.get_end_offset();
   send_probe(now);
 }
@@ -117,7 +120,9 @@ TimePoint Follower::get_next_deadline() const {
   if (is_awaited_ && !progress_.seal_time) {
     const Duration timeout = smoothed_round_trip_ * 3 / 2 + kAckDelayAllowance;
     interval = std::min(interval, timeout * (1 << unanswered_probe_count_));
-    if (state_->options.tick_rate <= kMaxRedundantTickRate && !is_lost() &&
+    const bool needs_redundancy =
+        state_->options.tick_rate <= kMaxRedundantTickRate || send_time_ < redundancy_end_time_;
+    if (needs_redundancy && !is_lost() &&
         acknowledged_offset_.value_or(sent_offset_) < sent_offset_) {
       interval = std::min(interval, kRedundantSliceInterval);
     }
@@ -145,6 +150,10 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   }
   record_answer();
   record_round_trip(ack.sequence, now);
+  if (ack.sequence > answered_sequence_ + 1) {
+    redundancy_end_time_ = now + kRedundancyTimeAfterLoss;
+  }
+  answered_sequence_ = std::max(answered_sequence_, ack.sequence);
   known_revision_ = std::max(known_revision_, revision);
   progress_.ack_time = now;
   progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);

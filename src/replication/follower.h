@@ -82,6 +82,8 @@ class Follower {
   std::optional<LogOffset> acknowledged_offset_;  // Unknown before the term's first answer.
   std::uint64_t sequence_ = 0;
   std::uint64_t rewind_sequence_ = 0;  // Gaps reported for messages up to this one are handled.
+  std::uint64_t answered_sequence_ = 0;
+  TimePoint redundancy_end_time_ = TimePoint::min();
 
   std::uint64_t timed_sequence_ = 0;  // The message whose round trip is being measured, or 0.
   TimePoint timed_send_time_;

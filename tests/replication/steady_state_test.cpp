@@ -146,6 +146,35 @@ TEST(StreamingTest, FrameLostToBothStandbysIsRepeatedBeforeTheNextTick) {
   EXPECT_LT(match.max_release_gap, 25ms);
 }
 
+TEST(StreamingTest, LossOnALongLinkIsRepairedWithinHalfATickOnceItHasBeenObserved) {
+  RunningMatch match({.standby_count = 1, .tick_rate = 30, .link_delay = 14ms});
+  int drop_count = 0;
+  match.message_hook = [&](const Host& sender, const ReplicaEndpoint&, Bytes&) {
+    return sender.machine != 0 || --drop_count < 0;
+  };
+  const auto lose_next_frame = [&] {
+    const TimePoint next_tick_time = match.get_primary().replica.get_start_time() +
+                                     get_tick_offset(match.get_primary().history.size() + 2, 30);
+    match.run_for(next_tick_time - match.now - 100us);
+    drop_count = 2;
+    match.max_release_gap = {};
+    match.run_for(500ms);
+  };
+  lose_next_frame();
+  EXPECT_GT(match.max_release_gap, 60ms);
+  lose_next_frame();
+  EXPECT_LT(match.max_release_gap, 50ms);
+
+  // The repeats end when the link has stopped losing messages.
+  match.message_count = 0;
+  match.run_for(1s);
+  const std::size_t redundant_count = match.message_count;
+  match.run_for(10s);
+  match.message_count = 0;
+  match.run_for(1s);
+  EXPECT_LT(match.message_count, redundant_count / 2);
+}
+
 TEST(StreamingTest, LargeFramesAndSeedsCrossALinkThatLosesAndReorders) {
   RunningMatch match({.link_jitter = 2ms,
                       .loss_probability = 0.1,
