@@ -51,23 +51,26 @@ void BackendQueue::fill_frame(const SeatTable& seats, Frame& frame) {
        count < kMaxRequestsPerTick && !waiting_.empty() && !frame.has_end_request; ++count) {
     Entry entry = std::move(waiting_.front());
     waiting_.pop_front();
-    if (Status status = add_to_frame(entry.request, seats, frame); status.is_ok()) {
-      entry.tick = frame.tick;
-      applied_.push_back(std::move(entry));
-    } else {
-      entry.respond(ControlResponse{std::move(status)});
-    }
+    entry.status = add_to_frame(entry.request, seats, frame);
+    entry.tick = frame.tick;
+    applied_.push_back(std::move(entry));
   }
 }
 
 void BackendQueue::confirm_requests(Tick replicated_tick) {
   for (; !applied_.empty() && applied_.front().tick <= replicated_tick; applied_.pop_front()) {
-    applied_.front().respond(ControlResponse{.body = AppliedTick{applied_.front().tick}});
+    const Entry& entry = applied_.front();
+    entry.respond(entry.status.is_ok() ? ControlResponse{.body = AppliedTick{entry.tick}}
+                                       : ControlResponse{entry.status});
   }
 }
 
 void BackendQueue::cancel_requests() {
   for (const Entry& entry : std::exchange(applied_, {})) {
+    if (!entry.status.is_ok()) {
+      entry.respond(std::nullopt);
+      continue;
+    }
     entry.respond(ControlResponse{
         make_error(StatusCode::kUnavailable,
                    "the primary changed before tick {} was replicated; the request may or may not "

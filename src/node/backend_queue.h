@@ -30,6 +30,8 @@ class BackendQueue {
     Request request;
     Responder respond;
     Tick tick = 0;
+    // An error waits for replication too, because a failover can undo the tick that caused it.
+    Status status{};
   };
 
   std::deque<Entry> waiting_;

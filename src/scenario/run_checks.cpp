@@ -168,15 +168,6 @@ bool were_known_members_down(const RunState& state, const TrackedMatch& match,
       });
 }
 
-// A seat outlives its connection, so it stays taken if a failover has cut off its player's leave.
-bool was_seat_held_after_failover(const RunState& state, const Incident& incident) {
-  const TimeInterval interval = extend_start(incident.interval, kSessionTimeout);
-  return state.scenario.players.churn_per_minute > 0 &&
-         incident.description.ends_with(to_string(DisconnectReason::kMatchFull)) &&
-         std::ranges::any_of(incident.match->primary_fault_times,
-                             [&](TimePoint time) { return interval.contains(time); });
-}
-
 // Token expiry compares the wall clocks of two nodes.
 bool was_token_refused_for_clock_jump(const RunState& state, const Incident& incident) {
   const bool is_about_time =
@@ -222,7 +213,6 @@ bool is_excused(const RunState& state, const Incident& incident) {
     case Incident::Kind::kUnanswered:
       return match.state == TrackedMatch::State::kAborted || match.has_ended_early ||
              was_token_refused_for_clock_jump(state, incident) ||
-             was_seat_held_after_failover(state, incident) ||
              !was_cluster_up(state, interval, replica_count) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
