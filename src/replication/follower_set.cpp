@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kMinSearchBackoff = 50ms;
 constexpr Duration kMaxSearchBackoff = 400ms;
+constexpr Duration kMaxUrgentSearchBackoff = 100ms;
 constexpr Duration kExclusionTime = 500ms;
 
 }  // namespace
@@ -30,11 +31,16 @@ void FollowerSet::apply_config(TimePoint now) {
 }
 
 void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint now) {
-  if (search_state_ != SearchState::kIdle || now < next_search_time_) {
+  const bool is_urgent =
+      state_.revision != 0 && std::ranges::all_of(followers_, &Follower::is_lost);
+  const Duration backoff =
+      is_urgent ? std::min(search_backoff_, kMaxUrgentSearchBackoff) : search_backoff_;
+  if (search_state_ != SearchState::kIdle || now < search_start_time_ + backoff) {
     return;
   }
   StandbyRequest request{.retained_workers = {state_.options.endpoint.worker},
-                         .is_new_match = state_.revision == 0};
+                         .is_new_match = state_.revision == 0,
+                         .is_urgent = is_urgent};
   if (other_member != nullptr) {
     request.retained_workers.push_back(other_member->worker);
   }
@@ -51,6 +57,7 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
   }
 
   search_state_ = SearchState::kRunning;
+  search_start_time_ = now;
   state_.host.find_standby(request, [self = std::weak_ptr(self_)](
                                         const Result<ReplicaEndpoint>& result, TimePoint time) {
     if (const auto set = self.lock()) {
@@ -65,7 +72,6 @@ void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, Ti
   search_status_ = is_cancelled ? Status() : result.get_status();
   if (!result.is_ok()) {
     search_backoff_ = std::clamp(2 * search_backoff_, kMinSearchBackoff, kMaxSearchBackoff);
-    next_search_time_ = now + search_backoff_;
   } else if (is_cancelled || state_.is_diverged) {
     state_.send(*result, ConfigNotice{.is_dismissal = true}, kAnyRevision);
   } else {

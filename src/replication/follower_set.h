@@ -63,7 +63,7 @@ class FollowerSet {
   std::shared_ptr<FollowerSet*> self_ = std::make_shared<FollowerSet*>(this);
   SearchState search_state_ = SearchState::kIdle;
   Status search_status_;
-  TimePoint next_search_time_ = TimePoint::min();
+  TimePoint search_start_time_ = TimePoint::min();
   Duration search_backoff_{};
   std::vector<Exclusion> exclusions_;
 };

@@ -32,6 +32,7 @@ struct StandbyRequest {
   // Workers that have just failed or are being replaced. The new replica must not be on them.
   std::vector<WorkerId> excluded_workers;
   bool is_new_match = false;  // False if the replica restores the redundancy of a running match.
+  bool is_urgent = false;     // The match is stalled until it has the new replica.
 };
 
 // No function blocks, or calls a function of the Replica that is not const.

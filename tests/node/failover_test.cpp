@@ -185,5 +185,38 @@ TEST_F(FailoverTest, DrainedNodeExitsWhileRequestsKeepArriving) {
   EXPECT_TRUE(cluster->run_until([&] { return !cluster->get_node(0).is_running(); }, 2s));
 }
 
+TEST_F(FailoverTest, KickIsNotRefusedBecauseOfALeaveThatAFailoverUndoes) {
+  SimulatedClient& player = start_playing();
+  const int backend_node = find_uninvolved_node(match);
+  // The primary applies the leave, but its standbys never receive that frame.
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).set_conditions({.blocks_cluster_input = true});
+  }
+  player.get_client().disconnect();
+  cluster->run_for(30ms);
+  std::optional<Status> kick_status;
+  cluster->submit_request(backend_node, KickPlayerRequest{kMatchId, "player"},
+                          [&](const ControlResponse& response) { kick_status = response.status; });
+  cluster->run_for(50ms);
+  EXPECT_FALSE(kick_status.has_value());
+  get_node(match.primary).kill();
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).set_conditions({});
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return kick_status.has_value(); }, 5s));
+  EXPECT_THAT(kick_status.value_or(Status()), is_error(StatusCode::kUnavailable, "may or may not"));
+}
+
+TEST_F(FailoverTest, StalledMatchSeedsASpareWithoutWaitingForAListOfWorkers) {
+  start_cluster({.cluster = {.node_count = 4}});
+  MatchSpec spec = make_test_spec(kMatchId);
+  spec.standby_count = 1;
+  match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  cluster->run_for(1s);
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  get_node(match.standbys.at(0)).kill();
+  EXPECT_TRUE(cluster->run_until([&] { return count_events(kReconfigurationStarted) > 0; }, 200ms));
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -28,11 +28,13 @@ class Placement : public std::enable_shared_from_this<Placement> {
         callback_(std::move(callback)) {}
 
   void start() {
-    directory_.get_sample(replica_.spec.build,
-                          [self = shared_from_this()](WorkerDirectory::Sample sample) {
-                            self->select_workers(std::move(sample));
-                            self->start_round();
-                          });
+    directory_.get_sample(
+        replica_.spec.build,
+        [self = shared_from_this()](WorkerDirectory::Sample sample) {
+          self->select_workers(std::move(sample));
+          self->start_round();
+        },
+        constraints_.is_urgent);
   }
 
  private:

@@ -125,14 +125,15 @@ void WorkerDirectory::deregister(std::function<void()> callback) {
       [callback = std::move(callback)](const StoreResponse&, TimePoint) { callback(); });
 }
 
-void WorkerDirectory::get_sample(const std::string& build, Callback<Sample> callback) {
+void WorkerDirectory::get_sample(const std::string& build, Callback<Sample> callback,
+                                 bool is_urgent) {
   BuildSample& sample = samples_[build];
   sample.waiting_callbacks.push_back(std::move(callback));
   const bool is_expired = context_.get_now() >= sample.expiry_time;
   // When a zone fails, the store must serve takeovers first. An old sample of a large fleet still
   // has enough live workers, so it is used at once and replaced later.
   const bool is_usable = !is_expired || sample.workers.size() == kSampleSize;
-  if (is_usable) {
+  if (is_usable || (is_urgent && !sample.workers.empty())) {
     context_.scheduler.run_after(0s, [this, build] { answer_callbacks(build); });
   }
   if (is_expired && !std::exchange(sample.is_refreshing, true)) {
@@ -166,6 +167,8 @@ void WorkerDirectory::list_workers(const std::string& build, const std::string& 
       samples_[build].expiry_time =
           now + (workers.size() < kSampleSize ? kCompleteSampleLifetime : kSampleLifetime);
       samples_[build].workers = std::move(workers);
+    } else if (samples_[build].workers.empty()) {
+      samples_[build].workers = std::move(workers);  // Those before the wrap-around, if any.
     }
     samples_[build].is_refreshing = false;
     answer_callbacks(build);

@@ -38,7 +38,8 @@ class WorkerDirectory {
 
   // Calls `callback` once, after returning, with workers of `build` in random order: all of them in
   // a small cluster. Some may be dead. While the store is unavailable the last sample is reused.
-  void get_sample(const std::string& build, Callback<Sample> callback);
+  // If `is_urgent`, an expired sample is returned at once, and refreshed for the next call.
+  void get_sample(const std::string& build, Callback<Sample> callback, bool is_urgent = false);
   // Calls `callback` with some workers of builds other than this worker's.
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
