@@ -67,8 +67,8 @@ Status JournalWriter::commit() {
   if (!status.is_ok()) {
     abandon_segment();
   }
-  const bool has_space = delete_expired_segments();
-  is_healthy_ = status.is_ok() && has_space;
+  const Status space = delete_expired_segments();
+  health_ = status.is_ok() ? space : status;
   return status;
 }
 
@@ -81,8 +81,8 @@ std::uint64_t JournalWriter::get_disk_bytes() const {
 }
 
 Status JournalWriter::write_buffered_records() {
-  while (file_ == nullptr || !record_sizes_.empty()) {
-    if (file_ == nullptr || synced_size_ >= options_.segment_bytes) {
+  while (file_ == nullptr || is_header_outdated_ || !record_sizes_.empty()) {
+    if (file_ == nullptr || is_header_outdated_ || synced_size_ >= options_.segment_bytes) {
       TICKWIRE_RETURN_IF_ERROR(start_segment());
     } else {
       TICKWIRE_RETURN_IF_ERROR(write_batch());
@@ -107,6 +107,7 @@ Status JournalWriter::start_segment() {
   file_index_ = index;
   file_salt_ = header.salt;
   synced_size_ = kSegmentHeaderBytes;
+  is_header_outdated_ = false;
   return {};
 }
 
@@ -163,7 +164,8 @@ void JournalWriter::track_replica(ByteSpan record) {
   if (decoded && std::holds_alternative<ReplicaStartRecord>(decoded->body)) {
     open_replica_indices_.emplace(decoded->replica_id, file_index_);
   } else if (decoded && std::holds_alternative<ReplicaCloseRecord>(decoded->body)) {
-    open_replica_indices_.erase(decoded->replica_id);
+    const bool was_open = open_replica_indices_.erase(decoded->replica_id) > 0;
+    is_header_outdated_ |= was_open && decoded->replica_id == kEarlierRunsId;
   }
 }
 
@@ -175,22 +177,32 @@ SegmentIndex JournalWriter::find_oldest_open_index() const {
   return oldest_index;
 }
 
-bool JournalWriter::delete_expired_segments() {
+Status JournalWriter::check_free_space() const {
+  const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
+  TICKWIRE_RETURN_IF_ERROR(free_bytes);
+  if (*free_bytes < options_.min_free_bytes) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "the disk has {} bytes free, fewer than journal.min_free_mib ({} bytes)",
+                      *free_bytes, options_.min_free_bytes);
+  }
+  return {};
+}
+
+Status JournalWriter::delete_expired_segments() {
   while (true) {
-    const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
-    const bool has_space = free_bytes.is_ok() && *free_bytes >= options_.min_free_bytes;
-    if (!free_bytes.is_ok() || (has_space && get_disk_bytes() <= options_.quota_bytes)) {
-      return has_space;
-    }
+    Status space = check_free_space();
+    const bool needs_space = space.is_ok() ? get_disk_bytes() > options_.quota_bytes
+                                           : space.get_code() == StatusCode::kResourceExhausted;
     // Deleting in order keeps each remaining replica's log free of gaps.
-    if (segments_.size() <= 1 || segments_.front().index >= find_oldest_open_index()) {
-      return has_space;
+    if (!needs_space || segments_.size() <= 1 ||
+        segments_.front().index >= find_oldest_open_index()) {
+      return space;
     }
-    const Status status = files_.remove_file(make_segment_name(segments_.front().index));
-    if ((!status.is_ok() && status.get_code() != StatusCode::kNotFound) ||
-        !files_.sync_directory().is_ok()) {
-      return false;
+    Status status = files_.remove_file(make_segment_name(segments_.front().index));
+    if (!status.is_ok() && status.get_code() != StatusCode::kNotFound) {
+      return status;
     }
+    TICKWIRE_RETURN_IF_ERROR(files_.sync_directory());
     segments_.pop_front();
   }
 }

@@ -40,8 +40,9 @@ class JournalWriter {
   // The first so many appended records are durable.
   [[nodiscard]] std::uint64_t get_durable_record_count() const { return durable_record_count_; }
   [[nodiscard]] std::size_t get_buffered_bytes() const { return buffer_.size(); }
-  // False after a failed commit, and while the disk is short of space.
-  [[nodiscard]] bool is_healthy() const { return is_healthy_; }
+  // An error after a failed commit, and while the disk is short of space.
+  [[nodiscard]] const Status& get_health() const { return health_; }
+  [[nodiscard]] bool is_healthy() const { return health_.is_ok(); }
   // The segments in which earlier runs may have left replicas open. See kEarlierRunsId.
   [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }
   // The size of all segments.
@@ -59,8 +60,9 @@ class JournalWriter {
   void abandon_segment();
   void track_replica(ByteSpan record);
   [[nodiscard]] SegmentIndex find_oldest_open_index() const;
-  // Returns false if the disk is still short of space, or a deletion failed.
-  bool delete_expired_segments();
+  [[nodiscard]] Status check_free_space() const;
+  // Returns an error if the disk is still short of space, or a deletion failed.
+  Status delete_expired_segments();
 
   FileSystem& files_;
   JournalOptions options_;
@@ -75,11 +77,14 @@ class JournalWriter {
   SegmentIndex file_index_ = 0;
   std::uint64_t file_salt_ = 0;
   std::uint64_t synced_size_ = 0;
+  // Set when the recovery completes. The next run takes its recovery range from the last header,
+  // so without a new one it would scan the same segments again.
+  bool is_header_outdated_ = false;
 
   Bytes buffer_;  // Each record follows room for its header.
   std::vector<std::size_t> record_sizes_;
   std::uint64_t durable_record_count_ = 0;
-  bool is_healthy_ = true;
+  Status health_;
 };
 
 }  // namespace tickwire

@@ -65,7 +65,7 @@ Status JournalThread::commit_records() {
       queue.worker_wakeup_.notify();
     }
   }
-  observer_({status, latency, is_healthy, writer_->get_disk_bytes()});
+  observer_({status, latency, writer_->get_health(), writer_->get_disk_bytes()});
   return status;
 }
 

@@ -43,7 +43,7 @@ class JournalQueue {
 struct JournalCommit {
   Status status;
   Duration latency{};
-  bool is_healthy = true;
+  Status health;
   std::uint64_t disk_bytes = 0;
 };
 

@@ -111,7 +111,7 @@ void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& sta
 
 void NodeMetrics::record_journal_commit(const JournalCommit& commit) {
   commit_latency_.Observe(to_seconds(commit.latency));
-  set_value(journal_health_, commit.is_healthy);
+  set_value(journal_health_, commit.health.is_ok());
   set_value(journal_size_, commit.disk_bytes);
 }
 

@@ -74,15 +74,14 @@ void NodeMonitor::log_event(std::size_t worker_index, const NodeEvent& event) co
 
 void NodeMonitor::handle_journal_commit(const JournalCommit& commit) {
   metrics_.record_journal_commit(commit);
-  if (std::exchange(is_journal_healthy_, commit.is_healthy) == commit.is_healthy) {
+  const bool is_healthy = commit.health.is_ok();
+  if (std::exchange(is_journal_healthy_, is_healthy) == is_healthy) {
     return;
   }
-  if (commit.is_healthy) {
+  if (is_healthy) {
     logger_.log(LogLevel::kInfo, "journal_recovered");
   } else {
-    logger_.log(LogLevel::kError, "journal_unhealthy",
-                {{"detail", commit.status.is_ok() ? "the disk is short of space"
-                                                  : commit.status.get_message()}});
+    logger_.log(LogLevel::kError, "journal_unhealthy", {{"detail", commit.health.get_message()}});
   }
 }
 

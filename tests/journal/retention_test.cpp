@@ -64,6 +64,7 @@ TEST_F(RetentionTest, LowDiskDeletesReplayDataButNeverAnArchiveFile) {
   node.get_disk().set_capacity(node.get_writer().get_disk_bytes() + 2000);
   ASSERT_TRUE(node.commit());
   EXPECT_FALSE(node.get_writer().is_healthy());
+  EXPECT_THAT(node.get_writer().get_health().get_message(), HasSubstr("journal.min_free_mib"));
   close_replica(1);
   EXPECT_TRUE(node.get_writer().is_healthy());
   EXPECT_THAT(scan_journal(node.get_disk()).logs, IsEmpty());
@@ -91,6 +92,30 @@ TEST_F(RetentionTest, LogsOfACrashedRunAreKeptUntilTheirEventsAreArchived) {
   EXPECT_LE(node.get_writer().get_disk_bytes(), kQuotaBytes);
   EXPECT_EQ(open_store().open_copy("match-1")->get_event_count() + 1,
             primary.get_match().get_event_log().get_next_sequence());
+}
+
+TEST_F(RetentionTest, RecoveryRangeDoesNotGrowOverShortRuns) {
+  commit_ticks(5);
+  node.restart();
+  for (int run = 0; run < 5; ++run) {
+    const SegmentIndex last_recovered_index = node.get_writer().get_recovery_range().last;
+    close_replica(kEarlierRunsId);
+    node.restart();
+    EXPECT_GT(node.get_writer().get_recovery_range().first, last_recovered_index);
+  }
+}
+
+TEST_F(RetentionTest, ReplicaThatStartedDuringTheRecoveryIsRecoveredByTheNextRun) {
+  node.restart();
+  node.start_replica(2, primary.get_match());
+  close_replica(kEarlierRunsId);
+  node.append_frame(2, primary.run_tick());
+  ASSERT_TRUE(node.commit());
+  node.restart();
+  ArchiveStore store = open_store();
+  EXPECT_THAT(store.recover_copies()->match_ids, ElementsAre("match-1"));
+  EXPECT_EQ(store.verify_copy("match-1")->replica_id, 2U);
+  EXPECT_EQ(store.verify_copy("match-1")->position.tick, 1U);
 }
 
 TEST_F(RetentionTest, ClosedLogIsNotRecovered) {
