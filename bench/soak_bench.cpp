@@ -1,7 +1,7 @@
 // Plays small arena matches with fast turnover on a local cluster, kills and pauses two of its five
 // nodes, and prints one JSON line of resource use per minute. journal/soak.md has the results.
 //
-//   soak_bench PATH_OF_TICKWIRE MINUTES
+//   soak_bench PATH_OF_TICKWIRE MINUTES [MATCH_DURATION_MS]
 #include <csignal>
 #include <thread>
 
@@ -19,14 +19,16 @@ namespace {
 constexpr std::size_t kNodeCount = 5;
 constexpr std::size_t kConcurrentMatchCount = 10;
 constexpr std::size_t kPlayerCount = 4;
-constexpr Duration kPlayTime = 4s;
+constexpr Duration kDefaultPlayTime = 4s;
 constexpr Duration kFaultInterval = 20s;
 
 // Creates a match, plays it, ends it and collects its result, over and over.
 class Backend {
  public:
-  explicit Backend(const LocalCluster& cluster)
-      : nodes_(cluster.get_nodes()), api_(cluster.get_api_client_options()) {}
+  Backend(const LocalCluster& cluster, Duration play_time)
+      : nodes_(cluster.get_nodes()),
+        api_(cluster.get_api_client_options()),
+        play_time_(play_time) {}
 
   void run_matches(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
@@ -86,8 +88,8 @@ class Backend {
                                                : Status(StatusCode::kInternal, outcome.end_reason);
   }
 
-  static void play_match(std::vector<UdpClient>& players) {
-    for (const TimePoint end = read_monotonic_clock() + kPlayTime; read_monotonic_clock() < end;) {
+  void play_match(std::vector<UdpClient>& players) const {
+    for (const TimePoint end = read_monotonic_clock() + play_time_; read_monotonic_clock() < end;) {
       for (UdpClient& player : players) {
         const TimePoint now = player.receive();
         if (player.get_client().is_input_due(now)) {
@@ -103,6 +105,7 @@ class Backend {
 
   std::vector<LocalNode> nodes_;
   ApiClient api_;
+  Duration play_time_;
   std::shared_ptr<const Schema> schema_ = arena::make_game_definition().schema;
   std::atomic<std::size_t> call_count_ = 0;
   std::atomic<int> match_count_ = 0;
@@ -149,12 +152,14 @@ void inject_fault(LocalCluster& cluster, std::size_t fault_index) {
   check(signal_number == SIGSTOP || cluster.restart_node(node_index).is_ok(), "the restart failed");
 }
 
-void run_soak(const std::string& executable, int minute_count) {
+void run_soak(const std::string& executable, int minute_count, Duration play_time) {
   const SignalReceiver signals{SIGINT, SIGTERM};
-  const auto cluster = *LocalCluster::start({.executable = executable,
-                                             .node_count = kNodeCount,
-                                             .node_arguments = {"--journal-quota-mib=32"}});
-  Backend backend(*cluster);
+  // The limits are low enough that the journal and etcd reach them within ten minutes.
+  const auto cluster = *LocalCluster::start(
+      {.executable = executable,
+       .node_count = kNodeCount,
+       .node_arguments = {"--journal-quota-mib=32", "--etcd-record-retention-s=300"}});
+  Backend backend(*cluster, play_time);
   std::vector<std::jthread> threads;
   while (threads.size() < kConcurrentMatchCount) {
     threads.emplace_back([&](const std::stop_token& stop) { backend.run_matches(stop); });
@@ -183,9 +188,11 @@ void run_soak(const std::string& executable, int minute_count) {
 }  // namespace tickwire
 
 int main(int argc, char** argv) {
-  if (argc != 3 || std::atoi(argv[2]) < 1) {
-    fmt::print(stderr, "usage: soak_bench PATH_OF_TICKWIRE MINUTES\n");
+  if (argc < 3 || argc > 4 || std::atoi(argv[2]) < 1 || (argc == 4 && std::atoi(argv[3]) < 1)) {
+    fmt::print(stderr, "usage: soak_bench PATH_OF_TICKWIRE MINUTES [MATCH_DURATION_MS]\n");
     return 2;
   }
-  tickwire::run_soak(argv[1], std::atoi(argv[2]));
+  tickwire::run_soak(
+      argv[1], std::atoi(argv[2]),
+      argc == 4 ? std::chrono::milliseconds(std::atoi(argv[3])) : tickwire::kDefaultPlayTime);
 }

@@ -22,6 +22,8 @@ struct WorkerOptions {
   std::shared_ptr<const Keyring> keyring;
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
   bool is_standalone = false;        // Matches get no standby.
+  // A record outlives its match by this time, so that a late create request cannot start it again.
+  Duration record_retention = 24h;
   bool allows_fault_injection = false;
   CrashHook crash_hook = raise_segmentation_fault;  // What an injected game crash does.
 };

@@ -29,6 +29,7 @@ struct NodeConfig {
   bool is_standalone = false;
   Duration failure_timeout{};
   Duration drain_timeout{};
+  Duration record_retention{};
   UdpListenerConfig client;
   UdpListenerConfig peer;
   Address api_address;

@@ -244,6 +244,7 @@ Status NodeProcess::start_workers() {
                           .keyring = keyring_,
                           .failure_timeout = config_.failure_timeout,
                           .is_standalone = config_.is_standalone,
+                          .record_retention = config_.record_retention,
                           .allows_fault_injection = config_.enables_fault_injection};
     workers_.push_back(std::make_unique<WorkerThread>(
         std::move(options), std::move(sockets[index].first), std::move(sockets[index].second),

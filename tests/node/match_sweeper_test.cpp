@@ -5,8 +5,8 @@ namespace {
 
 class MatchSweeperTest : public ClusterTest {
  protected:
-  MatchSweeperTest() {
-    start_cluster({.cluster = {.node_count = 5}});
+  explicit MatchSweeperTest(Duration record_retention = WorkerOptions().record_retention) {
+    start_cluster({.cluster = {.node_count = 5}, .record_retention = record_retention});
     match = create_match("m");
   }
 
@@ -63,6 +63,21 @@ TEST_F(MatchSweeperTest, KeepsTheRecordUntilItIsAcknowledgedAndADayOld) {
 
   set_wall_clock_offset(25h);
   cluster->run_for(10s);
+  EXPECT_TRUE(read_record().empty());
+}
+
+class ShortRetentionTest : public MatchSweeperTest {
+ protected:
+  ShortRetentionTest() : MatchSweeperTest(1min) {}
+};
+
+TEST_F(ShortRetentionTest, DeletesTheRecordAfterTheConfiguredRetention) {
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(1s);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(55s);
+  EXPECT_EQ(read_record().size(), 1U);
+  cluster->run_for(15s);
   EXPECT_TRUE(read_record().empty());
 }
 

@@ -14,8 +14,6 @@ constexpr Duration kFleetPageInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
 // Rounds, and not a duration, so that a pause of this process does not count as silence.
 constexpr int kSilentRoundCount = 9;
-// A record outlives its match, so that a late create request cannot start the match again.
-constexpr Duration kRecordRetention = 24h;
 
 struct FindReplicaRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kFindReplica;
@@ -106,7 +104,7 @@ void MatchSweeper::sweep_record(const StoreEntry& entry) {
   if (config->phase == MatchPhase::kRunning) {
     check_match(entry.key.substr(kMatchKeyPrefix.size()), {*std::move(config), entry.revision});
   } else if (config->is_result_acknowledged &&
-             context_.io.get_wall_time() > config->end_time + kRecordRetention) {
+             context_.io.get_wall_time() > config->end_time + context_.options.record_retention) {
     context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
                            .key = entry.key,
                            .expected_revision = entry.revision},

@@ -1,5 +1,5 @@
 // Looks after the records that no replica looks after: aborts a match whose replicas are all lost,
-// and deletes the record of a match that was acknowledged and has been over for a day.
+// and deletes the record of a match that was acknowledged and whose retention has expired.
 #pragma once
 
 #include <set>

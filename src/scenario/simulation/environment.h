@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "node/node_event.h"
+#include "node/worker.h"
 #include "scenario/scenario.h"
 #include "scenario/simulation/cpu_costs.h"
 #include "scenario/simulation/simulated_network.h"
@@ -20,6 +21,7 @@ struct SimulatedClusterOptions {
   SimulationSection simulation{};
   Duration extra_tick_cost{};
   CpuCosts costs{};
+  Duration record_retention = WorkerOptions().record_retention;
 };
 
 // Callbacks run from the event queue, never from within a worker, so they may call the cluster.

@@ -178,6 +178,7 @@ void SimulatedNode::start_process() {
     WorkerOptions options{.endpoint = endpoint_,
                           .worker_index = index,
                           .keyring = environment_.keyring,
+                          .record_retention = environment_.options.record_retention,
                           .allows_fault_injection = true};
     options.failure_timeout = from_milliseconds(environment_.options.simulation.failure_timeout_ms);
     options.endpoint.client_address = Address::from_ipv4(ip, kFirstClientPort + index);
