@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -68,6 +69,12 @@ Result<std::string> read_file(const std::filesystem::path& path) {
   return content;
 }
 
+Status write_file(const std::filesystem::path& path, std::string_view content) {
+  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
+  return file.is_open() ? write_all(file, to_byte_span(content), path)
+                        : make_system_error("cannot create " + path.string());
+}
+
 Status write_private_file(const std::filesystem::path& path, std::string_view content) {
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
@@ -75,6 +82,11 @@ Status write_private_file(const std::filesystem::path& path, std::string_view co
     return make_system_error("cannot create " + path.string());
   }
   Status status = write_all(file, to_byte_span(content), path);
+  // Otherwise `sudo tickwire keys add` would leave a file that the node's user cannot read.
+  if (struct stat previous{}; status.is_ok() && stat(path.c_str(), &previous) == 0 &&
+                              fchown(file.get(), previous.st_uid, previous.st_gid) == 0) {
+    fchmod(file.get(), previous.st_mode & (S_IRUSR | S_IWUSR | S_IRGRP));
+  }
   if (status.is_ok() &&
       (fsync(file.get()) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0)) {
     status = make_system_error("cannot replace " + path.string());

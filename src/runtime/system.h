@@ -33,7 +33,10 @@ void minimize_timer_slack();
 void raise_descriptor_limit();
 
 Result<std::string> read_file(const std::filesystem::path& path);
-// Replaces `path` atomically and durably with a file that only its owner can read.
+// Creates or overwrites `path`, which may also be a pipe or a device.
+Status write_file(const std::filesystem::path& path, std::string_view content);
+// Replaces `path` atomically and durably with a file that only its owner can read. It keeps the
+// owner, the group and the group's read permission of an existing file, where the caller may.
 Status write_private_file(const std::filesystem::path& path, std::string_view content);
 Status create_directory_tree(const std::filesystem::path& path);
 

@@ -1,5 +1,8 @@
 #include "runtime/key_directory.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
@@ -18,6 +21,21 @@ TEST_F(KeyDirectoryTest, GeneratesPrivateFilesAndNeverOverwritesThem) {
   for (const auto& entry : std::filesystem::directory_iterator(get_path("keys"))) {
     EXPECT_EQ(entry.status().permissions(), std::filesystem::perms(0600)) << entry;
   }
+}
+
+TEST_F(KeyDirectoryTest, RotationKeepsTheOwnerAndTheGroupsAccess) {
+  ASSERT_TRUE(generate_key_directory(get_path()).is_ok());
+  const std::filesystem::path path = get_path("cluster.keys");
+  // Only root can give a file to another user.
+  const uid_t owner = geteuid() == 0 ? 1234 : geteuid();
+  ASSERT_EQ(chown(path.c_str(), owner, getegid()), 0);
+  ASSERT_EQ(chmod(path.c_str(), 0644), 0);
+
+  ASSERT_TRUE(save_keyring(get_path(), *load_keyring(get_path())).is_ok());
+  struct stat attributes{};
+  ASSERT_EQ(stat(path.c_str(), &attributes), 0);
+  EXPECT_EQ(attributes.st_uid, owner);
+  EXPECT_EQ(attributes.st_mode & 0777, 0640U);
 }
 
 TEST_F(KeyDirectoryTest, ReadsCredentialsWithByteOrderMarkCrlfAndComments) {
