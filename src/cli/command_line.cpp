@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "runtime/system.h"
+
 namespace tickwire {
 
 int report_status(const Status& status) {
@@ -45,7 +47,19 @@ int CommandLine::parse_and_run(int argc, char** argv) {
     fmt::print(stderr, "error: a subcommand is required\n\n{}", root_.help());
     return kExitBadInput;
   }
-  return selected_action_();
+  return run_selected_action();
+}
+
+// Output that was cut short, as by a full disk, must not pass for a complete result.
+int CommandLine::run_selected_action() const {
+  try {
+    const int exit_status = selected_action_();
+    return std::fflush(stdout) == 0 && std::ferror(stdout) == 0
+               ? exit_status
+               : report_status(make_system_error("cannot write to standard output"));
+  } catch (const std::system_error& error) {  // fmt::print throws when a write fails.
+    return report_status({StatusCode::kInternal, error.what()});
+  }
 }
 
 }  // namespace tickwire

@@ -37,6 +37,8 @@ class CommandLine {
   int parse_and_run(int argc, char** argv);
 
  private:
+  [[nodiscard]] int run_selected_action() const;
+
   const Application& application_;
   CLI::App root_;
   Action selected_action_;

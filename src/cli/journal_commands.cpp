@@ -137,9 +137,6 @@ Status export_events(const GameDefinition& game, const JournalArguments& argumen
                  corruptions, arguments.prints_json);
   }
   Status status = report_corruptions(corruptions);
-  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
-    status = make_system_error("cannot write to standard output");
-  }
   return output.is_ok() ? status : output.get_status();
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cli/response_text.h"
 #include "match/fault_injection.h"
 #include "runtime/api_fields.h"
 
@@ -13,14 +14,6 @@ std::string get_type_name(const Schema* schema, EventType type) {
     return schema->get_event_names()[type.index];
   }
   return type == kInjectedEventType ? "$injected" : fmt::format("type-{}", type.index);
-}
-
-std::string format_audience(const Audience& audience) {
-  if (audience.kind == Audience::Kind::kAll) {
-    return "all";
-  }
-  return fmt::format("{} {}", audience.kind == Audience::Kind::kGroup ? "group" : "player",
-                     audience.target);
 }
 
 }  // namespace

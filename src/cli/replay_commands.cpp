@@ -150,6 +150,10 @@ Result<Tick> play_to_target(Replay& replay, const ReplayArguments& arguments) {
 }
 
 Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) {
+  if (!arguments.tick && !arguments.event &&
+      (!arguments.viewer_id.empty() || !arguments.type_names.empty())) {
+    return {StatusCode::kInvalidArgument, "--viewer and --type require --tick or --event"};
+  }
   Result<Replay> replay =
       Replay::open(game, arguments.journal.directories, arguments.journal.match_id);
   TICKWIRE_RETURN_IF_ERROR(replay);

@@ -96,12 +96,8 @@ std::string format_body(const AppliedTick& applied) {
 std::string format_body(const EventPage& page) {
   Rows rows{{"SEQUENCE", "TICK", "TYPE", "AUDIENCE", "PAYLOAD"}};
   for (const auto& [event, audience] : page.events) {
-    const char* const target = audience.kind == Audience::Kind::kGroup ? "group" : "player";
     rows.push_back({std::to_string(event.sequence), std::to_string(event.tick),
-                    std::to_string(event.type.index),
-                    audience.kind == Audience::Kind::kAll
-                        ? "all"
-                        : fmt::format("{} {}", target, audience.target),
+                    std::to_string(event.type.index), format_audience(audience),
                     fmt::format("{:02x}", fmt::join(event.payload, ""))});
   }
   return format_table(rows);
@@ -115,6 +111,14 @@ std::string format_body(const MatchResult& result) {
 }
 
 }  // namespace
+
+std::string format_audience(const Audience& audience) {
+  if (audience.kind == Audience::Kind::kAll) {
+    return "all";
+  }
+  return fmt::format("{} {}", audience.kind == Audience::Kind::kGroup ? "group" : "player",
+                     audience.target);
+}
 
 std::string format_table(const Rows& rows) {
   std::vector<std::size_t> widths;

@@ -8,6 +8,9 @@
 
 namespace tickwire {
 
+// Returns "all", "group N" or "player N".
+std::string format_audience(const Audience& audience);
+
 // Returns the rows as lines with aligned columns.
 std::string format_table(const std::vector<std::vector<std::string>>& rows);
 

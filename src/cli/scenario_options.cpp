@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <fstream>
-
 #include "common/error.h"
 #include "runtime/system.h"
 #include "scenario/report_page.h"
@@ -17,19 +15,13 @@ Status validate_output_file(std::string_view flag, const std::filesystem::path& 
   }
   std::error_code error;
   const std::filesystem::path existing_path =
-      std::filesystem::exists(path, error) ? path : std::filesystem::absolute(path).parent_path();
+      std::filesystem::exists(path, error) ? path : std::filesystem::absolute(path).replace_filename(".");
   if (std::filesystem::is_directory(path, error) || access(existing_path.c_str(), W_OK) != 0) {
     return make_error(StatusCode::kInvalidArgument,
                       "{} is {}; allowed: a writable file in an existing directory", flag,
                       path.string());
   }
   return {};
-}
-
-Status write_output_file(const std::filesystem::path& path, std::string_view content) {
-  std::ofstream file(path, std::ios::binary);
-  file << content << std::flush;
-  return file ? Status() : make_system_error("writing " + path.string());
 }
 
 }  // namespace
@@ -101,10 +93,9 @@ int publish_report(const ReportOutput& output, const Scenario& scenario, RunMode
   const Report report = build_report(scenario, mode, record, check_result);
   const std::string json = report.dump(2, ' ', false, Report::error_handler_t::replace) + "\n";
   fmt::print("{}", output.prints_json ? json : format_summary(report));
-  Status status =
-      output.report_file.empty() ? Status() : write_output_file(output.report_file, json);
+  Status status = output.report_file.empty() ? Status() : write_file(output.report_file, json);
   if (status.is_ok() && !output.html_file.empty()) {
-    status = write_output_file(output.html_file, format_report_page(scenario, record, report));
+    status = write_file(output.html_file, format_report_page(scenario, record, report));
   }
   if (!status.is_ok()) {
     return report_status(status);

@@ -56,7 +56,7 @@ void add_scenario_run_commands(CommandLine& command_line) {
       ->type_name("DIR");
   command
       .add_option("--node-argument", arguments->node_arguments,
-                  "Passes a flag to every node, as in --node-argument=--log-level=debug")
+                  "Passes a flag to every node, as in --node-argument=--failure-timeout-ms=200")
       ->default_str("")
       ->allow_extra_args(false);
   command.add_flag("--quiet", arguments->is_quiet, "Prints no progress");

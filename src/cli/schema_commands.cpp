@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
@@ -67,17 +66,10 @@ void print_description(const Json& description) {
   }
 }
 
-Status write_schema_file(const Schema& schema, const std::string& path) {
-  std::ofstream file(path, std::ios::binary);
-  file << to_string_view(encode_schema_file(schema));
-  file.close();
-  return file ? Status() : make_system_error("cannot write " + path);
-}
-
 Status run_schema_command(const Schema& schema, const SchemaOptions& options) {
   TICKWIRE_RETURN_IF_ERROR(schema.validate());
   if (!options.output_file.empty()) {
-    return write_schema_file(schema, options.output_file);
+    return write_file(options.output_file, to_string_view(encode_schema_file(schema)));
   }
   const Json description = describe_schema(schema);
   if (options.prints_json) {

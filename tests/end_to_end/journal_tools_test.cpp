@@ -101,6 +101,14 @@ TEST_F(JournalToolsTest, CorruptionFailsEveryToolWithTheFileAndOffset) {
   }
 }
 
+TEST_F(JournalToolsTest, OutputThatCannotBeWrittenFailsTheCommand) {
+  for (const std::string option : {"--json", "--tick=100"}) {
+    EXPECT_THAT(run_command({"sh", "-c", R"("$@" >/dev/full)", "sh", kTestServer, "replay",
+                             "fixture", kFixture, option}),
+                exits_with(1, "No space left on device"));
+  }
+}
+
 TEST_F(JournalToolsTest, BadInputIsNamed) {
   const auto expect_error = [](std::vector<std::string> command, int status, const char* text) {
     const CommandResult result = run_tool(std::move(command));
@@ -110,6 +118,7 @@ TEST_F(JournalToolsTest, BadInputIsNamed) {
   expect_error({"replay", "fixture", get_path("absent")}, 2, "is not a directory");
   expect_error({"replay", "../fixture", kFixture}, 2, "match_id has the byte");
   expect_error({"replay", "fixture", kFixture, "--tick=500"}, 1, "the ticks 0 to 120");
+  expect_error({"replay", "fixture", kFixture, "--viewer=player"}, 2, "require --tick");
   expect_error({"match", "export", "other", kFixture}, 1, R"(has match "other")");
   expect_error({"verify-determinism", "--set", "balls=1"}, 2, "balls");
   expect_error({"verify-determinism", "--record", kFixture + std::string("/log")}, 2, "not empty");

@@ -100,6 +100,23 @@ TEST_F(ScenarioRunTest, PrimaryThatReturnsWithAnOldDiskChangesNoAnswer) {
   expect_safe_failover(run.record, run.check_result);
 }
 
+TEST_F(ScenarioRunTest, HtmlOptionWritesThePlotsAndTheFaultsOfTheRun) {
+  const std::string scenario_file = directory->get_path() / "small.toml";
+  const std::string page_file = directory->get_path() / "report.html";
+  ASSERT_TRUE(
+      write_file(scenario_file, std::string(kSmallScenario).append(kStormsAndKill)).is_ok());
+  const auto [exit_status, output] =
+      run_command({"scenario", "sim", scenario_file, "--html", page_file});
+
+  ASSERT_EQ(exit_status, 0) << output;
+  EXPECT_THAT(*read_file(page_file),
+              AllOf(HasSubstr(R"(<span class="passed">)"), HasSubstr("<title>p99 from 8 s: "),
+                    HasSubstr("<title>downlink from 8 s: "), HasSubstr("<li>5.00 s, kill: node-"),
+                    HasSubstr("<th>failover_gap_ms</th>"), testing::EndsWith("</html>\n")));
+  EXPECT_THAT(run_command({"scenario", "sim", scenario_file, "--html", page_file + "/page.html"}),
+              testing::Pair(2, HasSubstr("--html is")));
+}
+
 TEST_F(ScenarioRunTest, ShardsOfBotsSurviveAnExternalKillAndMergeIntoOneCheck) {
   const Scenario scenario = parse_small_scenario(kStormsAndKill, {"match.count=2"});
   const std::unique_ptr<LocalCluster> cluster =
