@@ -1,4 +1,4 @@
-# The rules of `cmake --install`, and the Debian package that `cpack` makes from them.
+# The rules of `cmake --install`, and the Debian packages that `cpack` makes from them.
 include(CMakePackageConfigHelpers)
 
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/tickwire)
@@ -21,9 +21,11 @@ endif()
 if(TICKWIRE_BUILD_ARENA)
   install(TARGETS tickwire)
 endif()
-# Only with `--component viewer`, so that the package for servers does not depend on SDL.
+# A package of its own, so that the one for servers does not depend on SDL.
 if(TARGET tickwire-play)
-  install(TARGETS tickwire-play COMPONENT viewer EXCLUDE_FROM_ALL)
+  install(TARGETS tickwire-play COMPONENT viewer)
+  set(CPACK_DEBIAN_VIEWER_DESCRIPTION "The window behind `tickwire play`.")
+  set(CPACK_DEBIAN_VIEWER_PACKAGE_DEPENDS "tickwire (= ${PROJECT_VERSION}), fonts-dejavu-core")
 endif()
 install(DIRECTORY include/tickwire TYPE INCLUDE)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
@@ -48,6 +50,8 @@ if(TICKWIRE_USE_IPSEC_MB)
 endif()
 list(JOIN development_packages ", " CPACK_DEBIAN_PACKAGE_DEPENDS)
 set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_NAME tickwire)
 set(CPACK_PACKAGE_CONTACT "Tickwire maintainers")
 set(CPACK_PACKAGE_DESCRIPTION "Static C++ libraries, the C API, the tickwire command and examples.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)

@@ -85,11 +85,14 @@ test_fetch_content() {
   play_scenario fetched/hockey/hockey
 }
 
-# Unpacks the package instead of installing it, so that the machine stays unchanged.
+# Unpacks the packages instead of installing them, so that the machine stays unchanged.
 test_deb() {
   run_quietly cpack --config "$source_directory/build/release/CPackConfig.cmake" -B package
-  run_quietly dpkg-checkbuilddeps -d "$(dpkg-deb --field package/*.deb Depends)" /dev/null
-  dpkg-deb --extract package/*.deb root
+  run_quietly apt-get install --simulate ./package/tickwire_*.deb ./package/tickwire-viewer_*.deb
+  [[ $(dpkg-deb --field package/tickwire_*.deb Depends) != *sdl* ]]
+  dpkg-deb --extract package/tickwire_*.deb root
+  dpkg-deb --extract package/tickwire-viewer_*.deb root
+  run_quietly root/usr/bin/tickwire play --help
   diff -r "$source_directory/deploy" root/usr/share/tickwire/deploy
   run_quietly root/usr/bin/tickwire --version
   build_installed_example root/usr deb_hockey

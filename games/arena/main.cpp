@@ -22,8 +22,7 @@ int execute_viewer(std::vector<std::string> arguments) {
   execv(path.c_str(), pointers.data());
   const char* cause = std::strerror(errno);
   std::cerr << "error: cannot run " << path << ": " << cause
-            << "; build it with TICKWIRE_BUILD_VIEWER=ON, and install it with "
-               "`cmake --install BUILD_DIRECTORY --component viewer`\n";
+            << "; build it with scripts/build.sh, or install the package tickwire-viewer\n";
   return 1;
 }
 
