@@ -4,7 +4,7 @@
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 
-"$root/scripts/build.sh"
+"$root/scripts/build.sh" tickwire
 echo
 echo "Starting etcd and 4 nodes. 64 bots play at 10% burst loss; the primary is killed after 9 s."
 exec "$root/build/release/bin/tickwire" scenario run "$root/scenarios/demo.toml" "$@"

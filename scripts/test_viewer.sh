@@ -6,26 +6,12 @@
 set -euo pipefail
 [[ ${1:-} == --has-display ]] || exec xvfb-run --auto-servernum -s '-screen 0 1280x720x24' "$0" --has-display
 
-tickwire=$(realpath "$(dirname "$0")/../build/release/bin/tickwire")
+cd "$(dirname "$0")/.."
+source tests/support/background_jobs.sh
+tickwire=$PWD/build/release/bin/tickwire
 directory=$(mktemp -d)
 cd "$directory"
-
-clean_up() {
-  # shellcheck disable=SC2046
-  kill $(jobs -p) 2>/dev/null || true
-  wait
-  rm -rf "$directory"
-}
-trap clean_up EXIT
-
-# Runs the command in the arguments until it succeeds, for at most 60 s.
-wait_until() {
-  local deadline=$((SECONDS + 60))
-  until "$@" >/dev/null 2>&1; do
-    ((SECONDS < deadline)) || { echo "timed out waiting for: $*" >&2 && return 1; }
-    sleep 0.2
-  done
-}
+trap 'stop_background_jobs && rm -rf "$directory"' EXIT
 
 # Succeeds if the jq condition $1 holds for an input in the newest tick of the journals.
 has_input() {

@@ -14,8 +14,13 @@ function(tickwire_add_tests directory)
   target_compile_definitions(${directory}_test PRIVATE
     TICKWIRE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
     TICKWIRE_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  # ctest starts the tests of the highest cost first.
+  set(cost 0)
+  if(directory STREQUAL simulation)
+    set(cost 100)
+  endif()
   gtest_discover_tests(${directory}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-    PROPERTIES LABELS ${directory} TIMEOUT 900)
+    PROPERTIES LABELS ${directory} TIMEOUT 900 COST ${cost})
 endfunction()
 
 tickwire_add_tests(common tickwire_common)

@@ -6,6 +6,8 @@
 #
 # Each CLIENT_FUNCTION is a command or an exported bash function that takes a token.
 set -euo pipefail
+# shellcheck source=tests/support/background_jobs.sh
+source "$(dirname "$0")/../support/background_jobs.sh"
 
 server=$1
 clients=("${@:2}")
@@ -15,24 +17,10 @@ client_pids=()
 clean_up() {
   local status=$?
   ((status == 0)) || tail -n 20 "$directory"/*.log >&2
-  # shellcheck disable=SC2046
-  kill $(jobs -p) 2>/dev/null || true
-  wait
+  stop_background_jobs
   rm -rf "$directory"
 }
 trap clean_up EXIT
-
-# Runs the command in the arguments until it succeeds, for at most 60 s.
-wait_until() {
-  local deadline=$((SECONDS + 60))
-  until "$@"; do
-    if ((SECONDS > deadline)); then
-      echo "timed out waiting for: $*" >&2
-      return 1
-    fi
-    sleep 0.1
-  done
-}
 
 count_frames() { grep -c '^puck' "$directory/client-$1.log" || true; }
 has_frames() { (($(count_frames "$1") >= $2)); }
