@@ -15,7 +15,8 @@ Status validate_output_file(std::string_view flag, const std::filesystem::path& 
   }
   std::error_code error;
   const std::filesystem::path existing_path =
-      std::filesystem::exists(path, error) ? path : std::filesystem::absolute(path).replace_filename(".");
+      std::filesystem::exists(path, error) ? path
+                                           : std::filesystem::absolute(path).replace_filename(".");
   if (std::filesystem::is_directory(path, error) || access(existing_path.c_str(), W_OK) != 0) {
     return make_error(StatusCode::kInvalidArgument,
                       "{} is {}; allowed: a writable file in an existing directory", flag,
