@@ -7,9 +7,13 @@
 #include "client/field_math.h"
 #include "client/replicated_state.h"
 #include "common/error.h"
+#include "common/prefetch.h"
 
 namespace tickwire {
 namespace {
+
+// After a pause of this length, other work has probably evicted the client from the cache.
+constexpr Duration kPrefetchInterval = 1ms;
 
 Status validate_duration(std::string_view name, Duration value, Duration min, Duration max) {
   if (value < min || value > max) {
@@ -60,6 +64,20 @@ class Client::Implementation {
       : options(std::move(client_options)),
         connection({options.schema, options.build, options.connect_timeout}, std::move(token),
                    entropy, now) {}
+
+  // Loads the state that a frame uses in a few parallel steps, instead of miss by miss.
+  void prefetch_state(TimePoint now) {
+    prefetch_object(*this);
+    if (now < prefetch_time_ + kPrefetchInterval) {
+      return;
+    }
+    prefetch_time_ = now;
+    outgoing.prefetch();
+    if (state) {
+      state->prefetch();
+    }
+    connection.prefetch();
+  }
 
   void handle_snapshot(const ReceivedSnapshot& snapshot, TimePoint now) {
     if (!state && !create_state()) {
@@ -181,6 +199,7 @@ class Client::Implementation {
     }
   }
 
+  TimePoint prefetch_time_ = TimePoint::min();
   Term term_ = 0;
   InputSequence reported_sequence_ = 0;
   ConnectionState reported_state_ = ConnectionState::kConnecting;
@@ -213,6 +232,7 @@ Client& Client::operator=(Client&&) noexcept = default;
 void Client::disconnect() { implementation_->connection.close(); }
 
 void Client::handle_datagram(const Address& source, ByteSpan payload, TimePoint now) {
+  implementation_->prefetch_state(now);
   if (const auto snapshot = implementation_->connection.handle_datagram(source, payload, now)) {
     implementation_->handle_snapshot(*snapshot, now);
   }
@@ -295,6 +315,7 @@ double Client::get_smoothed(ObjectId id, IntField field, TimePoint now) const {
 }
 
 std::optional<RenderFrame> Client::interpolate(TimePoint now) {
+  implementation_->prefetch_state(now);
   if (!has_view()) {
     return std::nullopt;
   }
@@ -305,6 +326,7 @@ std::optional<RenderFrame> Client::interpolate(TimePoint now) {
 }
 
 std::optional<double> Client::advance_render_tick(TimePoint now) {
+  implementation_->prefetch_state(now);
   if (!has_view()) {
     return std::nullopt;
   }

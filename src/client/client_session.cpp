@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
+
 namespace tickwire {
 namespace {
 
@@ -231,6 +233,12 @@ TimePoint ClientSession::get_next_deadline() const {
     deadline = std::min(deadline, get_send_time(*path));
   }
   return deadline;
+}
+
+void ClientSession::prefetch() const {
+  inputs_.prefetch();
+  prefetch_elements(input_block_);
+  replicas_.prefetch();
 }
 
 void ClientSession::describe_link(ConnectionStats& stats) const {

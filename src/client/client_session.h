@@ -23,6 +23,7 @@ class ClientSession {
   void acknowledge_baseline(std::optional<Tick> tick) { baseline_tick_ = tick; }
   void send_datagrams(DatagramSink& sink, TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
+  void prefetch() const;
   // Does nothing if the session has ended.
   void end(DisconnectReason reason);
 

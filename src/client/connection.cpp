@@ -3,6 +3,7 @@
 #include "client/client_session.h"
 #include "client/connection_handshake.h"
 #include "common/error.h"
+#include "common/prefetch.h"
 
 namespace tickwire {
 namespace {
@@ -179,6 +180,13 @@ void ClientConnection::close() {
     self.handshake_failure = DisconnectReason::kClosedByClient;
   }
   self.handshake.reset();
+}
+
+void ClientConnection::prefetch() const {
+  prefetch_object(*implementation_);
+  if (const auto& session = implementation_->session) {
+    session->prefetch();
+  }
 }
 
 ConnectionState ClientConnection::get_state() const {

@@ -73,6 +73,8 @@ class ClientConnection {
   [[nodiscard]] TimePoint get_next_deadline() const;
   // Gives up the seat. The next `send_datagrams` tells the server, without waiting for a reply.
   void close();
+  // Prefetches the state that receiving and sending use.
+  void prefetch() const;
 
   [[nodiscard]] ConnectionState get_state() const;
   [[nodiscard]] DisconnectReason get_disconnect_reason() const;

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <vector>
 
+#include "common/byte_stream.h"
 #include "common/datagram_sink.h"
+#include "common/prefetch.h"
 #include "tickwire/client.h"
 
 namespace tickwire {
@@ -12,10 +14,10 @@ namespace tickwire {
 class DatagramQueue final : public DatagramSink {
  public:
   std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override {
-    Entry& entry = entries_.emplace_back();
-    entry.destination = destination;
-    entry.size = size;
-    return std::span(entry.bytes).first(size);
+    entries_.push_back({destination, byte_count_, size});
+    byte_count_ += size;
+    bytes_.resize(std::max(bytes_.size(), byte_count_));
+    return std::span(bytes_).subspan(byte_count_ - size, size);
   }
 
   [[nodiscard]] bool is_empty() const { return read_count_ == entries_.size(); }
@@ -26,23 +28,31 @@ class DatagramQueue final : public DatagramSink {
       return std::nullopt;
     }
     const Entry& entry = entries_[read_count_++];
-    return OutgoingDatagram{entry.destination, std::span(entry.bytes).first(entry.size)};
+    return OutgoingDatagram{entry.destination, std::span(bytes_).subspan(entry.offset, entry.size)};
   }
 
   void clear() {
     entries_.clear();
     read_count_ = 0;
+    byte_count_ = 0;
+  }
+
+  void prefetch() const {
+    prefetch_bytes(entries_.data(), entries_.capacity() == 0 ? 0 : sizeof(Entry));
+    prefetch_bytes(bytes_.data(), std::min(bytes_.size(), 2 * kCacheLineBytes));
   }
 
  private:
   struct Entry {
     Address destination;
+    std::size_t offset = 0;
     std::size_t size = 0;
-    std::array<std::byte, kMaxDatagramBytes> bytes;
   };
 
   std::vector<Entry> entries_;
   std::size_t read_count_ = 0;
+  Bytes bytes_;
+  std::size_t byte_count_ = 0;
 };
 
 }  // namespace tickwire

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "common/prefetch.h"
 #include "common/rate_limiter.h"
 #include "transport/admission.h"
 #include "transport/input_block.h"
@@ -29,6 +30,11 @@ class InputLane {
   // Replaces `output` with a block of at most `max_size` bytes that starts at the `offset`-th
   // pending entry, and returns the offset after it. Requires `offset < get_pending_count()`.
   std::size_t write_block(std::size_t offset, std::size_t max_size, Bytes& output) const;
+
+  void prefetch() const {
+    prefetch_elements(pending_);
+    prefetch_end(pending_);
+  }
 
   [[nodiscard]] InputSequence get_acknowledged() const { return acknowledged_; }
   [[nodiscard]] InputSequence get_submitted() const { return acknowledged_ + pending_.size(); }

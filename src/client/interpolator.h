@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "tickwire/input.h"
 
 namespace tickwire {
@@ -35,6 +36,10 @@ class Interpolator {
   void record_view(Tick tick, double arriving_tick);
   // `ticks` are those of the retained views: not empty, and in ascending order.
   [[nodiscard]] RenderTime select_frame(std::span<const Tick> ticks, double arriving_tick);
+
+  void prefetch() const {
+    prefetch_object(required_delays_[sample_count_ % required_delays_.size()]);
+  }
 
   [[nodiscard]] double get_delay_ticks() const { return delay_ticks_; }
   // Returns the time of the last frame, or 0.

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "client/field_math.h"
+#include "common/prefetch.h"
 #include "common/time.h"
 #include "world/bit_set.h"
+#include "world/block_comparison.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -19,14 +21,29 @@ void for_each_owned_object(const World& world, TypeId type, PlayerIndex player, 
   const std::span<const std::int32_t> owners =
       world.get_column(*world.get_schema().get_type(type).owner_field);
   const std::size_t first_index = world.get_range(type).first_index;
-  const std::int32_t stored_owner = player + 1;
-  for (auto owner = std::ranges::find(owners, stored_owner); owner != owners.end();
-       owner = std::find(owner + 1, owners.end(), stored_owner)) {
-    const std::size_t index = first_index + static_cast<std::size_t>(owner - owners.begin());
-    if (world.get_alive_mask().test(index)) {
-      visit(world.get_id(index));
-    }
+  std::array<std::int32_t, 64> stored_owners;
+  stored_owners.fill(player + 1);
+  for (std::size_t slot = 0; slot < owners.size(); slot += 64) {
+    const std::uint64_t alive = world.get_alive_mask().get_words()[(first_index + slot) / 64];
+    for_each_bit(alive & ~find_differences(&owners[slot], stored_owners.data()), first_index + slot,
+                 [&](std::size_t index) { visit(world.get_id(index)); });
   }
+}
+
+// Calls `visit(index)` with the index in World::get_words of each column of `id`.
+template <class Visitor>
+void for_each_word(const World& world, ObjectId id, Visitor visit) {
+  const TypeId type = world.get_type(id);
+  const TypeRange& range = world.get_range(type);
+  const std::size_t end =
+      range.first_word + world.get_schema().get_type(type).column_count * range.stride;
+  for (std::size_t word = range.first_word + world.get_slot(id); word < end; word += range.stride) {
+    visit(word);
+  }
+}
+
+void prefetch_words(const World& world, ObjectId id) {
+  for_each_word(world, id, [&](std::size_t word) { prefetch_bytes(&world.get_words()[word], 1); });
 }
 
 // `world` has the alive mask of `view`.
@@ -47,13 +64,9 @@ void copy_object_if_omitted(const World& view, ObjectId id, World& world) {
   if (world.contains(id)) {
     return;
   }
-  const TypeId type = view.get_type(id);
-  const TypeRange& range = view.get_range(type);
-  const std::size_t end =
-      range.first_word + view.get_schema().get_type(type).column_count * range.stride;
-  for (std::size_t word = range.first_word + view.get_slot(id); word < end; word += range.stride) {
+  for_each_word(view, id, [&](std::size_t word) {
     WorldAccess::get_words(world)[word] = view.get_words()[word];
-  }
+  });
   WorldAccess::get_alive_mask(world).set(id.index);
 }
 
@@ -64,7 +77,10 @@ void advance_motion(World& world, ObjectId id, const MotionInfo& motion, std::in
   const std::int64_t velocity_change = motion.options.acceleration * tick_count;
   const std::int64_t velocity_sum = static_cast<std::int32_t>(
       start_velocity * tick_count + velocity_change * (tick_count + 1) / 2);
-  const std::int64_t travel = velocity_sum * motion.options.numerator / motion.options.denominator;
+  std::int64_t travel = velocity_sum * motion.options.numerator;
+  if (motion.options.denominator != 1) {
+    travel /= motion.options.denominator;
+  }
   world.set(id, position, static_cast<std::int32_t>(world.get(id, position) + travel));
   world.set(id, velocity, static_cast<std::int32_t>(start_velocity + velocity_change));
 }
@@ -129,6 +145,25 @@ void InputPredictor::report_spawns(ClientListener& listener) const {
     } else {
       listener.handle_spawn_confirmed(outcome.spawn_key, outcome.id);
     }
+  }
+}
+
+void InputPredictor::prefetch_for_input() const {
+  prefetch_elements(pending_inputs_);
+  prefetch_end(pending_inputs_);
+  prefetch_elements(controlled_objects_);
+  prefetch_elements(spawned_objects_);
+  prefetch_elements(world_.get_alive_mask().get_words());
+  prefetch_elements(alive_before_input_.get_words());
+  prefetch_object(world_.get_viewer(session_.player));
+  smoother_.prefetch_tracks();
+}
+
+// Most of the player's objects in the next view are those of the last one.
+void InputPredictor::prefetch_for_reconciliation() const {
+  smoother_.prefetch_next_tracks();
+  for (const SpawnedObject& spawned : spawned_objects_) {
+    prefetch_words(world_, spawned.id);
   }
 }
 

@@ -24,6 +24,10 @@ class InputPredictor {
   // Tells `listener` the outcome of the spawns that the last `reconcile` resolved.
   void report_spawns(ClientListener& listener) const;
 
+  // Prefetch what `add_input` uses, and what `reconcile` uses beyond that.
+  void prefetch_for_input() const;
+  void prefetch_for_reconciliation() const;
+
   [[nodiscard]] const World& get_world() const { return world_; }
   [[nodiscard]] const Smoother& get_smoother() const { return smoother_; }
 

@@ -24,8 +24,8 @@ Delivery read_delivery(ByteSpan bytes, bool is_whole_snapshot) {
 
 ReplicaPath::ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, TimePoint now)
     : replica_(replica),
-      cipher_(keys, replica.id, PacketCipher::Side::kClient),
-      last_send_time_(now) {}
+      last_send_time_(now),
+      cipher_(keys, replica.id, PacketCipher::Side::kClient) {}
 
 Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
   const OpenedPacket packet = cipher_.open(datagram, plaintext_);
@@ -88,6 +88,11 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
   last_send_time_ = now;
   is_send_requested_ = false;
   unanswered_count_ = std::min(unanswered_count_ + 1, 1000);
+}
+
+void ReplicaPath::prefetch_buffers() const {
+  reassembler_.prefetch();
+  prefetch_elements(body_);
 }
 
 void ReplicaPath::handle_challenge(std::uint64_t challenge) {

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "client/shard_meter.h"
+#include "common/prefetch.h"
 #include "transport/server_message.h"
 
 namespace tickwire {
@@ -31,6 +32,10 @@ class ReplicaPath {
   // Releases the reassembly buffers.
   void discard_shards() { reassembler_ = Reassembler(); }
 
+  void prefetch_schedule() const { prefetch_bytes(this, kCacheLineBytes); }
+  // Requires that the object itself has been prefetched.
+  void prefetch_buffers() const;
+
   [[nodiscard]] const ReplicaAddress& get_replica() const { return replica_; }
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   // Returns when a datagram is due if they are sent every `interval`.
@@ -43,16 +48,17 @@ class ReplicaPath {
  private:
   Delivery receive_shard(PacketType type, const OpenedPacket& packet, TimePoint now);
 
+  // The first members are read in every frame, also for a standby.
   ReplicaAddress replica_;
-  PacketCipher cipher_;
-  Reassembler reassembler_;
-  std::array<std::byte, kMaxDatagramBytes> plaintext_{};
-  Bytes body_;
-
   TimePoint last_send_time_;
   bool is_send_requested_ = true;
   bool is_confirmed_ = false;
   int unanswered_count_ = 0;
+
+  PacketCipher cipher_;
+  Reassembler reassembler_;
+  std::array<std::byte, kMaxDatagramBytes> plaintext_{};
+  Bytes body_;
   std::optional<std::uint64_t> path_response_;
 
   std::uint8_t received_count_ = 0;  // Wraps.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
+
 namespace tickwire {
 namespace {
 
@@ -44,6 +46,14 @@ void ReplicaSet::follow_term(ReplicaPath& path, Term term) {
     primary_ = &path;
     primary_->request_send();
   }
+}
+
+void ReplicaSet::prefetch() const {
+  prefetch_object(*primary_);
+  for (const std::unique_ptr<ReplicaPath>& path : paths_) {
+    path->prefetch_schedule();
+  }
+  primary_->prefetch_buffers();
 }
 
 std::vector<Address> ReplicaSet::list_addresses() const {

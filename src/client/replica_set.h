@@ -24,6 +24,8 @@ class ReplicaSet {
   // Takes a standby's list, which may be out of date, and so removes nothing.
   void extend_list(const ReplicaList& replicas, TimePoint now);
 
+  void prefetch() const;
+
   // Includes those of the replicas that were removed, the most recent first.
   [[nodiscard]] std::vector<Address> list_addresses() const;
   [[nodiscard]] ReplicaPath& get_primary() const { return *primary_; }

@@ -26,6 +26,9 @@ ReplicatedState::ReplicatedState(const ClientOptions& options, const SessionInfo
 
 bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick,
                                      TimePoint now) {
+  if (predictor_) {
+    predictor_->prefetch_for_reconciliation();
+  }
   if (!decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload).is_ok()) {
     ++counters_.undecodable_snapshot_count;
     return false;
@@ -47,6 +50,14 @@ void ReplicatedState::report_view(ClientListener& listener) const {
   if (predictor_) {
     predictor_->report_spawns(listener);
   }
+}
+
+void ReplicatedState::prefetch() const {
+  interpolator_.prefetch();
+  if (predictor_) {
+    predictor_->prefetch_for_input();
+  }
+  decoder_.prefetch();
 }
 
 ClientStats ReplicatedState::get_stats() const {

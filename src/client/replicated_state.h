@@ -22,6 +22,9 @@ class ReplicatedState {
   // Tells `listener` what the last successful `apply_snapshot` changed.
   void report_view(ClientListener& listener) const;
 
+  // Prefetches the state that every frame uses.
+  void prefetch() const;
+
   [[nodiscard]] const SessionInfo& get_session() const { return session_; }
   [[nodiscard]] const SnapshotDecoder& get_decoder() const { return decoder_; }
   [[nodiscard]] double get_render_tick() const { return interpolator_.get_render_tick(); }

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "tickwire/world.h"
 
 namespace tickwire {
@@ -21,6 +22,8 @@ class Smoother {
   // are the ones to follow from now on, in index order. Returns true if a followed field has
   // changed.
   bool record_resimulation(const World& world, std::span<const ObjectId> objects, TimePoint now);
+  void prefetch_tracks() const { prefetch_elements(tracks_); }
+  void prefetch_next_tracks() const { prefetch_elements(next_tracks_); }
   // Drops all offsets, so that the next world is drawn as it is.
   void reset() { tracks_.clear(); }
 

@@ -11,8 +11,10 @@ namespace tickwire {
 inline constexpr std::size_t kCacheLineBytes = 64;
 
 inline void prefetch_bytes(const void* address, std::size_t size) {
+  // Without a side effect, GCC removes the calls of a function that only prefetches.
+  asm volatile("");
   const auto* const bytes = static_cast<const char*>(address);
-  for (std::size_t offset = 0; offset < size; offset += kCacheLineBytes) {
+  for (std::size_t offset = 0; offset + 1 < size; offset += kCacheLineBytes) {
     __builtin_prefetch(bytes + offset);
   }
   if (size != 0) {
@@ -31,6 +33,13 @@ void prefetch_object(const Object& object) {
 template <class Range>
 void prefetch_elements(const Range& range) {
   prefetch_bytes(std::data(range), std::size(range) * sizeof(*std::data(range)));
+}
+
+// Prefetches the position of the next `push_back` of a vector.
+template <class Vector>
+void prefetch_end(const Vector& vector) {
+  prefetch_bytes(vector.data() + vector.size(),
+                 vector.size() < vector.capacity() ? sizeof(*vector.data()) : 0);
 }
 
 }  // namespace tickwire

@@ -163,6 +163,11 @@ std::span<const ViewChange> SnapshotDecoder::get_changes() const {
   return state_->changes;
 }
 
+void SnapshotDecoder::prefetch() const {
+  prefetch_object(*state_);
+  state_->views.prefetch_index();
+}
+
 void SnapshotDecoder::set_bit_usage(BitUsage* usage) { state_->usage = usage; }
 
 }  // namespace tickwire

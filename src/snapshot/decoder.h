@@ -49,6 +49,9 @@ class SnapshotDecoder {
   // its objects have entered or left, unless their index was reused.
   [[nodiscard]] std::span<const ViewChange> get_changes() const;
 
+  // Prefetches the state that `decode` and `get_ticks` start with.
+  void prefetch() const;
+
   // While `usage` is not null, `decode` adds the bits that it reads to it.
   void set_bit_usage(BitUsage* usage);
 

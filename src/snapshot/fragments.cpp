@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 
+#include "common/prefetch.h"
 #include "snapshot/erasure_code.h"
 #include "tickwire/status.h"
 
@@ -221,6 +222,8 @@ void Reassembler::discard_before(std::uint64_t payload_id) {
     }
   }
 }
+
+void Reassembler::prefetch() const { prefetch_elements(assemblies_); }
 
 void Reassembler::reset() {
   first_payload_id_ = 0;

@@ -66,6 +66,7 @@ class Reassembler {
 
   // Drops the payloads with ids below `payload_id`, and their shards that arrive later.
   void discard_before(std::uint64_t payload_id);
+  void prefetch() const;
   // Forgets all payloads and ids.
   void reset();
 

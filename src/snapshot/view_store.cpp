@@ -57,13 +57,13 @@ void ViewStore::add_view(Tick tick, std::optional<Tick> baseline, const Viewer& 
   free_storage_ = std::move(views_[free_index_].packed);
 }
 
-void ViewStore::prefetch_storage() const {
-  prefetch_elements(free_storage_);
-  prefetch_object(views_[free_index_]);
-  if (!view_indices_.empty()) {
-    prefetch_object(views_[view_indices_.front()]);
-  }
+void ViewStore::prefetch_index() const {
+  prefetch_elements(ticks_);
+  prefetch_elements(view_indices_);
+  prefetch_elements(views_);
 }
+
+void ViewStore::prefetch_storage() const { prefetch_elements(free_storage_); }
 
 const StoredView* ViewStore::find_view(Tick tick) const {
   const auto found = std::find(ticks_.rbegin(), ticks_.rend(), tick);

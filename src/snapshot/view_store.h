@@ -25,6 +25,8 @@ class ViewStore {
   void add_view(Tick tick, std::optional<Tick> baseline, const Viewer& viewer, ByteSpan packed);
   // Acknowledges nothing until the next `add_view`.
   void withdraw_acknowledgement() { acknowledged_tick_.reset(); }
+  // Prefetches what `find_view` reads.
+  void prefetch_index() const;
   // Prefetches the memory that the next `add_view` writes.
   void prefetch_storage() const;
 

@@ -15,6 +15,7 @@ namespace tickwire {
 namespace {
 
 constexpr std::int32_t kUnitCapacity = 200;
+constexpr PlayerIndex kDecoderCount = 2;
 
 class ViewStorageTest : public testing::Test, protected UnitSchema {
  protected:
@@ -40,14 +41,14 @@ class ViewStorageTest : public testing::Test, protected UnitSchema {
   void deliver_tick() {
     const Tick tick = world.get_tick() + 1;
     WorldAccess::set_tick(world, tick);
-    for (PlayerIndex viewer = 0; viewer < decoders.size(); ++viewer) {
+    for (PlayerIndex viewer = 0; viewer < kDecoderCount; ++viewer) {
       if (tick == 1) {
         world.set_viewer(viewer, {spawn_unit(world, viewer * 5000)});
       }
       world.set(world.get_viewer(viewer).avatar, y, random.draw_int(-100, 100));
     }
     history.record(world);
-    for (PlayerIndex viewer = 0; viewer < decoders.size(); ++viewer) {
+    for (PlayerIndex viewer = 0; viewer < kDecoderCount; ++viewer) {
       const std::optional<Tick> baseline = decoders[viewer].get_acknowledged_tick();
       Bytes payload;
       encoder.encode(viewer, baseline, payload);
@@ -64,7 +65,7 @@ class ViewStorageTest : public testing::Test, protected UnitSchema {
   std::shared_ptr<const RelevanceRule> rule = make_radius_rule(1000);
   TickHistory history{layout, rule};
   SnapshotEncoder encoder{history};
-  std::array<SnapshotDecoder, 2> decoders{{{workspace, 0}, {workspace, 1}}};
+  std::array<SnapshotDecoder, kDecoderCount> decoders{{{workspace, 0}, {workspace, 1}}};
   std::map<std::pair<PlayerIndex, Tick>, World> expected_views;
 };
 
@@ -89,7 +90,7 @@ TEST_F(ViewStorageTest, DecodersThatShareAWorkspaceReturnTheirOwnViews) {
     deliver_tick();
   }
   for (const Tick tick : decoders[0].get_ticks()) {
-    for (PlayerIndex viewer = 0; viewer < decoders.size(); ++viewer) {
+    for (PlayerIndex viewer = 0; viewer < kDecoderCount; ++viewer) {
       EXPECT_TRUE(decoders[viewer].get_view(tick) == expected_views.at({viewer, tick}));
     }
   }
