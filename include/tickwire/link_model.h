@@ -79,6 +79,8 @@ class LinkModel {
   // Return TimePoint::max() if no datagram is queued.
   [[nodiscard]] TimePoint get_next_uplink_time() const;
   [[nodiscard]] TimePoint get_next_downlink_time() const;
+  // A hint for a thread that serves many links in turn: starts loading this one into the cache.
+  void prefetch() const;
 
   // Loses every datagram that enters the link in [start_time, end_time).
   void add_blackout(TimePoint start_time, TimePoint end_time);

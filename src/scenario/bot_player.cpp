@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "common/overloaded.h"
+#include "common/prefetch.h"
 #include "match/fault_injection.h"
 #include "scenario/run_schedule.h"
 #include "transport/packet_type.h"
@@ -16,6 +17,9 @@ constexpr Duration kMaxPlayingViewGap = 500ms;
 // The 10 s session timeout, less the interval at which an idle side sends.
 constexpr Duration kMinDisconnectingOutage = 9500ms;
 constexpr std::uint64_t kMinSnapshotRate = 20;
+// These two keep what waits in a socket far below the size of its buffer.
+constexpr Duration kMaxReadInterval = 50ms;
+constexpr std::size_t kMaxDeferredReadBytes = 16 << 10;
 
 Duration draw_base_delay(const LinkSection& link, std::uint64_t link_seed) {
   return from_milliseconds(Random(link_seed).draw_real(link.rtt_low_ms, link.rtt_high_ms) / 2);
@@ -51,11 +55,11 @@ BotPlayer::BotPlayer(PlayerContext& context, ClientIndex index, const StartClien
       match_start_time_(start.match_start_time),
       link_section_(context.scenario.links.at(start.link_index)),
       random_(Random(start.link_seed + index + 1).draw_bits()),
-      base_delay_(draw_base_delay(link_section_, start.link_seed) + start.path_delay),
+      link_delay_(draw_base_delay(link_section_, start.link_seed)),
+      base_delay_(link_delay_ + start.path_delay),
       clock_drift_(random_.draw_real(-1e-6, 1e-6) * context.scenario.players.clock_drift_ppm),
-      link_(create_link(link_section_, base_delay_ - start.path_delay, random_.draw_bits(), now)),
-      monitor_(link_, base_delay_ - start.path_delay,
-               {match_start_time_, context.scenario.match.tick_rate}, now),
+      link_(create_link(link_section_, link_delay_, random_.draw_bits(), now)),
+      monitor_(link_, link_delay_, {match_start_time_, context.scenario.match.tick_rate}, now),
       meter_(create_meter_settings(context, match_start_time_, base_delay_),
              context.record.by_link[link_section_.name], context.record.timeline, now),
       history_{.player_id = start.player_id},
@@ -96,6 +100,7 @@ void BotPlayer::handle_command(const PlayerCommand& command, TimePoint now) {
   if (!client_) {
     return;
   }
+  read_socket();
   const auto stop_inputs = [&] { input_phase_ = std::max(input_phase_, InputPhase::kDraining); };
   std::visit(Overloaded{
                  [&](const StartClient&) { check(false, "a client index is started only once"); },
@@ -128,8 +133,14 @@ void BotPlayer::run_frame(TimePoint now) {
   // A thread that has fallen behind skips frames, as a game does.
   next_frame_time_ += frame_time * ((now - next_frame_time_) / frame_time + 1);
 
+  prefetch_state();
   const Duration floor_lag = monitor_.advance_to(now);
-  receive_datagrams();
+  if (now >= next_read_time_) {
+    read_socket();
+  }
+  while (const std::optional<LinkDatagram> datagram = link_.poll_downlink(now_)) {
+    client_->handle_datagram(datagram->address, datagram->bytes, get_client_time());
+  }
   if (const std::optional<double> render_tick = client_->advance_render_tick(get_client_time())) {
     meter_.record_frame(*render_tick, floor_lag, now);
   }
@@ -158,6 +169,9 @@ void BotPlayer::stop(TimePoint now) {
     return;
   }
   now_ = now;
+  if (client_) {
+    read_socket();
+  }
   meter_.finish(now);
   if (client_) {
     check_snapshot_rate();
@@ -202,15 +216,29 @@ void BotPlayer::handle_input_acknowledgement(InputSequence sequence) {
   history_.acknowledged_sequence = std::max(history_.acknowledged_sequence, sequence);
 }
 
-void BotPlayer::receive_datagrams() {
-  socket_->receive_datagrams([this](const Address& source, ByteSpan bytes, TimePoint receive_time) {
-    meter_.record_downlink(get_ip_packet_size(source, bytes.size()), is_snapshot_start(bytes),
-                           receive_time);
-    link_.push_downlink(source, bytes, receive_time);
-  });
-  while (const std::optional<LinkDatagram> datagram = link_.poll_downlink(now_)) {
-    client_->handle_datagram(datagram->address, datagram->bytes, get_client_time());
-  }
+void BotPlayer::prefetch_state() const {
+  prefetch_bytes(socket_.get(), kCacheLineBytes);
+  prefetch_bytes(bot_.get(), 2 * kCacheLineBytes);
+  monitor_.prefetch();
+  meter_.prefetch();
+  prefetch_end(history_.inputs);
+  prefetch_end(history_.views);
+  link_.prefetch();
+}
+
+// The link delays a datagram from the time at which the socket received it. One that arrives after
+// this read is therefore not due before `link_delay_` has passed, and can wait in the socket.
+void BotPlayer::read_socket() {
+  std::size_t byte_count = 0;
+  socket_->receive_datagrams(
+      [this, &byte_count](const Address& source, ByteSpan bytes, TimePoint receive_time) {
+        byte_count += bytes.size();
+        meter_.record_downlink(get_ip_packet_size(source, bytes.size()), is_snapshot_start(bytes),
+                               receive_time);
+        link_.push_downlink(source, bytes, receive_time);
+      });
+  next_read_time_ =
+      byte_count > kMaxDeferredReadBytes ? now_ : now_ + std::min(link_delay_, kMaxReadInterval);
 }
 
 void BotPlayer::submit_inputs() {

@@ -46,7 +46,8 @@ class BotPlayer final : private ClientListener {
 
   Status connect(const std::string& token);
   Status open_socket();
-  void receive_datagrams();
+  void prefetch_state() const;
+  void read_socket();
   void submit_inputs();
   void queue_datagrams();
   void deliver_events();
@@ -64,7 +65,8 @@ class BotPlayer final : private ClientListener {
   TimePoint match_start_time_;
   const LinkSection& link_section_;
   Random random_;
-  Duration base_delay_;
+  Duration link_delay_;  // The least delay of the link model.
+  Duration base_delay_;  // With the real path.
   double clock_drift_;
   LinkModel link_;
   LinkMonitor monitor_;
@@ -77,6 +79,7 @@ class BotPlayer final : private ClientListener {
   std::optional<Client> client_;
   TimePoint now_;
   TimePoint next_frame_time_;
+  TimePoint next_read_time_ = now_;
   InputPhase input_phase_ = InputPhase::kPlaying;
   bool is_leaving_ = false;
   bool must_crash_game_ = false;

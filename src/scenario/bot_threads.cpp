@@ -12,8 +12,12 @@ namespace {
 
 // At this load a thread is idle most of the time, so that its datagrams leave on time.
 constexpr std::size_t kClientsPerThread = 48;
-// Tasks that are closer together than this share one wake-up.
-constexpr Duration kMinSleep = 100us;
+// Tasks that are closer together than this share one wake-up, which costs as much as several sends.
+constexpr Duration kMinSleep = 250us;
+// A late frame is only a later sample, so it may wait this long for the wake-up of a send.
+constexpr Duration kFrameSlack = 500us;
+// A command waits for the end of a sleep that is at most this long, which needs no descriptor.
+constexpr Duration kMaxUninterruptibleSleep = 1ms;
 constexpr Duration kMaxSleep = 20ms;
 // Holds a second of snapshots, in case the thread is descheduled.
 constexpr int kSocketBufferBytes = 1 << 20;
@@ -94,9 +98,16 @@ class BotThreads::Thread final : private PlayerHost {
       const TimePoint now = read_monotonic_clock();
       publish_completed_bins(now);
       if (!group_.run_next_task(now)) {
-        std::ignore = wakeup_.wait_until(
-            std::clamp(group_.get_next_deadline(), now + kMinSleep, now + kMaxSleep));
+        sleep_for(std::clamp(group_.get_next_deadline(kFrameSlack) - now, kMinSleep, kMaxSleep));
       }
+    }
+  }
+
+  void sleep_for(Duration duration) const {
+    if (duration <= kMaxUninterruptibleSleep) {
+      std::this_thread::sleep_for(duration);
+    } else {
+      std::ignore = wakeup_.wait_until(read_monotonic_clock() + duration);
     }
   }
 

@@ -1,9 +1,13 @@
 #include "scenario/client_meter.h"
 
+#include "common/prefetch.h"
+
 namespace tickwire {
 namespace {
 
 constexpr Duration kCommitDelay = 500ms;
+// Samples enter the histograms in batches, whose cache misses overlap.
+constexpr Duration kCommitInterval = 250ms;
 constexpr double kStallLagMs = 100;
 constexpr std::uint64_t kMaxDegradedSnapshotRate = 30;
 
@@ -45,7 +49,10 @@ void ClientMeter::record_view(Tick tick, TimePoint now) {
   }
   newest_tick_ = tick;
   last_view_time_ = now;
-  commit_samples_before(now - kCommitDelay);
+  if (now >= next_commit_time_) {
+    next_commit_time_ = now + kCommitInterval;
+    commit_samples_before(now - kCommitDelay);
+  }
 }
 
 void ClientMeter::record_acknowledgement(TimePoint now) {
@@ -70,6 +77,11 @@ void ClientMeter::record_frame(double render_tick, Duration floor_lag, TimePoint
   pending_frames_.push_back({now, static_cast<float>(to_milliseconds(view_age)),
                              static_cast<float>(to_milliseconds(floor_lag)),
                              static_cast<float>(render_age_ms)});
+}
+
+void ClientMeter::prefetch() const {
+  prefetch_end(pending_frames_);
+  prefetch_elements(pending_seconds_);
 }
 
 std::optional<TrafficSecond> ClientMeter::poll_measured_second() {
@@ -109,10 +121,11 @@ TimelineBin* ClientMeter::find_timeline_bin(TimePoint time) {
 }
 
 void ClientMeter::commit_samples_before(TimePoint time) {
-  for (; !pending_frames_.empty() && pending_frames_.front().time < time;
-       pending_frames_.pop_front()) {
-    commit_frame(pending_frames_.front());
+  auto frame = pending_frames_.begin();
+  for (; frame != pending_frames_.end() && frame->time < time; ++frame) {
+    commit_frame(*frame);
   }
+  pending_frames_.erase(pending_frames_.begin(), frame);
   for (; !pending_events_.empty() && pending_events_.front().end < time;
        pending_events_.pop_front()) {
     const TimeInterval& event = pending_events_.front();
@@ -122,7 +135,7 @@ void ClientMeter::commit_samples_before(TimePoint time) {
   }
   find_second(time);
   for (; !pending_seconds_.empty() && pending_seconds_.front().interval.end < time;
-       pending_seconds_.pop_front()) {
+       pending_seconds_.erase(pending_seconds_.begin())) {
     commit_second(pending_seconds_.front());
   }
 }

@@ -45,6 +45,9 @@ class ClientMeter {
   // Requires an earlier `record_view`.
   void record_frame(double render_tick, Duration floor_lag, TimePoint now);
 
+  // Prefetches what the record functions of one frame use.
+  void prefetch() const;
+
   // Returns the next whole second that has entered the figures.
   std::optional<TrafficSecond> poll_measured_second();
   // Adds the remaining samples to the figures.
@@ -81,11 +84,12 @@ class ClientMeter {
   bool awaits_first_acknowledgement_of_primary_ = false;
   bool is_stalled_ = false;
 
-  std::deque<FrameSample> pending_frames_;
+  std::vector<FrameSample> pending_frames_;
   std::deque<TimeInterval> pending_events_;  // From the scheduled time to the delivery.
-  std::deque<TrafficSecond> pending_seconds_;
+  std::vector<TrafficSecond> pending_seconds_;
   std::deque<TrafficSecond> measured_seconds_;
   TimePoint next_second_start_ = kNever;
+  TimePoint next_commit_time_ = TimePoint::min();
 };
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "scenario/time_interval.h"
 #include "tickwire/link_model.h"
 
@@ -26,6 +27,7 @@ class LinkMonitor {
 
   // Runs the ideal sender up to `now`, and returns the view lag that its client has then.
   Duration advance_to(TimePoint now);
+  void prefetch() const { prefetch_elements(arrivals_); }
   void record_uplink_entry(TimePoint now);
   void record_uplink_exit() { oldest_undelivered_uplink_time_.reset(); }
 

@@ -2,6 +2,7 @@
 
 #include <queue>
 
+#include "common/prefetch.h"
 #include "scenario/bot_player.h"
 
 namespace tickwire {
@@ -21,6 +22,9 @@ class PlayerQueue {
     const Entry entry = entries_.top();
     entries_.pop();
     return entry;
+  }
+  [[nodiscard]] std::optional<ClientIndex> get_next_client() const {
+    return entries_.empty() ? std::nullopt : std::optional(entries_.top().second);
   }
   [[nodiscard]] TimePoint get_next_time() const {
     return entries_.empty() ? kNever : entries_.top().first;
@@ -60,8 +64,9 @@ class PlayerGroup::Implementation {
     return true;
   }
 
-  [[nodiscard]] TimePoint get_next_deadline() const {
-    return std::min(sends_.get_next_time(), frames_.get_next_time());
+  [[nodiscard]] TimePoint get_next_deadline(Duration frame_slack) const {
+    return std::min(sends_.get_next_time(),
+                    std::min(frames_.get_next_time(), kNever - frame_slack) + frame_slack);
   }
 
   [[nodiscard]] const std::vector<TimelineBin>& get_timeline() const {
@@ -83,6 +88,7 @@ class PlayerGroup::Implementation {
  private:
   void send_due_datagrams(const PlayerQueue::Entry& entry, TimePoint now) {
     const auto [time, client] = entry;
+    prefetch_next_player(sends_);
     if (BotPlayer* const player = players_[client].get();
         player != nullptr && player->get_next_send_time() == time) {
       player->send_due_datagrams(now);
@@ -93,6 +99,7 @@ class PlayerGroup::Implementation {
 
   void run_frame(const PlayerQueue::Entry& entry, TimePoint now) {
     const auto [time, client] = entry;
+    prefetch_next_player(frames_);
     BotPlayer* const player = players_[client].get();
     if (player == nullptr || player->get_next_frame_time() != time) {
       return;
@@ -104,6 +111,13 @@ class PlayerGroup::Implementation {
       sends_.push(player->get_next_send_time(), client);
     }
     remove_if_done(client);
+  }
+
+  void prefetch_next_player(const PlayerQueue& queue) const {
+    if (const std::optional<ClientIndex> client = queue.get_next_client();
+        client && players_[*client]) {
+      prefetch_object(*players_[*client]);
+    }
   }
 
   void remove_if_done(ClientIndex client) {
@@ -138,7 +152,9 @@ void PlayerGroup::handle_command(const PlayerCommand& command, TimePoint now) {
 
 bool PlayerGroup::run_next_task(TimePoint now) { return implementation_->run_next_task(now); }
 
-TimePoint PlayerGroup::get_next_deadline() const { return implementation_->get_next_deadline(); }
+TimePoint PlayerGroup::get_next_deadline(Duration frame_slack) const {
+  return implementation_->get_next_deadline(frame_slack);
+}
 
 const std::vector<TimelineBin>& PlayerGroup::get_timeline() const {
   return implementation_->get_timeline();

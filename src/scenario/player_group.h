@@ -52,7 +52,8 @@ class PlayerGroup {
   void handle_command(const PlayerCommand& command, TimePoint now);
   // Runs one client frame or sends one client's due datagrams. Returns false if nothing was due.
   bool run_next_task(TimePoint now);
-  [[nodiscard]] TimePoint get_next_deadline() const;
+  // Returns when the next send is due, or the next frame is `frame_slack` late.
+  [[nodiscard]] TimePoint get_next_deadline(Duration frame_slack = {}) const;
   [[nodiscard]] const std::vector<TimelineBin>& get_timeline() const;
 
   // Stops the remaining clients, and adds what all clients recorded to `record`.

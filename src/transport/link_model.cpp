@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <deque>
-#include <map>
 
 #include "common/error.h"
+#include "common/prefetch.h"
+#include "transport/delay_queue.h"
 #include "transport/link_direction.h"
 #include "transport/link_option_ranges.h"
 
@@ -16,57 +16,33 @@ constexpr Duration kNatTimeout = 15s;
 constexpr std::size_t kIpv4AndUdpHeaderBytes = 28;
 constexpr std::size_t kIpv6AndUdpHeaderBytes = 48;
 
-// Datagrams in the order of their delivery times. Reuses the buffers of delivered datagrams.
-class DelayQueue {
+// When the NAT forgets each address that the client has sent to. There are only a few.
+class NatTable {
  public:
-  void push(const Address& address, ByteSpan bytes, const LinkDirection::ArrivalTimes& times) {
-    for (const TimePoint time : times) {
-      if (time == kNever) {
-        continue;
-      }
-      // Only reordered datagrams are not in order, so the search from the back is short.
-      auto position = entries_.end();
-      while (position != entries_.begin() && std::prev(position)->delivery_time > time) {
-        --position;
-      }
-      entries_.insert(position, {time, address, copy_to_free_buffer(bytes)});
+  void refresh_mapping(const Address& address, TimePoint now) {
+    if (const auto mapping = std::ranges::find(mappings_, address, &Mapping::address);
+        mapping != mappings_.end()) {
+      mapping->expiry_time = now + kNatTimeout;
+    } else {
+      mappings_.push_back({address, now + kNatTimeout});
     }
   }
 
-  std::optional<LinkDatagram> poll(TimePoint now) {
-    if (entries_.empty() || entries_.front().delivery_time > now) {
-      return std::nullopt;
-    }
-    free_buffers_.push_back(std::move(polled_.bytes));
-    polled_ = std::move(entries_.front());
-    entries_.pop_front();
-    return LinkDatagram{polled_.address, polled_.bytes, polled_.delivery_time};
+  [[nodiscard]] bool has_mapping(const Address& address, TimePoint time) const {
+    const auto mapping = std::ranges::find(mappings_, address, &Mapping::address);
+    return mapping != mappings_.end() && time < mapping->expiry_time;
   }
 
-  [[nodiscard]] TimePoint get_next_time() const {
-    return entries_.empty() ? kNever : entries_.front().delivery_time;
-  }
+  void clear() { mappings_.clear(); }
+  void prefetch() const { prefetch_elements(mappings_); }
 
  private:
-  struct Entry {
-    TimePoint delivery_time;
+  struct Mapping {
     Address address;
-    Bytes bytes;
+    TimePoint expiry_time;
   };
 
-  Bytes copy_to_free_buffer(ByteSpan bytes) {
-    Bytes buffer;
-    if (!free_buffers_.empty()) {
-      buffer = std::move(free_buffers_.back());
-      free_buffers_.pop_back();
-    }
-    buffer.assign(bytes.begin(), bytes.end());
-    return buffer;
-  }
-
-  std::deque<Entry> entries_;
-  std::vector<Bytes> free_buffers_;
-  Entry polled_;
+  std::vector<Mapping> mappings_;
 };
 
 Status validate_range(std::string_view name, double value, double min, double max) {
@@ -146,7 +122,7 @@ struct LinkModel::State {
   LinkDirection ideal_downlink;
   DelayQueue uplink_queue;
   DelayQueue downlink_queue;
-  std::map<Address, TimePoint> nat_expiry_times;
+  NatTable nat;
 };
 
 LinkModel::LinkModel(const LinkOptions& options, std::uint64_t seed, TimePoint start_time) {
@@ -164,7 +140,7 @@ LinkModel::~LinkModel() = default;
 
 void LinkModel::push_uplink(const Address& destination, ByteSpan datagram, TimePoint now) {
   // The NAT is at the client's end, so a datagram that is lost later still opens the mapping.
-  state_->nat_expiry_times[destination] = now + kNatTimeout;
+  state_->nat.refresh_mapping(destination, now);
   state_->uplink_queue.push(
       destination, datagram,
       state_->uplink.transmit(get_ip_packet_size(destination, datagram.size()), now));
@@ -182,9 +158,8 @@ std::optional<LinkDatagram> LinkModel::poll_uplink(TimePoint now) {
 
 std::optional<LinkDatagram> LinkModel::poll_downlink(TimePoint now) {
   while (const std::optional<LinkDatagram> datagram = state_->downlink_queue.poll(now)) {
-    const auto mapping = state_->nat_expiry_times.find(datagram->address);
     if (!state_->options.nat ||
-        (mapping != state_->nat_expiry_times.end() && datagram->delivery_time < mapping->second)) {
+        state_->nat.has_mapping(datagram->address, datagram->delivery_time)) {
       return datagram;
     }
   }
@@ -197,13 +172,20 @@ TimePoint LinkModel::get_next_downlink_time() const {
   return state_->downlink_queue.get_next_time();
 }
 
+void LinkModel::prefetch() const {
+  prefetch_object(*state_);
+  state_->downlink_queue.prefetch();
+  state_->uplink_queue.prefetch();
+  state_->nat.prefetch();
+}
+
 void LinkModel::add_blackout(TimePoint start_time, TimePoint end_time) {
   for (LinkDirection* direction : {&state_->uplink, &state_->downlink, &state_->ideal_downlink}) {
     direction->add_blackout(start_time, end_time);
   }
 }
 
-void LinkModel::clear_nat_mappings() { state_->nat_expiry_times.clear(); }
+void LinkModel::clear_nat_mappings() { state_->nat.clear(); }
 
 std::optional<TimePoint> LinkModel::probe_ideal_downlink(TimePoint send_time) {
   const TimePoint arrival_time =
