@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <optional>
-
 #include "scenario/check/hash_kernels.h"
 #include "tickwire/random.h"
 #include "world/bit_set.h"
@@ -15,19 +13,29 @@ namespace {
 
 std::uint64_t mix_bits(std::uint64_t bits) { return Random(bits).draw_bits(); }
 
+std::span<const std::uint32_t> get_column_weights() {
+  static const auto weights = [] {
+    std::array<std::uint32_t, kMaxColumnsPerType> values{};
+    for (std::size_t column = 0; column < values.size(); ++column) {
+      values[column] = static_cast<std::uint32_t>(mix_bits(column)) | 1U;
+    }
+    return values;
+  }();
+  return weights;
+}
+
 // Overwrites `sums`, by object index, with the weighted sums over the columns of the fields that
-// have `visibility`, or of all fields.
-void sum_fields(const World& world, std::optional<Visibility> visibility,
-                std::vector<std::uint64_t>& sums) {
+// have `visibility`.
+void sum_fields(const World& world, Visibility visibility, std::vector<std::uint64_t>& sums) {
   sums.resize(world.get_layout().index_count);
   TypeId type_id;
   for (const TypeInfo& type : world.get_schema().get_types()) {
     std::array<std::uint32_t, kMaxColumnsPerType> weights{};
     for (const FieldInfo& field : type.fields) {
-      const bool is_selected = !visibility || field.options.visibility == visibility;
+      const bool is_selected = field.options.visibility == visibility;
       for (int column = field.column.index;
            is_selected && column < field.column.index + field.column_count; ++column) {
-        weights[column] = static_cast<std::uint32_t>(mix_bits(column)) | 1U;
+        weights[column] = get_column_weights()[column];
       }
     }
     const TypeRange& range = world.get_range(type_id);
@@ -39,11 +47,10 @@ void sum_fields(const World& world, std::optional<Visibility> visibility,
 }
 
 ViewRecord make_view_record(const World& world, PlayerIndex viewer, const ObjectMask& mask,
-                            std::span<const std::uint64_t> hashes) {
+                            std::uint64_t object_hash_sum) {
   const auto [avatar, group] = world.get_viewer(viewer);
   return {world.get_tick(), true, static_cast<std::uint32_t>(mask.count()),
-          mix_bits(hash_object(avatar.index, avatar.generation, group)) +
-              sum_selected_hashes(hashes, mask.get_words())};
+          mix_bits(hash_object(avatar.index, avatar.generation, group)) + object_hash_sum};
 }
 
 }  // namespace
@@ -61,10 +68,17 @@ std::uint64_t hash_event(Tick tick, EventType type, ByteSpan payload) {
 }
 
 ViewRecord hash_view(const World& view, PlayerIndex viewer) {
-  std::vector<std::uint64_t> hashes;
-  sum_fields(view, std::nullopt, hashes);
-  hash_objects(WorldAccess::get_generations(view), hashes);
-  return make_view_record(view, viewer, view.get_alive_mask(), hashes);
+  std::uint64_t sum = 0;
+  TypeId type_id;
+  for (const TypeInfo& type : view.get_schema().get_types()) {
+    const TypeRange& range = view.get_range(type_id);
+    sum += hash_live_objects(
+        view.get_words().subspan(range.first_word), get_column_weights().first(type.column_count),
+        WorldAccess::get_generations(view).subspan(range.first_index, range.stride),
+        get_blocks(view.get_alive_mask().get_words(), range), range.first_index);
+    ++type_id.index;
+  }
+  return make_view_record(view, viewer, view.get_alive_mask(), sum);
 }
 
 void ExpectedViewHasher::set_world(const World& world) {
@@ -86,7 +100,8 @@ void ExpectedViewHasher::set_world(const World& world) {
 
 ViewRecord ExpectedViewHasher::hash_expected_view(const RelevanceRule& rule, PlayerIndex viewer) {
   select_view_objects(*world_, rule, viewer, mask_);
-  ViewRecord record = make_view_record(*world_, viewer, mask_, public_hashes_);
+  ViewRecord record = make_view_record(*world_, viewer, mask_,
+                                       sum_selected_hashes(public_hashes_, mask_.get_words()));
   const GroupId viewer_group = world_->get_viewer(viewer).group;
   for (const auto& [id, owner, group] : restricted_objects_) {
     const bool is_owner = owner == viewer;
