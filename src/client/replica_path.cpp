@@ -91,6 +91,8 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
 }
 
 void ReplicaPath::prefetch_buffers() const {
+  cipher_.prefetch_for_open(kMaxDatagramBytes);
+  cipher_.prefetch_for_seal();
   reassembler_.prefetch();
   prefetch_elements(body_);
 }

@@ -1,10 +1,11 @@
-// The packed form is the alive mask, then for each type its generations and columns. Each of those
-// is a ColumnHeader, then one offset from `base` for each live object.
+// The packed form is the alive mask, the format of each column, and then for each column one offset
+// per live object. The generations of a type count as its first column.
 #include "snapshot/packed_view.h"
 
 #include <algorithm>
 #include <cstring>
 
+#include "common/bit_stream.h"
 #include "world/bit_set.h"
 #include "world/world_access.h"
 
@@ -18,12 +19,12 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-struct ColumnHeader {
-  Word base = 0;
-  Word offset_bytes = 0;  // 0, 1, 2 or 4.
-};
+template <class Offset>
+constexpr unsigned kOffsetBytes = sizeof(Offset);
+template <>
+constexpr unsigned kOffsetBytes<void> = 0;
 
-// Returns the size of `count` offsets, padded so that the next header is aligned.
+// Returns the size of `count` offsets, padded so that the next column is aligned.
 HWY_INLINE std::size_t get_padded_size(std::size_t count, std::size_t offset_bytes) {
   return (count * offset_bytes + sizeof(Word) - 1) / sizeof(Word) * sizeof(Word);
 }
@@ -98,50 +99,61 @@ HWY_INLINE std::size_t for_each_vector(ConstMaskSpan alive, Visitor visit) {
   return rank;
 }
 
-// `values` is padded to whole vectors with copies of one of them.
-HWY_INLINE ColumnHeader measure_range(const std::int32_t* values, std::size_t count) {
-  const IntTag tag;
-  IntVector min = hn::Load(tag, values);
-  IntVector max = min;
-  for (std::size_t index = hn::Lanes(tag); index < count; index += hn::Lanes(tag)) {
-    min = hn::Min(min, hn::Load(tag, values + index));
-    max = hn::Max(max, hn::Load(tag, values + index));
-  }
-  const auto base = static_cast<Word>(hn::GetLane(hn::MinOfLanes(tag, min)));
-  const Word range = static_cast<Word>(hn::GetLane(hn::MaxOfLanes(tag, max))) - base;
-  return {base, range == 0 ? 0U : range <= 0xff ? 1U : range <= 0xffff ? 2U : 4U};
-}
-
-template <class Offset>
-HWY_INLINE void write_offsets(const std::int32_t* values, std::size_t count, Word base,
-                              std::byte* output) {
-  const std::size_t lane_count = hn::Lanes(UnsignedTag());
-  for (std::size_t index = 0; index < count; index += lane_count) {
-    store_narrowed(load_words(values + index) - broadcast(base),
-                   reinterpret_cast<Offset*>(output) + index);
-  }
-}
-
-// Returns the end of the packed column, and may write one vector beyond it.
+// Returns the narrowest format for the live values, with equal margins on both sides.
 template <class Value>
-std::byte* pack_column(ConstMaskSpan alive, const Value* HWY_RESTRICT column,
-                       std::int32_t* HWY_RESTRICT live_values, std::byte* HWY_RESTRICT output) {
+ColumnFormat fit_format(ConstMaskSpan alive, const Value* column) {
+  const IntTag tag;
+  IntVector min = hn::Set(tag, INT32_MAX);
+  IntVector max = hn::Set(tag, INT32_MIN);
+  for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t /*rank*/) HWY_ATTR {
+    const IntVector values = hn::BitCast(tag, load_widened(column + slot));
+    min = hn::IfThenElse(to_lane_mask(tag, bits), hn::Min(min, values), min);
+    max = hn::IfThenElse(to_lane_mask(tag, bits), hn::Max(max, values), max);
+  });
+  const auto least = static_cast<Word>(hn::GetLane(hn::MinOfLanes(tag, min)));
+  const Word range = static_cast<Word>(hn::GetLane(hn::MaxOfLanes(tag, max))) - least;
+  const Word offset_bytes =
+      range == 0 ? 0 : std::bit_ceil((static_cast<Word>(std::bit_width(range)) + 7) / 8);
+  const auto max_offset = static_cast<Word>(make_low_mask(offset_bytes * 8));
+  return {least - (max_offset - range) / 2, offset_bytes};
+}
+
+// `Offset` is void for a column whose values should all be `base`. Returns the end of the offsets,
+// and may write one vector beyond it. Returns null if an offset does not fit.
+template <class Offset, class Value>
+HWY_INLINE std::byte* write_offsets(ConstMaskSpan alive, Word base,
+                                    const Value* HWY_RESTRICT column,
+                                    std::byte* HWY_RESTRICT output) {
+  const UnsignedTag tag;
+  UnsignedVector used_bits = broadcast(0);
   const std::size_t count =
       for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t rank) HWY_ATTR {
-        store_words(compress_lanes(load_widened(column + slot), bits), live_values + rank);
+        const UnsignedVector offsets = hn::IfThenElseZero(
+            to_lane_mask(tag, bits), load_widened(column + slot) - broadcast(base));
+        used_bits = used_bits | offsets;
+        if constexpr (!std::is_void_v<Offset>) {
+          store_narrowed(compress_lanes(offsets, bits), reinterpret_cast<Offset*>(output) + rank);
+        }
       });
-  store_words(broadcast(static_cast<Word>(live_values[0])), live_values + count);
-  const ColumnHeader header = measure_range(live_values, count);
-  std::memcpy(output, &header, sizeof header);
-  output += sizeof header;
-  if (header.offset_bytes == 1) {
-    write_offsets<std::uint8_t>(live_values, count, header.base, output);
-  } else if (header.offset_bytes == 2) {
-    write_offsets<std::uint16_t>(live_values, count, header.base, output);
-  } else if (header.offset_bytes == 4) {
-    write_offsets<Word>(live_values, count, header.base, output);
+  const auto excess_bits = static_cast<Word>(~make_low_mask(kOffsetBytes<Offset> * 8));
+  return hn::AllTrue(tag, (used_bits & broadcast(excess_bits)) == hn::Zero(tag))
+             ? output + get_padded_size(count, kOffsetBytes<Offset>)
+             : nullptr;
+}
+
+template <class Value>
+std::byte* pack_column(ConstMaskSpan alive, ColumnFormat format, const Value* column,
+                       std::byte* output) {
+  switch (format.offset_bytes) {
+    case 0:
+      return write_offsets<void>(alive, format.base, column, output);
+    case 1:
+      return write_offsets<std::uint8_t>(alive, format.base, column, output);
+    case 2:
+      return write_offsets<std::uint16_t>(alive, format.base, column, output);
+    default:
+      return write_offsets<Word>(alive, format.base, column, output);
   }
-  return output + get_padded_size(count, header.offset_bytes);
 }
 
 // `Offset` is void for a column whose values are all `base`. Returns the end of `offsets`.
@@ -157,27 +169,22 @@ HWY_INLINE const std::byte* expand_offsets(ConstMaskSpan alive, Word base,
         }
         store_narrowed(expand_lanes(values, bits), column + slot);
       });
-  if constexpr (!std::is_void_v<Offset>) {
-    return offsets + get_padded_size(count, sizeof(Offset));
-  }
-  return offsets;
+  return offsets + get_padded_size(count, kOffsetBytes<Offset>);
 }
 
 // Returns the end of the packed column, and may read one vector beyond it.
 template <class Value>
-const std::byte* unpack_column(ConstMaskSpan alive, const std::byte* input, Value* column) {
-  ColumnHeader header;
-  std::memcpy(&header, input, sizeof header);
-  input += sizeof header;
-  switch (header.offset_bytes) {
+const std::byte* unpack_column(ConstMaskSpan alive, ColumnFormat format, const std::byte* input,
+                               Value* column) {
+  switch (format.offset_bytes) {
     case 0:
-      return expand_offsets<void>(alive, header.base, input, column);
+      return expand_offsets<void>(alive, format.base, input, column);
     case 1:
-      return expand_offsets<std::uint8_t>(alive, header.base, input, column);
+      return expand_offsets<std::uint8_t>(alive, format.base, input, column);
     case 2:
-      return expand_offsets<std::uint16_t>(alive, header.base, input, column);
+      return expand_offsets<std::uint16_t>(alive, format.base, input, column);
     default:
-      return expand_offsets<Word>(alive, header.base, input, column);
+      return expand_offsets<Word>(alive, format.base, input, column);
   }
 }
 
@@ -197,17 +204,24 @@ HWY_INLINE void for_each_column(const CodecPlan& plan, View& view, Visitor visit
 
 }  // namespace
 
-std::byte* pack_columns(const CodecPlan& plan, const World& view, std::int32_t* live_values,
+std::byte* pack_columns(const CodecPlan& plan, const World& view, ColumnFormat* format,
                         std::byte* output) {
-  for_each_column(plan, view, [&](ConstMaskSpan alive, const auto* column) {
-    output = pack_column(alive, column, live_values, output);
+  for_each_column(plan, view, [&](ConstMaskSpan alive, const auto* column) HWY_ATTR {
+    std::byte* end = pack_column(alive, *format, column, output);
+    if (end == nullptr) {
+      *format = fit_format(alive, column);
+      end = pack_column(alive, *format, column, output);
+    }
+    output = end;
+    ++format;
   });
   return output;
 }
 
-void unpack_columns(const CodecPlan& plan, const std::byte* input, World& view) {
-  for_each_column(plan, view, [&](ConstMaskSpan alive, auto* column) {
-    input = unpack_column(alive, input, column);
+void unpack_columns(const CodecPlan& plan, const ColumnFormat* format, const std::byte* input,
+                    World& view) {
+  for_each_column(plan, view, [&](ConstMaskSpan alive, auto* column) HWY_ATTR {
+    input = unpack_column(alive, *format++, input, column);
   });
 }
 
@@ -226,29 +240,36 @@ constexpr std::size_t kMaxVectorBytes = 64;
 }  // namespace
 
 ViewPacker::ViewPacker(const CodecPlan& plan) : plan_(plan) {
-  std::size_t max_stride = 0;
   std::size_t max_size = plan.block_count * sizeof(std::uint64_t) + kMaxVectorBytes;
   for (const TypePlan& type : plan.types) {
-    max_stride = std::max(max_stride, type.range.stride);
-    max_size += (1 + type.public_columns.size() + type.private_columns.size()) *
-                (sizeof(HWY_NAMESPACE::ColumnHeader) + type.range.stride * sizeof(Word));
+    const std::size_t column_count = 1 + type.public_columns.size() + type.private_columns.size();
+    formats_.resize(formats_.size() + column_count);
+    max_size += column_count * (sizeof(ColumnFormat) + type.range.stride * sizeof(Word));
   }
-  live_values_.resize(max_stride + kMaxVectorBytes / sizeof(Word));
   output_.resize(max_size);
 }
 
 ByteSpan ViewPacker::pack_view(const World& view) {
-  std::byte* const columns =
+  if (!formats_.empty()) {
+    formats_[refitted_index_++ % formats_.size()] = {};
+  }
+  const ByteSpan formats = std::as_bytes(std::span(formats_));
+  std::byte* const header =
       std::ranges::copy(std::as_bytes(view.get_alive_mask().get_words()), output_.data()).out;
   const std::byte* const end =
-      HWY_DYNAMIC_DISPATCH(pack_columns)(plan_, view, live_values_.data(), columns);
+      HWY_DYNAMIC_DISPATCH(pack_columns)(plan_, view, formats_.data(), header + formats.size());
+  std::ranges::copy(formats, header);
   return {output_.data(), end + kMaxVectorBytes};
 }
 
-void ViewPacker::unpack_view(ByteSpan packed, World& view) const {
-  const std::span alive = std::as_writable_bytes(WorldAccess::get_alive_mask(view).get_words());
-  std::ranges::copy(packed.first(alive.size()), alive.begin());
-  HWY_DYNAMIC_DISPATCH(unpack_columns)(plan_, packed.data() + alive.size(), view);
+void ViewPacker::unpack_view(ByteSpan packed, World& view) {
+  for (const std::span<std::byte> array :
+       {std::as_writable_bytes(WorldAccess::get_alive_mask(view).get_words()),
+        std::as_writable_bytes(std::span(formats_))}) {
+    std::ranges::copy(packed.first(array.size()), array.begin());
+    packed = packed.subspan(array.size());
+  }
+  HWY_DYNAMIC_DISPATCH(unpack_columns)(plan_, formats_.data(), packed.data(), view);
 }
 
 }  // namespace tickwire

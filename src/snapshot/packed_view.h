@@ -7,20 +7,28 @@
 
 namespace tickwire {
 
+// A column is stored as offsets from `base`.
+struct ColumnFormat {
+  Word base = 0;
+  Word offset_bytes = 0;  // 0, 1, 2 or 4.
+};
+
 // The packed form leaves out the tick, the viewers and the columns with Visibility::kServer.
 class ViewPacker {
  public:
   // `plan` must outlive the packer.
   explicit ViewPacker(const CodecPlan& plan);
 
-  // The result is valid until the next call.
+  // Tries the formats of the last packed or unpacked view first, which saves a pass for each that
+  // still fits. The result is valid until the next call.
   [[nodiscard]] ByteSpan pack_view(const World& view);
   // `packed` is a copy of a result of `pack_view`. Free slots become zero.
-  void unpack_view(ByteSpan packed, World& view) const;
+  void unpack_view(ByteSpan packed, World& view);
 
  private:
   const CodecPlan& plan_;
-  AlignedVector<std::int32_t> live_values_;  // Of one column.
+  std::vector<ColumnFormat> formats_;
+  std::size_t refitted_index_ = 0;  // Each call fits one more format anew, so that it can shrink.
   Bytes output_;
 };
 
