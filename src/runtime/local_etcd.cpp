@@ -34,6 +34,7 @@ ChildProcessOptions make_member_options(const LocalEtcdOptions& options, std::si
       "--election-timeout=500",
       "--pre-vote=true",
       "--auto-compaction-retention=5m",
+      "--snapshot-count=10000",  // etcd 3.4 otherwise keeps 100,000 log entries in memory.
   };
   if (!options.tls.certificate_file.empty()) {
     arguments.insert(

@@ -1,6 +1,7 @@
 #include "runtime/node_process.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -19,6 +20,9 @@ namespace tickwire {
 namespace {
 
 constexpr unsigned kShutdownTimeoutSeconds = 10;
+// glibc keeps free pages in the middle of a heap, so resident memory would rise with each new peak
+// and with fragmentation. A trim locks each heap for about a millisecond; see journal/soak.md.
+constexpr Duration kHeapTrimInterval = 10s;
 
 class StandaloneStore final : public StoreService {
  public:
@@ -332,6 +336,7 @@ Status NodeProcess::reload_secrets() {
 Status NodeProcess::supervise() {
   const Logger& logger = monitor_.get_logger();
   TimePoint drain_deadline = kNever;
+  TimePoint next_trim_time = read_monotonic_clock() + kHeapTrimInterval;
   while (!are_all_workers_in_state(WorkerState::kStopped)) {
     const std::optional<int> signal_number =
         signals_.wait_for_signal(kWorkerReportInterval, &wakeup_);
@@ -349,6 +354,10 @@ Status NodeProcess::supervise() {
           : logger.log(LogLevel::kError, "reload_failed", {{"detail", status.get_message()}});
     }
     const TimePoint now = read_monotonic_clock();
+    if (now >= next_trim_time) {
+      malloc_trim(0);
+      next_trim_time = now + kHeapTrimInterval;
+    }
     if (mode_ == NodeMode::kDraining) {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
     }

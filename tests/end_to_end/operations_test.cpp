@@ -65,6 +65,28 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndStillExits) {
   EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(0); }));
 }
 
+TEST_F(OperationsTest, NodeReturnsTheMemoryOfEndedMatches) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer replaces the allocator";
+#endif
+  constexpr int kMatchCount = 60;
+  start_cluster({.node_count = 3});
+  const auto get_resident_bytes = [&] { return cluster->get_node_usage().resident_bytes; };
+  const std::uint64_t idle_bytes = get_resident_bytes();
+  for (int index = 0; index < kMatchCount; ++index) {
+    create_match(0, std::to_string(index));
+  }
+  const std::uint64_t peak_bytes = get_resident_bytes();
+
+  // The last match keeps the top of each heap in use.
+  for (int index = 0; index < kMatchCount - 1; ++index) {
+    call_api<AppliedTick>(0, EndMatchRequest{std::to_string(index)});
+  }
+  EXPECT_TRUE(wait_until([&] { return get_resident_bytes() < (idle_bytes + peak_bytes) / 2; }))
+      << "idle_bytes=" << idle_bytes << " peak_bytes=" << peak_bytes
+      << " resident_bytes=" << get_resident_bytes();
+}
+
 TEST_F(OperationsTest, KeyRotatesWhileAPlayerPlaysAndFailsOver) {
   start_cluster({.node_count = 3});
   create_match(0, "m");
