@@ -23,6 +23,8 @@ if(TICKWIRE_BUILD_SERVER)
   tickwire_add_module(journal tickwire_match)
   tickwire_add_module(replication tickwire_journal nlohmann_json::nlohmann_json)
   tickwire_add_module(node tickwire_replication)
+  find_path(ROBIN_MAP_INCLUDE_DIRECTORY tsl/robin_map.h REQUIRED)
+  target_include_directories(tickwire_node SYSTEM PRIVATE ${ROBIN_MAP_INCLUDE_DIRECTORY})
   tickwire_add_module(runtime tickwire_node CURL::libcurl PkgConfig::microhttpd
     prometheus-cpp::core spdlog::spdlog Threads::Threads tomlplusplus::tomlplusplus)
   tickwire_add_module(scenario tickwire_runtime tickwire_client)

@@ -14,28 +14,30 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
 }
 
 Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
-  frame_.reset(tick_ + 1, term);
-  frame_.is_catching_up = is_catching_up;
+  auto& [frame, frame_bytes, hints] = context_.scratch;
+  frame.reset(tick_ + 1, term);
+  frame.is_catching_up = is_catching_up;
   // Removals come first, so that they cannot hit a player who takes the seat in the same frame.
   if (evicted_player_ != kNoPlayer) {
-    frame_.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
-                                   .player = std::exchange(evicted_player_, kNoPlayer),
-                                   .leave_reason = LeaveReason::kCrashedGame});
+    frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
+                                  .player = std::exchange(evicted_player_, kNoPlayer),
+                                  .leave_reason = LeaveReason::kCrashedGame});
   }
-  backend_queue_.fill_frame(match_->get_seat_table(), frame_);
-  sessions_.fill_frame(frame_, context_.get_now());
-  TICKWIRE_RETURN_IF_ERROR(match_->produce_frame(frame_));
+  backend_queue_.fill_frame(match_->get_seat_table(), frame);
+  sessions_.fill_frame(frame, context_.get_now());
+  TICKWIRE_RETURN_IF_ERROR(match_->produce_frame(frame));
   finish_tick();
-  frame_bytes_.clear();
-  encode_frame(frame_, frame_bytes_);
-  hints_.clear();
-  sessions_.write_hints(hints_);
+  frame_bytes.clear();
+  encode_frame(frame, frame_bytes);
+  hints.clear();
+  sessions_.write_hints(hints);
   return {};
 }
 
 Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
-  TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame_));
-  TICKWIRE_RETURN_IF_ERROR(match_->apply_frame(frame_));
+  Frame& frame = context_.scratch.frame;
+  TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame));
+  TICKWIRE_RETURN_IF_ERROR(match_->apply_frame(frame));
   finish_tick();
   return {};
 }
@@ -49,7 +51,7 @@ Status MatchRunner::apply_update(ByteSpan update) {
 }
 
 void MatchRunner::finish_tick() {
-  tick_ = frame_.tick;
+  tick_ = match_->get_tick();
   sessions_.record_tick(context_.get_now());
   context_.io.record_work(WorkKind::kMatchTick, 1);
 }

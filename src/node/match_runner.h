@@ -19,10 +19,10 @@ class MatchRunner {
 
   // The primary's tick: gathers, simulates and encodes the next frame.
   Status produce_frame(Term term, bool is_catching_up);
-  // These three describe the last produced frame.
-  [[nodiscard]] const Frame& get_frame() const { return frame_; }
-  [[nodiscard]] ByteSpan get_frame_bytes() const { return frame_bytes_; }
-  [[nodiscard]] ByteSpan get_hints() const { return hints_; }
+  // These three describe the produced frame, until any runner of the worker steps again.
+  [[nodiscard]] const Frame& get_frame() const { return context_.scratch.frame; }
+  [[nodiscard]] ByteSpan get_frame_bytes() const { return context_.scratch.bytes; }
+  [[nodiscard]] ByteSpan get_hints() const { return context_.scratch.hints; }
 
   // Simulates a frame that a primary produced. After an error the replica has diverged.
   Status apply_frame(ByteSpan frame_bytes);
@@ -50,9 +50,6 @@ class MatchRunner {
   BackendQueue backend_queue_;
   Tick tick_;
   PlayerIndex evicted_player_ = kNoPlayer;
-  Frame frame_;
-  Bytes frame_bytes_;
-  Bytes hints_;
 };
 
 }  // namespace tickwire

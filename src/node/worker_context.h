@@ -1,6 +1,7 @@
 // The services that all parts of one worker share.
 #pragma once
 
+#include "match/frame.h"
 #include "node/archive/archive_dispatcher.h"
 #include "node/commit_pacer.h"
 #include "node/rpc.h"
@@ -51,6 +52,12 @@ struct WorkerContext {
   PeerSender sender;
   Rpc rpc;
   CommitPacer commit_pacer;
+  // The frame of the running task. All replicas share it, so that it stays in the cache.
+  struct {
+    Frame frame;
+    Bytes bytes;
+    Bytes hints;
+  } scratch;
   std::uint64_t journal_record_count = 0;
 };
 

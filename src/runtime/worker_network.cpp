@@ -5,10 +5,13 @@
 namespace tickwire {
 
 WorkerNetwork::WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket, std::uint64_t seed)
-    : client_{std::move(client_socket)}, peer_{std::move(peer_socket)}, random_(seed) {}
+    : client_{std::move(client_socket)}, peer_{std::move(peer_socket)}, random_(seed) {
+  // A frame takes two datagrams, and a seed hundreds.
+  peer_.socket.enable_gro();
+}
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_peers(TimePoint now) {
-  std::span<const ReceivedDatagram> datagrams = input_.receive(peer_.socket);
+  std::span<const ReceivedDatagram> datagrams = peer_input_.receive(peer_.socket);
   peer_.received_count += datagrams.size();
   if (faults_.drops_cluster_input) {
     datagrams = {};
@@ -35,7 +38,7 @@ std::span<const ReceivedDatagram> WorkerNetwork::apply_link_faults(
 }
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_clients(TimePoint now) {
-  const std::span<const ReceivedDatagram> datagrams = input_.receive(client_.socket);
+  const std::span<const ReceivedDatagram> datagrams = client_input_.receive(client_.socket);
   client_.received_count += datagrams.size();
   last_client_poll_time_ = now;
   if (!datagrams.empty()) {

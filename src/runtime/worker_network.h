@@ -22,11 +22,11 @@ class WorkerNetwork {
   DatagramSink& get_peer_sink() { return peer_.output; }
   void set_faults(const NodeFaults& faults) { faults_ = faults; }
 
-  // Both return one batch, which is valid until the next call of either. `has_more_input` then says
-  // whether to call again.
+  // Both return one batch, which is valid until the next call.
   std::span<const ReceivedDatagram> receive_from_peers(TimePoint now);
   std::span<const ReceivedDatagram> receive_from_clients(TimePoint now);
-  [[nodiscard]] bool has_more_input() const { return input_.is_full(); }
+  [[nodiscard]] bool has_more_peer_input() const { return peer_input_.is_full(); }
+  [[nodiscard]] bool has_more_client_input() const { return client_input_.is_full(); }
   [[nodiscard]] bool is_client_poll_due(TimePoint now) const {
     return now >= last_client_poll_time_ + kClientPollInterval;
   }
@@ -46,6 +46,8 @@ class WorkerNetwork {
   [[nodiscard]] TrafficCounters get_peer_traffic() const { return peer_.get_traffic(); }
 
  private:
+  static constexpr std::size_t kPeerBatchCapacity = 32;
+
   struct Channel {
     UdpSocket socket;
     SendBatch output;
@@ -67,7 +69,8 @@ class WorkerNetwork {
 
   Channel client_;
   Channel peer_;
-  ReceiveBatch input_;
+  ReceiveBatch client_input_;
+  ReceiveBatch peer_input_{kPeerBatchCapacity, kMaxGroMessageBytes};
   TimePoint last_client_poll_time_;
   TimePoint last_client_input_time_;
 

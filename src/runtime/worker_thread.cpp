@@ -144,7 +144,7 @@ void WorkerThread::deliver_peer_input() {
     for (const ReceivedDatagram& datagram : datagrams) {
       worker_->handle_peer_datagram(datagram.source, datagram.bytes, now);
     }
-  } while (network_.has_more_input() && ++batch_count < kMaxBatchesPerDelivery);
+  } while (network_.has_more_peer_input() && ++batch_count < kMaxBatchesPerDelivery);
 }
 
 void WorkerThread::deliver_client_input() {
@@ -152,7 +152,7 @@ void WorkerThread::deliver_client_input() {
   do {
     const auto datagrams = network_.receive_from_clients(read_monotonic_clock());
     worker_->handle_client_datagrams(datagrams, read_monotonic_clock());
-  } while (network_.has_more_input() && ++batch_count < kMaxBatchesPerDelivery);
+  } while (network_.has_more_client_input() && ++batch_count < kMaxBatchesPerDelivery);
 }
 
 void WorkerThread::deliver_notifications() {

@@ -54,6 +54,17 @@ class LoadControllerTest : public testing::Test {
   LoadController controller{now};
 };
 
+TEST_F(LoadControllerTest, IsBusyFromHalfLoadUntilWellBelowIt) {
+  run_matches(8, 3s);
+  EXPECT_FALSE(controller.is_busy());
+  run_matches(10, 3s);
+  EXPECT_TRUE(controller.is_busy());
+  run_matches(6, 3s);
+  EXPECT_TRUE(controller.is_busy());
+  run_matches(4, 3s);
+  EXPECT_FALSE(controller.is_busy());
+}
+
 TEST_F(LoadControllerTest, KeepsTheFullRateWhileTheWorkFits) {
   EXPECT_EQ(run_matches(15, 10s), 0);
   EXPECT_NEAR(controller.get_measured_load(), 15 * 0.0558, 0.01);

@@ -41,6 +41,21 @@ TEST(EventLaneTest, EventWaitsUntilSavedAndThenLeavesAtOnce) {
   EXPECT_EQ(client.events.size(), 1);
 }
 
+TEST(EventLaneTest, BusyWorkerSendsAnEventWithTheNextTick) {
+  SessionCluster cluster(make_spec(20, 0));
+  SessionClient& client = cluster.join_client("alice");
+  cluster.backend_commands = {"emit"};
+  cluster.run_for(200ms);
+  const Duration idle_delay = measure_max_event_delay(cluster, client, 0);
+
+  cluster.get_primary().gateway.set_busy(true);
+  cluster.backend_commands = {"emit"};
+  cluster.run_for(200ms);
+  const Duration busy_delay = measure_max_event_delay(cluster, client, 1);
+  EXPECT_GT(busy_delay, idle_delay + 10ms);
+  EXPECT_LE(busy_delay, idle_delay + get_tick_offset(1, 60));
+}
+
 TEST(EventLaneTest, LateEventIsRepeatedBetweenTicksOnALossyLink) {
   SessionCluster cluster(make_spec(20, 0));
   SessionClient& client = cluster.join_client("alice");

@@ -1,8 +1,9 @@
 // What a ClientGateway shares with the sessions of its worker.
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <map>
-#include <unordered_map>
 
 #include "common/rate_limiter.h"
 #include "node/sessions/cookie_signer.h"
@@ -19,6 +20,8 @@ class SessionTable;
 struct ScratchBuffers {
   std::vector<const Session*> receivers;
   std::vector<InputEntry> inputs;
+  // Emptied buffers for the snapshots of one tick. The last was used last, and is still cached.
+  std::vector<Bytes> payload_buffers;
   Bytes event_block;
   Bytes message;
   Bytes shard_header;
@@ -49,7 +52,7 @@ struct GatewayState {
   ScratchBuffers scratch;
 
   // Both are only searched, so their order has no effect.
-  std::unordered_map<ConnectionId, Session*> sessions;
+  tsl::robin_map<ConnectionId, Session*> sessions;
   std::multimap<std::string, SessionTable*, std::less<>> matches;
 
   ReferralService referrals;

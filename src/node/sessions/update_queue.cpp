@@ -24,6 +24,11 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
   const auto sessions = table_.get_sessions();
   batch.tick = context_.match.get_tick();
   batch.entries.assign(sessions.size(), {});
+  if (std::vector<Bytes>& buffers = context_.gateway.scratch.payload_buffers;
+      batch.payloads.capacity() == 0 && !buffers.empty()) {
+    batch.payloads = std::move(buffers.back());
+    buffers.pop_back();
+  }
   batch.payloads.clear();
   encode_order_.clear();
   for (std::size_t index = 0; index < sessions.size(); ++index) {
@@ -105,6 +110,12 @@ void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
     }
   }
   const auto waiting = std::span(batches_).first(batch_count_);
+  for (Batch& batch : waiting.first(count)) {
+    std::vector<Bytes>& buffers = context_.gateway.scratch.payload_buffers;
+    if (Bytes buffer = std::exchange(batch.payloads, {}); buffers.size() < kMaxBatchCount) {
+      buffers.push_back(std::move(buffer));
+    }
+  }
   std::ranges::rotate(waiting, waiting.begin() + static_cast<std::ptrdiff_t>(count));
   batch_count_ -= count;
 }

@@ -45,7 +45,7 @@ class UpdateQueue {
   SnapshotEncoder encoder_;
   Status encoder_error_;
   std::vector<PlayerIndex> encode_order_;
-  // The first `batch_count_` are waiting, oldest first. The others keep their capacity.
+  // The first `batch_count_` are waiting, oldest first.
   std::vector<Batch> batches_;
   std::size_t batch_count_ = 0;
 };

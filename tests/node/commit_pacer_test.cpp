@@ -1,0 +1,42 @@
+#include "node/commit_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace tickwire {
+namespace {
+
+constexpr TimePoint kStartTime{1h};
+
+// Returns the number of commits in a second with a request in each millisecond.
+int count_commits(CommitPacer& pacer) {
+  int commit_count = 0;
+  for (TimePoint now = kStartTime; now < kStartTime + 1s; now += 1ms) {
+    pacer.request_commit();
+    commit_count += pacer.poll_commit(now) ? 1 : 0;
+  }
+  return commit_count;
+}
+
+TEST(CommitPacerTest, RareRequestStartsOneCommitAtOnce) {
+  CommitPacer pacer;
+  EXPECT_FALSE(pacer.poll_commit(kStartTime));
+  pacer.request_commit();
+  EXPECT_TRUE(pacer.poll_commit(kStartTime));
+  EXPECT_EQ(pacer.get_next_deadline(), kNever);
+}
+
+TEST(CommitPacerTest, FrequentRequestsShareCommits) {
+  CommitPacer pacer;
+  EXPECT_NEAR(count_commits(pacer), 250, 4);
+}
+
+TEST(CommitPacerTest, BusyWorkerStillCommitsWithinATick) {
+  CommitPacer pacer;
+  pacer.set_busy(true);
+  EXPECT_LT(count_commits(pacer), 90);
+  pacer.request_commit();
+  EXPECT_LE(pacer.get_next_deadline(), kStartTime + 1s + get_tick_offset(1, 60));
+}
+
+}  // namespace
+}  // namespace tickwire
