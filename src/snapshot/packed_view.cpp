@@ -1,11 +1,13 @@
-// The packed form is the alive mask, the format of each column, and then for each column one offset
-// per live object. The generations of a type count as its first column.
+// The packed form is the alive mask and the format of each column. Then, for each type and each
+// word of its formats, it has that word of every live object. The generations of a type count as
+// its first column.
 #include "snapshot/packed_view.h"
 
 #include <algorithm>
 #include <cstring>
 
 #include "common/bit_stream.h"
+#include "common/byte_stream.h"
 #include "world/bit_set.h"
 #include "world/world_access.h"
 
@@ -19,15 +21,7 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-template <class Offset>
-constexpr unsigned kOffsetBytes = sizeof(Offset);
-template <>
-constexpr unsigned kOffsetBytes<void> = 0;
-
-// Returns the size of `count` offsets, padded so that the next column is aligned.
-HWY_INLINE std::size_t get_padded_size(std::size_t count, std::size_t offset_bytes) {
-  return (count * offset_bytes + sizeof(Word) - 1) / sizeof(Word) * sizeof(Word);
-}
+constexpr std::size_t kMaxFollowerCount = 3;
 
 template <class Element>
 HWY_INLINE UnsignedVector load_widened(const Element* source) {
@@ -49,36 +43,29 @@ HWY_INLINE void store_narrowed(UnsignedVector vector, Element* destination) {
   }
 }
 
-// The inverse of compress_lanes. The lanes whose bit is not set become zero.
+// The inverse of compress_lanes. The lanes whose bit is not set are unspecified.
 HWY_INLINE UnsignedVector expand_lanes(UnsignedVector vector, std::uint64_t bits) {
+  const UnsignedTag tag;
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
-  return UnsignedVector{_mm512_maskz_expand_epi32(static_cast<__mmask16>(bits), vector.raw)};
+  return UnsignedVector{
+      _mm512_mask_expand_epi32(vector.raw, to_lane_mask(tag, bits).raw, vector.raw)};
 #elif HWY_MAX_BYTES <= 32
-  // The source lane of each lane, or -1.
-  static constexpr auto kSourceLanes = [] {
-    std::array<std::array<std::int8_t, 8>, 256> lanes{};
-    for (std::size_t mask = 0; mask < lanes.size(); ++mask) {
-      for (std::size_t lane = 0, count = 0; lane < 8; ++lane) {
-        lanes[mask][lane] = (mask >> lane & 1) != 0 ? static_cast<std::int8_t>(count++) : -1;
+  static constexpr auto kRanks = [] {
+    std::array<std::array<std::uint8_t, 8>, 256> ranks{};
+    for (unsigned mask = 0; mask < ranks.size(); ++mask) {
+      for (unsigned lane = 0; lane < 8; ++lane) {
+        ranks[mask][lane] = static_cast<std::uint8_t>(std::popcount(mask & make_low_mask(lane)));
       }
     }
-    return lanes;
+    return ranks;
   }();
-  const IntTag tag;
-  const IntVector lanes =
-      hn::PromoteTo(tag, hn::LoadU(hn::Rebind<std::int8_t, IntTag>(), kSourceLanes[bits].data()));
-  const IntVector is_free = hn::BroadcastSignBit(lanes);
-  return hn::AndNot(
-      hn::BitCast(UnsignedTag(), is_free),
-      hn::TableLookupLanes(vector, hn::IndicesFromVec(UnsignedTag(), hn::AndNot(is_free, lanes))));
+  return hn::TableLookupLanes(vector, hn::IndicesFromVec(tag, load_widened(kRanks[bits].data())));
 #else
-  const UnsignedTag tag;
-  std::array<std::int32_t, 16> lanes{};
-  for (std::size_t lane = 0; lane < hn::Lanes(tag); ++lane) {
-    lanes[lane] = std::popcount(bits & ((std::uint64_t{1} << lane) - 1));
+  std::array<std::int32_t, 16> ranks{};
+  for (unsigned lane = 0; lane < hn::Lanes(tag); ++lane) {
+    ranks[lane] = std::popcount(bits & make_low_mask(lane));
   }
-  return hn::IfThenElseZero(to_lane_mask(tag, bits),
-                            hn::TableLookupLanes(vector, hn::SetTableIndices(tag, lanes.data())));
+  return hn::TableLookupLanes(vector, hn::SetTableIndices(tag, ranks.data()));
 #endif
 }
 
@@ -90,6 +77,7 @@ HWY_INLINE std::size_t for_each_vector(ConstMaskSpan alive, Visitor visit) {
   std::size_t rank = 0;
   for (std::size_t block = 0; block < alive.size(); ++block) {
     const std::uint64_t word = alive[block];
+#pragma GCC unroll 4
     for (std::size_t lane = 0; lane < 64; lane += lane_count) {
       const std::uint64_t bits = word >> lane & ((std::uint64_t{1} << lane_count) - 1);
       visit(block * 64 + lane, bits, rank);
@@ -99,7 +87,7 @@ HWY_INLINE std::size_t for_each_vector(ConstMaskSpan alive, Visitor visit) {
   return rank;
 }
 
-// Returns the narrowest format for the live values, with equal margins on both sides.
+// Returns a format for the live values with a margin on both sides, so that it fits later views.
 template <class Value>
 ColumnFormat fit_format(ConstMaskSpan alive, const Value* column) {
   const IntTag tag;
@@ -111,118 +99,150 @@ ColumnFormat fit_format(ConstMaskSpan alive, const Value* column) {
     max = hn::IfThenElse(to_lane_mask(tag, bits), hn::Max(max, values), max);
   });
   const auto least = static_cast<Word>(hn::GetLane(hn::MinOfLanes(tag, min)));
-  const Word range = static_cast<Word>(hn::GetLane(hn::MaxOfLanes(tag, max))) - least;
-  const Word offset_bytes =
-      range == 0 ? 0 : std::bit_ceil((static_cast<Word>(std::bit_width(range)) + 7) / 8);
-  const auto max_offset = static_cast<Word>(make_low_mask(offset_bytes * 8));
-  return {least - (max_offset - range) / 2, offset_bytes};
+  const std::uint64_t range = static_cast<Word>(hn::GetLane(hn::MaxOfLanes(tag, max))) - least;
+  const auto bit_count =
+      std::min(static_cast<unsigned>(std::bit_width(range + (range + 7) / 8)), 32U);
+  return {static_cast<Word>(least - (make_low_mask(bit_count) - range) / 2),
+          static_cast<std::uint8_t>(bit_count)};
 }
 
-// `Offset` is void for a column whose values should all be `base`. Returns the end of the offsets,
-// and may write one vector beyond it. Returns null if an offset does not fit.
-template <class Offset, class Value>
-HWY_INLINE std::byte* write_offsets(ConstMaskSpan alive, Word base,
-                                    const Value* HWY_RESTRICT column,
-                                    std::byte* HWY_RESTRICT output) {
-  const UnsignedTag tag;
-  UnsignedVector used_bits = broadcast(0);
-  const std::size_t count =
-      for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t rank) HWY_ATTR {
-        const UnsignedVector offsets = hn::IfThenElseZero(
-            to_lane_mask(tag, bits), load_widened(column + slot) - broadcast(base));
-        used_bits = used_bits | offsets;
-        if constexpr (!std::is_void_v<Offset>) {
-          store_narrowed(compress_lanes(offsets, bits), reinterpret_cast<Offset*>(output) + rank);
-        }
-      });
-  const auto excess_bits = static_cast<Word>(~make_low_mask(kOffsetBytes<Offset> * 8));
-  return hn::AllTrue(tag, (used_bits & broadcast(excess_bits)) == hn::Zero(tag))
-             ? output + get_padded_size(count, kOffsetBytes<Offset>)
-             : nullptr;
-}
-
-template <class Value>
-std::byte* pack_column(ConstMaskSpan alive, ColumnFormat format, const Value* column,
-                       std::byte* output) {
-  switch (format.offset_bytes) {
-    case 0:
-      return write_offsets<void>(alive, format.base, column, output);
-    case 1:
-      return write_offsets<std::uint8_t>(alive, format.base, column, output);
-    case 2:
-      return write_offsets<std::uint16_t>(alive, format.base, column, output);
-    default:
-      return write_offsets<Word>(alive, format.base, column, output);
+// Gives consecutive columns the same word while they fit.
+void assign_words(std::span<ColumnFormat> formats) {
+  ColumnFormat* leader = formats.data();
+  unsigned used_bits = leader->bit_count;
+  for (ColumnFormat& format : formats.subspan(1)) {
+    if (used_bits + format.bit_count > 32 || leader->follower_count == kMaxFollowerCount) {
+      leader = &format;
+      used_bits = 0;
+    } else {
+      ++leader->follower_count;
+    }
+    format.shift = static_cast<std::uint8_t>(used_bits % 32);
+    used_bits += format.bit_count;
   }
 }
 
-// `Offset` is void for a column whose values are all `base`. Returns the end of `offsets`.
-template <class Offset, class Value>
-HWY_INLINE const std::byte* expand_offsets(ConstMaskSpan alive, Word base,
-                                           const std::byte* HWY_RESTRICT offsets,
-                                           Value* HWY_RESTRICT column) {
-  const std::size_t count =
-      for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t rank) HWY_ATTR {
-        UnsignedVector values = broadcast(base);
-        if constexpr (!std::is_void_v<Offset>) {
-          values = values + load_widened(reinterpret_cast<const Offset*>(offsets) + rank);
-        }
-        store_narrowed(expand_lanes(values, bits), column + slot);
-      });
-  return offsets + get_padded_size(count, kOffsetBytes<Offset>);
-}
-
-// Returns the end of the packed column, and may read one vector beyond it.
-template <class Value>
-const std::byte* unpack_column(ConstMaskSpan alive, ColumnFormat format, const std::byte* input,
-                               Value* column) {
-  switch (format.offset_bytes) {
-    case 0:
-      return expand_offsets<void>(alive, format.base, input, column);
-    case 1:
-      return expand_offsets<std::uint8_t>(alive, format.base, input, column);
-    case 2:
-      return expand_offsets<std::uint16_t>(alive, format.base, input, column);
-    default:
-      return expand_offsets<Word>(alive, format.base, input, column);
-  }
-}
-
-// Calls `visit(alive, values)` for the generations and for each column that a view can hold.
-template <class View, class Visitor>
-HWY_INLINE void for_each_column(const CodecPlan& plan, View& view, Visitor visit) {
-  for (const TypePlan& type : plan.types) {
-    const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), type.range);
-    visit(alive, WorldAccess::get_generations(view).data() + type.range.first_index);
-    for (std::size_t index = 0; index < type.columns.size(); ++index) {
-      if (type.columns[index].visibility != Visibility::kServer) {
-        visit(alive, view.get_column({type.id, static_cast<std::uint8_t>(index)}).data());
-      }
+// The columns that share a word. `Leader` is the value type of the first.
+template <class Leader, class Follower, std::size_t FollowerCount>
+struct WordColumns {
+  // Calls `visit(values, format)` for each column.
+  template <class Visitor>
+  HWY_INLINE void for_each(Visitor visit) const {
+    visit(leader, formats[0]);
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index != FollowerCount; ++index) {
+      visit(followers[index], formats[index + 1]);
     }
   }
+
+  Leader* leader;
+  std::array<Follower*, FollowerCount> followers{};
+  std::array<ColumnFormat, FollowerCount + 1> formats{};
+};
+
+// Calls `visit(columns)` with the WordColumns that start at `formats`.
+template <std::size_t FollowerCount = 0, class Leader, class Follower, class Visitor>
+HWY_INLINE void visit_word(Leader* leader, Follower* words, const ColumnFormat* formats,
+                           const std::size_t* first_words, Visitor visit) {
+  if constexpr (FollowerCount < kMaxFollowerCount) {
+    if (formats->follower_count > FollowerCount) {
+      visit_word<FollowerCount + 1>(leader, words, formats, first_words, visit);
+      return;
+    }
+  }
+  WordColumns<Leader, Follower, FollowerCount> columns{leader};
+  std::copy_n(formats, FollowerCount + 1, columns.formats.begin());
+  for (std::size_t index = 0; index != FollowerCount; ++index) {
+    columns.followers[index] = words + first_words[index + 1];
+  }
+  visit(columns);
+}
+
+template <class View, class Visitor>
+HWY_INLINE void for_each_word(View& view, const TypeRange& range,
+                              std::span<const ColumnFormat> formats, const std::size_t* first_words,
+                              Visitor visit) {
+  auto* const words = WorldAccess::get_words(view).data();
+  visit_word(WorldAccess::get_generations(view).data() + range.first_index, words, formats.data(),
+             first_words, visit);
+  for (std::size_t index = 1 + formats[0].follower_count; index < formats.size();
+       index += 1 + formats[index].follower_count) {
+    visit_word(words + first_words[index], words, &formats[index], first_words + index, visit);
+  }
+}
+
+HWY_INLINE UnsignedVector broadcast_mask(const ColumnFormat& format) {
+  return broadcast(static_cast<Word>(make_low_mask(format.bit_count)));
+}
+
+// Advances `output`, and may write one vector beyond it. Returns false if a value does not fit.
+template <class Columns>
+HWY_NOINLINE bool pack_word(ConstMaskSpan alive, const Columns columns, std::int32_t*& output) {
+  const UnsignedTag tag;
+  UnsignedVector live_excess = hn::Zero(tag);
+  std::int32_t* const words = output;
+  output +=
+      for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t rank) HWY_ATTR {
+        UnsignedVector word = hn::Zero(tag);
+        UnsignedVector excess = hn::Zero(tag);
+        columns.for_each([&](const auto* values, const ColumnFormat& format) HWY_ATTR {
+          const UnsignedVector offsets = load_widened(values + slot) - broadcast(format.base);
+          excess = excess | hn::AndNot(broadcast_mask(format), offsets);
+          word = word | offsets << broadcast(format.shift);
+        });
+        live_excess = live_excess | hn::IfThenElseZero(to_lane_mask(tag, bits), excess);
+        store_words(compress_lanes(word, bits), words + rank);
+      });
+  return hn::AllTrue(tag, live_excess == hn::Zero(tag));
+}
+
+// Returns the end of the words, and may read one vector beyond it.
+template <class Columns>
+HWY_NOINLINE const std::int32_t* unpack_word(ConstMaskSpan alive, const Columns columns,
+                                             const std::int32_t* input) {
+  return input + for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits,
+                                            std::size_t rank) HWY_ATTR {
+           const UnsignedVector word = expand_lanes(load_words(input + rank), bits);
+           const auto is_alive = to_lane_mask(UnsignedTag(), bits);
+           columns.for_each([&](auto* values, const ColumnFormat& format) HWY_ATTR {
+             const UnsignedVector offsets =
+                 word >> broadcast(format.shift) & broadcast_mask(format);
+             store_narrowed(hn::IfThenElseZero(is_alive, offsets + broadcast(format.base)),
+                            values + slot);
+           });
+         });
 }
 
 }  // namespace
 
-std::byte* pack_columns(const CodecPlan& plan, const World& view, ColumnFormat* format,
-                        std::byte* output) {
-  for_each_column(plan, view, [&](ConstMaskSpan alive, const auto* column) HWY_ATTR {
-    std::byte* end = pack_column(alive, *format, column, output);
-    if (end == nullptr) {
-      *format = fit_format(alive, column);
-      end = pack_column(alive, *format, column, output);
-    }
-    output = end;
-    ++format;
-  });
-  return output;
+void fit_formats(const World& view, const TypeRange& range, std::span<ColumnFormat> formats,
+                 const std::size_t* first_words) {
+  const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), range);
+  formats[0] = fit_format(alive, WorldAccess::get_generations(view).data() + range.first_index);
+  for (std::size_t index = 1; index < formats.size(); ++index) {
+    formats[index] = fit_format(alive, view.get_words().data() + first_words[index]);
+  }
+  assign_words(formats);
 }
 
-void unpack_columns(const CodecPlan& plan, const ColumnFormat* format, const std::byte* input,
-                    World& view) {
-  for_each_column(plan, view, [&](ConstMaskSpan alive, auto* column) HWY_ATTR {
-    input = unpack_column(alive, *format++, input, column);
-  });
+// Returns the end of the output, or null if a value does not fit its format.
+std::int32_t* pack_type(const World& view, const TypeRange& range,
+                        std::span<const ColumnFormat> formats, const std::size_t* first_words,
+                        std::int32_t* output) {
+  const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), range);
+  bool fits = true;
+  for_each_word(view, range, formats, first_words,
+                [&](const auto& columns) HWY_ATTR { fits &= pack_word(alive, columns, output); });
+  return fits ? output : nullptr;
+}
+
+const std::int32_t* unpack_type(World& view, const TypeRange& range,
+                                std::span<const ColumnFormat> formats,
+                                const std::size_t* first_words, const std::int32_t* input) {
+  const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), range);
+  for_each_word(view, range, formats, first_words,
+                [&](const auto& columns) HWY_ATTR { input = unpack_word(alive, columns, input); });
+  return input;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -232,44 +252,81 @@ HWY_AFTER_NAMESPACE();
 namespace tickwire {
 namespace {
 
-HWY_EXPORT(pack_columns);
-HWY_EXPORT(unpack_columns);
+HWY_EXPORT(fit_formats);
+HWY_EXPORT(pack_type);
+HWY_EXPORT(unpack_type);
 
-constexpr std::size_t kMaxVectorBytes = 64;
+constexpr std::size_t kMaxLaneCount = 16;
+// Once per this many views, the formats of one type are fitted although they still fit, so that
+// they can shrink.
+constexpr std::size_t kRefitInterval = 8;
+
+std::size_t count_columns(const TypePlan& type) {
+  return 1 + type.public_columns.size() + type.private_columns.size();
+}
 
 }  // namespace
 
 ViewPacker::ViewPacker(const CodecPlan& plan) : plan_(plan) {
-  std::size_t max_size = plan.block_count * sizeof(std::uint64_t) + kMaxVectorBytes;
+  std::size_t word_count = kMaxLaneCount;
   for (const TypePlan& type : plan.types) {
-    const std::size_t column_count = 1 + type.public_columns.size() + type.private_columns.size();
-    formats_.resize(formats_.size() + column_count);
-    max_size += column_count * (sizeof(ColumnFormat) + type.range.stride * sizeof(Word));
+    first_words_.push_back(0);
+    for (const ColumnPlan& column : type.columns) {
+      if (column.visibility != Visibility::kServer) {
+        first_words_.push_back(column.first_word);
+      }
+    }
+    word_count += count_columns(type) * type.range.stride;
   }
-  output_.resize(max_size);
+  formats_.resize(first_words_.size());
+  header_size_ =
+      (plan.block_count * sizeof(std::uint64_t) + formats_.size() * sizeof(ColumnFormat)) /
+      sizeof(Word);
+  output_.resize(header_size_ + word_count);
 }
 
-ByteSpan ViewPacker::pack_view(const World& view) {
-  if (!formats_.empty()) {
-    formats_[refitted_index_++ % formats_.size()] = {};
+PackedSpan ViewPacker::pack_view(const World& view) {
+  const std::size_t refit_phase =
+      pack_count_++ % (kRefitInterval * std::max<std::size_t>(plan_.types.size(), 1));
+  std::int32_t* output = output_.data() + header_size_;
+  std::size_t first_column = 0;
+  for (const TypePlan& type : plan_.types) {
+    const std::span formats = std::span(formats_).subspan(first_column, count_columns(type));
+    const std::size_t* const first_words = &first_words_[first_column];
+    const auto pack = [&] {
+      return HWY_DYNAMIC_DISPATCH(pack_type)(view, type.range, formats, first_words, output);
+    };
+    std::int32_t* end = refit_phase == kRefitInterval * type.id.index ? nullptr : pack();
+    if (end == nullptr) {
+      HWY_DYNAMIC_DISPATCH(fit_formats)(view, type.range, formats, first_words);
+      end = pack();
+    }
+    output = end;
+    first_column += formats.size();
   }
-  const ByteSpan formats = std::as_bytes(std::span(formats_));
-  std::byte* const header =
-      std::ranges::copy(std::as_bytes(view.get_alive_mask().get_words()), output_.data()).out;
-  const std::byte* const end =
-      HWY_DYNAMIC_DISPATCH(pack_columns)(plan_, view, formats_.data(), header + formats.size());
-  std::ranges::copy(formats, header);
-  return {output_.data(), end + kMaxVectorBytes};
+  std::byte* const formats = std::ranges::copy(std::as_bytes(view.get_alive_mask().get_words()),
+                                               reinterpret_cast<std::byte*>(output_.data()))
+                                 .out;
+  std::ranges::copy(std::as_bytes(std::span(formats_)), formats);
+  return {output_.data(), output + kMaxLaneCount};
 }
 
-void ViewPacker::unpack_view(ByteSpan packed, World& view) {
+void ViewPacker::unpack_view(PackedSpan packed, World& view) {
+  ByteSpan header = std::as_bytes(packed);
   for (const std::span<std::byte> array :
        {std::as_writable_bytes(WorldAccess::get_alive_mask(view).get_words()),
         std::as_writable_bytes(std::span(formats_))}) {
-    std::ranges::copy(packed.first(array.size()), array.begin());
-    packed = packed.subspan(array.size());
+    std::ranges::copy(header.first(array.size()), array.begin());
+    header = header.subspan(array.size());
   }
-  HWY_DYNAMIC_DISPATCH(unpack_columns)(plan_, formats_.data(), packed.data(), view);
+  const std::int32_t* input = packed.data() + header_size_;
+  std::size_t first_column = 0;
+  for (const TypePlan& type : plan_.types) {
+    const std::span formats = std::span(formats_).subspan(first_column, count_columns(type));
+    input = HWY_DYNAMIC_DISPATCH(unpack_type)(view, type.range, formats,
+                                              &first_words_[first_column], input);
+    first_column += formats.size();
+  }
 }
 
 }  // namespace tickwire

@@ -1,16 +1,20 @@
-// A view in compact form: only its live objects, and each column in as few bytes as its range of
-// values needs. An arena view shrinks from 90 kB to 12 kB. See journal/client-cpu.md.
+// A view in compact form: only its live objects, and each column in as few bits as its range of
+// values needs. An arena view shrinks from 90 kB to 14 kB. See journal/client-cpu.md.
 #pragma once
 
-#include "common/byte_stream.h"
 #include "snapshot/codec_plan.h"
 
 namespace tickwire {
 
-// A column is stored as offsets from `base`.
+using PackedSpan = std::span<const std::int32_t>;
+
+// A column is stored as offsets from `base`, in a bit field of one 32-bit word per live object.
 struct ColumnFormat {
   Word base = 0;
-  Word offset_bytes = 0;  // 0, 1, 2 or 4.
+  std::uint8_t bit_count = 0;
+  std::uint8_t shift = 0;
+  // For the first column of a word: the number of later columns that share the word.
+  std::uint16_t follower_count = 0;
 };
 
 // The packed form leaves out the tick, the viewers and the columns with Visibility::kServer.
@@ -21,15 +25,17 @@ class ViewPacker {
 
   // Tries the formats of the last packed or unpacked view first, which saves a pass for each that
   // still fits. The result is valid until the next call.
-  [[nodiscard]] ByteSpan pack_view(const World& view);
+  [[nodiscard]] PackedSpan pack_view(const World& view);
   // `packed` is a copy of a result of `pack_view`. Free slots become zero.
-  void unpack_view(ByteSpan packed, World& view);
+  void unpack_view(PackedSpan packed, World& view);
 
  private:
   const CodecPlan& plan_;
+  std::vector<std::size_t> first_words_;  // Parallel to `formats_`; 0 for generations.
   std::vector<ColumnFormat> formats_;
-  std::size_t refitted_index_ = 0;  // Each call fits one more format anew, so that it can shrink.
-  Bytes output_;
+  std::size_t pack_count_ = 0;
+  std::size_t header_size_ = 0;  // In words.
+  std::vector<std::int32_t> output_;
 };
 
 }  // namespace tickwire

@@ -4,13 +4,12 @@
 #include <optional>
 #include <vector>
 
-#include "common/byte_stream.h"
-#include "tickwire/world.h"
+#include "snapshot/packed_view.h"
 
 namespace tickwire {
 
 struct StoredView {
-  Bytes packed;  // From ViewPacker.
+  std::vector<std::int32_t> packed;  // From ViewPacker.
   Viewer viewer;
   bool was_acknowledged = false;
 };
@@ -22,7 +21,7 @@ class ViewStore {
   ViewStore(const WorldLayout& layout, std::size_t min_view_count);
 
   // Copies the newest view, which was decoded against `baseline`.
-  void add_view(Tick tick, std::optional<Tick> baseline, const Viewer& viewer, ByteSpan packed);
+  void add_view(Tick tick, std::optional<Tick> baseline, const Viewer& viewer, PackedSpan packed);
   // Acknowledges nothing until the next `add_view`.
   void withdraw_acknowledgement() { acknowledged_tick_.reset(); }
   // Prefetches what `find_view` reads.
@@ -44,8 +43,8 @@ class ViewStore {
   std::vector<Tick> ticks_;
   std::vector<std::uint8_t> view_indices_;  // Parallel to `ticks_`: indices in `views_`.
   std::vector<StoredView> views_;
-  std::uint8_t free_index_ = 0;  // The entry of `views_` that is not in `view_indices_`.
-  Bytes free_storage_;           // The buffer of that entry.
+  std::uint8_t free_index_ = 0;             // The entry of `views_` that is not in `view_indices_`.
+  std::vector<std::int32_t> free_storage_;  // The buffer of that entry.
   std::optional<Tick> acknowledged_tick_;
   Tick newest_baseline_ = 0;  // The newest that the server has used, or else the first view.
 };

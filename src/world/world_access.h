@@ -27,6 +27,7 @@ struct WorldAccess {
     return world.generations_;
   }
   static std::span<std::int32_t> get_words(World& world) { return world.words_; }
+  static std::span<const std::int32_t> get_words(const World& world) { return world.words_; }
   static std::span<Viewer> get_viewers(World& world) { return world.viewers_; }
   static std::span<const Viewer> get_viewers(const World& world) { return world.viewers_; }
 };
