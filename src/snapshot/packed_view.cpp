@@ -135,6 +135,11 @@ struct WordColumns {
     }
   }
 
+  // A word of constant columns takes no space: the mask maps the rank of every object to 0.
+  [[nodiscard]] std::size_t get_rank_mask() const {
+    return std::ranges::any_of(formats, &ColumnFormat::bit_count) ? SIZE_MAX : 0;
+  }
+
   Leader* leader;
   std::array<Follower*, FollowerCount> followers{};
   std::array<ColumnFormat, FollowerCount + 1> formats{};
@@ -181,18 +186,19 @@ HWY_NOINLINE bool pack_word(ConstMaskSpan alive, const Columns columns, std::int
   const UnsignedTag tag;
   UnsignedVector live_excess = hn::Zero(tag);
   std::int32_t* const words = output;
-  output +=
-      for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t rank) HWY_ATTR {
-        UnsignedVector word = hn::Zero(tag);
-        UnsignedVector excess = hn::Zero(tag);
-        columns.for_each([&](const auto* values, const ColumnFormat& format) HWY_ATTR {
-          const UnsignedVector offsets = load_widened(values + slot) - broadcast(format.base);
-          excess = excess | hn::AndNot(broadcast_mask(format), offsets);
-          word = word | offsets << broadcast(format.shift);
-        });
-        live_excess = live_excess | hn::IfThenElseZero(to_lane_mask(tag, bits), excess);
-        store_words(compress_lanes(word, bits), words + rank);
-      });
+  const std::size_t rank_mask = columns.get_rank_mask();
+  output += rank_mask & for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits,
+                                                   std::size_t rank) HWY_ATTR {
+              UnsignedVector word = hn::Zero(tag);
+              UnsignedVector excess = hn::Zero(tag);
+              columns.for_each([&](const auto* values, const ColumnFormat& format) HWY_ATTR {
+                const UnsignedVector offsets = load_widened(values + slot) - broadcast(format.base);
+                excess = excess | hn::AndNot(broadcast_mask(format), offsets);
+                word = word | offsets << broadcast(format.shift);
+              });
+              live_excess = live_excess | hn::IfThenElseZero(to_lane_mask(tag, bits), excess);
+              store_words(compress_lanes(word, bits), words + (rank & rank_mask));
+            });
   return hn::AllTrue(tag, live_excess == hn::Zero(tag));
 }
 
@@ -200,17 +206,17 @@ HWY_NOINLINE bool pack_word(ConstMaskSpan alive, const Columns columns, std::int
 template <class Columns>
 HWY_NOINLINE const std::int32_t* unpack_word(ConstMaskSpan alive, const Columns columns,
                                              const std::int32_t* input) {
-  return input + for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits,
-                                            std::size_t rank) HWY_ATTR {
-           const UnsignedVector word = expand_lanes(load_words(input + rank), bits);
-           const auto is_alive = to_lane_mask(UnsignedTag(), bits);
-           columns.for_each([&](auto* values, const ColumnFormat& format) HWY_ATTR {
-             const UnsignedVector offsets =
-                 word >> broadcast(format.shift) & broadcast_mask(format);
-             store_narrowed(hn::IfThenElseZero(is_alive, offsets + broadcast(format.base)),
-                            values + slot);
-           });
-         });
+  const std::size_t rank_mask = columns.get_rank_mask();
+  const std::size_t count = for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits,
+                                                       std::size_t rank) HWY_ATTR {
+    const UnsignedVector word = expand_lanes(load_words(input + (rank & rank_mask)), bits);
+    const auto is_alive = to_lane_mask(UnsignedTag(), bits);
+    columns.for_each([&](auto* values, const ColumnFormat& format) HWY_ATTR {
+      const UnsignedVector offsets = word >> broadcast(format.shift) & broadcast_mask(format);
+      store_narrowed(hn::IfThenElseZero(is_alive, offsets + broadcast(format.base)), values + slot);
+    });
+  });
+  return input + (count & rank_mask);
 }
 
 }  // namespace

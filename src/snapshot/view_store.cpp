@@ -40,7 +40,7 @@ void ViewStore::add_view(Tick tick, std::optional<Tick> baseline, const Viewer& 
   if (free_storage_.capacity() < packed.size()) {
     // The margin ends the allocations once the size of the views only fluctuates.
     free_storage_.clear();
-    free_storage_.reserve(packed.size() * 2);
+    free_storage_.reserve(packed.size() * 3 / 2);
   }
   free_storage_.assign(packed.begin(), packed.end());
   views_[free_index_] = {std::move(free_storage_), viewer, acknowledged_tick_ == tick};
