@@ -10,6 +10,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kMaxWorkerSilence = 5s;
+constexpr Duration kStallConfirmationTime = 2s;
 
 LogLevel get_log_level(NodeEventKind kind) {
   switch (kind) {
@@ -114,6 +115,17 @@ Status NodeMonitor::check_worker_liveness(TimePoint now) const {
     }
   }
   return {};
+}
+
+bool NodeMonitor::detect_stall(TimePoint now) {
+  const Status status = check_worker_liveness(now);
+  stall_deadline_ =
+      status.is_ok() ? kNever : std::min(stall_deadline_, now + kStallConfirmationTime);
+  if (now >= stall_deadline_ && stall_error_.is_ok()) {
+    stall_error_ = status;
+    logger_.log(LogLevel::kError, "worker_stalled", {{"detail", status.get_message()}});
+  }
+  return !stall_error_.is_ok();
 }
 
 std::vector<WorkerReport> NodeMonitor::get_latest_reports() const {

@@ -27,6 +27,10 @@ class NodeMonitor {
   [[nodiscard]] std::vector<WorkerReport> get_latest_reports() const;
   // Fails if a worker has not reported for 5 s, as when the game is in an endless loop.
   Status check_worker_liveness(TimePoint now) const;
+  // Returns true, and logs it once, when that check has failed in every call for 2 s. One failure
+  // is not enough, because it also follows a pause of the whole process.
+  bool detect_stall(TimePoint now);
+  [[nodiscard]] const Status& get_stall_error() const { return stall_error_; }
   NodeMetrics& get_metrics() { return metrics_; }
   [[nodiscard]] const Logger& get_logger() const { return logger_; }
 
@@ -38,6 +42,8 @@ class NodeMonitor {
   FileDescriptor report_file_;
   bool is_journal_healthy_ = true;
   bool is_etcd_answering_ = true;
+  TimePoint stall_deadline_ = kNever;
+  Status stall_error_;
   mutable std::mutex mutex_;
   std::vector<WorkerReport> latest_reports_;
 };

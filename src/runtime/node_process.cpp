@@ -358,6 +358,10 @@ Status NodeProcess::supervise() {
       malloc_trim(0);
       next_trim_time = now + kHeapTrimInterval;
     }
+    // The other workers hand their matches over, and the service manager then restarts the node.
+    if (!config_.is_standalone && monitor_.detect_stall(now)) {
+      change_mode(NodeMode::kDraining);
+    }
     if (mode_ == NodeMode::kDraining) {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
     }
@@ -369,7 +373,7 @@ Status NodeProcess::supervise() {
     }
   }
   logger.log(LogLevel::kInfo, "node_stopped");
-  return {};
+  return monitor_.get_stall_error();
 }
 
 void NodeProcess::collect_output() {

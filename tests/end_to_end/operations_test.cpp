@@ -52,7 +52,7 @@ TEST_F(OperationsTest, SigtermMovesTheMatchAndThenExits) {
   EXPECT_NE(get_node_index(match.primary), primary);
 }
 
-TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndStillExits) {
+TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) {
   start_cluster(
       {.node_count = 3, .enable_fault_injection = true, .node_arguments = {"--drain-timeout-s=1"}});
   create_match(0, "m");
@@ -61,7 +61,7 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndStillExits) {
   cluster->set_node_faults(0, {.extra_tick_cost = 1h});
   EXPECT_TRUE(
       wait_until([&] { return http.call({.url = get_url(0) + "/healthz"}).status_code == 503; }));
-  cluster->signal_node(0, SIGTERM);
+  EXPECT_TRUE(wait_for_log_text(0, "worker_stalled"));
   EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(0); }));
 }
 
