@@ -55,3 +55,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A second check of the promises](promise-check.md)
 - [Packaging and the C API](packaging.md)
 - [A third game, from the installed package](new-user-trial.md)
+- [The release review](release-review.md)

@@ -1,0 +1,45 @@
+# The release review
+
+**Problem.** Release 0.1.0 had been tested but not read by anyone who had not written it, and its README
+commands had only run on the development machine. The review was done by a model with no part in the code.
+
+## What reading found
+
+Read in full: `runtime`, `cli`, `c_api`, `node`, `match`, `journal`, the client's connection and the
+transport's ciphers and tokens. The most productive method was to ask of each caveat in the manual what a
+fleet with default settings does when it applies.
+
+| Finding | Options | Choice |
+| --- | --- | --- |
+| The game's relevance rule ran outside the guard of a step. A rule that read a spectator's missing avatar ended the process, and then that of each next primary, because the crash notice named no match. | Wrap the rule and return an empty selection: clients would get a wrong view. Guard the whole encoding. | Guard the encoding, drop its batch and abort that match. |
+| Misuse of a `World` aborted the process. | Keep it: the match survives, since the player whose input was executing is evicted, but every match of the node fails over. Throw: only that match is lost. | Throw. A player name that is too long must not restart a node. |
+| A journal above its quota was unhealthy. At 15 replicas per core, 32 cores write the default 16 GiB in under 10 minutes (extrapolated from 61 kB/s per replica), and one open log keeps all later segments. An evenly loaded fleet would have refused matches on all nodes at once, with empty disks. | A larger default only moves the limit. Let only free space decide. | Free space decides. The quota limits what is kept of finished matches. |
+| A stalled worker failed `/healthz`, which neither the systemd unit nor an alert read. | `WatchdogSec` kills the healthy workers too, and works only under systemd. | The node drains itself and exits. |
+| `match result > FILE` on a full disk exited with 0, after which a script would acknowledge the result. Only `match export` checked. | | One check after every command. |
+| `sudo tickwire keys add` left a file that only root could read, so the node's next start failed. | | A rewritten file keeps its owner. |
+| The unit named `/usr/local/bin/tickwire`, and the package installs `/usr/bin/tickwire`. | | The unit names no directory. |
+
+Not fixed: a game that loops forever on a player's input stalls each next primary too. The takeover starts
+after 100 ms, long before a stall can be told from a slow tick, so no notice can name the player.
+
+A duplicate scan gave 107 pairs, nearly all lists of constants. The three real ones were found by reading:
+two file writers, two audience formatters and the shell function `wait_until`.
+
+## A new user's machine
+
+Both in a `debootstrap --variant=minbase` root of Debian 12.
+
+- With only `git` and `sudo`, as an ordinary user: no package was missing. `scripts/demo.sh` passed on 2
+  cores. It built the viewer and all benchmarks first, and now builds only the command.
+- With only the two Debian packages and a compiler: the tutorial, the HTTP example, `bots`, `check`, `doctor`
+  and the journal tools ran as documented.
+- Scenario files, node settings, key files and credentials were rewritten in 71 ways. CRLF, a byte order
+  mark and `2.0` for an integer give the same result. Misspelled keys, quoted numbers and bare CR are
+  refused with the line. None was misread.
+
+## The time of the tests
+
+Four simulations of eight full matches took 88 to 141 s each on a busy machine, and ctest started them last.
+The guess that one function dominated was wrong: no function has 10% of the profile, and most of it is the
+512 clients' decoding. Fewer matches or seconds would have weakened the bounds on p99.9. So the tests are
+unchanged. They now start first, and run beside the later builds and the lint.
