@@ -38,20 +38,21 @@ struct EncodedMatch {
   EncodedMatch(const World& first_world, const WorldSource& source)
       : world(first_world), history(world.share_layout(), source.rule) {}
 
-  // `viewers` are in ascending order of age.
-  void encode_snapshots(std::span<const PlayerIndex> viewers, const MeasurementOptions& options) {
-    payloads.clear();
-    for (const PlayerIndex viewer : viewers) {
+  void encode_snapshots(const MeasurementOptions& options) {
+    requests.clear();
+    for (std::size_t viewer = 0; viewer < options.client_count; ++viewer) {
       const Tick baseline = world.get_tick() - options.get_age(viewer);
-      encoder.encode(viewer,
-                     history.has_baseline(baseline) ? std::optional(baseline) : std::nullopt,
-                     payloads);
+      requests.push_back({static_cast<PlayerIndex>(viewer),
+                          history.has_baseline(baseline) ? std::optional(baseline) : std::nullopt});
     }
+    payloads.clear();
+    encoder.encode(requests, payloads);
   }
 
   World world;
   TickHistory history;
   SnapshotEncoder encoder{history};
+  std::vector<SnapshotRequest> requests;
   Bytes payloads;
 };
 
@@ -62,10 +63,6 @@ Result<nlohmann::ordered_json> measure_cold_encoding(WorldSource& source,
                                                      std::size_t match_count) {
   std::deque<World> worlds;  // From the tick of the first match to that of the last.
   std::deque<EncodedMatch> matches;
-  std::vector<PlayerIndex> viewers(options.client_count);
-  std::iota(viewers.begin(), viewers.end(), 0);
-  std::ranges::stable_sort(viewers, {},
-                           [&](PlayerIndex viewer) { return options.get_age(viewer); });
   CacheEvictor evictor;
   Series record_us;
   Series tick_us;
@@ -81,9 +78,10 @@ Result<nlohmann::ordered_json> measure_cold_encoding(WorldSource& source,
       EncodedMatch& match =
           index < matches.size() ? matches[index] : matches.emplace_back(*newest, source);
       evictor.evict();
-      match.world = worlds[index * kTickOffset];  // The simulation leaves the world in the cache.
-      const double history_us = time_microseconds([&] { match.history.record(match.world); });
-      const double encode_us = time_microseconds([&] { match.encode_snapshots(viewers, options); });
+      double history_us = time_microseconds([&] { match.history.begin_step(match.world); });
+      match.world = worlds[index * kTickOffset];
+      history_us += time_microseconds([&] { match.history.finish_step(match.world); });
+      const double encode_us = time_microseconds([&] { match.encode_snapshots(options); });
       if (is_timed) {
         record_us.add(history_us);
         tick_us.add(history_us + encode_us);

@@ -47,7 +47,8 @@ class Measurement {
     }
     EncodedTick& tick = batch_.emplace_back(EncodedTick{world});
     for (const CodecLoopback::Client& client : loopback_.get_clients()) {
-      tick.snapshots.push_back({client.baseline, client.payload});
+      tick.snapshots.push_back(
+          {client.baseline, Bytes(client.payload.begin(), client.payload.end())});
     }
   }
 

@@ -25,6 +25,7 @@ Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
   }
   backend_queue_.fill_frame(match_->get_seat_table(), frame);
   sessions_.fill_frame(frame, context_.get_now());
+  sessions_.prepare_tick();
   TICKWIRE_RETURN_IF_ERROR(match_->produce_frame(frame));
   finish_tick();
   frame_bytes.clear();
@@ -37,6 +38,7 @@ Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
 Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
   Frame& frame = context_.scratch.frame;
   TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame));
+  sessions_.prepare_tick();
   TICKWIRE_RETURN_IF_ERROR(match_->apply_frame(frame));
   finish_tick();
   return {};

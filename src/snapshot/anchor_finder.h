@@ -12,16 +12,25 @@ class AnchorFinder {
  public:
   explicit AnchorFinder(const TickHistory& history);
 
-  // Considers the objects that spawned in the newest `age` ticks, which `window` has scanned.
-  void find_anchors(const ChangeWindow& window, std::size_t age);
-
-  // No object in this mask is an anchor itself.
-  [[nodiscard]] ConstMaskSpan get_anchored() const { return anchored_; }
-  // By object index, for the anchored objects.
-  [[nodiscard]] std::span<const std::int32_t> get_anchor_indices() const { return anchor_indices_; }
+  // Overwrites `anchored` with the objects that spawned in the newest `age` ticks, which `window`
+  // has scanned, and that have an anchor. None of them is an anchor itself. Stores their anchors in
+  // `anchor_indices`, by object index.
+  void find_anchors(const ChangeWindow& window, std::size_t age, MaskSpan anchored,
+                    std::span<std::int32_t> anchor_indices);
 
  private:
-  [[nodiscard]] ObjectId select_avatar(std::size_t index, Word spawn_age) const;
+  // The avatars that have a position.
+  struct Avatars {
+    static constexpr std::size_t kCapacity = kMaxPlayerCount + kMaxSpectatorCount;
+
+    std::size_t count = 0;
+    std::array<ObjectId, kCapacity> ids;
+    std::array<std::array<Word, kCapacity>, 2> coordinates;
+  };
+
+  void list_avatars(Avatars& avatars) const;
+  [[nodiscard]] ObjectId select_avatar(std::size_t index, Word spawn_age,
+                                       std::optional<Avatars>& avatars) const;
   [[nodiscard]] bool has_position(ObjectId id) const;
 
   // The search runs once per object.
@@ -33,8 +42,6 @@ class AnchorFinder {
   const CodecPlan& plan_;
   const World& world_;
   std::vector<Choice> choices_;
-  std::vector<std::uint64_t> anchored_;
-  std::vector<std::int32_t> anchor_indices_;
 };
 
 }  // namespace tickwire

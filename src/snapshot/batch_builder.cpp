@@ -8,10 +8,52 @@
 #define HWY_TARGET_INCLUDE "snapshot/batch_builder.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/bit_list-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
+
+// Returns the number of slots.
+std::size_t list_slots(ConstMaskSpan slots, std::uint16_t* output) {
+  const std::span list = list_bits(slots, output);
+  std::fill_n(output + list.size(), kRowAlignment, std::uint16_t{list.back()});
+  return list.size();
+}
+
+template <class Value>
+HWY_INLINE void gather_rows(const RecordBatch& batch, const Value* column,
+                            std::int32_t* HWY_RESTRICT rows) {
+  const std::uint16_t* slots = batch.slots;
+  const std::size_t row_count = batch.get_padded_row_count();
+  for (std::size_t first = 0; first < row_count; first += kRowAlignment) {
+    for (std::size_t row = first; row < first + kRowAlignment; ++row) {
+      rows[row] = column[slots[row]];
+    }
+  }
+}
+
+void select_rows(const RecordBatch& batch, ConstMaskSpan slots, const std::int32_t* column,
+                 std::int32_t* rows) {
+  constexpr std::size_t kMinRowsPerVector = 2;
+  const std::size_t lane_count = hn::Lanes(UnsignedTag());
+  if (batch.row_count * lane_count < kMinRowsPerVector * 64 * slots.size()) {
+    gather_rows(batch, column, rows);
+    return;
+  }
+  const UnsignedVector last =
+      broadcast(static_cast<Word>(column[batch.slots[batch.row_count - 1]]));
+  for (std::uint64_t bits : slots) {
+    for (std::size_t lane = 0; lane < 64; lane += lane_count, bits >>= lane_count) {
+      const std::uint64_t lane_bits = bits & make_low_mask(lane_count);
+      store_words(compress_lanes(load_words(column + lane), lane_bits), rows);
+      rows += std::popcount(lane_bits);
+    }
+    column += 64;
+  }
+  for (std::size_t lane = 0; lane < kRowAlignment; lane += lane_count) {
+    store_words(last, rows + lane);
+  }
+}
 
 // The window predicts no change for a motion that is not linear. This subtracts the real
 // prediction.
@@ -31,34 +73,42 @@ void subtract_motion(Motion motion, Word velocity_mask, Word age, std::size_t sl
   }
 }
 
-void compute_weights(ConstMaskSpan slots, ChangeTiming timing, Word age,
-                     const std::int32_t* change_ages, std::int32_t* HWY_RESTRICT weights) {
-  for (std::size_t block = 0; block < slots.size(); ++block) {
-    if (slots[block] == 0) {
-      continue;
-    }
-    for (std::size_t slot = block * 64; slot < block * 64 + 64; ++slot) {
-      weights[slot] = static_cast<std::int32_t>(
-          get_velocity_weight(timing, age, static_cast<Word>(change_ages[slot])));
-    }
+// The vector form of get_velocity_weight, times the velocity's residual. `change_ages` is null if
+// the timing is gradual.
+void compute_position_regressors(const RecordBatch& batch, const std::int32_t* residuals,
+                                 const std::int32_t* change_ages, Word weight_at_age_zero,
+                                 std::int32_t* regressors) {
+  const std::size_t row_count = batch.get_padded_row_count();
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector ages =
+        change_ages != nullptr ? load_words(change_ages + row) : broadcast(0);
+    store_words(load_words(residuals + row) * (ages + ages + broadcast(weight_at_age_zero)),
+                regressors + row);
   }
 }
 
-void compute_regressors(ConstMaskSpan slots, const ValueSource& velocity, Word age,
-                        const std::int32_t* velocities, const std::int32_t* weights,
-                        std::int32_t* velocity_regressors, std::int32_t* position_regressors) {
-  const UnsignedVector value_mask = broadcast(velocity.value_mask);
-  const std::int32_t* residuals = velocity.values;
-  for (std::size_t block = 0; block < slots.size(); ++block) {
-    if (slots[block] == 0) {
-      continue;
-    }
-    for (std::size_t slot = block * 64; slot < block * 64 + 64; slot += hn::Lanes(UnsignedTag())) {
-      const UnsignedVector residual = load_words(residuals + slot);
-      const UnsignedVector predicted = (load_words(velocities + slot) - residual) & value_mask;
-      store_words(predicted * broadcast(age), velocity_regressors + slot);
-      store_words(residual * load_words(weights + slot), position_regressors + slot);
-    }
+// Replaces `velocities` with their regressors.
+void compute_velocity_regressors(const RecordBatch& batch, const ValueSource& source, Word age,
+                                 std::int32_t* velocities) {
+  const UnsignedVector value_mask = broadcast(source.value_mask);
+  const std::int32_t* residuals = source.values;
+  const std::size_t row_count = batch.get_padded_row_count();
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector predicted = load_words(velocities + row) - load_words(residuals + row);
+    store_words((predicted & value_mask) * broadcast(age), velocities + row);
+  }
+}
+
+// Turns the rows of a motion into their values at the tick of each spawn.
+void extrapolate_spawns(std::size_t row_count, Motion motion, const std::int32_t* ages,
+                        std::int32_t* HWY_RESTRICT positions,
+                        std::int32_t* HWY_RESTRICT velocities) {
+  for (std::size_t row = 0; row < row_count; ++row) {
+    const auto age = static_cast<Word>(ages[row]);
+    const Word velocity = static_cast<Word>(velocities[row]) - motion.acceleration * age;
+    velocities[row] = static_cast<std::int32_t>(velocity);
+    positions[row] = static_cast<std::int32_t>(static_cast<Word>(positions[row]) -
+                                               motion.compute_travel(velocity, age));
   }
 }
 
@@ -76,21 +126,8 @@ void find_large_values(ConstMaskSpan slots, const std::int32_t* values, Word lim
   }
 }
 
-// Clears the bits of the slots whose values are all zero.
-void keep_nonzero_slots(std::span<const ValueSource> sources, MaskSpan slots) {
-  const UnsignedTag tag;
-  for (std::size_t block = 0; block < slots.size(); ++block) {
-    std::uint64_t nonzero = 0;
-    for (std::size_t lane = 0; lane < 64 && slots[block] != 0; lane += hn::Lanes(tag)) {
-      UnsignedVector bits = hn::Zero(tag);
-      for (const ValueSource& source : sources) {
-        bits =
-            bits | (load_words(source.values + block * 64 + lane) & broadcast(source.value_mask));
-      }
-      nonzero |= to_bits(tag, bits != hn::Zero(tag)) << lane;
-    }
-    slots[block] &= nonzero;
-  }
+void find_nonzero_values(const std::int32_t* values, Word value_mask, MaskSpan nonzero) {
+  add_nonzero_slots(values, value_mask, nonzero);
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -100,176 +137,221 @@ HWY_AFTER_NAMESPACE();
 namespace tickwire {
 namespace {
 
+HWY_EXPORT(list_slots);
+HWY_EXPORT(select_rows);
 HWY_EXPORT(subtract_motion);
-HWY_EXPORT(compute_weights);
-HWY_EXPORT(compute_regressors);
+HWY_EXPORT(compute_position_regressors);
+HWY_EXPORT(compute_velocity_regressors);
+HWY_EXPORT(extrapolate_spawns);
 HWY_EXPORT(find_large_values);
-HWY_EXPORT(keep_nonzero_slots);
+HWY_EXPORT(find_nonzero_values);
 
-ValueSource& get_source(RecordBatch& batch, const TypePlan& type, std::uint8_t column) {
-  const auto position =
-      std::ranges::find(type.public_columns, column) - type.public_columns.begin();
-  return batch.sources[kFirstColumnValue + static_cast<std::size_t>(position)];
-}
-
-// Points the values of the public columns into `words`, which has the layout of a world.
-void add_columns(const TypePlan& type, std::span<const std::int32_t> words, RecordBatch& batch) {
-  for (std::size_t index = 0; index < type.public_columns.size(); ++index) {
-    const ColumnPlan& column = type.columns[type.public_columns[index]];
-    batch.sources[kFirstColumnValue + index] = {.values = words.data() + column.first_word,
-                                                .value_mask = column.value_mask};
-  }
+std::size_t locate_value(const TypePlan& type, std::uint8_t column) {
+  return kFirstColumnValue + type.columns[column].record_position;
 }
 
 }  // namespace
 
-BatchBuilder::BatchBuilder(const TickHistory& history, const ChangeWindow& window)
-    : plan_(history.get_plan()), world_(history.get_newest_world()), window_(window) {
-  std::size_t size = 0;
-  for (const TypePlan& type : plan_.types) {
-    const std::size_t column_count = std::max(type.public_columns.size(), 4 * type.motions.size());
-    size = std::max(size, (column_count + 2) * type.range.stride);
+void BatchBuilder::start_tick(const TickHistory& history, const ChangeWindow& window) {
+  plan_ = &history.get_plan();
+  world_ = &history.get_newest_world();
+  window_ = &window;
+  for (const TypePlan& type : plan_->types) {
+    // Besides the values: regressors, the generation, the context, and an anchor's key and axes.
+    const std::size_t column_count = 2 * type.public_columns.size() + 8;
+    grow_to(rows_, column_count * (type.range.stride + kRowAlignment));
+    grow_to(slot_list_, type.range.stride + kListPadding);
+    grow_to(zeros_, type.range.stride);
+    grow_to(nonlinear_residuals_,
+            type.has_nonlinear_motion ? 2 * type.motions.size() * type.range.stride : 0);
   }
-  scratch_.resize(size);
-  spawns_.reserve(plan_.layout->index_count);
 }
 
-const RecordBatch& BatchBuilder::build_absolutes(const TypePlan& type) {
-  start_batch(type, world_.get_alive_mask().get_words());
-  add_generations(type);
-  add_columns(type, world_.get_words(), batch_);
+const RecordBatch& BatchBuilder::build_absolutes(const TypePlan& type, ConstMaskSpan slots) {
+  start_batch(type, slots);
+  add_world_columns(type);
   return batch_;
 }
 
-const RecordBatch& BatchBuilder::build_updates(const TypePlan& type, ChangeTiming timing,
-                                               MaskSpan updated) {
-  start_batch(type, updated);
-  const auto age = static_cast<Word>(window_.get_age());
-  const bool is_linear = std::ranges::all_of(type.motions, &Motion::is_linear);
-  const MaskSpan slots = get_blocks(updated, type.range);
-  const ConstMaskSpan candidates = get_blocks(
-      is_linear ? window_.get_changes(kPublicChanges) : world_.get_alive_mask().get_words(),
-      type.range);
+const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpan slots,
+                                              const std::int32_t* anchor_indices) {
+  start_batch(type, slots);
+  add_world_columns(type);
+  const auto get_rows = [&](std::uint8_t column) {
+    return rows_.data() + (batch_.sources[locate_value(type, column)].values - rows_.data());
+  };
+  const std::int32_t* anchors = copy_rows(anchor_indices + type.range.first_index);
+  batch_.sources[kContextValue].values = anchors;
+  std::int32_t* ages = allocate_column();
+  std::int32_t* keys = allocate_column();
+  // An axis that the type lacks gets unused rows.
+  std::array<std::int32_t*, 3> axes;
+  axes.fill(allocate_column());
+  for (const std::uint8_t index : type.public_columns) {
+    const ColumnPlan& column = type.columns[index];
+    ValueSource& source = batch_.sources[locate_value(type, index)];
+    if (column.axis) {
+      axes[*column.axis] = get_rows(index);
+    }
+    if (column.role == ColumnRole::kPosition) {
+      source.regressors = get_rows(column.motion.velocity_column);
+      source.expected_slope = column.motion.get_scale();
+    } else if (column.role == ColumnRole::kPlain && !column.axis) {
+      source.regressors = keys;
+      source.expected_slope = 1;
+    }
+  }
+  const std::uint8_t* spawn_ages = &window_->get_spawn_ages()[type.range.first_index];
+  const std::size_t row_count = batch_.get_padded_row_count();
+  for (std::size_t row = 0; row < row_count; ++row) {
+    const Word age = spawn_ages[batch_.slots[row]];
+    const Anchor anchor = read_anchor(*plan_, *world_, static_cast<std::size_t>(anchors[row]), age);
+    ages[row] = static_cast<std::int32_t>(age);
+    keys[row] = static_cast<std::int32_t>(anchor.key);
+    for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+      axes[axis][row] =
+          static_cast<std::int32_t>(static_cast<Word>(axes[axis][row]) - anchor.position[axis]);
+    }
+  }
+  for (const Motion& motion : type.motions) {
+    HWY_DYNAMIC_DISPATCH(extrapolate_spawns)
+    (row_count, motion, ages, get_rows(motion.position_column), get_rows(motion.velocity_column));
+  }
+  return batch_;
+}
+
+void BatchBuilder::find_updates(const TypePlan& type, MaskSpan slots) {
+  const ConstMaskSpan candidates =
+      get_blocks(type.has_nonlinear_motion ? world_->get_alive_mask().get_words()
+                                           : window_->get_changes(kPublicChanges),
+                 type.range);
   std::ranges::transform(
-      candidates, get_blocks(window_.get_replaced(age), type.range), slots.begin(),
+      candidates, get_blocks(window_->get_replaced(window_->get_age()), type.range), slots.begin(),
       [](std::uint64_t bits, std::uint64_t replaced) { return bits & ~replaced; });
   if (is_empty(slots)) {
-    return batch_;
+    return;
   }
-  add_columns(type, window_.get_residuals(), batch_);
-  const std::int32_t* change_ages = window_.get_change_ages().data() + type.range.first_index;
-  batch_.sources[kContextValue].values = timing == ChangeTiming::kGradual ? nullptr : change_ages;
-  std::int32_t* weights = allocate_column(type);
-  HWY_DYNAMIC_DISPATCH(compute_weights)(slots, timing, age, change_ages, weights);
+  for (const std::uint8_t index : type.public_columns) {
+    const ColumnPlan& column = type.columns[index];
+    residuals_[index] =
+        window_->has_changed(column) ? &window_->get_residuals()[column.first_word] : nullptr;
+  }
+  if (type.has_nonlinear_motion) {
+    predict_nonlinear_motions(type, slots);
+  }
+}
+
+// Also removes the objects that have no residual from `slots`.
+void BatchBuilder::predict_nonlinear_motions(const TypePlan& type, MaskSpan slots) {
+  const std::size_t stride = type.range.stride;
+  std::int32_t* output = nonlinear_residuals_.data();
   for (const Motion& motion : type.motions) {
-    add_motion_updates(type, motion, weights);
+    if (motion.is_linear) {
+      continue;
+    }
+    const ColumnPlan& velocity = type.columns[motion.velocity_column];
+    const std::int32_t* changes = window_->get_residuals().data();
+    HWY_DYNAMIC_DISPATCH(subtract_motion)
+    (motion, velocity.value_mask, static_cast<Word>(window_->get_age()), stride,
+     &world_->get_words()[velocity.first_word], changes + velocity.first_word,
+     changes + type.columns[motion.position_column].first_word, output, output + stride);
+    residuals_[motion.velocity_column] = output;
+    residuals_[motion.position_column] = output + stride;
+    output += 2 * stride;
   }
-  if (!is_linear) {
-    HWY_DYNAMIC_DISPATCH(keep_nonzero_slots)
-    (std::span(batch_.sources).subspan(kFirstColumnValue, type.public_columns.size()), slots);
+  MaskBuffer buffer;
+  const MaskSpan nonzero = std::span(buffer).first(slots.size());
+  std::ranges::fill(nonzero, 0);
+  for (const std::uint8_t index : type.public_columns) {
+    if (residuals_[index] != nullptr) {
+      HWY_DYNAMIC_DISPATCH(find_nonzero_values)
+      (residuals_[index], type.columns[index].value_mask, nonzero);
+    }
+  }
+  std::ranges::transform(slots, nonzero, slots.begin(), std::bit_and());
+}
+
+void BatchBuilder::find_outliers(const TypePlan& type, ConstMaskSpan slots, Word limit,
+                                 MaskSpan outliers) const {
+  std::ranges::fill(outliers, 0);
+  for (const Motion& motion : type.motions) {
+    if (const std::int32_t* residuals = residuals_[motion.velocity_column]) {
+      HWY_DYNAMIC_DISPATCH(find_large_values)(slots, residuals, limit, outliers);
+    }
+  }
+}
+
+const RecordBatch& BatchBuilder::build_updates(const TypePlan& type, ConstMaskSpan slots,
+                                               ChangeTiming timing, const RecordTable* table) {
+  start_batch(type, slots);
+  for (const std::uint8_t index : type.public_columns) {
+    const std::int32_t* residuals = residuals_[index];
+    batch_.sources[locate_value(type, index)] = {
+        .values = residuals != nullptr ? copy_rows(residuals) : zeros_.data(),
+        .value_mask = type.columns[index].value_mask,
+        .is_zero = residuals == nullptr};
+  }
+  const std::int32_t* change_ages =
+      timing == ChangeTiming::kGradual
+          ? nullptr
+          : copy_rows(&window_->get_change_ages()[type.range.first_index]);
+  batch_.sources[kContextValue].values = change_ages;
+  const auto age = static_cast<Word>(window_->get_age());
+  const auto needs_regressors = [&](std::uint8_t column) {
+    return table == nullptr || table->codes[locate_value(type, column)].predictor.slope != 0;
+  };
+  for (const Motion& motion : type.motions) {
+    ValueSource& velocity = batch_.sources[locate_value(type, motion.velocity_column)];
+    if (needs_regressors(motion.velocity_column)) {
+      std::int32_t* regressors =
+          copy_rows(&world_->get_words()[type.columns[motion.velocity_column].first_word]);
+      HWY_DYNAMIC_DISPATCH(compute_velocity_regressors)(batch_, velocity, age, regressors);
+      velocity.regressors = regressors;
+    }
+    if (needs_regressors(motion.position_column)) {
+      std::int32_t* regressors = allocate_column();
+      HWY_DYNAMIC_DISPATCH(compute_position_regressors)
+      (batch_, velocity.values, change_ages, get_velocity_weight(timing, age, 0), regressors);
+      ValueSource& position = batch_.sources[locate_value(type, motion.position_column)];
+      position.regressors = regressors;
+      position.expected_slope = table == nullptr ? motion.get_scale() / 2 : 0;
+    }
   }
   return batch_;
 }
 
-void BatchBuilder::find_outliers(const TypePlan& type, Word limit, MaskSpan outliers) {
-  const MaskSpan slots = get_blocks(outliers, type.range);
-  std::ranges::fill(slots, 0);
-  for (const Motion& motion : type.motions) {
-    HWY_DYNAMIC_DISPATCH(find_large_values)(
-        batch_.slots, get_source(batch_, type, motion.velocity_column).values, limit, slots);
-  }
-}
-
-const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpan spawned,
-                                              std::span<const std::int32_t> anchor_indices) {
-  start_batch(type, spawned);
-  add_generations(type);
-  add_columns(type, world_.get_words(), batch_);
-  batch_.sources[kContextValue].values = anchor_indices.data() + type.range.first_index;
-  spawns_.clear();
-  std::int32_t* keys = allocate_column(type);
-  for_each_bit(batch_.slots, [&](std::size_t slot) {
-    const std::size_t index = type.range.first_index + slot;
-    const Word age = window_.get_spawn_ages()[index];
-    const Anchor anchor =
-        read_anchor(plan_, world_, static_cast<std::size_t>(anchor_indices[index]), age);
-    keys[slot] = static_cast<std::int32_t>(anchor.key);
-    spawns_.push_back({static_cast<std::uint32_t>(slot), age, anchor.position});
-  });
-  for (const std::uint8_t column : type.public_columns) {
-    add_spawn_column(type, column, keys);
-  }
-  return batch_;
-}
-
-// Requires that the velocities are added first.
-void BatchBuilder::add_spawn_column(const TypePlan& type, std::uint8_t index,
-                                    const std::int32_t* keys) {
-  const ColumnPlan column = type.columns[index];
-  ValueSource& source = get_source(batch_, type, index);
-  if (column.role == ColumnRole::kPosition) {
-    source.regressors = get_source(batch_, type, column.motion.velocity_column).values;
-    source.expected_slope = column.motion.get_scale();
-  } else if (column.role == ColumnRole::kPlain && !column.axis) {
-    source.regressors = keys;
-    source.expected_slope = 1;
-    return;
-  } else if (column.role == ColumnRole::kVelocity && column.motion.acceleration == 0) {
-    return;
-  }
-  const std::int32_t* words = world_.get_words().data();
-  std::int32_t* values = allocate_column(type);
-  for (const auto& [slot, age, origin] : spawns_) {
-    const Word value =
-        column.role == ColumnRole::kVelocity
-            ? static_cast<Word>(source.values[slot]) - column.motion.acceleration * age
-            : column.trajectory.extrapolate_back(words, slot, age);
-    values[slot] = static_cast<std::int32_t>(value - (column.axis ? origin[*column.axis] : 0));
-  }
-  source.values = values;
-}
-
-void BatchBuilder::start_batch(const TypePlan& type, ConstMaskSpan objects) {
-  used_scratch_ = 0;
-  batch_.range = type.range;
-  batch_.slots = get_blocks(objects, type.range);
+void BatchBuilder::start_batch(const TypePlan& type, ConstMaskSpan slots) {
+  used_row_word_count_ = 0;
+  slots_ = slots;
+  batch_.first_index = type.range.first_index;
+  batch_.slots = slot_list_.data();
+  batch_.row_count = HWY_DYNAMIC_DISPATCH(list_slots)(slots, slot_list_.data());
   batch_.sources[kGenerationValue] = batch_.sources[kContextValue] = {};
 }
 
-void BatchBuilder::add_generations(const TypePlan& type) {
-  std::int32_t* generations = allocate_column(type);
-  std::ranges::copy(
-      WorldAccess::get_generations(world_).subspan(type.range.first_index, type.range.stride),
-      generations);
+std::int32_t* BatchBuilder::allocate_column() {
+  std::int32_t* column = rows_.data() + used_row_word_count_;
+  used_row_word_count_ += batch_.get_padded_row_count() + kRowAlignment;
+  return column;
+}
+
+std::int32_t* BatchBuilder::copy_rows(const std::int32_t* column) {
+  std::int32_t* rows = allocate_column();
+  HWY_DYNAMIC_DISPATCH(select_rows)(batch_, slots_, column, rows);
+  return rows;
+}
+
+void BatchBuilder::add_world_columns(const TypePlan& type) {
+  std::int32_t* generations = allocate_column();
+  HWY_STATIC_DISPATCH(gather_rows)
+  (batch_, &WorldAccess::get_generations(*world_)[type.range.first_index], generations);
   batch_.sources[kGenerationValue] = {.values = generations, .value_mask = kGenerationMask};
-}
-
-std::int32_t* BatchBuilder::allocate_column(const TypePlan& type) {
-  return scratch_.data() + std::exchange(used_scratch_, used_scratch_ + type.range.stride);
-}
-
-void BatchBuilder::add_motion_updates(const TypePlan& type, const Motion& motion,
-                                      const std::int32_t* weights) {
-  const auto age = static_cast<Word>(window_.get_age());
-  const std::int32_t* velocities = world_.get_column({type.id, motion.velocity_column}).data();
-  ValueSource& velocity = get_source(batch_, type, motion.velocity_column);
-  ValueSource& position = get_source(batch_, type, motion.position_column);
-  if (!motion.is_linear) {
-    std::int32_t* velocity_residuals = allocate_column(type);
-    std::int32_t* position_residuals = allocate_column(type);
-    HWY_DYNAMIC_DISPATCH(subtract_motion)
-    (motion, velocity.value_mask, age, type.range.stride, velocities, velocity.values,
-     position.values, velocity_residuals, position_residuals);
-    velocity.values = velocity_residuals;
-    position.values = position_residuals;
+  for (const std::uint8_t index : type.public_columns) {
+    const ColumnPlan& column = type.columns[index];
+    batch_.sources[locate_value(type, index)] = {
+        .values = copy_rows(&world_->get_words()[column.first_word]),
+        .value_mask = column.value_mask};
   }
-  std::int32_t* velocity_regressors = allocate_column(type);
-  std::int32_t* position_regressors = allocate_column(type);
-  HWY_DYNAMIC_DISPATCH(compute_regressors)
-  (batch_.slots, velocity, age, velocities, weights, velocity_regressors, position_regressors);
-  velocity.regressors = velocity_regressors;
-  position.regressors = position_regressors;
-  position.expected_slope = motion.get_scale() / 2;
 }
 
 }  // namespace tickwire

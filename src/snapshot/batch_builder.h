@@ -1,4 +1,4 @@
-// Computes the values and regressors of record_model.h for all objects of a type.
+// Computes the values and regressors of record_model.h for some objects of a type.
 #pragma once
 
 #include "snapshot/change_window.h"
@@ -6,46 +6,52 @@
 
 namespace tickwire {
 
-// A batch refers to this object's memory, and is valid until the next call.
+// A batch refers to this object's memory, and is valid until the next is built. Each `slots` is a
+// mask of one type. It has at least one object, and is followed by kMaskPadding readable words.
 class BatchBuilder {
  public:
-  BatchBuilder(const TickHistory& history, const ChangeWindow& window);
+  // The arguments must stay valid until the next call.
+  void start_tick(const TickHistory& history, const ChangeWindow& window);
 
-  const RecordBatch& build_absolutes(const TypePlan& type);
+  const RecordBatch& build_absolutes(const TypePlan& type, ConstMaskSpan slots);
 
-  // Overwrites the type's part of `updated` with the objects that left their prediction since the
-  // window's baseline, and returns their batch.
-  const RecordBatch& build_updates(const TypePlan& type, ChangeTiming timing, MaskSpan updated);
+  // `anchor_indices` is by object index.
+  const RecordBatch& build_spawns(const TypePlan& type, ConstMaskSpan slots,
+                                  const std::int32_t* anchor_indices);
 
-  // Overwrites the type's part of `outliers` with the objects of the last update batch that have a
-  // velocity residual above `limit`.
-  void find_outliers(const TypePlan& type, Word limit, MaskSpan outliers);
+  // Overwrites `slots` with the objects that left their prediction since the window's baseline. The
+  // next two functions concern the type of the last call of this one.
+  void find_updates(const TypePlan& type, MaskSpan slots);
 
-  // For the objects in `spawned`, whose anchors are given by object index.
-  const RecordBatch& build_spawns(const TypePlan& type, ConstMaskSpan spawned,
-                                  std::span<const std::int32_t> anchor_indices);
+  // Overwrites `outliers` with those of `slots` that have a velocity residual above `limit`.
+  void find_outliers(const TypePlan& type, ConstMaskSpan slots, Word limit,
+                     MaskSpan outliers) const;
+
+  // If `table` is not null, the batch lacks the regressors that it does not use.
+  const RecordBatch& build_updates(const TypePlan& type, ConstMaskSpan slots, ChangeTiming timing,
+                                   const RecordTable* table);
 
  private:
-  struct Spawn {
-    std::uint32_t slot;
-    Word age;
-    std::array<Word, 3> origin;
-  };
+  void start_batch(const TypePlan& type, ConstMaskSpan slots);
+  // Returns uninitialized memory for one value of each row.
+  std::int32_t* allocate_column();
+  // Returns the batch's rows of `column`, which is by slot.
+  std::int32_t* copy_rows(const std::int32_t* column);
+  void add_world_columns(const TypePlan& type);
+  void predict_nonlinear_motions(const TypePlan& type, MaskSpan slots);
 
-  void start_batch(const TypePlan& type, ConstMaskSpan objects);
-  void add_generations(const TypePlan& type);
-  // Returns uninitialized memory for one value of each slot.
-  std::int32_t* allocate_column(const TypePlan& type);
-  void add_spawn_column(const TypePlan& type, std::uint8_t index, const std::int32_t* keys);
-  void add_motion_updates(const TypePlan& type, const Motion& motion, const std::int32_t* weights);
-
-  const CodecPlan& plan_;
-  const World& world_;
-  const ChangeWindow& window_;
+  const CodecPlan* plan_ = nullptr;
+  const World* world_ = nullptr;
+  const ChangeWindow* window_ = nullptr;
   RecordBatch batch_;
-  AlignedVector<std::int32_t> scratch_;
-  std::size_t used_scratch_ = 0;
-  std::vector<Spawn> spawns_;
+  ConstMaskSpan slots_;
+  AlignedVector<std::uint16_t> slot_list_;
+  AlignedVector<std::int32_t> rows_;
+  std::size_t used_row_word_count_ = 0;
+  AlignedVector<std::int32_t> zeros_;
+  // By column, for the type of `find_updates`: the residuals by slot, or null if they are all zero.
+  std::array<const std::int32_t*, kMaxColumnsPerType> residuals_{};
+  AlignedVector<std::int32_t> nonlinear_residuals_;
 };
 
 }  // namespace tickwire

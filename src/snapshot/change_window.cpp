@@ -15,37 +15,58 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
 // A velocity residual has moved its position during `tick_count` ticks.
-void add_residuals(const TickRecord& record, const ChangeWindow::Coupling* couplings,
-                   Word tick_count, std::int32_t* sums) {
+void add_residuals(const TickRecord& record, const Coupling* couplings, Word tick_count,
+                   std::int32_t* sums, std::uint8_t* dirty_flags) {
+  const auto mark_dirty = [=](std::size_t word_index, Coupling coupling) {
+    dirty_flags[word_index / 64] = 1;
+    dirty_flags[(word_index + static_cast<std::size_t>(coupling.position_offset)) / 64] = 1;
+  };
   for (const std::uint64_t entry : record[kSparseResiduals]) {
     const auto [word_index, value] = std::bit_cast<SparseResidual>(entry);
-    const ChangeWindow::Coupling coupling = couplings[word_index / 64];
+    const Coupling coupling = couplings[word_index / 64];
+    mark_dirty(word_index, coupling);
     std::int32_t* sum = sums + word_index;
     *sum = static_cast<std::int32_t>(static_cast<Word>(*sum) + value);
     sum += coupling.position_offset;
     *sum = static_cast<std::int32_t>(static_cast<Word>(*sum) +
                                      value * coupling.multiplier * tick_count);
   }
-  for (std::span section = record[kDenseResiduals]; !section.empty();) {
-    DenseResiduals residuals;
-    const std::size_t word_index = pop_dense_residuals(section, residuals);
-    const ChangeWindow::Coupling coupling = couplings[word_index / 64];
-    const UnsignedVector factor = broadcast(coupling.multiplier * tick_count);
-    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(UnsignedTag())) {
-      const UnsignedVector value = hn::LoadU(UnsignedTag(), &residuals[lane]);
-      std::int32_t* sum = sums + word_index + lane;
-      store_words(load_words(sum) + value, sum);
-      sum += coupling.position_offset;
-      store_words(load_words(sum) + value * factor, sum);
+  const auto add_blocks = [&]<class Narrow>(LogSection section, Narrow) HWY_ATTR {
+    for (std::span entries = record[section]; !entries.empty();) {
+      const auto [word_index, residuals] = pop_dense_block<Narrow>(entries);
+      const Coupling coupling = couplings[word_index / 64];
+      mark_dirty(word_index, coupling);
+      const UnsignedVector factor = broadcast(coupling.multiplier * tick_count);
+      for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(UnsignedTag())) {
+        const UnsignedVector value = load_narrow_words(residuals + lane);
+        std::int32_t* sum = sums + word_index + lane;
+        store_words(load_words(sum) + value, sum);
+        sum += coupling.position_offset;
+        store_words(load_words(sum) + value * factor, sum);
+      }
     }
+  };
+  add_blocks(kDenseResiduals8, std::int8_t{});
+  add_blocks(kDenseResiduals16, std::int16_t{});
+  add_blocks(kDenseResiduals32, std::int32_t{});
+}
+
+void clear_residuals(std::span<std::uint8_t> dirty_flags, std::int32_t* residuals) {
+  for (std::uint8_t& is_dirty : dirty_flags) {
+    for (std::size_t lane = 0; lane < 64 && is_dirty != 0; lane += hn::Lanes(UnsignedTag())) {
+      store_words(broadcast(0), residuals + lane);
+    }
+    is_dirty = 0;
+    residuals += 64;
   }
 }
 
 // Sets `ages` to `age` for the objects that `changes` adds to `known`.
-void mark_change_ages(ConstMaskSpan changes, ConstMaskSpan known, Word age, std::int32_t* ages) {
+void mark_change_ages(ConstMaskSpan changes, const std::uint64_t* known, Word age,
+                      std::int32_t* ages) {
   for (std::size_t block = 0; block < changes.size(); ++block) {
     const std::uint64_t bits = changes[block] & ~known[block];
-    for (std::size_t lane = 0; lane < 64 && bits != 0; lane += hn::Lanes(UnsignedTag())) {
+    for (std::size_t lane = 0; lane < 64 && changes[block] != 0; lane += hn::Lanes(UnsignedTag())) {
       std::int32_t* words = ages + block * 64 + lane;
       const auto is_new = to_lane_mask(UnsignedTag(), bits >> lane);
       store_words(hn::IfThenElse(is_new, broadcast(age), load_words(words)), words);
@@ -58,55 +79,52 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace tickwire {
+namespace {
 
 HWY_EXPORT(add_residuals);
+HWY_EXPORT(clear_residuals);
 HWY_EXPORT(mark_change_ages);
 
-ChangeWindow::ChangeWindow(const TickHistory& history)
-    : history_(history),
-      plan_(history.get_plan()),
-      couplings_(plan_.layout->word_count / 64),
-      residuals_(plan_.layout->word_count),
-      change_ages_(plan_.layout->index_count),
-      viewers_(plan_.layout->viewer_capacity),
-      replaced_((kMaxBaselineAge + 1) * plan_.block_count),
-      spawn_ages_(plan_.layout->index_count) {
-  changes_.fill(std::vector<std::uint64_t>(plan_.block_count));
-  for (const TypePlan& type : plan_.types) {
-    for (const Motion& motion : type.motions) {
-      const std::size_t position = type.columns[motion.position_column].first_word;
-      const std::size_t velocity = type.columns[motion.velocity_column].first_word;
-      const Coupling coupling{static_cast<std::int32_t>(position - velocity),
-                              motion.is_linear ? static_cast<Word>(motion.multiplier) : 0};
-      std::ranges::fill(get_blocks(std::span(couplings_), {velocity, 0, type.range.stride}),
-                        coupling);
-    }
-  }
+void add_bits(ConstMaskSpan bits, MaskBuffer& mask) {
+  std::ranges::transform(bits, mask, mask.begin(), std::bit_or());
 }
 
-void ChangeWindow::reset() {
-  scanned_age_ = 0;
-  std::ranges::fill(spawn_ages_, UINT8_MAX);
-  clear_residuals();
+}  // namespace
+
+void ChangeWindow::start_tick(const TickHistory& history) {
+  const CodecPlan& plan = history.get_plan();
+  const WorldLayout& layout = *plan.layout;
+  history_ = &history;
+  block_count_ = plan.block_count;
+  age_ = scanned_age_ = 0;
+  HWY_DYNAMIC_DISPATCH(clear_residuals)(dirty_flags_, residuals_.data());
+  grow_to(residuals_, layout.word_count);
+  dirty_flags_.resize(layout.word_count / 64);
+  grow_to(change_ages_, layout.index_count);
+  grow_to(replaced_, (kMaxBaselineAge + 1) * block_count_);
+  for (std::size_t section = 0; section < changes_.size(); ++section) {
+    std::fill_n(changes_[section].begin(), get_mask_size(plan, section), 0);
+  }
+  std::fill_n(scanned_private_changes_.begin(), block_count_, 0);
+  std::fill_n(replaced_.begin(), block_count_, 0);
+  std::fill_n(spawn_ages_.begin(), layout.index_count, UINT8_MAX);
+  const std::span viewers = WorldAccess::get_viewers(history.get_newest_world());
+  viewers_.assign(viewers.begin(), viewers.end());
 }
 
-void ChangeWindow::set_age(std::size_t age) {
-  if (age < age_) {
-    clear_residuals();
-  }
-  scan_identities(age);
+void ChangeWindow::extend_to(std::size_t age) {
+  scan_ticks(age);
   for (; age_ < age; ++age_) {
-    add_record(history_.get_log().get_record(age_));
+    add_record(history_->get_log().get_record(age_));
   }
 }
 
-void ChangeWindow::scan_identities(std::size_t age) {
+void ChangeWindow::scan_ticks(std::size_t age) {
   for (; scanned_age_ < age; ++scanned_age_) {
-    const ConstMaskSpan newer = get_replaced(scanned_age_);
     const MaskSpan replaced =
-        std::span(replaced_).subspan((scanned_age_ + 1) * plan_.block_count, plan_.block_count);
-    std::ranges::copy(newer, replaced.begin());
-    const TickRecord record = history_.get_log().get_record(scanned_age_);
+        std::span(replaced_).subspan((scanned_age_ + 1) * block_count_, block_count_);
+    std::ranges::copy(get_replaced(scanned_age_), replaced.begin());
+    const TickRecord record = history_->get_log().get_record(scanned_age_);
     std::uint8_t* spawn_ages = spawn_ages_.data();
     const auto scanned_age = static_cast<std::uint8_t>(scanned_age_);
     for (const std::uint64_t entry : record[kOldIdentities]) {
@@ -114,35 +132,18 @@ void ChangeWindow::scan_identities(std::size_t age) {
       spawn_ages[index] = std::min(spawn_ages[index], scanned_age);
       set_bit(replaced, index);
     }
+    add_bits(record[kPrivateChanges], scanned_private_changes_);
   }
-}
-
-void ChangeWindow::clear_residuals() {
-  for (const TypePlan& type : plan_.types) {
-    for (std::size_t slot = 0; slot < type.range.stride; slot += 64) {
-      const std::size_t block = (type.range.first_index + slot) / 64;
-      if ((changes_[kPublicChanges][block] | changes_[kPrivateChanges][block]) != 0) {
-        for (const ColumnPlan& column : type.columns) {
-          std::fill_n(&residuals_[column.first_word + slot], 64, 0);
-        }
-      }
-    }
-  }
-  for (std::vector<std::uint64_t>& mask : changes_) {
-    std::ranges::fill(mask, 0);
-  }
-  std::ranges::copy(WorldAccess::get_viewers(history_.get_newest_world()), viewers_.begin());
-  age_ = 0;
 }
 
 void ChangeWindow::add_record(const TickRecord& record) {
   const auto age = static_cast<Word>(age_);
-  HWY_DYNAMIC_DISPATCH(add_residuals)(record, couplings_.data(), age + 1, residuals_.data());
+  HWY_DYNAMIC_DISPATCH(add_residuals)
+  (record, history_->get_plan().couplings.data(), age + 1, residuals_.data(), dirty_flags_.data());
   HWY_DYNAMIC_DISPATCH(mark_change_ages)
-  (record[kPublicChanges], changes_[kPublicChanges], age, change_ages_.data());
+  (record[kPublicChanges], changes_[kPublicChanges].data(), age, change_ages_.data());
   for (std::size_t section = 0; section < changes_.size(); ++section) {
-    std::ranges::transform(changes_[section], record[section], changes_[section].begin(),
-                           std::bit_or());
+    add_bits(record[section], changes_[section]);
   }
   restore_viewers(record, viewers_);
 }

@@ -1,65 +1,67 @@
 // Sums the records of the newest ticks into the difference from a baseline.
 #pragma once
 
+#include "snapshot/scratch_memory.h"
 #include "snapshot/tick_history.h"
-#include "world/bit_set.h"
 
 namespace tickwire {
 
 // The cost is proportional to what changed, and a greater age continues from the previous one.
 class ChangeWindow {
  public:
-  explicit ChangeWindow(const TickHistory& history);
+  // Empties the window. `history` must stay valid and unchanged until the next call.
+  void start_tick(const TickHistory& history);
 
-  // Empties the window. Call it when the history has recorded a tick.
-  void reset();
-
-  // Makes the baseline the tick `age` ticks before the newest.
-  void set_age(std::size_t age);
+  // Makes the baseline the tick `age` ticks before the newest. Requires `age >= get_age()`.
+  void extend_to(std::size_t age);
   [[nodiscard]] std::size_t get_age() const { return age_; }
 
   // By word index, for the objects that exist throughout the window: the newest value minus its
   // prediction from the baseline. Only linear motions are predicted.
   [[nodiscard]] std::span<const std::int32_t> get_residuals() const { return residuals_; }
-  // `section` is one of the masks of a TickRecord.
-  [[nodiscard]] ConstMaskSpan get_changes(LogSection section) const { return changes_[section]; }
+  // False if all residuals of `column` are zero.
+  [[nodiscard]] bool has_changed(const ColumnPlan& column) const {
+    return test_bit(changes_[kChangedColumns], column.number);
+  }
+  // `section` is one of the object masks of a TickRecord.
+  [[nodiscard]] ConstMaskSpan get_changes(LogSection section) const {
+    return std::span(changes_[section]).first(block_count_);
+  }
   // By object index, for objects with public changes: the age of the newest. 0 is the newest tick.
   [[nodiscard]] std::span<const std::int32_t> get_change_ages() const { return change_ages_; }
   [[nodiscard]] const Viewer& get_baseline_viewer(PlayerIndex viewer) const {
     return viewers_[viewer];
   }
 
-  // Finds the spawns and despawns of the newest `age` ticks. `set_age` includes this.
-  void scan_identities(std::size_t age);
+  // Finds the spawns, despawns and private changes of the newest `age` ticks.
+  void scan_ticks(std::size_t age);
   // The indices at which an object spawned or despawned in the newest `age` scanned ticks.
   [[nodiscard]] ConstMaskSpan get_replaced(std::size_t age) const {
-    return std::span(replaced_).subspan(age * plan_.block_count, plan_.block_count);
+    return std::span(replaced_).subspan(age * block_count_, block_count_);
   }
-  // By object index, for live objects: the age of the tick that spawned them, if that is scanned,
-  // and otherwise a number above every age.
+  // By any 16-bit index: the age of the newest scanned tick with a spawn or despawn at it, and
+  // otherwise a number above every age.
   [[nodiscard]] std::span<const std::uint8_t> get_spawn_ages() const { return spawn_ages_; }
-
-  // How the residuals of one column and block carry over to a position.
-  struct Coupling {
-    std::int32_t position_offset = 0;  // In words.
-    Word multiplier = 0;               // 0 unless the column is a linear velocity.
-  };
+  [[nodiscard]] ConstMaskSpan get_scanned_private_changes() const {
+    return std::span(scanned_private_changes_).first(block_count_);
+  }
 
  private:
-  void clear_residuals();
   void add_record(const TickRecord& record);
 
-  const TickHistory& history_;
-  const CodecPlan& plan_;
-  std::vector<Coupling> couplings_;  // By word index / 64.
+  const TickHistory* history_ = nullptr;
+  std::size_t block_count_ = 0;
   std::size_t age_ = 0;
   AlignedVector<std::int32_t> residuals_;
-  std::array<std::vector<std::uint64_t>, kOwnershipChanges + 1> changes_;
+  // By word index / 64: 1 if those residuals may be nonzero.
+  std::vector<std::uint8_t> dirty_flags_;
+  std::array<MaskBuffer, kChangedColumns + 1> changes_;
   AlignedVector<std::int32_t> change_ages_;
   std::vector<Viewer> viewers_;
   std::size_t scanned_age_ = 0;
   std::vector<std::uint64_t> replaced_;  // One mask per age.
-  std::vector<std::uint8_t> spawn_ages_;
+  std::vector<std::uint8_t> spawn_ages_ = std::vector<std::uint8_t>(std::size_t{1} << 16);
+  MaskBuffer scanned_private_changes_;
 };
 
 }  // namespace tickwire

@@ -22,13 +22,19 @@ void CodecLoopback::remove_client(PlayerIndex viewer) {
 
 void CodecLoopback::encode_snapshots() {
   const Tick tick = history_.get_newest_world().get_tick();
+  requests_.clear();
   for (Client& client : clients_) {
     client.first_tick = client.first_tick.value_or(tick);
     const bool has_baseline =
         tick >= *client.first_tick + client.age && history_.has_baseline(tick - client.age);
     client.baseline = has_baseline ? std::optional(tick - client.age) : std::nullopt;
-    client.payload.clear();
-    encoder_.encode(client.viewer, client.baseline, client.payload);
+    requests_.push_back({client.viewer, client.baseline});
+  }
+  payloads_.clear();
+  encoder_.encode(requests_, payloads_);
+  for (std::size_t index = 0; index < clients_.size(); ++index) {
+    clients_[index].payload =
+        std::span(payloads_).subspan(requests_[index].offset, requests_[index].size);
   }
 }
 

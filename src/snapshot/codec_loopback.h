@@ -17,7 +17,7 @@ class CodecLoopback {
     std::optional<Tick> first_tick;
     // Of the newest snapshot. There is no baseline until the client holds a view of its age.
     std::optional<Tick> baseline;
-    Bytes payload;
+    ByteSpan payload;
   };
 
   CodecLoopback(std::shared_ptr<const WorldLayout> layout,
@@ -40,6 +40,8 @@ class CodecLoopback {
   TickHistory history_;
   SnapshotEncoder encoder_{history_};
   std::vector<Client> clients_;
+  std::vector<SnapshotRequest> requests_;
+  Bytes payloads_;
 };
 
 }  // namespace tickwire

@@ -54,11 +54,16 @@ void plan_motions(const TypeInfo& info, TypePlan& plan) {
       position.trajectory = {position.first_word, velocity.first_word, position.value_mask,
                              position.motion};
       plan.motions.push_back(position.motion);
+      plan.has_nonlinear_motion |= !position.motion.is_linear;
     }
   }
   std::ranges::stable_partition(plan.public_columns, [&](std::uint8_t column) {
     return plan.columns[column].role == ColumnRole::kVelocity;
   });
+  std::uint8_t position = 0;
+  for (const std::uint8_t column : plan.public_columns) {
+    plan.columns[column].record_position = position++;
+  }
 }
 
 void plan_axes(const TypeInfo& info, TypePlan& plan) {
@@ -73,10 +78,28 @@ void plan_axes(const TypeInfo& info, TypePlan& plan) {
   }
 }
 
+void plan_couplings(const TypePlan& type, std::span<Coupling> couplings) {
+  for (const Motion& motion : type.motions) {
+    const std::size_t position = type.columns[motion.position_column].first_word;
+    const std::size_t velocity = type.columns[motion.velocity_column].first_word;
+    std::ranges::fill(couplings.subspan(velocity / 64, type.range.stride / 64),
+                      Coupling{static_cast<std::int32_t>(position - velocity),
+                               motion.is_linear ? static_cast<Word>(motion.multiplier) : 0});
+  }
+}
+
+bool are_equal(const WorldLayout& left, const WorldLayout& right) {
+  return left.schema == right.schema && left.viewer_capacity == right.viewer_capacity &&
+         std::ranges::equal(left.ranges, right.ranges, {}, &TypeRange::capacity,
+                            &TypeRange::capacity);
+}
+
 }  // namespace
 
 CodecPlan::CodecPlan(std::shared_ptr<const WorldLayout> world_layout)
-    : layout(std::move(world_layout)), block_count(layout->index_count / 64) {
+    : layout(std::move(world_layout)),
+      block_count(layout->index_count / 64),
+      couplings(layout->word_count / 64) {
   for (const TypeInfo& info : layout->schema->get_types()) {
     TypePlan plan{TypeId{static_cast<std::uint8_t>(types.size())}, layout->ranges[types.size()]};
     if (info.owner_field) {
@@ -88,9 +111,27 @@ CodecPlan::CodecPlan(std::shared_ptr<const WorldLayout> world_layout)
     plan_columns(info, plan);
     plan_motions(info, plan);
     plan_axes(info, plan);
+    plan_couplings(plan, couplings);
+    for (ColumnPlan& column : plan.columns) {
+      column.number = static_cast<std::uint16_t>(column_count++);
+    }
+    private_word_count += plan.private_columns.size() * plan.range.stride;
     has_private_columns = has_private_columns || !plan.private_columns.empty();
     types.push_back(std::move(plan));
   }
+}
+
+std::shared_ptr<const CodecPlan> share_codec_plan(std::shared_ptr<const WorldLayout> layout) {
+  thread_local std::vector<std::weak_ptr<const CodecPlan>> plans;
+  std::erase_if(plans, [](const auto& plan) { return plan.expired(); });
+  for (const std::weak_ptr<const CodecPlan>& entry : plans) {
+    if (auto plan = entry.lock(); plan != nullptr && are_equal(*plan->layout, *layout)) {
+      return plan;
+    }
+  }
+  auto plan = std::make_shared<const CodecPlan>(std::move(layout));
+  plans.push_back(plan);
+  return plan;
 }
 
 }  // namespace tickwire

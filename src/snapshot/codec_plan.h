@@ -64,9 +64,11 @@ struct ColumnPlan {
   Visibility visibility = Visibility::kAll;
   bool controls_visibility = false;  // The object's owner or group.
   ColumnRole role = ColumnRole::kPlain;
-  Motion motion;                    // Unless kPlain.
-  Trajectory trajectory;            // Unless kVelocity.
-  std::optional<std::size_t> axis;  // The index in TypePlan::axes.
+  std::uint8_t record_position = 0;  // The index in TypePlan::public_columns, if it is public.
+  std::uint16_t number = 0;          // Among the columns of all types.
+  Motion motion;                     // Unless kPlain.
+  Trajectory trajectory;             // Unless kVelocity.
+  std::optional<std::size_t> axis;   // The index in TypePlan::axes.
 
   [[nodiscard]] bool has_linear_role(ColumnRole expected) const {
     return role == expected && motion.is_linear;
@@ -80,6 +82,7 @@ struct TypePlan {
   std::vector<std::uint8_t> public_columns;   // In record order: velocities come first.
   std::vector<std::uint8_t> private_columns;  // Visible to an owner or a group.
   std::vector<Motion> motions;
+  bool has_nonlinear_motion = false;
   bool has_axes = false;  // The type has a position, and all of it is public.
   std::array<Trajectory, 3> axes;
   std::optional<std::uint8_t> owner_column;
@@ -88,6 +91,12 @@ struct TypePlan {
   [[nodiscard]] Word get_word(const World& world, std::size_t column, std::size_t slot) const {
     return static_cast<Word>(world.get_words()[columns[column].first_word + slot]);
   }
+};
+
+// How the residuals of one column and block carry over to a position.
+struct Coupling {
+  std::int32_t position_offset = 0;  // In words.
+  Word multiplier = 0;               // 0 unless the column is a linear velocity.
 };
 
 struct CodecPlan {
@@ -100,7 +109,15 @@ struct CodecPlan {
   std::shared_ptr<const WorldLayout> layout;
   std::vector<TypePlan> types;
   std::size_t block_count = 0;  // The length of a mask.
+  std::size_t column_count = 0;
+  std::size_t private_word_count = 0;
   bool has_private_columns = false;
+  std::vector<Coupling> couplings;  // By word index / 64.
 };
+
+// Returns the plan of an equal layout if this thread has made one that still exists. Matches that
+// share a plan find it in the cache.
+[[nodiscard]] std::shared_ptr<const CodecPlan> share_codec_plan(
+    std::shared_ptr<const WorldLayout> layout);
 
 }  // namespace tickwire

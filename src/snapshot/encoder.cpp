@@ -1,66 +1,137 @@
 #include "snapshot/encoder.h"
 
+#include <algorithm>
+#include <numeric>
+
+#include "snapshot/mask_cache.h"
+#include "snapshot/object_hashes.h"
 #include "snapshot/payload_writer.h"
-#include "snapshot/view_checksum.h"
 
 namespace tickwire {
+namespace {
+
+constexpr std::size_t kMinDepartureCapacity = 1024;
+
+// What one call of the encoder computes. A worker returns to a match only after all its others, so
+// memory of the match's own would have left the cache.
+struct Workspace {
+  Workspace() { departures.reserve(kMinDepartureCapacity); }
+
+  // Fills `views` in ascending order of age.
+  void list_views(const TickHistory& history, std::span<const SnapshotRequest> requests) {
+    const CodecPlan& plan = history.get_plan();
+    const Tick tick = history.get_newest_world().get_tick();
+    std::array<std::uint16_t, kMaxBaselineAge + 2> positions{};
+    for (const SnapshotRequest& request : requests) {
+      check(!request.baseline || history.has_baseline(*request.baseline),
+            "the baseline is not in the history");
+      check(request.viewer < plan.layout->viewer_capacity, "the viewer is out of range");
+      ++positions[tick - request.baseline.value_or(tick) + 1];
+    }
+    std::partial_sum(positions.begin(), positions.end(), positions.begin());
+    const std::size_t stride = plan.block_count / 8 * 8 + 8;
+    grow_to(masks, 4 * stride * requests.size() + kMaskPadding);
+    views.resize(requests.size());
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      const std::size_t age = tick - requests[index].baseline.value_or(tick);
+      const std::size_t position = positions[age]++;
+      const auto get_mask = [&](std::size_t kind) {
+        return std::span(masks).subspan((kind * requests.size() + position) * stride,
+                                        plan.block_count);
+      };
+      views[position] = {
+          index, requests[index].viewer, age, get_mask(0), get_mask(1), get_mask(2), get_mask(3)};
+      get_mask(2).data()[plan.block_count] = 0;
+    }
+  }
+
+  void update_views(MaskCache& cache) {
+    std::array<std::size_t, kMaxPlayerCount + kMaxSpectatorCount + 1> offsets;
+    offsets[0] = 0;
+    departures.clear();
+    for (std::size_t index = 0; index < views.size(); ++index) {
+      cache.update_view(views[index], window, departures);
+      offsets[index + 1] = departures.size();
+    }
+    for (std::size_t index = 0; index < views.size(); ++index) {
+      views[index].departures = {departures.data() + offsets[index],
+                                 departures.data() + offsets[index + 1]};
+    }
+  }
+
+  std::vector<ClientView> views;
+  AlignedVector<std::uint64_t> masks;
+  std::vector<ObjectId> departures;
+  ChangeWindow window;
+  ObjectHashes hashes;
+  SharedRecords records;
+  PayloadScratch payload;
+};
+
+Workspace& get_workspace() {
+  thread_local const auto workspace = std::make_unique<Workspace>();
+  return *workspace;
+}
+
+}  // namespace
 
 struct SnapshotEncoder::State {
   explicit State(const TickHistory& history)
       : epoch(history.get_epoch()),
-        window(history),
-        records(history, window),
-        masks(history, window),
-        hashes(history.get_plan()),
-        scratch(history.get_plan()),
-        entitled(history.get_plan().block_count) {}
+        tables(history.get_plan(), history.get_newest_world().get_tick()),
+        masks(history),
+        anchor_finder(history) {}
 
   std::uint64_t epoch;
-  std::optional<Tick> prepared_tick;
-  ChangeWindow window;
-  SharedRecords records;
+  AdaptiveTables tables;
   MaskCache masks;
-  ObjectHashes hashes;
-  PayloadScratch scratch;
-  std::vector<std::uint64_t> entitled;
-  // Sized for the worst case and left uninitialized, so that most of its pages are never touched.
-  std::unique_ptr<std::byte[]> buffer;
-  std::size_t buffer_size = 0;
+  AnchorFinder anchor_finder;
 };
 
 SnapshotEncoder::SnapshotEncoder(const TickHistory& history) : history_(history) {}
 
 SnapshotEncoder::~SnapshotEncoder() = default;
 
-void SnapshotEncoder::encode(PlayerIndex viewer, std::optional<Tick> baseline, Bytes& output) {
+void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output) {
+  if (requests.empty()) {
+    return;
+  }
+  const CodecPlan& plan = history_.get_plan();
   check(history_.get_epoch() != 0, "encode requires a recorded tick");
-  check(!baseline || history_.has_baseline(*baseline), "the baseline is not in the history");
-  check(viewer < history_.get_plan().layout->viewer_capacity, "the viewer is out of range");
+  check(!history_.is_stepping(), "the world of the history is being changed");
+  check(requests.size() <= plan.layout->viewer_capacity, "there are more requests than viewers");
   if (state_ == nullptr || state_->epoch != history_.get_epoch()) {
     state_ = std::make_unique<State>(history_);
   }
-  State& state = *state_;
   const World& world = history_.get_newest_world();
-  if (state.prepared_tick != world.get_tick()) {
-    state.prepared_tick = world.get_tick();
-    state.hashes.update(world);
-    state.window.reset();
-    state.records.start_tick();
+  Workspace& workspace = get_workspace();
+  workspace.list_views(history_, requests);
+  const std::span views(workspace.views);
+  ChangeWindow& window = workspace.window;
+  SharedRecords& records = workspace.records;
+
+  state_->masks.select_objects(views, views.back().age);
+  state_->tables.start_tick(world.get_tick());
+  state_->tables.prefetch_tables();
+  window.start_tick(history_);
+  window.scan_ticks(views.back().age);
+  workspace.update_views(state_->masks);
+  workspace.hashes.sum_views(plan, world, window.get_scanned_private_changes(), views);
+  records.start_tick(history_, window, state_->tables);
+  records.encode_additions(views, state_->anchor_finder);
+
+  for (auto view = views.begin(); view != views.end(); ++view) {
+    if (view->age != window.get_age()) {
+      records.encode_updates(
+          {view, std::ranges::upper_bound(view, views.end(), view->age, {}, &ClientView::age)});
+    }
+    const ByteSpan payload = write_payload(
+        {plan, world, window, state_->tables.get_codebook(), records, *view}, workspace.payload);
+    SnapshotRequest& request = requests[view->request_index];
+    request.offset = output.size();
+    request.size = payload.size();
+    output.insert(output.end(), payload.begin(), payload.end());
   }
-  const std::size_t age = baseline ? world.get_tick() - *baseline : 0;
-  if (baseline) {
-    state.records.prepare_updates(age);
-  }
-  const ViewerMasks masks = state.masks.prepare_masks(viewer, baseline);
-  const Word checksum = state.hashes.sum_view(world, viewer, masks.newest, state.entitled);
-  const PayloadRequest request{history_.get_plan(), world,   state.records, viewer, age, masks,
-                               state.entitled,      checksum};
-  if (const std::size_t max_size = get_max_payload_size(request); max_size > state.buffer_size) {
-    state.buffer = std::make_unique_for_overwrite<std::byte[]>(max_size);
-    state.buffer_size = max_size;
-  }
-  const std::size_t size = write_payload(request, state.scratch, state.buffer.get());
-  output.insert(output.end(), state.buffer.get(), state.buffer.get() + size);
 }
 
 }  // namespace tickwire

@@ -8,9 +8,19 @@
 
 namespace tickwire {
 
-// Holds the records that the clients of one tick share, and the code tables that it has sent to
-// them. Clients hold the tables of one encoder at a time, so create a new one at each promotion. It
-// allocates its buffers at first use.
+// Asks for the view of `viewer` at the newest recorded tick: as a delta against its view at
+// `baseline`, or whole. The payload contains neither tick; the caller transmits both.
+struct SnapshotRequest {
+  PlayerIndex viewer = 0;
+  std::optional<Tick> baseline;
+  // Set by the encoder: the position of the payload in the output.
+  std::size_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Holds what it has sent to the clients of one match: their sets of objects, and the code tables.
+// Clients hold the tables of one encoder at a time, so create a new one at each promotion. All
+// encoders of a thread share their working memory.
 class SnapshotEncoder {
  public:
   // `history` must outlive the encoder.
@@ -19,13 +29,14 @@ class SnapshotEncoder {
   SnapshotEncoder& operator=(const SnapshotEncoder&) = delete;
   ~SnapshotEncoder();
 
-  // Appends the view of `viewer` at the newest recorded tick to `output`: as a delta against its
-  // view at `baseline`, or whole. Requires a recorded tick, and `history.has_baseline(*baseline)`.
-  // The payload contains neither tick; the caller transmits both.
-  //
-  // Within a tick, any order of calls is correct. Descending order of baselines is the fastest,
-  // because the records for one baseline are then encoded only once.
-  void encode(PlayerIndex viewer, std::optional<Tick> baseline, Bytes& output);
+  // Appends the payloads to `output`, in any order. Requires a recorded tick, distinct viewers, and
+  // `history.has_baseline` for each baseline. The requests of one call share most of the work.
+  void encode(std::span<SnapshotRequest> requests, Bytes& output);
+
+  void encode(PlayerIndex viewer, std::optional<Tick> baseline, Bytes& output) {
+    SnapshotRequest request{viewer, baseline};
+    encode({&request, 1}, output);
+  }
 
  private:
   struct State;

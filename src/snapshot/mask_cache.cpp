@@ -1,120 +1,181 @@
 #include "snapshot/mask_cache.h"
 
-#include <hwy/cache_control.h>
-
 #include <algorithm>
 
 #include "world/view.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "snapshot/mask_cache.cpp"
+#include <hwy/foreach_target.h>
+
+#include "snapshot/bit_list-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+
+// Lists the objects of `previous` that are neither visible nor replaced.
+std::span<const std::uint16_t> list_departed(ConstMaskSpan previous, ConstMaskSpan visible,
+                                             ConstMaskSpan replaced, std::uint16_t* output) {
+  MaskBuffer departed;
+  for (std::size_t block = 0; block < previous.size(); ++block) {
+    departed[block] = previous[block] & ~visible[block] & ~replaced[block];
+  }
+  std::fill_n(departed.begin() + previous.size(), kMaskPadding, 0);
+  return list_few_bits(std::span(departed).first(previous.size()), output);
+}
+
+void compute_kept(ConstMaskSpan stored_baseline, const std::uint64_t* visible,
+                  const std::uint64_t* replaced, std::uint64_t* HWY_RESTRICT baseline,
+                  std::uint64_t* HWY_RESTRICT kept) {
+  for (std::size_t block = 0; block < stored_baseline.size(); ++block) {
+    baseline[block] = stored_baseline[block];
+    kept[block] = stored_baseline[block] & visible[block] & ~replaced[block];
+  }
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace tickwire {
 namespace {
 
-// Two doublings of this cover the whole history.
-constexpr std::size_t kMinRingLength = kMaxBaselineAge / 4 + 1;
+HWY_EXPORT(list_departed);
+HWY_EXPORT(compute_kept);
+
+constexpr std::size_t kMinEntryCount = 32;
 constexpr std::size_t kMinDepartureCapacity = 256;
 
-template <class Value>
-void prefetch(std::span<Value> values) {
-  for (std::size_t index = 0; index < values.size(); index += 64 / sizeof(Value)) {
-    hwy::Prefetch(&values[index]);
-  }
-}
+static_assert(std::has_single_bit(kMaxBaselineAge), "it is the greatest length of a ring");
 
 }  // namespace
 
-MaskCache::MaskCache(const TickHistory& history, ChangeWindow& window)
+MaskCache::MaskCache(const TickHistory& history)
     : history_(history),
-      window_(window),
       block_count_(history.get_plan().block_count),
       logs_(history.get_plan().layout->viewer_capacity),
-      selection_(*history.get_plan().layout),
-      old_selection_(selection_) {}
+      selection_(*history.get_plan().layout) {}
 
-ViewerMasks MaskCache::prepare_masks(PlayerIndex viewer, std::optional<Tick> baseline) {
+void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_count) {
   const World& world = history_.get_newest_world();
   const Tick tick = world.get_tick();
-  const Tick oldest_needed_tick = baseline.value_or(tick - std::min(tick, kMaxBaselineAge));
-  ViewerLog& log = logs_[viewer];
-  if (log.ticks.empty()) {
-    grow_ring(log, oldest_needed_tick);
-    log.departures.reserve(kMinDepartureCapacity);
+  for (const ClientView& view : views) {
+    prefetch_object(logs_[view.viewer]);
   }
-  // The log was last touched a tick ago. It arrives in the cache while the rule runs.
-  for (const Tick used_tick : {oldest_needed_tick, log.newest_tick, tick}) {
-    const std::size_t entry = log.locate_entry(used_tick);
-    prefetch(std::span(log.ticks).subspan(entry, 1));
-    prefetch(std::span(log.words).subspan(entry * block_count_, block_count_));
+  std::size_t record_age = 0;
+  for (ClientView& view : views) {
+    select_view_objects(world, history_.get_rule(), view.viewer, selection_);
+    std::ranges::copy(selection_.get_words(), view.visible.begin());
+    ViewerLog& log = logs_[view.viewer];
+    if (log.entry_count == 0) {
+      grow_ring(log);
+      log.departures.reserve(kMinDepartureCapacity);
+    }
+    for (const Tick used_tick : {tick - view.age, log.newest_tick, tick}) {
+      prefetch_elements(locate_entry(log, used_tick));
+    }
+    prefetch_elements(log.departures);
+    if (record_age < record_count) {
+      history_.get_log().prefetch_record(record_age++);
+    }
   }
-  prefetch(std::span(log.departures));
-  select_view_objects(world, history_.get_rule(), viewer, selection_);
-  if (baseline && !find_mask(log, *baseline)) {
-    select_view_objects(rewind_to(*baseline), history_.get_rule(), viewer, old_selection_);
-    store_mask(log, *baseline, old_selection_, oldest_needed_tick);
+  for (; record_age < record_count; ++record_age) {
+    history_.get_log().prefetch_record(record_age);
   }
-  log_departures(log, oldest_needed_tick);
-  store_mask(log, tick, selection_, oldest_needed_tick);
+}
+
+void MaskCache::update_view(ClientView& view, ChangeWindow& window,
+                            std::vector<ObjectId>& departures) {
+  const Tick tick = history_.get_newest_world().get_tick();
+  const Tick oldest_needed_tick =
+      tick - (view.age != 0 ? view.age : std::min(tick, kMaxBaselineAge));
+  const ConstMaskSpan replaced = window.get_replaced(view.age);
+  ViewerLog& log = logs_[view.viewer];
+  log_departures(log, view.visible, window);
+  if (view.age == 0) {
+    std::ranges::fill(view.baseline, 0);
+    std::ranges::fill(view.kept, 0);
+  } else {
+    if (find_mask(log, oldest_needed_tick).empty()) {
+      select_view_objects(rewind_to(oldest_needed_tick), history_.get_rule(), view.viewer,
+                          selection_);
+      store_mask(log, oldest_needed_tick, selection_.get_words(), oldest_needed_tick);
+    }
+    HWY_DYNAMIC_DISPATCH(compute_kept)
+    (find_mask(log, oldest_needed_tick), view.visible.data(), replaced.data(), view.baseline.data(),
+     view.kept.data());
+  }
+  list_departures(log, view, replaced, departures);
+  store_mask(log, tick, view.visible, oldest_needed_tick);
   log.newest_tick = tick;
-  return {selection_.get_words(), baseline ? *find_mask(log, *baseline) : ConstMaskSpan(),
-          log.departures};
 }
 
-std::optional<ConstMaskSpan> MaskCache::find_mask(const ViewerLog& log, Tick tick) const {
-  const std::size_t entry = log.locate_entry(tick);
-  if (log.ticks[entry] != tick) {
-    return std::nullopt;
-  }
-  return std::span(log.words).subspan(entry * block_count_, block_count_);
+ConstMaskSpan MaskCache::find_mask(ViewerLog& log, Tick tick) const {
+  const ConstMaskSpan entry = locate_entry(log, tick);
+  return entry.front() == tick ? entry.subspan(1) : ConstMaskSpan();
 }
 
-void MaskCache::store_mask(ViewerLog& log, Tick tick, const ObjectMask& mask,
-                           Tick oldest_needed_tick) {
+// In the longest ring, the newest tick replaces the oldest baseline, which has been read by then.
+void MaskCache::store_mask(ViewerLog& log, Tick tick, ConstMaskSpan mask, Tick oldest_needed_tick) {
   const auto is_needed = [&](Tick stored_tick) {
     return stored_tick != kNoTick && stored_tick != tick && stored_tick >= oldest_needed_tick;
   };
-  while (is_needed(log.ticks[log.locate_entry(tick)])) {
-    grow_ring(log, oldest_needed_tick);
+  while (log.entry_count < kMaxBaselineAge && is_needed(locate_entry(log, tick).front())) {
+    grow_ring(log);
   }
-  const std::size_t entry = log.locate_entry(tick);
-  log.ticks[entry] = tick;
-  std::ranges::copy(mask.get_words(), log.words.data() + entry * block_count_);
+  const MaskSpan entry = locate_entry(log, tick);
+  entry.front() = tick;
+  std::ranges::copy(mask, entry.begin() + 1);
 }
 
-void MaskCache::grow_ring(ViewerLog& log, Tick oldest_needed_tick) const {
-  const std::size_t length = std::max(kMinRingLength, 2 * log.ticks.size());
-  const std::vector ticks = std::exchange(log.ticks, std::vector(length, kNoTick));
-  const std::vector words =
-      std::exchange(log.words, std::vector<std::uint64_t>(length * block_count_));
-  for (std::size_t entry = 0; entry < ticks.size(); ++entry) {
-    if (const Tick tick = ticks[entry]; tick != kNoTick && tick >= oldest_needed_tick) {
-      log.ticks[log.locate_entry(tick)] = tick;
-      std::copy_n(words.data() + entry * block_count_, block_count_,
-                  log.words.data() + log.locate_entry(tick) * block_count_);
+void MaskCache::grow_ring(ViewerLog& log) const {
+  const std::size_t entry_size = block_count_ + 1;
+  log.entry_count = std::max(kMinEntryCount, 2 * log.entry_count);
+  const std::vector old_ring =
+      std::exchange(log.ring, std::vector(log.entry_count * entry_size, kNoTick));
+  for (std::size_t offset = 0; offset < old_ring.size(); offset += entry_size) {
+    if (old_ring[offset] != kNoTick) {
+      std::copy_n(&old_ring[offset], entry_size, locate_entry(log, old_ring[offset]).begin());
     }
   }
 }
 
-// Compares the selection with the viewer's previous view.
-void MaskCache::log_departures(ViewerLog& log, Tick oldest_needed_tick) {
-  log.departures.erase(log.departures.begin(),
-                       std::ranges::find_if(log.departures, [&](const Departure& departure) {
-                         return departure.last_seen_tick > oldest_needed_tick;
-                       }));
-  if (!history_.has_baseline(log.newest_tick)) {
-    return;
-  }
-  const std::optional previous = find_mask(log, log.newest_tick);
-  if (!previous) {
-    return;
-  }
+// Compares `visible` with the viewer's previous view.
+void MaskCache::log_departures(ViewerLog& log, ConstMaskSpan visible, ChangeWindow& window) {
   const World& world = history_.get_newest_world();
+  if (!history_.has_baseline(log.newest_tick)) {
+    log.departures.resize(log.newest_tick == world.get_tick() ? log.departures.size() : 0);
+    return;
+  }
   const std::size_t age = world.get_tick() - log.newest_tick;
-  window_.scan_identities(age);
-  const ConstMaskSpan replaced = window_.get_replaced(age);
-  const ConstMaskSpan selected = selection_.get_words();
-  for_each_sparse_bit(
-      block_count_,
-      [&](std::size_t block) { return (*previous)[block] & ~selected[block] & ~replaced[block]; },
-      [&](std::size_t index) { log.departures.push_back({log.newest_tick, world.get_id(index)}); });
+  window.scan_ticks(age);
+  IndexBuffer indices;
+  for (const std::size_t index : HWY_DYNAMIC_DISPATCH(list_departed)(
+           find_mask(log, log.newest_tick), visible, window.get_replaced(age), indices.data())) {
+    log.departures.push_back({static_cast<std::uint32_t>(log.newest_tick), world.get_id(index)});
+  }
+}
+
+// Also discards the departures from views up to the baseline.
+void MaskCache::list_departures(ViewerLog& log, const ClientView& view, ConstMaskSpan replaced,
+                                std::vector<ObjectId>& departures) const {
+  const World& world = history_.get_newest_world();
+  const auto tick = static_cast<std::uint32_t>(world.get_tick());
+  const std::size_t max_age = view.age != 0 ? view.age : kMaxBaselineAge;
+  const std::uint64_t* visible = view.visible.data();
+  const std::uint64_t* baseline = view.baseline.data();
+  Departure* end = log.departures.data();
+  for (const Departure departure : log.departures) {
+    const std::size_t is_recent = tick - departure.last_seen_tick < max_age ? 1 : 0;
+    *end = departure;
+    end += is_recent;
+    const std::size_t block = departure.id.index / 64;
+    const std::uint64_t known = visible[block] | (baseline[block] & ~replaced[block]);
+    if ((~known >> departure.id.index % 64 & is_recent) != 0 && world.contains(departure.id)) {
+      departures.push_back(departure.id);
+    }
+  }
+  log.departures.resize(static_cast<std::size_t>(end - log.departures.data()));
 }
 
 const World& MaskCache::rewind_to(Tick tick) {
@@ -128,3 +189,4 @@ const World& MaskCache::rewind_to(Tick tick) {
 }
 
 }  // namespace tickwire
+#endif

@@ -127,19 +127,33 @@ class SectionReader {
   void read_additions() {
     std::array<std::uint64_t, kMaxBlockCount> vacant;
     std::ranges::transform(alive_, vacant.begin(), std::bit_not());
-    std::span indices = read_members(std::span(vacant).first(alive_.size()));
-    while (!indices.empty()) {
-      const TypePlan& type = plan_.get_type_at(indices.front());
-      const RecordReader absolutes(get_table(type, kAbsoluteTable));
-      const RecordReader spawns(get_table(type, kSpawnTable));
-      for (; !indices.empty() && indices.front() < type.range.first_index + type.range.stride;
-           indices = indices.subspan(1)) {
-        read_addition(type, indices.front(), absolutes, spawns);
+    const std::span indices = read_members(std::span(vacant).first(alive_.size()));
+    std::array<std::uint64_t, kMaxBlockCount> anchored{};
+    for (const std::uint32_t index : target_.age != 0 ? indices : indices.first(0)) {
+      const std::size_t start = reader_.get_bit_count();
+      const bool is_anchored = read_addition_flags(index);
+      anchored[index / 64] |= std::uint64_t{is_anchored} << (index % 64);
+      if (target_.usage != nullptr) {
+        target_.usage->add_records(plan_.get_type_at(index).id,
+                                   is_anchored ? RecordKind::kSpawn : RecordKind::kAbsolute, 0,
+                                   reader_.get_bit_count() - start, {}, {});
+      }
+    }
+    for (const bool is_anchored : {true, false}) {
+      for (auto index = indices.begin(); index != indices.end();) {
+        const TypePlan& type = plan_.get_type_at(*index);
+        const RecordReader records(get_table(type, is_anchored ? kSpawnTable : kAbsoluteTable));
+        for (; index != indices.end() && *index < type.range.first_index + type.range.stride;
+             ++index) {
+          if (test_bit(anchored, *index) == is_anchored) {
+            read_addition(type, *index, is_anchored, records);
+          }
+        }
       }
     }
   }
 
-  // Returns true if a spawn record follows.
+  // Returns true if the object has a spawn record.
   bool read_addition_flags(std::size_t index) {
     const bool is_anchored = reader_.read_bool();
     if (is_anchored || reader_.read_bool()) {
@@ -150,14 +164,13 @@ class SectionReader {
     return is_anchored;
   }
 
-  void read_addition(const TypePlan& type, std::size_t index, const RecordReader& absolutes,
-                     const RecordReader& spawns) {
+  void read_addition(const TypePlan& type, std::size_t index, bool is_anchored,
+                     const RecordReader& records) {
     const std::size_t start = reader_.get_bit_count();
-    const bool is_anchored = target_.age != 0 && read_addition_flags(index);
     const RecordTable& table = get_table(type, is_anchored ? kSpawnTable : kAbsoluteTable);
     RecordValues remainders{};
-    read_records(type, is_anchored ? RecordKind::kSpawn : RecordKind::kAbsolute,
-                 is_anchored ? spawns : absolutes, start, 1, remainders.data(), 1);
+    read_records(type, is_anchored ? RecordKind::kSpawn : RecordKind::kAbsolute, records, start, 1,
+                 remainders.data(), 1);
     const auto get_value = [&](std::size_t value) {
       return remainders[value] + table.codes[value].predictor.predict(0);
     };

@@ -1,4 +1,7 @@
-// Compiled per instruction set for the sake of the bit manipulation instructions.
+// The sections that concern objects are first collected as a list of pieces, and then concatenated.
+// Neither step has a branch per object.
+#define HWY_WANT_AVX3_DL
+
 #include "snapshot/payload_writer.h"
 
 #include <algorithm>
@@ -16,69 +19,43 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-HWY_INLINE void write_pieces(std::span<const std::uint64_t> pieces, BitCursor& cursor) {
-  HWY_UNROLL(4)
-  for (const std::uint64_t piece : pieces) {
-    cursor.write_bits(piece >> PackedRecords::kContentShift, piece % PackedRecords::kContinuedBit);
+using Indices = std::span<const std::uint16_t>;
+
+// Stores `get_word(block)` for each block of a mask.
+template <class GetWord>
+HWY_INLINE ConstMaskSpan compute_mask(std::size_t block_count, MaskBuffer& buffer,
+                                      GetWord get_word) {
+  std::uint64_t* HWY_RESTRICT words = buffer.data();
+  for (std::size_t block = 0; block < block_count; ++block) {
+    words[block] = get_word(block);
   }
+  return {words, block_count};
 }
 
-// Copies the first piece of each member's record to `output`. Returns true if those are all pieces.
-template <class GetWords>
-HWY_INLINE bool compress_records(const PackedRecords& records, const Subset<GetWords>& subset,
-                                 std::uint64_t* output) {
-  const UnsignedTag tag;
-  const auto* halves = reinterpret_cast<const Word*>(records.get_reader().pieces);
-  const std::size_t step = hn::Lanes(tag);
-  UnsignedVector low_halves = broadcast(0);
-  for (std::size_t block = subset.first_block; block < subset.end_block; ++block) {
-    const std::uint64_t members = subset.get_words(block).members;
-    for (std::size_t lane = 0; lane < 64; lane += step) {
-      const std::uint64_t bits = members >> lane & make_low_mask(step);
-      UnsignedVector low;
-      UnsignedVector high;
-      hn::LoadInterleaved2(tag, halves + 2 * (block * 64 + lane), low, high);
-      low_halves = low_halves | hn::IfThenElseZero(to_lane_mask(tag, bits), low);
-      hn::StoreInterleaved2(compress_lanes(low, bits), compress_lanes(high, bits), tag,
-                            reinterpret_cast<Word*>(output));
-      output += std::popcount(bits);
+// `indices` count from the object `first_index`.
+HWY_INLINE Piece* append_records(const PackedRecords& records, std::size_t first_index,
+                                 Indices indices, Piece* output) {
+  const PackedRecords::Head* heads = records.get_heads() + first_index;
+  HWY_UNROLL(2)
+  for (const std::size_t index : indices) {
+    const PackedRecords::Head& head = heads[index];
+    const bool has_tail = is_continued(head.second);
+    const std::size_t count = is_continued(head.first) ? 2 : 1;
+    std::memcpy(output, &head, sizeof head);
+    output += count;
+    if (HWY_UNLIKELY(has_tail)) {
+      output = records.copy_tail(first_index + index, output);
     }
   }
-  return hn::AllFalse(tag, hn::TestBit(low_halves, broadcast(PackedRecords::kContinuedBit)));
+  return output;
 }
-
-// `collect(index, output)` appends the pieces of one object, and returns their end. It runs apart
-// from the writing and without unpredictable branches, so that the cache misses of many overlap.
-template <class Collect>
-HWY_INLINE void write_collected(std::span<const std::uint32_t> indices, BitCursor& cursor,
-                                Collect collect) {
-  constexpr std::size_t kChunkSize = 128;
-  std::array<std::uint64_t, kChunkSize + 1 + PackedRecords::kMaxPieceCount> pieces;
-  for (auto index = indices.begin(); index != indices.end();) {
-    std::uint64_t* end = pieces.data();
-    do {
-      end = collect(*index++, end);
-    } while (index != indices.end() && end < &pieces[kChunkSize]);
-    write_pieces({pieces.data(), end}, cursor);
-  }
-}
-
-HWY_INLINE void write_records(const PackedRecords& records, std::span<const std::uint32_t> indices,
-                              BitCursor& cursor) {
-  write_collected(indices, cursor,
-                  [reader = records.get_reader()](std::size_t index, std::uint64_t* output) {
-                    return reader.copy_record(index, output);
-                  });
-}
-
-// Each section takes the cursor by value and returns it, which keeps it in registers.
 
 BitCursor write_header(const PayloadRequest& request, BitCursor cursor) {
-  cursor.write_bits(request.checksum, kChecksumBits);
-  request.records.get_codebook().write_changes(
-      request.age == 0 ? std::nullopt : std::optional(request.world.get_tick() - request.age),
-      cursor);
-  const Viewer& viewer = request.world.get_viewer(request.viewer);
+  const ClientView& view = request.view;
+  cursor.write_bits(view.checksum, kChecksumBits);
+  request.codebook.write_changes(
+      view.age == 0 ? std::nullopt : std::optional(request.world.get_tick() - view.age), cursor);
+  const Viewer& viewer = request.world.get_viewer(view.viewer);
   const bool is_changed = viewer != request.get_baseline_viewer();
   cursor.write_bool(is_changed);
   if (is_changed) {
@@ -88,137 +65,157 @@ BitCursor write_header(const PayloadRequest& request, BitCursor cursor) {
   return cursor;
 }
 
-// Also computes `scratch.kept`.
-HWY_NOINLINE BitCursor write_removals(const PayloadRequest& request, PayloadScratch& scratch,
-                                      BitCursor cursor) {
-  const std::uint64_t* baseline = request.masks.baseline.data();
-  const std::uint64_t* visible = request.masks.newest.data();
-  const ConstMaskSpan replaced = request.records.get_window().get_replaced(request.age);
-  std::uint64_t* kept = scratch.kept.data();
-  const auto get_words = [=](std::size_t block) {
-    kept[block] = baseline[block] & visible[block] & ~replaced[block];
-    return SubsetWords{baseline[block], baseline[block] ^ kept[block]};
-  };
-  std::span indices =
-      write_subset(0, replaced.size(), get_words, scratch, cursor).list_members(scratch);
-  while (!indices.empty()) {
-    const std::size_t count = std::min<std::size_t>(indices.size(), kMaxBitsPerCall);
-    std::uint64_t despawn_flags = 0;
-    for (std::size_t entry = count; entry-- > 0;) {
-      despawn_flags = despawn_flags * 2 + (test_bit(replaced, indices[entry]) ? 1 : 0);
+HWY_NOINLINE Piece* append_removals(const PayloadRequest& request, PayloadScratch& scratch,
+                                    Piece* output) {
+  const ConstMaskSpan baseline = request.view.baseline;
+  const ConstMaskSpan kept = request.view.kept;
+  const ConstMaskSpan removed = compute_mask(kept.size(), scratch.members, [=](std::size_t block) {
+    return baseline[block] ^ kept[block];
+  });
+  const Indices indices = append_subset(baseline, removed, scratch, output);
+  // An object has despawned if its index was freed after the baseline.
+  const std::uint8_t* spawn_ages = request.window.get_spawn_ages().data();
+  const auto age = static_cast<std::uint8_t>(request.view.age);
+  for (std::size_t first = 0; first < indices.size(); first += 8) {
+    std::uint64_t flags = 0;
+    for (std::size_t entry = 8; entry-- > 0;) {
+      flags += flags + (spawn_ages[indices.data()[first + entry]] < age ? 1 : 0);
     }
-    cursor.write_bits(despawn_flags, static_cast<unsigned>(count));
-    indices = indices.subspan(count);
+    const auto count = static_cast<unsigned>(std::min<std::size_t>(indices.size() - first, 8));
+    *output++ = make_piece(flags & make_low_mask(count), count);
   }
-  return cursor;
+  return output;
 }
 
-HWY_NOINLINE BitCursor write_updates(const PayloadRequest& request, UpdateClass update_class,
-                                     PayloadScratch& scratch, BitCursor cursor) {
-  const std::uint64_t* kept = scratch.kept.data();
-  const PackedRecords& records = request.records.get_updates();
+HWY_NOINLINE Piece* append_updates(const PayloadRequest& request, UpdateClass update_class,
+                                   PayloadScratch& scratch, Piece* output) {
+  const std::uint64_t* kept = request.view.kept.data();
   const SharedRecords::UpdateSet& update_set = request.records.get_updated(update_class);
   const std::uint64_t* updated = update_set.objects.data();
   // The outliers come first, and then are no candidates for the ordinary updates.
   const std::uint64_t* outliers = request.records.get_updated(UpdateClass::kOutlier).objects.data();
-
-  const auto get_words = [=](std::size_t block) {
-    return SubsetWords{kept[block] & (updated[block] | ~outliers[block]),
-                       kept[block] & updated[block]};
-  };
+  const std::size_t block_count = request.plan.block_count;
+  const ConstMaskSpan set = compute_mask(block_count, scratch.set, [=](std::size_t block) {
+    return kept[block] & (updated[block] | ~outliers[block]);
+  });
+  const ConstMaskSpan members = compute_mask(block_count, scratch.members, [=](std::size_t block) {
+    return kept[block] & updated[block];
+  });
   for (const TypePlan& type : request.plan.types) {
     if (!update_set.types[type.id.index]) {
-      cursor.write_bool(false);
+      *output++ = make_piece(0, 1);
       continue;
     }
-    const std::size_t first_block = type.range.first_index / 64;
-    const auto subset =
-        write_subset(first_block, first_block + type.range.stride / 64, get_words, scratch, cursor);
-    if (subset.is_inverted && compress_records(records, subset, scratch.pieces.data())) {
-      write_pieces(std::span(scratch.pieces).first(subset.member_count), cursor);
-    } else {
-      write_records(records, subset.list_members(scratch), cursor);
-    }
+    const Indices slots = append_subset(get_blocks(set, type.range),
+                                        get_blocks(members, type.range), scratch, output);
+    output = append_records(request.records.get_updates(), type.range.first_index, slots, output);
   }
-  return cursor;
+  return output;
 }
 
-HWY_INLINE void write_flagged_records(const PayloadRequest& request, ConstMaskSpan kept,
-                                      std::span<const std::uint32_t> indices, BitCursor& cursor) {
-  const PackedRecords::Reader absolutes = request.records.get_absolutes().get_reader();
-  const std::array pieces{absolutes.pieces, request.records.get_spawns().get_reader().pieces};
-  const std::uint8_t* spawn_ages = request.records.get_window().get_spawn_ages().data();
-  const auto age = static_cast<unsigned>(request.age);
-  const std::uint16_t* anchors = request.records.get_anchors().data();
-  const unsigned age_bits = get_spawn_age_bits(request.age);
-  write_collected(indices, cursor, [&](std::size_t index, std::uint64_t* output) {
-    const unsigned spawn_age = spawn_ages[index];
-    const unsigned is_new = spawn_age < age ? 1 : 0;
-    const unsigned is_anchored = is_new & (test_bit(kept, anchors[index]) ? 1 : 0);
-    // The flags are 1 for a spawn record, else 0 and whether the object is new.
-    const unsigned flags_and_age = ((spawn_age * 4 + 2) & (0 - is_new)) >> is_anchored;
-    *output = flags_and_age << PackedRecords::kContentShift |
-              (2 - is_anchored + (age_bits & (0 - is_new)));
-    return PackedRecords::Reader{pieces[is_anchored], absolutes.index_count}.copy_record(
-        index, output + 1);
+// `kinds` holds twice the spawn age of each addition, plus 1 if it has a spawn record. The flags
+// are 1 for a spawn record, else 0 and whether the object is new. A new object has its age next.
+HWY_INLINE Piece* append_addition_flags(std::span<const std::int32_t> kinds, std::size_t age,
+                                        Piece* output) {
+  const UnsignedVector two = broadcast(2);
+  const UnsignedVector age_bits = broadcast(get_spawn_age_bits(age));
+  for (std::size_t row = 0; row < kinds.size(); row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector vector = load_words(&kinds[row]);
+    const UnsignedVector is_anchored = vector & broadcast(1);
+    const UnsignedVector spawn_ages = hn::ShiftRight<1>(vector);
+    const LaneMask is_new = is_greater(broadcast(static_cast<Word>(age)), spawn_ages);
+    output = append_short_codes(
+        hn::IfThenElseZero(is_new, (hn::ShiftLeft<2>(spawn_ages) + two) >> is_anchored),
+        two - is_anchored + hn::IfThenElseZero(is_new, age_bits), kinds.size() - row, output);
+  }
+  return output;
+}
+
+HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, PayloadScratch& scratch,
+                                     Piece* output) {
+  const ConstMaskSpan kept = request.view.kept;
+  const ConstMaskSpan visible = request.view.visible;
+  const SharedRecords& records = request.records;
+  const ConstMaskSpan vacant =
+      compute_mask(kept.size(), scratch.set, [=](std::size_t block) { return ~kept[block]; });
+  const ConstMaskSpan added = compute_mask(kept.size(), scratch.members, [=](std::size_t block) {
+    return visible[block] ^ kept[block];
   });
-}
-
-HWY_NOINLINE BitCursor write_additions(const PayloadRequest& request, PayloadScratch& scratch,
-                                       BitCursor cursor) {
-  const std::uint64_t* kept = scratch.kept.data();
-  const std::uint64_t* visible = request.masks.newest.data();
-  const auto get_words = [=](std::size_t block) {
-    return SubsetWords{~kept[block], visible[block] & ~kept[block]};
-  };
-  const std::span indices =
-      write_subset(0, request.plan.block_count, get_words, scratch, cursor).list_members(scratch);
-  if (request.age == 0) {
-    write_records(request.records.get_absolutes(), indices, cursor);
-  } else {
-    write_flagged_records(request, scratch.kept, indices, cursor);
+  const Indices indices = append_subset(vacant, added, scratch, output);
+  const std::size_t age = request.view.age;
+  if (age == 0) {
+    return append_records(records.get_absolutes(), 0, indices, output);
   }
-  return cursor;
+  const std::uint8_t* spawn_ages = request.window.get_spawn_ages().data();
+  const std::uint16_t* anchors = records.get_anchors().data();
+  std::uint16_t* spawn_indices = scratch.spawn_indices.data();
+  std::uint16_t* absolute_indices = scratch.absolute_indices.data();
+  std::int32_t* kinds = scratch.addition_kinds.data();
+  std::size_t spawn_count = 0;
+  for (std::size_t row = 0; row < indices.size(); ++row) {
+    const std::uint16_t index = indices[row];
+    const std::size_t anchor = anchors[index];
+    const std::size_t spawn_age = spawn_ages[index];
+    const std::size_t is_anchored =
+        kept.data()[anchor / 64] >> (anchor % 64) & (spawn_age < age ? 1 : 0);
+    kinds[row] = static_cast<std::int32_t>(spawn_age * 2 + is_anchored);
+    spawn_indices[spawn_count] = absolute_indices[row - spawn_count] = index;
+    spawn_count += is_anchored;
+  }
+  output = append_addition_flags({kinds, indices.size()}, age, output);
+  output = append_records(records.get_spawns(), 0, {spawn_indices, spawn_count}, output);
+  return append_records(records.get_absolutes(), 0,
+                        {absolute_indices, indices.size() - spawn_count}, output);
 }
 
-// Lists the live objects that were only in views between the baseline and this one. The client may
-// hold such a view, and takes an object that disappears without notice for despawned.
 BitCursor write_departures(const PayloadRequest& request, BitCursor cursor) {
-  const ViewerMasks& masks = request.masks;
-  const ConstMaskSpan replaced = request.records.get_window().get_replaced(request.age);
-  for (const Departure& departure : masks.departures) {
-    const std::size_t block = departure.id.index / 64;
-    const std::uint64_t known = masks.newest[block] | (masks.baseline[block] & ~replaced[block]);
-    if ((known >> departure.id.index % 64 & 1) == 0 && request.world.contains(departure.id)) {
-      write_listed_index(cursor, departure.id.index, request.plan.layout->index_count);
-      cursor.write_golomb(departure.id.generation, kGenerationOrder);
-    }
+  for (const ObjectId id : request.view.departures) {
+    write_listed_index(cursor, id.index, request.plan.layout->index_count);
+    cursor.write_golomb(id.generation, kGenerationOrder);
   }
   end_index_list(cursor);
   return cursor;
 }
 
+// Returns the objects whose private columns may differ between the client's two views.
+Indices list_private_candidates(const PayloadRequest& request, PayloadScratch& scratch) {
+  const ClientView& view = request.view;
+  const bool is_regrouped =
+      request.world.get_viewer(view.viewer).group != request.get_baseline_viewer().group;
+  const ConstMaskSpan kept = view.kept;
+  const ConstMaskSpan entitled = view.entitled;
+  const ConstMaskSpan changed = request.window.get_changes(kPrivateChanges);
+  const ConstMaskSpan transferred =
+      is_regrouped ? kept : request.window.get_changes(kOwnershipChanges);
+  const auto get_word = [=](std::size_t block) {
+    return (entitled[block] & (~kept[block] | changed[block])) | (kept[block] & transferred[block]);
+  };
+  return list_few_bits(compute_mask(kept.size(), scratch.members, get_word),
+                       scratch.indices.data());
+}
+
 }  // namespace
 
-std::size_t assemble_payload(const PayloadRequest& request, PayloadScratch& scratch,
+std::size_t assemble_payload(const PayloadRequest& request, PayloadScratch& scratch, Piece* pieces,
                              std::byte* output) {
-  BitCursor cursor = write_header(request, BitCursor(output));
-  if (request.age == 0) {
-    std::ranges::fill(scratch.kept, 0);
-    cursor = write_additions(request, scratch, cursor);
-  } else {
-    cursor = write_removals(request, scratch, cursor);
+  const bool has_baseline = request.view.age != 0;
+  Piece* end = pieces;
+  if (has_baseline) {
+    end = append_removals(request, scratch, end);
     const bool has_outliers = request.records.get_updated(UpdateClass::kOutlier).types.any();
-    cursor.write_bool(has_outliers);
+    *end++ = make_piece(has_outliers ? 1 : 0, 1);
     if (has_outliers) {
-      cursor = write_updates(request, UpdateClass::kOutlier, scratch, cursor);
+      end = append_updates(request, UpdateClass::kOutlier, scratch, end);
     }
-    cursor = write_updates(request, UpdateClass::kOrdinary, scratch, cursor);
-    cursor = write_additions(request, scratch, cursor);
+    end = append_updates(request, UpdateClass::kOrdinary, scratch, end);
+  }
+  end = append_additions(request, scratch, end);
+  BitCursor cursor = write_pieces({pieces, end}, output, write_header(request, BitCursor(output)));
+  if (has_baseline) {
     cursor = write_departures(request, cursor);
   }
   if (request.plan.has_private_columns) {
-    write_private_columns(request, scratch.kept, cursor);
+    cursor = write_private_columns(request, list_private_candidates(request, scratch), cursor);
   }
   return (cursor.count_bits_from(output) + 7) / 8;
 }
@@ -231,30 +228,29 @@ namespace tickwire {
 
 HWY_EXPORT(assemble_payload);
 
-std::size_t get_max_payload_size(const PayloadRequest& request) {
-  constexpr std::size_t kMaxHeaderBytes = 64;
-  constexpr std::size_t kMaxSubsetHeaderBytes = 8;
-  constexpr std::size_t kMaxDepartureBytes = 8;
-  // Four subsets of under 3 bits per object, flags, a spawn age and a listed index.
-  constexpr std::size_t kMaxIndexBytes = 8;
+ByteSpan write_payload(const PayloadRequest& request, PayloadScratch& scratch) {
+  // The header, the flags of empty sections, and what vector stores write past the end.
+  constexpr std::size_t kMaxFixedBytes = 256;
+  // Per object, in pieces: the gaps of up to two subsets, their long runs of zeros, and flags.
+  constexpr std::size_t kMaxIndexPieceCount = 5;
+  constexpr std::size_t kMaxListedIndexBytes = 8;
   constexpr std::size_t kMaxPrivateValueBytes = 8;
-  const SharedRecords& records = request.records;
-  const std::size_t piece_count = std::max({records.get_absolutes().get_max_piece_count(),
-                                            records.get_spawns().get_max_piece_count(),
-                                            records.get_updates().get_max_piece_count()});
-  std::size_t size = kMaxHeaderBytes + records.get_codebook().get_max_size() +
-                     request.masks.departures.size() * kMaxDepartureBytes;
-  for (const TypePlan& type : request.plan.types) {
-    size += 2 * kMaxSubsetHeaderBytes +
-            type.range.stride * (kMaxIndexBytes + piece_count * kMaxBitsPerCall / 8 +
-                                 type.private_columns.size() * kMaxPrivateValueBytes);
-  }
-  return size;
-}
-
-std::size_t write_payload(const PayloadRequest& request, PayloadScratch& scratch,
-                          std::byte* output) {
-  return HWY_DYNAMIC_DISPATCH(assemble_payload)(request, scratch, output);
+  const CodecPlan& plan = request.plan;
+  const std::size_t index_count = plan.layout->index_count;
+  grow_to(scratch.indices, index_count + kListPadding);
+  grow_to(scratch.ranks, index_count + 2 * kListPadding);
+  grow_to(scratch.spawn_indices, index_count);
+  grow_to(scratch.absolute_indices, index_count);
+  grow_to(scratch.addition_kinds, index_count + kListPadding);
+  const std::size_t piece_count =
+      index_count * (kMaxIndexPieceCount + request.records.get_max_piece_count()) +
+      2 * plan.types.size() + kListPadding;
+  std::byte* bytes = scratch.bytes.reserve(
+      kMaxFixedBytes + request.codebook.get_max_size() + piece_count * sizeof(Piece) +
+      (index_count + request.view.departures.size()) * kMaxListedIndexBytes +
+      plan.private_word_count * kMaxPrivateValueBytes);
+  return {bytes, HWY_DYNAMIC_DISPATCH(assemble_payload)(
+                     request, scratch, scratch.pieces.reserve(piece_count), bytes)};
 }
 
 }  // namespace tickwire

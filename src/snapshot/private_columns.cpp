@@ -10,13 +10,14 @@ std::int32_t compute_change(const PayloadRequest& request, const TypePlan& type,
                             std::size_t slot, bool is_kept) {
   const World& world = request.world;
   const auto get_baseline_word = [&](std::size_t index) {
-    const std::span changes = request.records.get_window().get_residuals();
+    const std::span changes = request.window.get_residuals();
     return type.get_word(world, index, slot) -
            static_cast<Word>(changes[type.columns[index].first_word + slot]);
   };
   const bool is_owner_only = type.columns[column].visibility == Visibility::kOwner;
   const std::size_t key_column = is_owner_only ? *type.owner_column : *type.group_column;
-  const Word key = is_owner_only ? request.viewer + 1U : world.get_viewer(request.viewer).group;
+  const Word key =
+      is_owner_only ? request.view.viewer + 1U : world.get_viewer(request.view.viewer).group;
   const Word old_key = is_owner_only ? key : request.get_baseline_viewer().group;
   const bool is_visible = key != kNoGroup && type.get_word(world, key_column, slot) == key;
   const bool was_visible =
@@ -52,20 +53,13 @@ void write_object(const PayloadRequest& request, std::size_t index, bool is_kept
 
 }  // namespace
 
-void write_private_columns(const PayloadRequest& request, ConstMaskSpan kept, BitCursor& cursor) {
-  const ChangeWindow& window = request.records.get_window();
-  const bool is_regrouped =
-      request.world.get_viewer(request.viewer).group != request.get_baseline_viewer().group;
-  const ConstMaskSpan changed = window.get_changes(kPrivateChanges);
-  const ConstMaskSpan transferred = is_regrouped ? kept : window.get_changes(kOwnershipChanges);
-  const auto get_candidates = [&](std::size_t block) {
-    return (request.entitled[block] & (~kept[block] | changed[block])) |
-           (kept[block] & transferred[block]);
-  };
-  for_each_sparse_bit(request.plan.block_count, get_candidates, [&](std::size_t index) {
-    write_object(request, index, test_bit(kept, index), cursor);
-  });
+BitCursor write_private_columns(const PayloadRequest& request,
+                                std::span<const std::uint16_t> candidates, BitCursor cursor) {
+  for (const std::size_t index : candidates) {
+    write_object(request, index, test_bit(request.view.kept, index), cursor);
+  }
   end_index_list(cursor);
+  return cursor;
 }
 
 }  // namespace tickwire

@@ -5,7 +5,9 @@
 
 namespace tickwire {
 
-// `kept` holds the objects that are in both views.
-void write_private_columns(const PayloadRequest& request, ConstMaskSpan kept, BitCursor& cursor);
+// Writes those of the objects `candidates` whose private columns differ between the client's views.
+[[nodiscard]] BitCursor write_private_columns(const PayloadRequest& request,
+                                              std::span<const std::uint16_t> candidates,
+                                              BitCursor cursor);
 
 }  // namespace tickwire

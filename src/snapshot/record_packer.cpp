@@ -1,294 +1,283 @@
+// Each value is first encoded for all rows, and then the codes of each row are concatenated.
 #include "snapshot/record_packer.h"
 
-#include <ranges>
+#ifndef TICKWIRE_SNAPSHOT_RECORD_PACKER_TABLES
+#define TICKWIRE_SNAPSHOT_RECORD_PACKER_TABLES
+namespace tickwire {
+namespace {
+
+// A CodeShape as tables by class, which one instruction looks up for all lanes.
+struct alignas(64) ShapeTables {
+  using Table = std::array<std::uint8_t, kClassCount>;
+
+  Table prefixes;
+  Table prefix_lengths;
+  Table offset_bits;  // At scale 0.
+  Word zero_offset;
+  Word scaled_limit;
+};
+
+const ShapeTables& get_shape_tables(std::size_t shape_index) {
+  static const auto all_tables = [] {
+    std::array<ShapeTables, kShapeCount> shapes{};
+    std::ranges::transform(kCodeShapes, shapes.begin(), [](const CodeShape& shape) {
+      ShapeTables tables{{}, shape.lengths, {}, shape.zero_offset, shape.scaled_limit};
+      for (std::size_t index = 0; index < kClassCount; ++index) {
+        tables.prefixes[index] = static_cast<std::uint8_t>(shape.prefixes[index] >> 8);
+        tables.offset_bits[index] = static_cast<std::uint8_t>(get_offset_bits(index));
+      }
+      return tables;
+    });
+    return shapes;
+  }();
+  return all_tables[shape_index];
+}
+
+// A value takes up to two columns of codes, and the flag for rare values takes one.
+constexpr std::size_t kMaxCodeColumnCount = 2 * kMaxValueCount + 1;
+
+}  // namespace
+}  // namespace tickwire
+#endif
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "snapshot/record_packer.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/code_concatenation-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-constexpr std::size_t kMaxLaneCount = 16;
+// The vector form of Predictor::predict and to_symbol.
+template <bool HasSlope>
+struct SymbolReader {
+  HWY_INLINE SymbolReader(const ValueSource& source, const Predictor& predictor)
+      : values(source.values),
+        regressors(source.regressors),
+        bias(broadcast(static_cast<Word>(predictor.bias))),
+        slope(broadcast(static_cast<Word>(predictor.slope))),
+        rounding(broadcast(predictor.get_rounding())),
+        slope_shift(broadcast(predictor.slope_shift)),
+        unused_bits(broadcast(static_cast<Word>(std::countl_zero(source.value_mask)))) {}
 
-using LaneMask = hn::Mask<UnsignedTag>;
-using LaneWords = std::array<std::int32_t, kMaxLaneCount>;
-
-// The operands are below 2^31, and not every target compares unsigned lanes natively.
-HWY_INLINE LaneMask is_greater(UnsignedVector left, UnsignedVector right) {
-  return hn::RebindMask(UnsignedTag(), hn::BitCast(IntTag(), left) > hn::BitCast(IntTag(), right));
-}
-
-HWY_INLINE bool is_any(LaneMask mask) { return !hn::AllFalse(UnsignedTag(), mask); }
-
-HWY_INLINE UnsignedVector keep_low_bits(UnsignedVector value, UnsignedVector bit_count) {
-  return value & ((broadcast(1) << bit_count) - broadcast(1));
-}
-
-// The pieces after the first, as a stack per lane.
-struct ClosedPieces {
-  struct Piece {
-    LaneWords low;
-    LaneWords high;
-  };
-
-  std::size_t depth = 0;
-  std::array<Piece, PackedRecords::kMaxPieceCount> pieces;
-};
-
-// Pushes (`low`, `high`) in the lanes `is_pushed`.
-HWY_NOINLINE void push_piece(LaneMask is_pushed, UnsignedVector low, UnsignedVector high,
-                             ClosedPieces& closed) {
-  for (std::size_t index = 0; index < closed.depth; ++index) {
-    ClosedPieces::Piece& piece = closed.pieces[index];
-    const UnsignedVector old_low = load_words(piece.low.data());
-    const UnsignedVector old_high = load_words(piece.high.data());
-    store_words(hn::IfThenElse(is_pushed, low, old_low), piece.low.data());
-    store_words(hn::IfThenElse(is_pushed, high, old_high), piece.high.data());
-    is_pushed = hn::And(is_pushed, hn::TestBit(low, broadcast(PackedRecords::kContinuedBit)));
-    low = old_low;
-    high = old_high;
-  }
-  if (is_any(is_pushed)) {
-    ClosedPieces::Piece& piece = closed.pieces[closed.depth++];
-    store_words(low, piece.low.data());
-    store_words(high, piece.high.data());
-  }
-}
-
-// The first piece of each lane's record. Records are built from the end, because prepending is a
-// shift of both halves, whereas appending would have to select a half.
-struct OpenPiece {
-  UnsignedVector low;
-  UnsignedVector high;
-  UnsignedVector length;
-  UnsignedVector continued_bit;
-};
-
-HWY_INLINE UnsignedVector get_low_half(const OpenPiece& piece) {
-  return hn::ShiftLeft<PackedRecords::kContentShift>(piece.low) | piece.length |
-         piece.continued_bit;
-}
-
-HWY_INLINE UnsignedVector get_high_half(const OpenPiece& piece) {
-  return hn::ShiftLeft<PackedRecords::kContentShift>(piece.high) |
-         hn::ShiftRight<32 - PackedRecords::kContentShift>(piece.low);
-}
-
-// Requires `length < 32` and `bits < 2^length`.
-HWY_INLINE void prepend_bits(UnsignedVector bits, UnsignedVector length, OpenPiece& piece,
-                             ClosedPieces& closed) {
-  const LaneMask is_full = is_greater(piece.length + length, broadcast(kMaxBitsPerCall));
-  if (HWY_UNLIKELY(is_any(is_full))) {
-    push_piece(is_full, get_low_half(piece), get_high_half(piece), closed);
-    piece.low = hn::IfThenZeroElse(is_full, piece.low);
-    piece.high = hn::IfThenZeroElse(is_full, piece.high);
-    piece.length = hn::IfThenZeroElse(is_full, piece.length);
-    piece.continued_bit =
-        hn::IfThenElse(is_full, broadcast(PackedRecords::kContinuedBit), piece.continued_bit);
-  }
-  piece.high = (piece.high << length) | (hn::ShiftRight<1>(piece.low) >> (broadcast(31) - length));
-  piece.low = (piece.low << length) | bits;
-  piece.length = piece.length + length;
-}
-
-// A ValueCode as words, which an instruction can broadcast from memory.
-struct WrittenValue {
-  const std::int32_t* symbols;
-  const Word* prefixes;
-  Word zero_offset;
-  Word scaled_limit;
-  Word scale;
-  bool is_rare;
-};
-
-HWY_INLINE UnsignedVector look_up_prefixes(const Word* prefixes, UnsignedVector classes) {
-  const UnsignedTag tag;
-#if HWY_MAX_BYTES == 64
-  return hn::TableLookupLanes(hn::LoadU(tag, prefixes), hn::IndicesFromVec(tag, classes));
-#else
-  return hn::GatherIndex(tag, prefixes, hn::BitCast(IntTag(), classes));
-#endif
-}
-
-// Prepends the nibbles of the escaped symbols, and returns their counts less one.
-HWY_INLINE UnsignedVector prepend_nibbles(UnsignedVector symbols, LaneMask is_escaped,
-                                          OpenPiece& piece, ClosedPieces& closed) {
-  UnsignedVector extra_count = broadcast(0);
-  for (int shift = 4; shift < 32; shift += 4) {
-    extra_count = extra_count + hn::Min(hn::ShiftRightSame(symbols, shift), broadcast(1));
-  }
-  const UnsignedVector half_width =
-      hn::IfThenElseZero(is_escaped, hn::ShiftLeft<1>(extra_count + broadcast(1)));
-  prepend_bits(keep_low_bits(symbols >> half_width, half_width), half_width, piece, closed);
-  prepend_bits(keep_low_bits(symbols, half_width), half_width, piece, closed);
-  return extra_count;
-}
-
-// A lane that is not written must have the symbol 0.
-HWY_INLINE void prepend_symbols(UnsignedVector symbols, LaneMask is_written,
-                                const WrittenValue& value, OpenPiece& piece, ClosedPieces& closed) {
-  const UnsignedVector scale = broadcast(value.scale);
-  const UnsignedVector scaled_limit = broadcast(value.scaled_limit);
-  UnsignedVector offsets = symbols - broadcast(value.zero_offset);
-  // The subtraction wraps exactly for the members of the zero class.
-  const LaneMask has_offset = hn::Max(symbols, offsets) == symbols;
-  const UnsignedVector scaled = hn::Min(offsets >> scale, scaled_limit);
-  // The exponent and the first mantissa bit of a float number the half octaves.
-  const auto as_float =
-      hn::ConvertTo(FloatTag(), hn::BitCast(IntTag(), hn::Max(scaled, broadcast(2))));
-  const UnsignedVector half_octaves_above_two =
-      hn::ShiftRight<22>(hn::BitCast(UnsignedTag(), as_float)) - broadcast(256);
-  UnsignedVector classes = hn::IfThenElseZero(
-      has_offset, half_octaves_above_two + hn::Min(scaled, broadcast(2)) + broadcast(1));
-  UnsignedVector offset_bits =
-      hn::IfThenElseZero(has_offset, hn::ShiftRight<1>(half_octaves_above_two) + scale);
-
-  if (const LaneMask is_escaped = hn::And(has_offset, scaled == scaled_limit);
-      HWY_UNLIKELY(is_any(is_escaped))) {
-    offsets =
-        hn::IfThenElse(is_escaped, prepend_nibbles(symbols, is_escaped, piece, closed), offsets);
-    offset_bits = hn::IfThenElse(is_escaped, broadcast(kNibbleCountBits), offset_bits);
-    classes = hn::IfThenElse(is_escaped, broadcast(kEscapeClass), classes);
-  }
-  const UnsignedVector prefixes = look_up_prefixes(value.prefixes, classes);
-  const UnsignedVector prefix_bits = prefixes & broadcast(0xff);
-  const UnsignedVector bits =
-      hn::ShiftRight<8>(prefixes) | (keep_low_bits(offsets, offset_bits) << prefix_bits);
-  prepend_bits(hn::IfThenElseZero(is_written, bits),
-               hn::IfThenElseZero(is_written, prefix_bits + offset_bits), piece, closed);
-}
-
-HWY_INLINE void scatter_pieces(UnsignedVector low, UnsignedVector high,
-                               std::span<const std::int32_t> indices,
-                               std::uint64_t* HWY_RESTRICT pieces) {
-  alignas(64) std::array<Word, 2 * kMaxLaneCount> halves;
-  hn::StoreInterleaved2(low, high, UnsignedTag(), halves.data());
-  for (std::size_t lane = 0; lane < indices.size(); ++lane) {
-    std::memcpy(&pieces[indices[lane]], &halves[2 * lane], sizeof *pieces);
-  }
-}
-
-// Encodes the rows from `row` on, whose objects are `indices`.
-HWY_INLINE void pack_vector(std::span<const WrittenValue> values, bool has_rare_values,
-                            std::size_t row, std::span<const std::int32_t> indices,
-                            PackedRecords& records) {
-  UnsignedVector rare_symbols = broadcast(0);
-  for (const WrittenValue& value : values.first(has_rare_values ? values.size() : 0)) {
-    rare_symbols = value.is_rare ? rare_symbols | load_words(value.symbols + row) : rare_symbols;
-  }
-  const LaneMask has_rare_symbols = rare_symbols != broadcast(0);
-  OpenPiece piece{broadcast(0), broadcast(0), broadcast(0), broadcast(0)};
-  ClosedPieces closed;
-  for (const WrittenValue& value : values | std::views::reverse) {
-    if (!value.is_rare) {
-      prepend_symbols(load_words(value.symbols + row), hn::FirstN(UnsignedTag(), kMaxLaneCount),
-                      value, piece, closed);
-    } else if (is_any(has_rare_symbols)) {
-      prepend_symbols(load_words(value.symbols + row), has_rare_symbols, value, piece, closed);
-    }
-  }
-  if (has_rare_values) {
-    prepend_bits(hn::IfThenElseZero(has_rare_symbols, broadcast(1)), broadcast(1), piece, closed);
-  }
-  scatter_pieces(get_low_half(piece), get_high_half(piece), indices, records.prepare_pieces(0));
-  for (std::size_t depth = 0; depth < closed.depth; ++depth) {
-    scatter_pieces(load_words(closed.pieces[depth].low.data()),
-                   load_words(closed.pieces[depth].high.data()), indices,
-                   records.prepare_pieces(depth + 1));
-  }
-}
-
-using Groups = std::span<const RecordPacker::Rows::Group>;
-
-// Stores the object index of each row, and returns the groups, followed by one that ends the rows.
-Groups list_groups(const RecordBatch& batch, RecordPacker::Rows& rows) {
-  const UnsignedTag tag;
-  RecordPacker::Rows::Group* group = rows.groups.data();
-  std::int32_t* indices = rows.columns.data();
-  std::uint32_t row = 0;
-  for (std::uint32_t slot = 0; slot < batch.range.stride; slot += hn::Lanes(tag)) {
-    const auto bits = static_cast<std::uint32_t>(batch.slots[slot / 64] >> (slot % 64) &
-                                                 make_low_mask(hn::Lanes(tag)));
-    const UnsignedVector lane_indices =
-        hn::Iota(tag, 0) + broadcast(static_cast<Word>(batch.range.first_index + slot));
-    store_words(compress_lanes(lane_indices, bits), indices + row);
-    *group = {slot, bits, row};
-    group += bits != 0 ? 1 : 0;
-    row += static_cast<std::uint32_t>(std::popcount(bits));
-  }
-  *group = {0, 0, row};
-  return {rows.groups.data(), group + 1};
-}
-
-// The vector form of Predictor::predict and to_symbol. Returns false if a constant is not 0.
-template <bool IsConstant, bool HasSlope>
-bool compute_symbols(Groups groups, const ValueSource source, const Predictor predictor,
-                     std::int32_t* HWY_RESTRICT symbols) {
-  const UnsignedVector unused_bits =
-      broadcast(static_cast<Word>(std::countl_zero(source.value_mask)));
-  UnsignedVector nonzero = broadcast(0);
-  for (const auto [slot, lane_bits, row] : groups.first(groups.size() - 1)) {
-    UnsignedVector remainder =
-        load_words(source.values + slot) - broadcast(static_cast<Word>(predictor.bias));
+  [[nodiscard]] HWY_INLINE UnsignedVector read_symbols(std::size_t row) const {
+    UnsignedVector remainder = load_words(values + row) - bias;
     if constexpr (HasSlope) {
-      const UnsignedVector product =
-          load_words(source.regressors + slot) * broadcast(static_cast<Word>(predictor.slope));
-      remainder = remainder - shift_right_signed(product + broadcast(predictor.get_rounding()),
-                                                 broadcast(predictor.slope_shift));
+      remainder = remainder -
+                  shift_right_signed(load_words(regressors + row) * slope + rounding, slope_shift);
     }
-    if constexpr (IsConstant) {
-      nonzero = nonzero | hn::IfThenElseZero(to_lane_mask(UnsignedTag(), lane_bits), remainder);
-    } else {
-      remainder = shift_right_signed(remainder << unused_bits, unused_bits);
-      const UnsignedVector symbol =
-          (remainder + remainder) ^ shift_right_signed(remainder, broadcast(31));
-      store_words(compress_lanes(symbol, lane_bits), symbols + row);
+    remainder = shift_right_signed(remainder << unused_bits, unused_bits);
+    return (remainder + remainder) ^
+           hn::BitCast(UnsignedTag(), hn::BroadcastSignBit(hn::BitCast(IntTag(), remainder)));
+  }
+
+  const std::int32_t* values;
+  const std::int32_t* regressors;
+  UnsignedVector bias;
+  UnsignedVector slope;
+  UnsignedVector rounding;
+  UnsignedVector slope_shift;
+  UnsignedVector unused_bits;
+};
+
+// Marks the upper bytes of a class, for which a byte look-up then yields zero.
+constexpr Word kClassMarker = 0x80808000;
+
+// A ShapeTables::Table in a register.
+class ClassTable {
+ public:
+  // Adds `addend` to the entries of all classes but the zero class.
+  HWY_INLINE explicit ClassTable(const ShapeTables::Table& table, std::uint8_t addend = 0) {
+#if HWY_TARGET == HWY_SCALAR
+    entries_ = table;
+    std::for_each(entries_.begin() + 1, entries_.end(), [&](auto& entry) { entry += addend; });
+#else
+    alignas(16) static constexpr std::array<Word, 4> kIsAdded{~0xffU, ~0U, ~0U, ~0U};
+    const hn::Repartition<std::uint8_t, UnsignedTag> tag;
+    entries_ = hn::BitCast(UnsignedTag(), hn::LoadDup128(tag, table.data())) +
+               (broadcast(addend * 0x01010101U) & hn::LoadDup128(UnsignedTag(), kIsAdded.data()));
+#endif
+  }
+
+  // Each lane of `classes` includes kClassMarker.
+  [[nodiscard]] HWY_INLINE UnsignedVector look_up(UnsignedVector classes) const {
+#if HWY_TARGET == HWY_SCALAR
+    return broadcast(entries_[hn::GetLane(classes) - kClassMarker]);
+#else
+    return hn::TableLookupBytesOr0(entries_, classes);
+#endif
+  }
+
+ private:
+#if HWY_TARGET == HWY_SCALAR
+  ShapeTables::Table entries_;
+#else
+  UnsignedVector entries_;
+#endif
+};
+
+// Returns the class of each scaled value plus kClassMarker. The zero class has the scaled value -1.
+HWY_INLINE UnsignedVector classify(IntVector scaled) {
+  const IntTag tag;
+  constexpr auto kMarker = static_cast<std::int32_t>(kClassMarker);
+  // The exponent and the first mantissa bit of a float number the half octaves. Class 3 is 2.0.
+  const IntVector half_octaves =
+      hn::ShiftRight<22>(hn::BitCast(tag, hn::ConvertTo(FloatTag(), scaled)));
+  return hn::BitCast(UnsignedTag(),
+                     hn::Max(half_octaves + hn::Set(tag, kMarker - 253),
+                             hn::Min(scaled, hn::Set(tag, 1)) + hn::Set(tag, kMarker + 1)));
+}
+
+// The codes of a batch, column by column.
+class CodeColumns {
+ public:
+  CodeColumns(std::int32_t* storage, std::size_t row_count)
+      : storage_(storage), row_count_(row_count) {}
+
+  [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
+  [[nodiscard]] CodeMatrix get_matrix() const { return {storage_, row_count_, count_}; }
+
+  // Returns the codes of a new column. Their lengths follow them.
+  std::int32_t* add_column() { return storage_ + 2 * row_count_ * count_++; }
+  std::int32_t* add_empty_column() {
+    std::int32_t* codes = add_column();
+    std::fill_n(codes, 2 * row_count_, 0);
+    return codes;
+  }
+
+ private:
+  std::int32_t* storage_;
+  std::size_t row_count_;
+  std::size_t count_ = 0;
+};
+
+// Replaces the codes of the lanes `is_escaped` at `row` of `codes`. The nibbles that do not fit a
+// code go to the next column, which this adds if `high_codes` is null.
+HWY_INLINE void store_escapes(UnsignedVector symbols, LaneMask is_escaped, const ShapeTables& shape,
+                              std::size_t row, std::int32_t* codes, std::int32_t*& high_codes,
+                              CodeColumns& columns) {
+  constexpr int kLowBits = 20;
+  const std::size_t row_count = columns.get_row_count();
+  // The exponent of a float gives the width. Clearing the bit below the highest prevents rounding.
+  const UnsignedVector halved = hn::ShiftRight<1>(symbols) | broadcast(1);
+  const auto as_float = hn::ConvertTo(
+      FloatTag(), hn::BitCast(IntTag(), hn::AndNot(hn::ShiftRight<1>(halved), halved)));
+  const UnsignedVector extra_counts =
+      hn::ShiftRight<2>(hn::ShiftRight<23>(hn::BitCast(UnsignedTag(), as_float)) - broadcast(126));
+  const UnsignedVector widths = hn::ShiftLeft<2>(extra_counts) + broadcast(4);
+  const UnsignedVector low_widths = hn::Min(widths, broadcast(kLowBits));
+  const Word prefix_length = shape.prefix_lengths[kEscapeClass];
+  const UnsignedVector suffixes =
+      hn::ShiftLeft<kNibbleCountBits>(symbols & broadcast(make_low_mask(kLowBits))) | extra_counts;
+  const auto replace = [&](std::int32_t* words, UnsignedVector values) HWY_ATTR {
+    store_words(hn::IfThenElse(is_escaped, values, load_words(words + row)), words + row);
+  };
+  replace(codes, (suffixes << broadcast(prefix_length)) | broadcast(shape.prefixes[kEscapeClass]));
+  replace(codes + row_count, low_widths + broadcast(prefix_length + kNibbleCountBits));
+  if (is_any(hn::And(is_escaped, widths != low_widths))) {
+    high_codes = high_codes != nullptr ? high_codes : columns.add_empty_column();
+    replace(high_codes, hn::ShiftRight<kLowBits>(symbols));
+    replace(high_codes + row_count, widths - low_widths);
+  }
+}
+
+// Adds the codes of one value. If `flags` is not null, only the rows whose flag is 1 have a code.
+template <bool HasSlope>
+void encode_value(const ValueSource& source, const ValueCode& code, const std::int32_t* flags,
+                  CodeColumns& columns) {
+  const SymbolReader<HasSlope> reader(source, code.predictor);
+  const ShapeTables& shape = get_shape_tables(code.shape);
+  const ClassTable prefixes(shape.prefixes);
+  const ClassTable prefix_lengths(shape.prefix_lengths);
+  const ClassTable offset_bits(shape.offset_bits, code.scale);
+  const UnsignedVector zero_offset = broadcast(shape.zero_offset);
+  const UnsignedVector scale = broadcast(code.scale);
+  const UnsignedVector limit = broadcast((shape.scaled_limit << code.scale) + shape.zero_offset);
+  const std::size_t row_count = columns.get_row_count();
+  std::int32_t* codes = columns.add_column();
+  std::int32_t* lengths = codes + row_count;
+  std::int32_t* high_codes = nullptr;
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector symbols = reader.read_symbols(row);
+    const UnsignedVector clamped = hn::Min(symbols, limit);
+    const UnsignedVector offsets = clamped - zero_offset;
+    const UnsignedVector classes =
+        classify(hn::BitCast(IntTag(), shift_right_signed(offsets, scale)));
+    const UnsignedVector prefix_length = prefix_lengths.look_up(classes);
+    const UnsignedVector offset_length = offset_bits.look_up(classes);
+    const UnsignedVector offset = hn::AndNot(broadcast(~Word{0}) << offset_length, offsets);
+    store_words(prefixes.look_up(classes) | (offset << prefix_length), codes + row);
+    store_words(prefix_length + offset_length, lengths + row);
+    if (const LaneMask is_escaped = clamped == limit; HWY_UNLIKELY(is_any(is_escaped))) {
+      store_escapes(symbols, is_escaped, shape, row, codes, high_codes, columns);
     }
   }
-  // The lanes past the last row must not take the slow paths.
-  store_words(broadcast(0), symbols + groups.back().first_row);
-  return !is_any((nonzero << unused_bits) != broadcast(0));
+  for (std::size_t row = 0; flags != nullptr && row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector is_written = broadcast(0) - load_words(flags + row);
+    store_words(load_words(codes + row) & is_written, codes + row);
+    store_words(load_words(lengths + row) & is_written, lengths + row);
+  }
+}
+
+// Returns true if a symbol is not 0. If `flags` is not null, sets the flags of those rows to 1.
+template <bool HasSlope>
+bool find_nonzero_symbols(const ValueSource& source, const Predictor& predictor,
+                          std::size_t row_count, std::int32_t* flags) {
+  if (!HasSlope && source.is_zero && predictor.bias == 0) {
+    return false;
+  }
+  const SymbolReader<HasSlope> reader(source, predictor);
+  UnsignedVector all_symbols = broadcast(0);
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector symbols = reader.read_symbols(row);
+    all_symbols = all_symbols | symbols;
+    if (flags != nullptr) {
+      store_words(load_words(flags + row) | hn::Min(symbols, broadcast(1)), flags + row);
+    }
+  }
+  return is_any(all_symbols != broadcast(0));
 }
 
 }  // namespace
 
 std::optional<std::size_t> pack_batch(const RecordBatch& batch, const RecordTable& table,
-                                      RecordPacker::Rows& rows, PackedRecords& records) {
-  const Groups groups = list_groups(batch, rows);
-  const std::size_t row_count = groups.back().first_row;
-  const std::size_t column_length = (row_count / kMaxLaneCount + 2) * kMaxLaneCount;
-  std::array<WrittenValue, kMaxValueCount> values;
-  std::size_t value_count = 0;
+                                      std::int32_t* scratch, PackedRecords& records) {
+  const std::size_t row_count = batch.get_padded_row_count();
+  CodeColumns columns(scratch, row_count);
+  std::int32_t* rare_flags = nullptr;
+  bool has_rare_symbols = false;
   for (std::size_t index = 0; index < table.codes.size(); ++index) {
     const ValueCode& code = table.codes[index];
-    const bool is_constant = code.usage == Usage::kConstant;
-    const auto compute =
-        code.predictor.slope != 0
-            ? (is_constant ? compute_symbols<true, true> : compute_symbols<false, true>)
-            : (is_constant ? compute_symbols<true, false> : compute_symbols<false, false>);
-    std::int32_t* symbols = &rows.columns[(value_count + 1) * column_length];
-    if (batch.sources[index].values != nullptr &&
-        !compute(groups, batch.sources[index], code.predictor, symbols)) {
+    const ValueSource& source = batch.sources[index];
+    if (code.usage == Usage::kFrequent || source.values == nullptr) {
+      continue;
+    }
+    const bool is_rare = code.usage == Usage::kRare;
+    if (is_rare && rare_flags == nullptr) {
+      rare_flags = columns.add_empty_column();
+      std::fill_n(rare_flags + row_count, row_count, 1);
+    }
+    const bool has_symbols =
+        (code.predictor.slope != 0 ? find_nonzero_symbols<true>
+                                   : find_nonzero_symbols<false>)(source, code.predictor, row_count,
+                                                                  is_rare ? rare_flags : nullptr);
+    if (has_symbols && !is_rare) {
       return index;
     }
-    if (!is_constant) {
-      const CodeShape& shape = kCodeShapes[code.shape];
-      values[value_count++] = {symbols,           shape.prefixes.data(),
-                               shape.zero_offset, shape.scaled_limit,
-                               code.scale,        code.usage == Usage::kRare};
+    has_rare_symbols |= has_symbols;
+  }
+  for (std::size_t index = 0; index < table.codes.size(); ++index) {
+    const ValueCode& code = table.codes[index];
+    if (code.usage == Usage::kFrequent || (code.usage == Usage::kRare && has_rare_symbols)) {
+      (code.predictor.slope != 0
+           ? encode_value<true>
+           : encode_value<false>)(batch.sources[index], code,
+                                  code.usage == Usage::kRare ? rare_flags : nullptr, columns);
     }
   }
-  const bool has_rare_values = table.has_rare_values();
-  const std::size_t lane_count = hn::Lanes(UnsignedTag());
-  for (std::size_t row = 0; row < row_count; row += lane_count) {
-    pack_vector(std::span(values).first(value_count), has_rare_values, row,
-                std::span(rows.columns).subspan(row, std::min(lane_count, row_count - row)),
-                records);
-  }
+  concatenate_codes<kMaxCodeColumnCount>(columns.get_matrix(), batch, records);
   return std::nullopt;
 }
 
@@ -300,20 +289,9 @@ namespace tickwire {
 
 HWY_EXPORT(pack_batch);
 
-RecordPacker::RecordPacker(const CodecPlan& plan) {
-  for (const TypePlan& type : plan.types) {
-    // A column ends with up to two vectors of padding. The scalar target has one slot per group.
-    const std::size_t size =
-        (1 + kFirstColumnValue + type.public_columns.size()) * (type.range.stride + 32);
-    rows_.columns.resize(std::max(rows_.columns.size(), size));
-    rows_.groups.resize(std::max(rows_.groups.size(), type.range.stride + 1));
-  }
-}
-
-std::optional<std::size_t> RecordPacker::pack_records(const RecordBatch& batch,
-                                                      const RecordTable& table,
-                                                      PackedRecords& records) {
-  return HWY_DYNAMIC_DISPATCH(pack_batch)(batch, table, rows_, records);
+std::optional<std::size_t> pack_records(const RecordBatch& batch, const RecordTable& table,
+                                        std::int32_t* scratch, PackedRecords& records) {
+  return HWY_DYNAMIC_DISPATCH(pack_batch)(batch, table, scratch, records);
 }
 
 }  // namespace tickwire

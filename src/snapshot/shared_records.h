@@ -3,32 +3,27 @@
 
 #include <bitset>
 
+#include "snapshot/adaptive_tables.h"
 #include "snapshot/anchor_finder.h"
 #include "snapshot/batch_builder.h"
-#include "snapshot/codebook.h"
-#include "snapshot/record_packer.h"
-#include "snapshot/table_fitter.h"
+#include "snapshot/client_view.h"
 
 namespace tickwire {
 
-// Also adapts the codebook: each table is fitted when it is first used, and then at growing
-// intervals for as long as fitting gains little.
+// Only the records that a view needs are encoded, but tables are fitted to all objects.
 class SharedRecords {
  public:
-  SharedRecords(const TickHistory& history, ChangeWindow& window);
+  SharedRecords();
 
-  // Encodes the absolute and the spawn records. Call it once per tick, after resetting the window.
-  void start_tick();
-  // Encodes the update records for baselines of `age`, unless they are the current ones.
-  void prepare_updates(std::size_t age);
-
-  [[nodiscard]] const ChangeWindow& get_window() const { return window_; }
-  [[nodiscard]] const CodebookSender& get_codebook() const { return codebook_; }
-  // Of all live objects.
-  [[nodiscard]] const PackedRecords& get_absolutes() const { return absolutes_; }
+  // The arguments must stay valid until the next call.
+  void start_tick(const TickHistory& history, ChangeWindow& window, AdaptiveTables& tables);
+  // Encodes the absolute and the spawn records of the objects that `views` add.
+  void encode_additions(std::span<const ClientView> views, AnchorFinder& anchor_finder);
+  // Encodes the update records for `views`, which have the same age. Ages must ascend in a tick.
+  void encode_updates(std::span<const ClientView> views);
 
   struct UpdateSet {
-    std::vector<std::uint64_t> objects;
+    MaskBuffer objects;
     std::bitset<kMaxTypeCount> types;  // Those that have objects.
   };
 
@@ -36,46 +31,46 @@ class SharedRecords {
     return update_class == UpdateClass::kOutlier ? outliers_ : updated_;
   }
   [[nodiscard]] const PackedRecords& get_updates() const { return updates_; }
-
+  [[nodiscard]] const PackedRecords& get_absolutes() const { return absolutes_; }
+  [[nodiscard]] const PackedRecords& get_spawns() const { return spawns_; }
   // By object index: the index of the anchor, if the object has a spawn record that is shorter than
   // its absolute record, and otherwise WorldLayout::index_count.
   [[nodiscard]] std::span<const std::uint16_t> get_anchors() const { return usable_anchors_; }
-  [[nodiscard]] const PackedRecords& get_spawns() const { return spawns_; }
+  [[nodiscard]] std::size_t get_max_piece_count() const {
+    return std::max({absolutes_.get_max_piece_count(), spawns_.get_max_piece_count(),
+                     updates_.get_max_piece_count()});
+  }
 
  private:
-  struct FitSchedule {
-    Tick next_tick = 0;
-    Tick interval = 0;
-    std::size_t record_count = 0;  // At the last fit.
-  };
+  [[nodiscard]] MaskSpan get_slots(MaskBuffer& mask, const TypePlan& type) const {
+    return get_blocks(MaskSpan(mask), type.range);
+  }
+  void encode_type_updates(const TypePlan& type);
+  bool split_outliers(const TypePlan& type);
+  // `build(slots, table)` returns a batch, with all regressors if `table` is null.
+  template <class Build>
+  void encode_slots(const TypePlan& type, ConstMaskSpan slots, std::size_t table_index,
+                    PackedRecords& records, Build build);
+  void fit_update_table(const TypePlan& type, ConstMaskSpan slots, std::size_t table_index);
 
-  void encode_spawns();
-  void encode_updates(const TypePlan& type);
-  bool split_outliers(const TypePlan& type, const RecordBatch& batch);
-  void encode_batch(const RecordBatch& batch, std::size_t table_index, PackedRecords& records);
-  void pack_batch(const RecordBatch& batch, std::size_t table_index, PackedRecords& records);
-  [[nodiscard]] bool is_fit_due(const RecordBatch& batch, std::size_t table_index) const;
-  void fit_update_table(const TypePlan& type, std::size_t table_index);
-  void finish_fit(const RecordBatch& batch, std::size_t table_index, FitResult result);
-
-  const TickHistory& history_;
-  const CodecPlan& plan_;
-  const World& world_;
-  ChangeWindow& window_;
-  AnchorFinder anchors_;
+  const TickHistory* history_ = nullptr;
+  const CodecPlan* plan_ = nullptr;
+  ChangeWindow* window_ = nullptr;
+  AdaptiveTables* tables_ = nullptr;
   BatchBuilder builder_;
-  CodebookSender codebook_;
-  std::vector<FitSchedule> schedules_;  // By table.
-  int remaining_fit_count_ = 0;         // In this tick.
   RecordTable fitted_table_;
   RecordTable trial_table_;
-  RecordPacker packer_;
+  AlignedVector<std::int32_t> packer_scratch_;
   PackedRecords absolutes_;
   PackedRecords spawns_;
   PackedRecords updates_;
+  AlignedVector<std::int32_t> anchor_indices_;
   std::vector<std::uint16_t> usable_anchors_;
-  UpdateSet updated_;
-  UpdateSet outliers_;
+  MaskBuffer needed_{};    // The objects of which some view needs the current kind of record.
+  MaskBuffer selected_{};  // The slots of the current batch.
+  MaskBuffer candidates_{};
+  UpdateSet updated_{};
+  UpdateSet outliers_{};
 };
 
 }  // namespace tickwire

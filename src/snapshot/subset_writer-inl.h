@@ -6,116 +6,105 @@
 #define TICKWIRE_SNAPSHOT_SUBSET_WRITER_INL_H
 #endif
 
+#include "snapshot/bit_list-inl.h"
 #include "snapshot/payload_format.h"
 #include "snapshot/payload_writer.h"
-#include "world/simd-inl.h"
+#include "snapshot/piece_writer-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// One block of a set and of its subset.
-struct SubsetWords {
-  std::uint64_t set;
-  std::uint64_t members;
-};
-
-struct SubsetSizes {
-  std::uint32_t set_size = 0;
-  std::uint32_t member_count = 0;
-};
-
-// Lists the blocks in which `get_words(block)` has members.
-template <class GetWords>
-HWY_INLINE SubsetSizes scan_blocks(std::size_t first_block, std::size_t end_block,
-                                   GetWords get_words, OccupiedBlock* HWY_RESTRICT blocks) {
-  SubsetSizes sizes;
-  for (std::size_t block = first_block; block < end_block; ++block) {
-    const SubsetWords words = get_words(block);
-    *blocks = {words.members, words.set, static_cast<std::uint32_t>(block * 64), sizes.set_size};
-    blocks += words.members != 0 ? 1 : 0;
-    sizes.set_size += static_cast<std::uint32_t>(std::popcount(words.set));
-    sizes.member_count += static_cast<std::uint32_t>(std::popcount(words.members));
+// Stores, for each bit of `listed`, the number of bits of `set` below it. `indices` is the list of
+// `listed`, or empty if the caller has not made that.
+HWY_INLINE void list_ranks(ConstMaskSpan set, ConstMaskSpan listed,
+                           [[maybe_unused]] std::span<const std::uint16_t> indices,
+                           std::uint16_t* ranks) {
+  std::size_t rank = 0;
+#if HWY_TARGET == HWY_AVX3_DL
+  for (std::size_t block = 0; block < set.size(); ++block) {
+    ranks = append_word_bits(_pext_u64(listed[block], set[block]), rank, ranks);
+    rank += static_cast<std::size_t>(std::popcount(set[block]));
   }
-  return sizes;
+#else
+  std::array<std::uint16_t, kMaxBlockCount> end_ranks;
+  for (std::size_t block = 0; block < set.size(); ++block) {
+    rank += static_cast<std::size_t>(std::popcount(set[block]));
+    end_ranks[block] = static_cast<std::uint16_t>(rank);
+  }
+  HWY_UNROLL(2)
+  for (const std::size_t index : indices.empty() ? list_few_bits(listed, ranks) : indices) {
+    *ranks++ = static_cast<std::uint16_t>(end_ranks[index / 64] -
+                                          std::popcount(set[index / 64] >> (index % 64)));
+  }
+#endif
 }
 
-// Writes the gaps between the ranks of the members, and stores their indices. This is one loop
-// without a branch per block, because with few members per block that branch is unpredictable.
-HWY_INLINE void write_rank_gaps(const OccupiedBlock* block, SubsetSizes sizes,
-                                std::uint32_t* HWY_RESTRICT indices, BitCursor& cursor) {
+// Appends the Rice code of each gap, whatever its length. `ranks[-1]` precedes the first gap.
+inline HWY_NOINLINE Piece* append_long_gaps(const std::uint16_t* ranks, std::size_t count,
+                                            unsigned gap_bits, Piece* output) {
   constexpr unsigned kMaxZeroCount = 32;
-  const unsigned gap_bits = get_gap_bits(sizes.set_size, sizes.member_count);
-  const std::uint64_t gap_mask = make_low_mask(gap_bits);
-  std::uint64_t members = block->members;
-  std::uint32_t previous_rank = ~0U;
-  for (const std::uint32_t* end = indices + sizes.member_count; indices != end; ++indices) {
-    const std::uint64_t others = members & (members - 1);
-    const std::uint64_t lower_bits = (members - 1) ^ others;
-    *indices = block->first_index + static_cast<std::uint32_t>(std::popcount(lower_bits));
-    const std::uint32_t rank =
-        block->first_rank + static_cast<std::uint32_t>(std::popcount(block->set & lower_bits));
-    const std::uint64_t is_last = others == 0 ? 1 : 0;
-    members = others | (block[1].members & (0 - is_last));
-    block += is_last;
-
-    const std::uint32_t gap = rank + ~std::exchange(previous_rank, rank);
+  for (const std::uint16_t* end = ranks + count; ranks != end; ++ranks) {
+    const auto gap = static_cast<std::uint16_t>(ranks[0] - ranks[-1] - 1);
     unsigned zero_count = gap >> gap_bits;
-    for (; HWY_UNLIKELY(zero_count > kMaxZeroCount); zero_count -= kMaxZeroCount) {
-      cursor.write_bits(0, kMaxZeroCount);
+    for (; zero_count > kMaxZeroCount; zero_count -= kMaxZeroCount) {
+      *output++ = make_piece(0, kMaxZeroCount);
     }
-    cursor.write_bits(((gap & gap_mask) * 2 + 1) << zero_count, zero_count + 1 + gap_bits);
+    *output++ = make_piece(((gap & make_low_mask(gap_bits)) * 2 + 1) << zero_count,
+                           zero_count + 1 + gap_bits);
   }
+  return output;
 }
 
-template <class GetWords>
-struct Subset {
-  std::size_t first_block;
-  std::size_t end_block;
-  GetWords get_words;
-  std::size_t member_count = 0;
-  bool is_inverted = false;  // More than half of the set are members.
-
-  HWY_INLINE void write(PayloadScratch& scratch, BitCursor& cursor) {
-    OccupiedBlock* blocks = scratch.blocks.data();
-    const SubsetSizes sizes = scan_blocks(first_block, end_block, get_words, blocks);
-    member_count = sizes.member_count;
-    cursor.write_bool(member_count != 0);
-    if (member_count == 0) {
-      return;
+HWY_INLINE Piece* append_gaps(const std::uint16_t* ranks, std::size_t count, unsigned gap_bits,
+                              Piece* output) {
+  const UnsignedTag tag;
+  const hn::Rebind<std::uint16_t, UnsignedTag> narrow_tag;
+  const UnsignedVector one = broadcast(1);
+  for (std::size_t row = 0; row < count; row += hn::Lanes(tag)) {
+    const std::size_t lane_count = std::min(count - row, hn::Lanes(tag));
+    const auto steps = hn::LoadU(narrow_tag, ranks + row) - hn::LoadU(narrow_tag, ranks + row - 1);
+    const UnsignedVector gaps =
+        hn::IfThenElseZero(hn::FirstN(tag, lane_count), hn::PromoteTo(tag, steps) - one);
+    const UnsignedVector zero_counts = gaps >> broadcast(gap_bits);
+    const UnsignedVector lengths = zero_counts + broadcast(gap_bits + 1);
+    if (HWY_UNLIKELY(is_any(is_greater(lengths, broadcast(kMaxShortCodeBits))))) {
+      output = append_long_gaps(ranks + row, lane_count, gap_bits, output);
+      continue;
     }
-    const auto get_missing_words = [&](std::size_t block) {
-      const SubsetWords words = get_words(block);
-      return SubsetWords{words.set, words.set ^ words.members};
-    };
-    is_inverted = 2 * member_count > sizes.set_size;
-    const SubsetSizes listed =
-        is_inverted ? scan_blocks(first_block, end_block, get_missing_words, blocks) : sizes;
-    cursor.write_bool(is_inverted);
-    cursor.write_golomb(listed.member_count, kSubsetSizeOrder);
-    if (listed.member_count > 0) {
-      write_rank_gaps(blocks, listed, scratch.indices.data(), cursor);
-    }
+    const UnsignedVector low_bits = gaps & broadcast((1U << gap_bits) - 1);
+    output =
+        append_short_codes((low_bits + low_bits + one) << zero_counts, lengths, lane_count, output);
   }
+  return output;
+}
 
-  // Returns the object indices in ascending order. Requires `write`, which has usually found them.
-  HWY_INLINE std::span<const std::uint32_t> list_members(PayloadScratch& scratch) const {
-    std::uint32_t* next = scratch.indices.data();
-    for (std::size_t block = first_block; is_inverted && block < end_block; ++block) {
-      for_each_bit(get_words(block).members, block * 64,
-                   [&](std::size_t index) { *next++ = static_cast<std::uint32_t>(index); });
-    }
-    return {scratch.indices.data(), member_count};
+// Appends the subset `members` of `set` at `output`, and returns the numbers of its bits, which are
+// in `scratch.indices`. Both masks are padded.
+HWY_INLINE std::span<const std::uint16_t> append_subset(ConstMaskSpan set, ConstMaskSpan members,
+                                                        PayloadScratch& scratch, Piece*& output) {
+  const std::span indices = list_bits(members, scratch.indices.data());
+  if (indices.empty()) {
+    *output++ = make_piece(0, 1);
+    return indices;
   }
-};
-
-// `get_words(block)` returns the SubsetWords of a block.
-template <class GetWords>
-HWY_INLINE Subset<GetWords> write_subset(std::size_t first_block, std::size_t end_block,
-                                         GetWords get_words, PayloadScratch& scratch,
-                                         BitCursor& cursor) {
-  Subset<GetWords> subset{first_block, end_block, get_words};
-  subset.write(scratch, cursor);
-  return subset;
+  const std::size_t set_size = count_bits(set);
+  const bool is_inverted = 2 * indices.size() > set_size;
+  const std::size_t listed_count = is_inverted ? set_size - indices.size() : indices.size();
+  *output++ = make_piece(is_inverted ? 3 : 1, 2);
+  *output++ = make_golomb_piece(listed_count, kSubsetSizeOrder);
+  if (listed_count == 0) {
+    return indices;
+  }
+  std::uint16_t* ranks = scratch.ranks.data() + kListPadding;
+  ranks[-1] = UINT16_MAX;
+  if (is_inverted) {
+    std::ranges::transform(set, members, scratch.missing.begin(), std::bit_xor());
+    list_ranks(set, std::span(scratch.missing).first(set.size()), {}, ranks);
+  } else {
+    list_ranks(set, members, indices, ranks);
+  }
+  output = append_gaps(ranks, listed_count, get_gap_bits(set_size, listed_count), output);
+  return indices;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

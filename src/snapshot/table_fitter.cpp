@@ -230,22 +230,21 @@ Candidate fit_value_code(const Sample& sample, const ValueSource& source) {
   return best;
 }
 
-// Selects evenly spaced slots, and returns their number.
-std::size_t select_slots(ConstMaskSpan candidates, SampleArray<std::size_t>& slots) {
-  const std::size_t candidate_count = count_bits(candidates);
-  const std::size_t sample_count = std::min(candidate_count, kMaxSampleCount);
-  std::size_t rank = 0;
-  for_each_bit(candidates,
-               [&](std::size_t slot) { slots[rank++ * sample_count / candidate_count] = slot; });
+// Selects evenly spaced rows, and returns their number.
+std::size_t select_rows(std::size_t row_count, SampleArray<std::size_t>& rows) {
+  const std::size_t sample_count = std::min(row_count, kMaxSampleCount);
+  for (std::size_t index = 0; index < sample_count; ++index) {
+    rows[index] = ((index + 1) * row_count - 1) / sample_count;
+  }
   return sample_count;
 }
 
 }  // namespace
 
 FitResult fit_table(const RecordBatch& batch, RecordTable& table) {
-  SampleArray<std::size_t> slots;
+  SampleArray<std::size_t> rows;
   Sample sample;
-  sample.count = select_slots(batch.slots, slots);
+  sample.count = select_rows(batch.row_count, rows);
   FitResult result;
   for (std::size_t index = 0; index < table.codes.size(); ++index) {
     const ValueSource& source = batch.sources[index];
@@ -256,9 +255,9 @@ FitResult fit_table(const RecordBatch& batch, RecordTable& table) {
     }
     sample.value_mask = source.value_mask;
     for (std::size_t row = 0; row < sample.count; ++row) {
-      sample.values[row] = static_cast<Word>(source.values[slots[row]]);
+      sample.values[row] = static_cast<Word>(source.values[rows[row]]);
       sample.regressors[row] =
-          source.regressors != nullptr ? static_cast<Word>(source.regressors[slots[row]]) : 0;
+          source.regressors != nullptr ? static_cast<Word>(source.regressors[rows[row]]) : 0;
     }
     const int old_cost = SymbolHistogram(sample, code.predictor).compute_cost(code);
     const Candidate best = old_cost > 0 ? fit_value_code(sample, source) : Candidate{};

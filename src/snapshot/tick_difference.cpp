@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "world/bit_set.h"
-#include "world/block_comparison.h"
 #include "world/world_access.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "snapshot/tick_difference.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/bit_list-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
@@ -19,172 +17,213 @@ namespace {
 // More residuals than this in one block are stored densely.
 constexpr int kMaxSparseCount = 8;
 
-using Block = std::array<std::int32_t, 64>;
+struct alignas(64) Block : std::array<std::int32_t, 64> {};
 
 template <class Narrow>
-void append_dense(std::size_t word_index, const Block& residuals,
-                  std::vector<std::uint64_t>& section) {
+HWY_INLINE void append_dense(std::size_t word_index, const Block& residuals,
+                             std::vector<std::uint64_t>& section) {
   std::array<Narrow, 64> narrow;
   for (std::size_t lane = 0; lane < 64; ++lane) {
     narrow[lane] = static_cast<Narrow>(residuals[lane]);
   }
   const auto packed = std::bit_cast<std::array<std::uint64_t, sizeof narrow / 8>>(narrow);
-  section.push_back(std::bit_cast<std::uint64_t>(
-      DenseHeader{static_cast<std::uint32_t>(word_index), sizeof(Narrow)}));
+  section.push_back(word_index);
   section.insert(section.end(), packed.begin(), packed.end());
 }
 
-// Appends the residuals in the lanes `bits`: to `section` if they are few, else to the next one.
-HWY_INLINE void append_residuals(std::size_t word_index, const Block& residuals, std::uint64_t bits,
-                                 LogSection section, TickDraft& draft) {
+// Appends the residuals in the lanes `bits` to `sparse_section`, or to a dense one that follows it.
+HWY_NOINLINE void append_residuals(std::size_t word_index, Block& residuals, std::uint64_t bits,
+                                   LogSection sparse_section, TickDraft& draft) {
   if (std::popcount(bits) <= kMaxSparseCount) {
     for (; bits != 0; bits &= bits - 1) {
       const auto lane = static_cast<std::size_t>(std::countr_zero(bits));
-      draft[section].push_back(std::bit_cast<std::uint64_t>(SparseResidual{
+      draft[sparse_section].push_back(std::bit_cast<std::uint64_t>(SparseResidual{
           static_cast<std::uint32_t>(word_index + lane), static_cast<Word>(residuals[lane])}));
     }
     return;
   }
-  Block selected;
+  UnsignedVector magnitudes = broadcast(0);
   for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(UnsignedTag())) {
-    const auto is_selected = to_lane_mask(UnsignedTag(), bits >> lane);
-    store_words(hn::IfThenElseZero(is_selected, load_words(&residuals[lane])), &selected[lane]);
+    const UnsignedVector selected =
+        hn::IfThenElseZero(to_lane_mask(UnsignedTag(), bits >> lane), load_words(&residuals[lane]));
+    store_words(selected, &residuals[lane]);
+    magnitudes = magnitudes | (selected ^ shift_right_signed(selected, broadcast(31)));
   }
-  std::int32_t magnitude = 0;
-  for (const std::int32_t residual : selected) {
-    magnitude |= residual ^ (residual >> 31);
-  }
-  if (magnitude <= INT8_MAX) {
-    append_dense<std::int8_t>(word_index, selected, draft[section + 1]);
-  } else if (magnitude <= INT16_MAX) {
-    append_dense<std::int16_t>(word_index, selected, draft[section + 1]);
+  if (!is_any(is_greater(magnitudes, broadcast(INT8_MAX)))) {
+    append_dense<std::int8_t>(word_index, residuals, draft[sparse_section + 1]);
+  } else if (!is_any(is_greater(magnitudes, broadcast(INT16_MAX)))) {
+    append_dense<std::int16_t>(word_index, residuals, draft[sparse_section + 2]);
   } else {
-    append_dense<std::int32_t>(word_index, selected, draft[section + 1]);
+    append_dense<std::int32_t>(word_index, residuals, draft[sparse_section + 3]);
   }
 }
 
-// The terms of a column's one-tick prediction. Those that do not apply to it are zero.
+// The one-tick prediction of a column's change. The terms that do not apply to it are zero.
 struct StepModel {
+  HWY_INLINE StepModel(const TypePlan& type, const ColumnPlan& column, const std::int32_t* words)
+      : is_position(column.has_linear_role(ColumnRole::kPosition)),
+        velocities(words +
+                   (is_position ? type.columns[column.motion.velocity_column] : column).first_word),
+        velocity_factor(broadcast(is_position ? static_cast<Word>(column.motion.multiplier) : 0)),
+        acceleration(broadcast(
+            column.has_linear_role(ColumnRole::kVelocity) ? column.motion.acceleration : 0)) {}
+
+  template <bool IsPosition>
+  [[nodiscard]] HWY_INLINE UnsignedVector predict_change(std::size_t slot) const {
+    return IsPosition ? load_words(velocities + slot) * velocity_factor : acceleration;
+  }
+
+  bool is_position;
   const std::int32_t* velocities;
-  Word velocity_factor;
-  Word acceleration;
+  UnsignedVector velocity_factor;
+  UnsignedVector acceleration;
 };
 
-StepModel make_step_model(const TypePlan& type, const ColumnPlan& column, const World& world) {
-  const Motion& motion = column.motion;
-  const bool is_position = column.has_linear_role(ColumnRole::kPosition);
-  return {world.get_words().data() +
-              (is_position ? type.columns[motion.velocity_column] : column).first_word,
-          is_position ? static_cast<Word>(motion.multiplier) : 0,
-          column.has_linear_role(ColumnRole::kVelocity) ? motion.acceleration : 0};
-}
-
-HWY_INLINE UnsignedVector predict_step(const StepModel& model, std::size_t slot,
-                                       std::uint64_t was_alive) {
-  return load_words(model.velocities + slot) * broadcast(model.velocity_factor) +
-         hn::IfThenElseZero(to_lane_mask(UnsignedTag(), was_alive), broadcast(model.acceleration));
-}
-
-// Records one column, and copies it to `previous`. `replaced` marks spawns and despawns.
-void record_column(const TypePlan& type, const ColumnPlan& column, const World& world,
-                   ConstMaskSpan replaced, World& previous, TickDraft& draft) {
+// Records one column for the slots `kept`, whose objects exist in both ticks.
+template <bool IsPosition>
+HWY_INLINE void record_column(const TypePlan& type, const ColumnPlan& column, const StepModel model,
+                              const WorldArrays& previous, const WorldArrays& world,
+                              ConstMaskSpan kept, TickDraft& draft) {
   const UnsignedTag tag;
-  const StepModel model = make_step_model(type, column, world);
-  const int unused_bits = std::countl_zero(column.value_mask);
-  const ConstMaskSpan was_alive = get_blocks(previous.get_alive_mask().get_words(), type.range);
-  const std::int32_t* values = world.get_words().data() + column.first_word;
-  std::int32_t* old_values = WorldAccess::get_words(previous).data() + column.first_word;
-  for (std::size_t block = 0; block < was_alive.size(); ++block) {
-    Block residuals;
-    std::uint64_t nonzero = 0;
+  const UnsignedVector value_mask = broadcast(column.value_mask);
+  const std::int32_t* values = world.words.data() + column.first_word;
+  const std::int32_t* old_values = previous.words.data() + column.first_word;
+  const auto load_residuals = [&](std::size_t slot) HWY_ATTR {
+    return load_words(values + slot) - load_words(old_values + slot) -
+           model.predict_change<IsPosition>(slot);
+  };
+  for (std::size_t block = 0; block < kept.size(); ++block) {
+    std::uint64_t changed = 0;
     for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
-      const std::size_t slot = block * 64 + lane;
-      const UnsignedVector value = load_words(values + slot);
-      const UnsignedVector residual =
-          extend_lane_signs(value - load_words(old_values + slot) -
-                                predict_step(model, slot, was_alive[block] >> lane),
-                            unused_bits);
-      store_words(value, old_values + slot);
-      store_words(residual, &residuals[lane]);
-      nonzero |= to_bits(tag, residual != hn::Zero(tag)) << lane;
+      changed |= to_bits(tag, (load_residuals(block * 64 + lane) & value_mask) != hn::Zero(tag))
+                 << lane;
     }
-    if (nonzero == 0) {
+    changed &= kept[block];
+    if (changed == 0) {
+      continue;
+    }
+    Block residuals;
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
+      store_words(
+          extend_lane_signs(load_residuals(block * 64 + lane), std::countl_zero(column.value_mask)),
+          &residuals[lane]);
+    }
+    const bool is_sent = column.visibility != Visibility::kServer;
+    append_residuals(column.first_word + block * 64, residuals, changed,
+                     is_sent ? kSparseResiduals : kSparseRewindResiduals, draft);
+    if (!is_sent) {
       continue;
     }
     const std::size_t mask_index = type.range.first_index / 64 + block;
-    const std::uint64_t changed =
-        column.visibility == Visibility::kServer ? 0 : nonzero & ~replaced[mask_index];
     draft[column.visibility == Visibility::kAll ? kPublicChanges : kPrivateChanges][mask_index] |=
         changed;
     draft[kOwnershipChanges][mask_index] |= column.controls_visibility ? changed : 0;
-    const std::size_t word_index = column.first_word + block * 64;
-    append_residuals(word_index, residuals, changed, kSparseResiduals, draft);
-    append_residuals(word_index, residuals, nonzero & ~changed, kSparseRewindResiduals, draft);
+    set_bit(draft[kChangedColumns], column.number);
+    if (column.role == ColumnRole::kVelocity) {
+      set_bit(draft[kChangedColumns], type.columns[column.motion.position_column].number);
+    }
   }
 }
 
-// Subtracts the one-tick prediction from the columns with `role`.
-void undo_step(const TypePlan& type, ColumnRole role, World& world) {
-  const ConstMaskSpan was_alive = get_blocks(world.get_alive_mask().get_words(), type.range);
+// Records the identity and the values that a spawn or despawn has overwritten.
+void record_old_object(const CodecPlan& plan, const WorldArrays& previous, std::size_t index,
+                       TickDraft& draft) {
+  const bool was_alive = test_bit(previous.alive, index);
+  draft[kOldIdentities].push_back(std::bit_cast<std::uint64_t>(
+      OldIdentity{static_cast<std::uint32_t>(index), previous.generations[index], was_alive}));
+  if (!was_alive) {
+    return;
+  }
+  const TypePlan& type = plan.get_type_at(index);
+  const std::size_t column_count = type.columns.size();
+  const std::size_t stride = type.range.stride;
+  const std::int32_t* values =
+      previous.words.data() + type.range.first_word + index - type.range.first_index;
+  for (std::size_t column = 0; column < column_count; column += 2) {
+    const std::size_t next = std::min(column + 1, column_count - 1);
+    draft[kOldValues].push_back(
+        std::bit_cast<std::uint64_t>(ValuePair{values[column * stride], values[next * stride]}));
+  }
+}
+
+// Subtracts the one-tick prediction from the columns with `Role`.
+template <ColumnRole Role>
+void undo_step(const TypePlan& type, std::int32_t* words) {
   for (const ColumnPlan& column : type.columns) {
-    if (!column.has_linear_role(role)) {
+    if (!column.has_linear_role(Role)) {
       continue;
     }
-    const StepModel model = make_step_model(type, column, world);
-    std::int32_t* values = WorldAccess::get_words(world).data() + column.first_word;
+    const StepModel model(type, column, words);
+    std::int32_t* values = words + column.first_word;
     for (std::size_t slot = 0; slot < type.range.stride; slot += hn::Lanes(UnsignedTag())) {
-      const UnsignedVector step = predict_step(model, slot, was_alive[slot / 64] >> (slot % 64));
-      store_words(load_words(values + slot) - step, values + slot);
+      const UnsignedVector change = model.predict_change < Role == ColumnRole::kPosition > (slot);
+      store_words(load_words(values + slot) - change, values + slot);
     }
   }
 }
 
-void subtract_residuals(const TickRecord& record, LogSection sparse_section,
-                        std::span<std::int32_t> words) {
+template <class Narrow>
+void subtract_dense_residuals(std::span<const std::uint64_t> section, std::int32_t* words) {
+  while (!section.empty()) {
+    const auto [word_index, residuals] = pop_dense_block<Narrow>(section);
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(UnsignedTag())) {
+      std::int32_t* values = words + word_index + lane;
+      store_words(load_words(values) - load_narrow_words(residuals + lane), values);
+    }
+  }
+}
+
+void subtract_residuals(const TickRecord& record, LogSection sparse_section, std::int32_t* words) {
   for (const std::uint64_t entry : record[sparse_section]) {
     const auto [word_index, value] = std::bit_cast<SparseResidual>(entry);
     words[word_index] = static_cast<std::int32_t>(static_cast<Word>(words[word_index]) - value);
   }
-  for (std::span section = record[sparse_section + 1]; !section.empty();) {
-    DenseResiduals residuals;
-    std::int32_t* values = &words[pop_dense_residuals(section, residuals)];
-    for (std::size_t lane = 0; lane < 64; ++lane) {
-      values[lane] = static_cast<std::int32_t>(static_cast<Word>(values[lane]) - residuals[lane]);
-    }
-  }
+  subtract_dense_residuals<std::int8_t>(record[sparse_section + 1], words);
+  subtract_dense_residuals<std::int16_t>(record[sparse_section + 2], words);
+  subtract_dense_residuals<std::int32_t>(record[sparse_section + 3], words);
 }
 
 }  // namespace
 
-// Leaves the identities of `previous` unchanged.
-void record_objects(const CodecPlan& plan, const World& world, World& previous, TickDraft& draft) {
-  std::array<std::uint64_t, kMaxBlockCount> replaced;
-  const std::span generations = WorldAccess::get_generations(world);
-  const std::span old_generations = WorldAccess::get_generations(previous);
-  const ConstMaskSpan was_alive = previous.get_alive_mask().get_words();
+void record_objects(const CodecPlan& plan, const WorldArrays& previous, const WorldArrays& world,
+                    TickDraft& draft) {
+  const hn::CappedTag<std::uint16_t, 32> tag;
+  MaskBuffer replaced;
+  MaskBuffer kept;
   for (std::size_t block = 0; block < plan.block_count; ++block) {
-    replaced[block] = (world.get_alive_mask().get_words()[block] ^ was_alive[block]) |
-                      find_differences(&generations[block * 64], &old_generations[block * 64]);
-    for_each_bit(replaced[block], block * 64, [&](std::size_t index) {
-      draft[kOldIdentities].push_back(std::bit_cast<std::uint64_t>(OldIdentity{
-          static_cast<std::uint32_t>(index), old_generations[index], test_bit(was_alive, index)}));
-    });
+    std::uint64_t bits = world.alive[block] ^ previous.alive[block];
+    for (std::size_t index = block * 64; index < block * 64 + 64; index += hn::Lanes(tag)) {
+      bits |= to_bits(tag, hn::LoadU(tag, &world.generations[index]) !=
+                               hn::LoadU(tag, &previous.generations[index]))
+              << (index % 64);
+    }
+    replaced[block] = bits;
+    kept[block] = world.alive[block] & ~bits;
+  }
+  std::fill_n(replaced.begin() + plan.block_count, kMaskPadding, 0);
+  IndexBuffer indices;
+  for (const std::size_t index :
+       list_few_bits(std::span(replaced).first(plan.block_count), indices.data())) {
+    record_old_object(plan, previous, index, draft);
   }
   for (const TypePlan& type : plan.types) {
+    const ConstMaskSpan slots = get_blocks(ConstMaskSpan(kept), type.range);
     for (const ColumnPlan& column : type.columns) {
-      record_column(type, column, world, replaced, previous, draft);
+      const StepModel model(type, column, world.words.data());
+      model.is_position ? record_column<true>(type, column, model, previous, world, slots, draft)
+                        : record_column<false>(type, column, model, previous, world, slots, draft);
     }
   }
 }
 
-// Requires that the alive mask is already that of the earlier tick.
-void undo_objects(const CodecPlan& plan, const TickRecord& record, World& world) {
+// The slots of objects that do not exist in both ticks get unspecified values.
+void undo_objects(const CodecPlan& plan, const TickRecord& record, std::int32_t* words) {
   for (const TypePlan& type : plan.types) {
-    undo_step(type, ColumnRole::kPosition, world);
-    undo_step(type, ColumnRole::kVelocity, world);
+    undo_step<ColumnRole::kPosition>(type, words);
+    undo_step<ColumnRole::kVelocity>(type, words);
   }
-  subtract_residuals(record, kSparseResiduals, WorldAccess::get_words(world));
-  subtract_residuals(record, kSparseRewindResiduals, WorldAccess::get_words(world));
+  subtract_residuals(record, kSparseResiduals, words);
+  subtract_residuals(record, kSparseRewindResiduals, words);
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -196,36 +235,42 @@ namespace tickwire {
 HWY_EXPORT(record_objects);
 HWY_EXPORT(undo_objects);
 
-void record_difference(const CodecPlan& plan, const World& world, World& previous,
+void record_difference(const CodecPlan& plan, const WorldArrays& previous, const WorldArrays& world,
                        TickDraft& draft) {
   for (std::size_t section = 0; section < kLogSectionCount; ++section) {
-    draft[section].assign(section <= kOwnershipChanges ? plan.block_count : 0, 0);
+    draft[section].assign(get_mask_size(plan, section), 0);
   }
-  HWY_DYNAMIC_DISPATCH(record_objects)(plan, world, previous, draft);
-  WorldAccess::set_tick(previous, world.get_tick());
-  WorldAccess::get_alive_mask(previous) = world.get_alive_mask();
-  std::ranges::copy(WorldAccess::get_generations(world),
-                    WorldAccess::get_generations(previous).begin());
-  for (std::size_t index = 0; index < plan.layout->viewer_capacity; ++index) {
-    const auto viewer = static_cast<PlayerIndex>(index);
-    if (const Viewer old = previous.get_viewer(viewer); old != world.get_viewer(viewer)) {
-      draft[kOldViewers].push_back(std::bit_cast<std::uint64_t>(
-          OldViewer{viewer, old.group, std::bit_cast<std::uint32_t>(old.avatar)}));
-      previous.set_viewer(viewer, world.get_viewer(viewer));
+  HWY_DYNAMIC_DISPATCH(record_objects)(plan, previous, world, draft);
+  for (std::size_t index = 0; index < world.viewers.size(); ++index) {
+    if (const Viewer old = previous.viewers[index]; old != world.viewers[index]) {
+      draft[kOldViewers].push_back(std::bit_cast<std::uint64_t>(OldViewer{
+          static_cast<PlayerIndex>(index), old.group, std::bit_cast<std::uint32_t>(old.avatar)}));
     }
   }
 }
 
 void undo_difference(const CodecPlan& plan, const TickRecord& record, World& world) {
   WorldAccess::set_tick(world, world.get_tick() - 1);
+  const std::span words = WorldAccess::get_words(world);
+  HWY_DYNAMIC_DISPATCH(undo_objects)(plan, record, words.data());
   ObjectMask& alive = WorldAccess::get_alive_mask(world);
+  std::span old_values = record[kOldValues];
   for (const std::uint64_t entry : record[kOldIdentities]) {
     const auto old = std::bit_cast<OldIdentity>(entry);
     WorldAccess::get_generations(world)[old.index] = old.generation;
-    old.was_alive != 0 ? alive.set(old.index) : alive.reset(old.index);
+    if (old.was_alive == 0) {
+      alive.reset(old.index);
+      continue;
+    }
+    alive.set(old.index);
+    const TypePlan& type = plan.get_type_at(old.index);
+    for (std::size_t column = 0; column < type.columns.size(); ++column) {
+      words[type.columns[column].first_word + old.index - type.range.first_index] =
+          std::bit_cast<ValuePair>(old_values[column / 2])[column % 2];
+    }
+    old_values = old_values.subspan((type.columns.size() + 1) / 2);
   }
   restore_viewers(record, WorldAccess::get_viewers(world));
-  HWY_DYNAMIC_DISPATCH(undo_objects)(plan, record, world);
 }
 
 void restore_viewers(const TickRecord& record, std::span<Viewer> viewers) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <cstring>
 
 #include "snapshot/codec_plan.h"
 
@@ -19,16 +18,30 @@ enum LogSection : std::uint8_t {
   kPublicChanges,
   kPrivateChanges,
   kOwnershipChanges,
-  kOldIdentities,  // OldIdentity entries.
-  kOldViewers,     // OldViewer entries.
-  // The residuals that snapshots are made of.
+  kChangedColumns,  // A mask by ColumnPlan::number. A velocity's residual marks its position too.
+  kOldIdentities,   // OldIdentity entries.
+  kOldViewers,      // OldViewer entries.
+  // The residuals that snapshots are made of: SparseResidual entries, and blocks of three widths.
   kSparseResiduals,
-  kDenseResiduals,
-  // Residuals of server-only columns and of spawns and despawns, which only a rewind reads.
+  kDenseResiduals8,
+  kDenseResiduals16,
+  kDenseResiduals32,
+  // Only a rewind reads the rest. First, the same sections for server-only columns.
   kSparseRewindResiduals,
-  kDenseRewindResiduals,
+  kDenseRewindResiduals8,
+  kDenseRewindResiduals16,
+  kDenseRewindResiduals32,
+  kOldValues,  // For each OldIdentity that was alive, its columns as ValuePair entries.
   kLogSectionCount,
 };
+
+// The number of words of a section that is a mask, and otherwise 0.
+inline std::size_t get_mask_size(const CodecPlan& plan, std::size_t section) {
+  if (section == kChangedColumns) {
+    return plan.column_count / 64 + 1;
+  }
+  return section < kChangedColumns ? plan.block_count : 0;
+}
 
 // Every entry is 64 bits, stored with std::bit_cast.
 struct OldIdentity {
@@ -48,38 +61,26 @@ struct SparseResidual {
   Word value;
 };
 
-// Followed by the 64 residuals of one column in one block, as signed integers of `width` bytes.
-struct DenseHeader {
-  std::uint32_t word_index;
-  std::uint32_t width;
+using ValuePair = std::array<std::int32_t, 2>;
+
+// Refers to a record in a TickLog, until the next is appended.
+struct TickRecord {
+  const std::uint64_t* entries;
+  const std::uint32_t* section_offsets;
+
+  std::span<const std::uint64_t> operator[](std::size_t section) const {
+    return {entries + section_offsets[section], entries + section_offsets[section + 1]};
+  }
 };
 
-using TickRecord = std::array<std::span<const std::uint64_t>, kLogSectionCount>;
 using TickDraft = std::array<std::vector<std::uint64_t>, kLogSectionCount>;
-using DenseResiduals = std::array<Word, 64>;
 
+// Removes the first block of a dense section: a word index, and the 64 residuals from that word on.
 template <class Narrow>
-void widen_residuals(const std::uint64_t* packed, DenseResiduals& residuals) {
-  std::array<Narrow, 64> narrow;
-  std::memcpy(narrow.data(), packed, sizeof narrow);
-  for (std::size_t lane = 0; lane < 64; ++lane) {
-    residuals[lane] = static_cast<Word>(std::int32_t{narrow[lane]});
-  }
-}
-
-// Removes the first entry of a dense section, and returns the word index of its first residual.
-inline std::size_t pop_dense_residuals(std::span<const std::uint64_t>& section,
-                                       DenseResiduals& residuals) {
-  const auto header = std::bit_cast<DenseHeader>(section.front());
-  if (header.width == 1) {
-    widen_residuals<std::int8_t>(&section[1], residuals);
-  } else if (header.width == 2) {
-    widen_residuals<std::int16_t>(&section[1], residuals);
-  } else {
-    widen_residuals<std::int32_t>(&section[1], residuals);
-  }
-  section = section.subspan(1 + header.width * 8);
-  return header.word_index;
+std::pair<std::size_t, const Narrow*> pop_dense_block(std::span<const std::uint64_t>& section) {
+  const std::uint64_t* block = section.data();
+  section = section.subspan(1 + 8 * sizeof(Narrow));
+  return {block[0], reinterpret_cast<const Narrow*>(block + 1)};
 }
 
 // The newest kMaxBaselineAge records, in one ring buffer that grows until they fit.
@@ -90,26 +91,34 @@ class TickLog {
 
   [[nodiscard]] std::size_t get_record_count() const { return record_count_; }
   // Returns the record that leads from age `age + 1` to `age`. Requires `age < get_record_count()`.
-  [[nodiscard]] TickRecord get_record(std::size_t age) const;
+  [[nodiscard]] TickRecord get_record(std::size_t age) const {
+    const Extent& extent = extents_[locate_extent(age)];
+    return {ring_.data() + extent.offset, extent.section_offsets.data()};
+  }
+  // Prefetches the sections that snapshots are made of.
+  void prefetch_record(std::size_t age) const;
+  // Prefetches the memory that `append` will probably use.
+  void prefetch_end() const;
   [[nodiscard]] std::size_t get_capacity_bytes() const { return ring_.size() * sizeof ring_[0]; }
 
  private:
   struct Extent {
-    std::uint64_t position = 0;  // Increases without wrapping; modulo the ring's size, an offset.
-    std::size_t size = 0;
-    std::array<std::uint32_t, kLogSectionCount> section_sizes{};
+    std::size_t offset = 0;  // In the ring.
+    std::array<std::uint32_t, kLogSectionCount + 1> section_offsets{};
+
+    [[nodiscard]] std::size_t get_size() const { return section_offsets.back(); }
   };
 
   [[nodiscard]] std::size_t locate_extent(std::size_t age) const {
     return (newest_extent_ + kMaxBaselineAge - age) % kMaxBaselineAge;
   }
-  std::uint64_t allocate(std::size_t size);
-  std::uint64_t grow(std::size_t extra_size);
+  std::size_t allocate(std::size_t size);
+  std::size_t grow(std::size_t extra_size);
 
   std::vector<std::uint64_t> ring_;
-  std::array<Extent, kMaxBaselineAge> extents_;
   std::size_t newest_extent_ = 0;
   std::size_t record_count_ = 0;
+  std::array<Extent, kMaxBaselineAge> extents_;
 };
 
 }  // namespace tickwire

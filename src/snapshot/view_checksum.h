@@ -9,21 +9,12 @@ namespace tickwire {
 
 [[nodiscard]] Word compute_view_checksum(const World& view, PlayerIndex viewer);
 
-class ObjectHashes {
- public:
-  explicit ObjectHashes(const CodecPlan& plan);
+// The part of the checksum that covers the tick and the viewer's entry.
+[[nodiscard]] Word hash_view_header(const World& world, PlayerIndex viewer);
 
-  void update(const World& world);
-
-  // Returns the checksum of the view of `viewer`, which holds the objects `visible`. Overwrites
-  // `entitled` with those of them of which the viewer receives private columns.
-  Word sum_view(const World& world, PlayerIndex viewer, ConstMaskSpan visible,
-                MaskSpan entitled) const;
-
- private:
-  const CodecPlan& plan_;
-  // By object index, for Visibility::kAll, kOwner and kGroup.
-  std::array<AlignedVector<std::int32_t>, 3> hashes_;
-};
+// Overwrites `hashes`, by slot, with the part that covers the columns that have `visibility`.
+// Visibility::kAll includes the generation.
+void hash_objects(const World& world, const TypePlan& type, Visibility visibility,
+                  std::int32_t* hashes);
 
 }  // namespace tickwire

@@ -23,6 +23,14 @@ using UnsignedTag = hn::RebindToUnsigned<IntTag>;
 using FloatTag = hn::RebindToFloat<IntTag>;
 using IntVector = hn::Vec<IntTag>;
 using UnsignedVector = hn::Vec<UnsignedTag>;
+using LaneMask = hn::Mask<UnsignedTag>;
+
+// Requires operands below 2^31, because not every target compares unsigned lanes natively.
+HWY_INLINE LaneMask is_greater(UnsignedVector left, UnsignedVector right) {
+  return hn::RebindMask(UnsignedTag(), hn::BitCast(IntTag(), left) > hn::BitCast(IntTag(), right));
+}
+
+HWY_INLINE bool is_any(LaneMask mask) { return !hn::AllFalse(UnsignedTag(), mask); }
 
 // Selects lane `n` if bit `n` of `bits` is set.
 template <class Tag>
@@ -52,6 +60,17 @@ HWY_INLINE UnsignedVector load_words(const std::int32_t* words) {
   return hn::BitCast(UnsignedTag(), hn::LoadU(IntTag(), words));
 }
 
+// Loads signed integers of up to 32 bits.
+template <class Narrow>
+HWY_INLINE UnsignedVector load_narrow_words(const Narrow* values) {
+  if constexpr (sizeof(Narrow) == sizeof(std::int32_t)) {
+    return load_words(values);
+  } else {
+    return hn::BitCast(UnsignedTag(),
+                       hn::PromoteTo(IntTag(), hn::LoadU(hn::Rebind<Narrow, IntTag>(), values)));
+  }
+}
+
 HWY_INLINE void store_words(UnsignedVector vector, std::int32_t* words) {
   hn::StoreU(hn::BitCast(IntTag(), vector), IntTag(), words);
 }
@@ -61,6 +80,10 @@ HWY_INLINE UnsignedVector broadcast(std::uint32_t value) { return hn::Set(Unsign
 HWY_INLINE UnsignedVector shift_right_signed(UnsignedVector vector, UnsignedVector bit_counts) {
   return hn::BitCast(UnsignedTag(),
                      hn::BitCast(IntTag(), vector) >> hn::BitCast(IntTag(), bit_counts));
+}
+
+HWY_INLINE std::uint32_t sum_lanes(UnsignedVector vector) {
+  return hn::GetLane(hn::SumOfLanes(UnsignedTag(), vector));
 }
 
 // Replaces the top `unused_bits` bits with copies of the bit below them.

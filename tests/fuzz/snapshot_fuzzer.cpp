@@ -11,7 +11,8 @@ namespace {
 constexpr int kMaxTickCount = 24;
 constexpr std::int32_t kMaxCapacity = 70;
 
-Bytes mutate_payload(FuzzedDataProvider& input, Bytes payload) {
+Bytes mutate_payload(FuzzedDataProvider& input, ByteSpan original) {
+  Bytes payload(original.begin(), original.end());
   for (int count = input.ConsumeIntegralInRange(1, 4); count > 0 && !payload.empty(); --count) {
     const auto position = input.ConsumeIntegralInRange<std::size_t>(0, payload.size() - 1);
     if (input.ConsumeBool()) {

@@ -54,15 +54,17 @@ class Simulation {
 
   void run(int tick_count) {
     for (int tick = 0; tick < tick_count; ++tick) {
-      history_.record(worlds_.emplace_back(world_));
+      history_.finish_step(world_);
+      worlds_.push_back(world_);
       if (!encoder_ || random_.draw_bool(conditions_.failover_probability)) {
         encoder_.emplace(history_);
         promotion_tick_ = world_.get_tick();
       }
-      for (std::size_t viewer = 0; viewer < sessions_.size(); ++viewer) {
-        send_snapshot(static_cast<PlayerIndex>(viewer), sessions_[viewer]);
-        deliver_messages(sessions_[viewer]);
+      send_snapshots();
+      for (Session& session : sessions_) {
+        deliver_messages(session);
       }
+      history_.begin_step(world_);
       source_.step();
     }
   }
@@ -79,15 +81,21 @@ class Simulation {
     }
   }
 
-  void send_snapshot(PlayerIndex viewer, Session& session) {
-    Snapshot snapshot{.expected_view = World(world_.share_layout())};
-    if (session.acknowledged_tick && history_.has_baseline(*session.acknowledged_tick)) {
-      snapshot.baseline = session.acknowledged_tick;
+  void send_snapshots() {
+    std::vector<SnapshotRequest> requests;
+    for (const Session& session : sessions_) {
+      const std::optional<Tick> tick = session.acknowledged_tick;
+      requests.push_back({static_cast<PlayerIndex>(requests.size()),
+                          tick && history_.has_baseline(*tick) ? tick : std::nullopt});
     }
-    encoder_->encode(viewer, snapshot.baseline, snapshot.payload);
-    project_view(world_, *source_.get_rule(), viewer, snapshot.expected_view);
-    payloads_.insert(payloads_.end(), snapshot.payload.begin(), snapshot.payload.end());
-    transmit(session.snapshots, std::move(snapshot));
+    encoder_->encode(requests, payloads_);
+    for (const SnapshotRequest& request : requests) {
+      const ByteSpan payload = std::span(payloads_).subspan(request.offset, request.size);
+      Snapshot snapshot{
+          request.baseline, {payload.begin(), payload.end()}, World(world_.share_layout())};
+      project_view(world_, *source_.get_rule(), request.viewer, snapshot.expected_view);
+      transmit(sessions_[request.viewer].snapshots, std::move(snapshot));
+    }
   }
 
   void receive_snapshot(Session& session, const Snapshot& snapshot) {

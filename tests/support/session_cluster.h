@@ -233,6 +233,7 @@ class SessionCluster {
     frame_.reset(primary.match->get_tick() + 1, term);
     frame_.backend_commands = std::exchange(backend_commands, {});
     primary.sessions.fill_frame(frame_, now);
+    primary.sessions.prepare_tick();
     const Status status = primary.match->produce_frame(frame_);
     check(status.is_ok(), status.get_message());
     primary.sessions.record_tick(now);
@@ -244,6 +245,7 @@ class SessionCluster {
     for (SessionReplica& replica : replicas) {
       if (replica.is_running && replica.match->get_spec().match_id == spec.match_id &&
           replica.match->get_tick() + 1 == frame_.tick) {
+        replica.sessions.prepare_tick();
         check(replica.match->apply_frame(frame_).is_ok(), "a standby diverged");
         replica.sessions.record_tick(now);
         replica.sessions.apply_hints(hints);

@@ -8,9 +8,11 @@ namespace tickwire {
 
 template <class Function>
 void for_each_simd_target(Function run) {
-  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    SCOPED_TRACE(hwy::TargetName(target));
-    hwy::SetSupportedTargetsForTest(target);
+  // Only some files are compiled for AVX3_DL. The others then use the next target.
+  const std::int64_t targets = hwy::SupportedTargets() & (HWY_TARGETS | HWY_AVX3_DL);
+  for (std::int64_t rest = targets; rest != 0; rest &= rest - 1) {
+    SCOPED_TRACE(hwy::TargetName(rest & -rest));
+    hwy::SetSupportedTargetsForTest(rest);
     run();
   }
   hwy::SetSupportedTargetsForTest(0);

@@ -29,7 +29,7 @@ class MatchSessions::Implementation {
                 .replica_list_hash = hash_replica_list({})},
         history(match.get_world().share_layout(), match.get_relevance_rule()),
         table(context, now) {
-    history.record(match.get_world());
+    history.finish_step(match.get_world());
   }
 
   template <class Predicate>
@@ -137,9 +137,13 @@ void MatchSessions::fill_frame(Frame& frame, TimePoint now) {
   implementation_->table.fill_frame(frame, now);
 }
 
+void MatchSessions::prepare_tick() {
+  implementation_->history.begin_step(implementation_->context.match.get_world());
+}
+
 void MatchSessions::record_tick(TimePoint now) {
   Implementation& self = *implementation_;
-  self.history.record(self.context.match.get_world());
+  self.history.finish_step(self.context.match.get_world());
   self.table.follow_seats(now);
   self.table.serve_ended_sessions(now);
 }

@@ -41,7 +41,9 @@ class MatchSessions {
   // Primary: adds the seat changes and the players' inputs and commands to `frame`, whose `tick` is
   // set to the match's next tick. The match must simulate that frame next.
   void fill_frame(Frame& frame, TimePoint now);
-  // Call after every simulated tick, on every replica.
+  // Call these just before and after every simulated tick, on every replica, with no other match's
+  // tick in between. `record_tick` alone, as after loading a checkpoint, discards all baselines.
+  void prepare_tick();
   void record_tick(TimePoint now);
   // Primary: encodes the newest recorded tick for each client that is due, and returns their count.
   // An error is an exception of the relevance rule, and the caller aborts the match.

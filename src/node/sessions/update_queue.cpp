@@ -18,6 +18,9 @@ UpdateQueue::UpdateQueue(const SessionContext& context, const SessionTable& tabl
 
 Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
   TICKWIRE_RETURN_IF_ERROR(encoder_error_);
+  if (history_.is_stepping()) {
+    return std::size_t{0};  // A tick has failed, and has left a world that was never recorded.
+  }
   batch_count_ = std::min(batch_count_ + 1, kMaxBatchCount);
   batches_.resize(std::max(batches_.size(), batch_count_));
   Batch& batch = batches_[batch_count_ - 1];
@@ -30,7 +33,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     buffers.pop_back();
   }
   batch.payloads.clear();
-  encode_order_.clear();
+  requests_.clear();
   for (std::size_t index = 0; index < sessions.size(); ++index) {
     if (!sessions[index]) {
       continue;
@@ -40,7 +43,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
     entry.plan = sessions[player]->plan_snapshot(history_, now);
     if (entry.plan) {
-      encode_order_.push_back(player);
+      requests_.push_back({player, entry.plan->baseline});
     }
   }
   encoder_error_ = context_.match.call_game_code([this, &batch] { encode_batch(batch); });
@@ -48,19 +51,14 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     --batch_count_;
     return encoder_error_;
   }
-  return encode_order_.size();
+  return requests_.size();
 }
 
 void UpdateQueue::encode_batch(Batch& batch) {
-  // The encoder is fastest with the newest baseline first.
-  std::ranges::sort(encode_order_, std::greater(), [&](PlayerIndex player) {
-    return std::pair(batch.entries[player].plan->baseline.value_or(0), player);
-  });
-  for (const PlayerIndex player : encode_order_) {
-    Entry& entry = batch.entries[player];
-    entry.offset = batch.payloads.size();
-    encoder_.encode(player, entry.plan->baseline, batch.payloads);
-    entry.size = batch.payloads.size() - entry.offset;
+  encoder_.encode(requests_, batch.payloads);
+  for (const SnapshotRequest& request : requests_) {
+    batch.entries[request.viewer].offset = request.offset;
+    batch.entries[request.viewer].size = request.size;
   }
 }
 

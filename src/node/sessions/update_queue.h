@@ -44,7 +44,7 @@ class UpdateQueue {
   const TickHistory& history_;
   SnapshotEncoder encoder_;
   Status encoder_error_;
-  std::vector<PlayerIndex> encode_order_;
+  std::vector<SnapshotRequest> requests_;
   // The first `batch_count_` are waiting, oldest first.
   std::vector<Batch> batches_;
   std::size_t batch_count_ = 0;
