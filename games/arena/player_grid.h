@@ -36,6 +36,15 @@ class PlayerGrid {
     });
   }
 
+  // False if no player is within kMaxRadius of `point`. Takes no branch.
+  [[nodiscard]] bool has_candidates(Vector2 point) const {
+    std::uint64_t bits = 0;
+    for (std::size_t word = 0; word < std::tuple_size_v<Mask>; ++word) {
+      bits |= x_strips_[get_strip(point.x)][word] & y_strips_[get_strip(point.y)][word];
+    }
+    return bits != 0;
+  }
+
   // Calls `visit(const Entry&)` for each player within `radius` of `point`, in index order.
   template <class Visitor>
   void for_each_within(Vector2 point, std::int32_t radius, Visitor visit) const {

@@ -74,6 +74,22 @@ bool apply_collision(const TickState& tick, const PlayerGrid& grid, const Popula
   return has_hit;
 }
 
+// Returns a bit for each of the 64 slots from `first_slot` for which `predicate` holds.
+template <class Predicate>
+std::uint64_t select_slots(std::size_t first_slot, Predicate predicate) {
+  std::array<std::uint8_t, 64> flags;  // Bytes, so that the compiler vectorizes the loop.
+  for (std::size_t index = 0; index < flags.size(); ++index) {
+    flags[index] = predicate(first_slot + index);
+  }
+  // The product has the lowest bit of each of eight bytes in its highest byte.
+  constexpr std::uint64_t kGatherFactor = 0x0102040810204080;
+  std::uint64_t slots = 0;
+  for (const std::uint64_t word : std::bit_cast<std::array<std::uint64_t, 8>>(flags)) {
+    slots = slots >> 8 | (word * kGatherFactor & std::uint64_t{0xff} << 56);
+  }
+  return slots;
+}
+
 void update_population(const TickState& tick, const PlayerGrid& grid,
                        const Population& population) {
   World& world = tick.world;
@@ -83,11 +99,16 @@ void update_population(const TickState& tick, const PlayerGrid& grid,
   const std::size_t first_index = world.get_range(type.type).first_index;
   const std::int32_t now = tick.get_tick();
   for (std::size_t first_slot = 0; first_slot < expiry_ticks.size(); first_slot += 64) {
-    // Most projectiles fly above the players. This loop excludes them without a branch.
-    std::uint64_t slots = 0;
-    for (std::size_t bit = 0; bit < 64; ++bit) {
-      const bool is_low = static_cast<std::uint32_t>(body.z[first_slot + bit]) <= kMaxHitHeight;
-      slots |= static_cast<std::uint64_t>(is_low | (now >= expiry_ticks[first_slot + bit])) << bit;
+    // Most projectiles fly above the players or far from them. No branch excludes them, because
+    // it would often be mispredicted.
+    std::uint64_t slots =
+        select_slots(first_slot, [&](std::size_t slot) { return now >= expiry_ticks[slot]; });
+    std::uint64_t low_slots = select_slots(first_slot, [&](std::size_t slot) {
+      return static_cast<std::uint32_t>(body.z[slot]) <= kMaxHitHeight;
+    });
+    for (; low_slots != 0; low_slots &= low_slots - 1) {
+      const auto bit = static_cast<std::size_t>(std::countr_zero(low_slots));
+      slots |= std::uint64_t{grid.has_candidates(body.get_position(first_slot + bit))} << bit;
     }
     slots &= world.get_alive_mask().get_words()[(first_index + first_slot) / 64];
     for (; slots != 0; slots &= slots - 1) {
