@@ -13,10 +13,13 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kReplicaCount = 36;
-constexpr std::size_t kFrameCount = 600;
+constexpr std::size_t kReplicaDistance = 20;
+constexpr std::size_t kStepCount = 280;
+constexpr std::size_t kFrameCount = kReplicaCount * kReplicaDistance + kStepCount;
+constexpr int kWarmUpTickCount = 600;
 
 struct Recording {
-  explicit Recording(int warm_up_tick_count = 600) {
+  explicit Recording(int warm_up_tick_count = kWarmUpTickCount) {
     source.add_bots(64);
     source.run_ticks(warm_up_tick_count);
     checkpoint = *source.get_match().save_checkpoint();
@@ -36,23 +39,34 @@ const Recording& get_recording() {
   return recording;
 }
 
+// Each replica is at another tick. In lockstep, the branch predictor would learn each frame from
+// the first replica, and the others would take less than half of their real time. The argument is
+// the number of frames that a replica simulates in a row.
 void step_standbys(benchmark::State& state) {
   const Recording& recording = get_recording();
   std::vector<std::unique_ptr<Match>> matches(kReplicaCount);
-  std::vector<Frame> frames(kReplicaCount);
-  for (auto& match : matches) {
-    match = *Match::load(recording.game, recording.checkpoint);
+  Frame frame;
+  const auto step_match = [&](Match& match) {
+    check(decode_frame(recording.frames.at(match.get_tick() - kWarmUpTickCount), frame).is_ok() &&
+              match.apply_frame(frame).is_ok(),
+          "the standby has diverged");
+  };
+  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+    matches[index] = *Match::load(recording.game, recording.checkpoint);
+    for (std::size_t offset = 0; offset < index * kReplicaDistance; ++offset) {
+      step_match(*matches[index]);
+    }
   }
   std::size_t step = 0;
   for ([[maybe_unused]] auto iteration : state) {
-    Frame& frame = frames[step % kReplicaCount];
-    check(decode_frame(recording.frames[step / kReplicaCount], frame).is_ok() &&
-              matches[step % kReplicaCount]->apply_frame(frame).is_ok(),
-          "the standby has diverged");
-    ++step;
+    step_match(*matches[step++ / static_cast<std::size_t>(state.range(0)) % kReplicaCount]);
   }
 }
-BENCHMARK(step_standbys)->Iterations(kReplicaCount* kFrameCount)->Unit(benchmark::kMicrosecond);
+BENCHMARK(step_standbys)
+    ->Arg(1)
+    ->Arg(7)
+    ->Iterations(kReplicaCount* kStepCount)
+    ->Unit(benchmark::kMicrosecond);
 
 // Registers a benchmark of `function(const Recording&)` with warm caches.
 template <class Function>
