@@ -98,8 +98,11 @@ Status LocalCluster::State::divide_cores() {
                       "pin_cores needs {} cores for the nodes and 1 more, but {} are available",
                       count, spare_cores.size());
   }
-  pinned_cores.assign(spare_cores.end() - static_cast<std::ptrdiff_t>(count), spare_cores.end());
-  spare_cores.resize(spare_cores.size() - count);
+  // A device with one queue usually interrupts the first or the last core, and the node there would
+  // handle the disk's completions for every process of the machine.
+  const auto first = spare_cores.begin() + 1;
+  pinned_cores.assign(first, first + static_cast<std::ptrdiff_t>(count));
+  spare_cores.erase(first, first + static_cast<std::ptrdiff_t>(count));
   return {};
 }
 
