@@ -39,6 +39,7 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
     return delivery;
   }
   ++received_count_;
+  receive_time_ = now;
   if (cipher_.accept(packet.number) && type != PacketType::kLaterShard) {
     report_ = {.packet_number = static_cast<std::uint16_t>(packet.number),
                .receive_time = to_report_time(now),
@@ -78,6 +79,8 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
   if (report_) {
     report_->hold_time = static_cast<std::uint8_t>(
         std::clamp<std::int64_t>((now - report_time_) / kReportTimeUnit, 0, 255));
+    report_->idle_time = static_cast<std::uint8_t>(
+        std::clamp<std::int64_t>((now - receive_time_) / kIdleTimeUnit, 0, 255));
     shard_meter_.fill_report(*report_);
   }
   message.report = report_;

@@ -21,6 +21,7 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
     writer.write_fixed(message.report->hold_time);
     writer.write_fixed(message.report->shard_loss_rate);
     writer.write_fixed(message.report->burst_rate);
+    writer.write_fixed(message.report->idle_time);
   }
   if (message.path_response) {
     writer.write_fixed(*message.path_response);
@@ -46,7 +47,8 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
                       .received_count = reader.read_fixed<std::uint8_t>(),
                       .hold_time = reader.read_fixed<std::uint8_t>(),
                       .shard_loss_rate = reader.read_fixed<std::uint8_t>(),
-                      .burst_rate = reader.read_fixed<std::uint16_t>()};
+                      .burst_rate = reader.read_fixed<std::uint16_t>(),
+                      .idle_time = reader.read_fixed<std::uint8_t>()};
   }
   if (has_path_response) {
     message.path_response = reader.read_fixed<std::uint64_t>();

@@ -10,6 +10,7 @@ namespace tickwire {
 
 // The unit of the times in a LinkReport.
 inline constexpr Duration kReportTimeUnit = 250us;
+inline constexpr Duration kIdleTimeUnit = 4ms;
 inline constexpr double kBurstRateUnit = 250;  // Bytes per second.
 inline constexpr std::size_t kMaxClientMessageHeaderBytes = 32;
 
@@ -19,7 +20,7 @@ constexpr std::uint16_t to_report_time(TimePoint time) {
 
 // Names the newest datagram that the client has received from the replica that it is writing to.
 // Later shards do not count: they wait behind the first, which alone meets the link's standing
-// queue. All fields wrap, except the last three, which saturate.
+// queue. The fields wrap from `packet_number` to `received_count`, and the others saturate.
 struct LinkReport {
   std::uint16_t packet_number = 0;
   std::uint16_t receive_time = 0;    // On the client's clock.
@@ -28,6 +29,8 @@ struct LinkReport {
   std::uint8_t shard_loss_rate = 0;  // In 1/256, within snapshots of which something arrived.
   // The rate at which the shards of one snapshot arrive, in kBurstRateUnit, or 0 if it is unknown.
   std::uint16_t burst_rate = 0;
+  // Since the last datagram of any type arrived, in kIdleTimeUnit.
+  std::uint8_t idle_time = 0;
 
   bool operator==(const LinkReport&) const = default;
 };

@@ -13,7 +13,18 @@ constexpr Duration kStallSilence = 25ms;
 constexpr Duration kMinStall = 75ms;
 constexpr Duration kMaxStallDrainTime = 2s;
 constexpr Duration kStallMemory = 10s;
+// For this long, a link with low loss is still expected to stall again.
+constexpr Duration kExtendedStallMemory = 60s;
+// A queue of this length also shows that overdue datagrams may be waiting instead of lost.
+constexpr Duration kLongQueueDelay = 50ms;
+constexpr double kMaxLowLossRate = 0.07;
+constexpr std::size_t kMinBurstDatagramCount = 3;
+constexpr Duration kBurstLossMemory = 20s;
+// What jitter and the interval between reports add to the round trip.
+constexpr Duration kBacklogThreshold = 25ms;
 constexpr Duration kInterruption = 240ms;
+// An interruption is remembered if the client reports the first, or is silent for the second.
+constexpr Duration kReportedInterruption = 260ms;
 constexpr Duration kLongInterruption = 400ms;
 constexpr Duration kInterruptionMemory = 1s;
 constexpr Duration kInitialRoundTripTime = 250ms;
@@ -21,6 +32,8 @@ constexpr Duration kInitialRoundTripTime = 250ms;
 // The fast rise would also absorb a standing queue, so it applies only while the link has room.
 constexpr int kSlowRiseDivisor = 4096;
 constexpr int kFastRiseDivisor = 128;
+constexpr Duration kLevelTolerance = 10ms;
+constexpr Duration kMaxLevelQueueDuration = 1s;
 
 // Returns the time from `earlier` to `later`, which are in kReportTimeUnit and wrap after 16 s.
 Duration get_elapsed(std::uint16_t earlier, std::uint16_t later) {
@@ -40,6 +53,7 @@ void LinkEstimator::record_send(PacketNumber number, std::size_t size, TimePoint
 std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
                                                        TimePoint receive_time) {
   shard_loss_rate_ = report.shard_loss_rate / 256.0;
+  update_progress(report.idle_time * kIdleTimeUnit, receive_time);
   const auto age = static_cast<std::uint16_t>(newest_sent_ - report.packet_number);
   if (age == newest_sent_ - newest_reported_) {
     hold_time_ = report.hold_time * kReportTimeUnit;
@@ -50,10 +64,6 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
   const PacketNumber number = newest_sent_ - age;
   const std::uint16_t report_time = to_report_time(receive_time);
   const Duration elapsed = get_elapsed(get_sent(number).time, report_time);
-  if (is_interrupted(receive_time) && receive_time - progress_time_ > kLongInterruption) {
-    interruption_end_time_ = receive_time;
-  }
-  progress_time_ = receive_time;
   unreported_since_ = kNever;
   for (PacketNumber next = number + 1; next <= newest_sent_; ++next) {
     if (const Duration gap = get_elapsed(get_sent(number).time, get_sent(next).time); gap > 0s) {
@@ -61,11 +71,11 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
       break;
     }
   }
-  if (report.hold_time < 255) {
-    update_round_trip_time(std::max(elapsed - report.hold_time * kReportTimeUnit, Duration(1)));
-  }
   if (previous_report_) {
     add_to_interval(report, number);
+  }
+  if (report.hold_time < 255) {
+    update_round_trip_time(std::max(elapsed - report.hold_time * kReportTimeUnit, Duration(1)));
   }
   previous_report_ = report;
   previous_sent_ = get_sent(number);
@@ -81,6 +91,12 @@ void LinkEstimator::restart() {
   previous_report_.reset();
   interval_ = {};
   base_delay_ = Duration::max();
+}
+
+void LinkEstimator::rebase() {
+  base_delay_ = sample_delay_;
+  delay_step_.reset();
+  long_queue_time_ = TimePoint::min();
 }
 
 TimePoint LinkEstimator::predict_idle_time(double rate, bool has_queue) const {
@@ -99,6 +115,28 @@ std::size_t LinkEstimator::count_bytes(const SentPacket& earlier, const SentPack
   return static_cast<std::uint16_t>(later.byte_count - earlier.byte_count) * kByteUnit;
 }
 
+bool LinkEstimator::has_low_loss() const {
+  return loss_rate_ <= kMaxLowLossRate && previous_send_time_ - kBurstLossMemory > burst_loss_time_;
+}
+
+// A delay step counts before it is known to be a stall, because stalls come in series.
+bool LinkEstimator::has_stalled_recently(TimePoint now) const {
+  return now - kStallMemory < stall_time_ ||
+         (delay_step_ && now - delay_step_->time < kMaxStallDrainTime);
+}
+
+bool LinkEstimator::is_prone_to_stalls(TimePoint now) const {
+  return has_stalled_recently(now) ||
+         (has_low_loss() &&
+          (now - kExtendedStallMemory < stall_time_ || now - kStallMemory < long_queue_time_));
+}
+
+// Unlike the silence, this includes a queue that has stood long enough to raise the round trip.
+bool LinkEstimator::is_backlogged(TimePoint now) const {
+  return is_prone_to_stalls(now) &&
+         get_flight_time(now) > base_round_trip_time_ + kBacklogThreshold;
+}
+
 bool LinkEstimator::is_silent(TimePoint now) const {
   return get_silence(now) > (is_prone_to_stalls(now) ? kStallSilence : kOutageSilence);
 }
@@ -111,15 +149,26 @@ bool LinkEstimator::was_interrupted(TimePoint now) const {
   return is_interrupted(now) || now - kInterruptionMemory < interruption_end_time_;
 }
 
+Duration LinkEstimator::get_flight_time(TimePoint now) const {
+  return now - std::min(unreported_since_, now);
+}
+
 Duration LinkEstimator::get_silence(TimePoint now) const {
-  if (unreported_since_ == kNever) {
-    return {};
-  }
   const Duration expected = round_trip_time_ > 0s ? round_trip_time_ : kInitialRoundTripTime;
-  return std::max(now - unreported_since_ - expected, Duration{});
+  return std::max(get_flight_time(now) - expected, Duration{});
+}
+
+void LinkEstimator::update_progress(Duration idle_time, TimePoint receive_time) {
+  if (is_interrupted(receive_time) &&
+      (idle_time > kReportedInterruption || receive_time - progress_time_ > kLongInterruption)) {
+    interruption_end_time_ = receive_time;
+  }
+  progress_time_ = receive_time - idle_time;
 }
 
 void LinkEstimator::update_round_trip_time(Duration sample) {
+  const Duration base_sample = sample - (delay_ - std::min(delay_, base_delay_));
+  base_round_trip_time_ += (base_sample - base_round_trip_time_) / (round_trip_time_ == 0s ? 1 : 8);
   // Rises slowly, so that one stall of the link does not hide the next from `get_silence`.
   const Duration error = sample - round_trip_time_;
   round_trip_time_ += round_trip_time_ == 0s ? error : std::min<Duration>(error, 30ms) / 8;
@@ -144,9 +193,19 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
   interval_.send_duration += send_gap;
   interval_.min_delay = std::min(interval_.min_delay, delay_);
   interval_.sent_bytes += byte_count;
-  interval_.sent_count += number - newest_reported_;
-  interval_.received_count +=
+  const std::size_t sent_count = number - newest_reported_;
+  const std::size_t received_count =
       static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
+  interval_.sent_count += sent_count;
+  interval_.received_count += received_count;
+  if (sent_count >= received_count + std::max(kMinBurstDatagramCount, received_count)) {
+    burst_loss_time_ = previous_send_time_;
+  }
+  // A stall that drains between two reports shows no delay step, only a gap without a loss.
+  if (receive_gap > kMinStall && hold_time_ > kMinStall * 3 / 4 &&
+      sent_count >= kMinBurstDatagramCount && received_count >= sent_count) {
+    long_queue_time_ = previous_send_time_;
+  }
 }
 
 // A stall raises the delay in one step, while the client reports that nothing arrives; a client
@@ -157,9 +216,25 @@ void LinkEstimator::detect_stall(Duration extra_delay, TimePoint send_time) {
     delay_step_ = {delay_, send_time};
   } else if (delay_step_ && delay_ < delay_step_->delay - kMinStall / 2) {
     if (send_time - delay_step_->time < kMaxStallDrainTime) {
-      stall_expiry_time_ = send_time + kStallMemory;
+      stall_time_ = send_time;
     }
     delay_step_.reset();
+  }
+}
+
+void LinkEstimator::update_base_delay() {
+  sample_delay_ = interval_.min_delay;
+  const Duration rise = interval_.duration / (has_room_ ? kFastRiseDivisor : kSlowRiseDivisor);
+  base_delay_ = std::min(base_delay_, sample_delay_ - rise) + rise;
+  level_duration_ += interval_.duration;
+  if (std::chrono::abs(sample_delay_ - level_delay_) > kLevelTolerance) {
+    level_delay_ = sample_delay_;
+    level_duration_ = {};
+  }
+  // Only a longer path, or a queue that overflows, keeps its delay level for this long.
+  if (level_duration_ > kMaxLevelQueueDuration && sample_delay_ - base_delay_ > kBacklogThreshold &&
+      loss_rate_ <= kMaxLowLossRate) {
+    rebase();
   }
 }
 
@@ -167,9 +242,7 @@ LinkSample LinkEstimator::finish_interval() {
   const double received_share =
       static_cast<double>(interval_.received_count) / static_cast<double>(interval_.sent_count);
   loss_rate_ = std::clamp(loss_rate_ + (1 - received_share - loss_rate_) / 16, 0.0, 1.0);
-  sample_delay_ = interval_.min_delay;
-  const Duration rise = interval_.duration / (has_room_ ? kFastRiseDivisor : kSlowRiseDivisor);
-  base_delay_ = std::min(base_delay_, sample_delay_ - rise) + rise;
+  update_base_delay();
   const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{
       .queue_delay = sample_delay_ - base_delay_,
@@ -177,6 +250,9 @@ LinkSample LinkEstimator::finish_interval() {
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
       .burst_rate = previous_report_->burst_rate * kBurstRateUnit};
+  if (sample.queue_delay > kLongQueueDelay) {
+    long_queue_time_ = previous_send_time_;
+  }
   interval_ = {};
   return sample;
 }

@@ -36,7 +36,8 @@ class LinkEstimator {
   std::optional<LinkSample> handle_report(const LinkReport& report, TimePoint receive_time);
   // Forgets the datagrams in flight and the base delay, for a new path or a new term.
   void restart();
-  // Prefetches the entries of the sent log that the next report and the next send are likely to use.
+  // Prefetches the entries of the sent log that the next report and the next send are likely to
+  // use.
   void prefetch_sent_log() const {
     prefetch_bytes(&get_sent(newest_reported_), 1);
     prefetch_bytes(&get_sent(newest_reported_ + 4), 1);
@@ -45,7 +46,7 @@ class LinkEstimator {
   // Tells whether the link carries all that the server wants to send.
   void set_has_room(bool has_room) { has_room_ = has_room; }
   // Takes the delay of the last sample for the base delay: the path has become longer.
-  void rebase() { base_delay_ = sample_delay_; }
+  void rebase();
 
   // Returns when a bottleneck of `rate` bytes per second will have passed all that has been sent,
   // on the server's clock. If `has_queue`, the last reported datagram's extra delay was spent
@@ -53,8 +54,18 @@ class LinkEstimator {
   [[nodiscard]] TimePoint predict_idle_time(double rate, bool has_queue) const;
   // Returns for how long a report has been overdue, or 0.
   [[nodiscard]] Duration get_silence(TimePoint now) const;
-  // True if the link has recently held datagrams back instead of losing them, as cellular links do.
-  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const { return now < stall_expiry_time_; }
+  // Returns for how long the oldest datagram without a report has been in flight, or 0.
+  [[nodiscard]] Duration get_flight_time(TimePoint now) const;
+  // True if the link has held datagrams back instead of losing them, as cellular links do, in the
+  // last 10 s.
+  [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
+  // True if an overdue datagram is more likely to be in a queue than lost.
+  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const;
+  // True if the link is prone to stalls, and datagrams are waiting in its queue.
+  [[nodiscard]] bool is_backlogged(TimePoint now) const;
+  // True if so few datagrams are lost, and none in bursts, that a snapshot may depend on others in
+  // flight.
+  [[nodiscard]] bool has_low_loss() const;
   // True if the silence is long enough to send less. On most links that takes a while, because
   // short outages are common and the first snapshot after one must not wait.
   [[nodiscard]] bool is_silent(TimePoint now) const;
@@ -62,6 +73,7 @@ class LinkEstimator {
   // longer interruption.
   [[nodiscard]] bool was_interrupted(TimePoint now) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
+  [[nodiscard]] PacketNumber get_reported_packet() const { return newest_reported_; }
   [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
   [[nodiscard]] double get_shard_loss_rate() const { return shard_loss_rate_; }
 
@@ -93,9 +105,11 @@ class LinkEstimator {
   // Returns the bytes that were sent after `earlier`, up to and including `later`.
   static std::size_t count_bytes(const SentPacket& earlier, const SentPacket& later);
   [[nodiscard]] bool is_interrupted(TimePoint now) const;
+  void update_progress(Duration idle_time, TimePoint receive_time);
   void update_round_trip_time(Duration sample);
   void add_to_interval(const LinkReport& report, PacketNumber number);
   void detect_stall(Duration extra_delay, TimePoint send_time);
+  void update_base_delay();
   LinkSample finish_interval();
 
   PacketNumber newest_sent_ = 0;
@@ -107,16 +121,21 @@ class LinkEstimator {
   SentPacket previous_sent_;
   TimePoint previous_send_time_;
   std::optional<DelayStep> delay_step_;
-  TimePoint stall_expiry_time_ = TimePoint::min();
+  TimePoint stall_time_ = TimePoint::min();
+  TimePoint long_queue_time_ = TimePoint::min();
+  TimePoint burst_loss_time_ = TimePoint::min();
   Duration hold_time_{};     // Of the last report of `newest_reported_`.
-  TimePoint progress_time_;  // Of the last report of a new datagram.
+  TimePoint progress_time_;  // When a report of the client's last arrival would have come.
   TimePoint interruption_end_time_ = TimePoint::min();
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
   bool has_room_ = true;
   Duration sample_delay_{};
+  Duration level_delay_{};  // The first of the latest samples whose delays are about equal.
+  Duration level_duration_{};
   Duration base_delay_ = Duration::max();
   Duration round_trip_time_{};
+  Duration base_round_trip_time_{};  // Without the downlink's queue.
   Duration jitter_{};
   double loss_rate_ = 0;
   double shard_loss_rate_ = 0;

@@ -1,6 +1,8 @@
 // The fault and link scenarios of scenarios/ with their bounds, and a fixed range of the sweep.
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "arena/bot.h"
 #include "arena/game.h"
 #include "scenario/report.h"
@@ -22,15 +24,17 @@ const Application& get_arena() {
 }
 
 // Under a sanitizer the cluster, links and faults stay the same, with fewer players and objects.
-void expect_scenario_to_pass(const std::string& name, bool checks_bounds) {
+Result<Scenario> read_scenario(const std::string& name) {
   std::vector<std::string> overrides;
   if (!kIsOptimized) {
     overrides = {"match.player_count=2", "world.projectile_count=12", "world.bouncing_count=4",
                  "world.steered_count=2"};
   }
-  Result<Scenario> scenario =
-      read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/scenarios/" + name + ".toml",
-                         get_arena().game.parameters, overrides);
+  return read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/scenarios/" + name + ".toml",
+                            get_arena().game.parameters, overrides);
+}
+
+void expect_scenario_to_pass(Result<Scenario> scenario, bool checks_bounds) {
   ASSERT_TRUE(scenario.is_ok()) << scenario.get_status().get_message();
   if (!checks_bounds) {
     scenario->bounds.clear();
@@ -44,16 +48,52 @@ void expect_scenario_to_pass(const std::string& name, bool checks_bounds) {
 class LinkScenarioTest : public testing::TestWithParam<const char*> {};
 
 // These bounds are on the tails and the sizes of full matches, so they need the optimized build.
-TEST_P(LinkScenarioTest, PassesWithItsBounds) { expect_scenario_to_pass(GetParam(), kIsOptimized); }
+TEST_P(LinkScenarioTest, PassesWithItsBounds) {
+  expect_scenario_to_pass(read_scenario(GetParam()), kIsOptimized);
+}
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, LinkScenarioTest,
                          testing::Values("peak", "on_screen", "full_world", "hard_motion",
                                          "stale_baselines", "event_storm"),
                          [](const auto& test) { return std::string(test.param); });
 
+// Returns `duration_ms` of a link whose rate changes every 200 ms, between about 300 and
+// 4,000 kbit/s, and that stalls for up to 700 ms about every 4 s.
+std::shared_ptr<const LinkTrace> generate_cellular_trace(std::uint32_t duration_ms) {
+  Random random(1);
+  auto trace = std::make_shared<LinkTrace>();
+  double log_interval_ms = 2.3;
+  for (double time_ms = 0; time_ms < duration_ms;) {
+    log_interval_ms = std::clamp(log_interval_ms + random.draw_real(-0.6, 0.6), 1.1, 3.7);
+    time_ms += random.draw_bool(0.05) ? random.draw_real(100, 700) : 0;
+    for (const double end_ms = time_ms + 200; time_ms < end_ms;) {
+      time_ms += random.draw_real(0, 2) * std::exp(log_interval_ms);
+      trace->push_back(static_cast<std::uint32_t>(time_ms));
+    }
+  }
+  return trace;
+}
+
+TEST(CellularScenarioTest, ViewLagStaysNearTheFloor) {
+  Result<Scenario> scenario = read_scenario("on_screen");
+  ASSERT_TRUE(scenario.is_ok());
+  scenario->match.count = 1;
+  LinkSection& link = scenario->links.front();
+  link.rtt_low_ms = 50;
+  link.rtt_high_ms = 120;
+  link.options.loss_model = LossModel::kTrace;
+  link.options.trace = generate_cellular_trace(20'000);
+  link.options.queue_ms = 500;
+  scenario->bounds = {{.key = "view_lag_ms.p50", .max = 50},
+                      {.key = "view_lag_excess_ms.p99", .max = 150}};
+  expect_scenario_to_pass(std::move(scenario), kIsOptimized);
+}
+
 class FaultScenarioTest : public testing::TestWithParam<const char*> {};
 
-TEST_P(FaultScenarioTest, PassesWithItsBounds) { expect_scenario_to_pass(GetParam(), true); }
+TEST_P(FaultScenarioTest, PassesWithItsBounds) {
+  expect_scenario_to_pass(read_scenario(GetParam()), true);
+}
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
                          testing::Values("failover", "standby_faults", "primary_and_etcd_leader",

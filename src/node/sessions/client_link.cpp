@@ -108,7 +108,7 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
   if (!is_recovery) {
     mean_snapshot_bytes_ += (snapshot_bytes_ - mean_snapshot_bytes_) / 8;
   }
-  send_burst(payload, /*ignores_budget=*/false, now);
+  send_burst(payload, /*ignores_budget=*/!is_budgeted(now), now);
   if (has_unsent_shards()) {
     unsent_payload_ = payload;
   }

@@ -34,6 +34,15 @@ class ClientLink {
   [[nodiscard]] bool has_unsent_shards() const {
     return transfer_.next_index < transfer_.shard_count;
   }
+  // Returns the least packet number that the last shard of the newest snapshot can have.
+  [[nodiscard]] PacketNumber get_last_shard_number() const {
+    return cipher_.get_next_number() - 1 + transfer_.shard_count - transfer_.next_index;
+  }
+  // False if the link's rate changes faster than the budget can follow, and its queue does not
+  // overflow. The time that datagrams spend in flight then limits the snapshots.
+  [[nodiscard]] bool is_budgeted(TimePoint now) const {
+    return !estimator_.has_stalled_recently(now) || !estimator_.has_low_loss();
+  }
   [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
   [[nodiscard]] const PacketCipher& get_cipher() const { return cipher_; }
@@ -41,6 +50,9 @@ class ClientLink {
   [[nodiscard]] SendBudget& get_budget() { return budget_; }
   // Returns the time that the last snapshot takes at the budget's rate.
   [[nodiscard]] Duration get_snapshot_duration() const;
+  [[nodiscard]] bool can_carry_rate(int snapshots_per_second) const {
+    return mean_snapshot_bytes_ * snapshots_per_second <= budget_.get_mean_rate();
+  }
   [[nodiscard]] bool can_carry_min_rate(bool is_recovery) const;
   [[nodiscard]] LinkStatus get_status() const;
 

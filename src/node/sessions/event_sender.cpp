@@ -53,10 +53,10 @@ void EventSender::start_repeat_round(EventSequence end) {
   start_round(std::exchange(repeat_sequence_, 0), end);
 }
 
-void EventSender::start_first_round(EventSequence end) {
+void EventSender::start_first_round(EventSequence end, bool includes_sent) {
   is_repeat_round_ = false;
   start_round(sent_end_, end);
-  if (!is_round_finished() && !is_backlog_large_) {
+  if (includes_sent && !is_round_finished() && !is_backlog_large_) {
     start_round(acknowledged_, end);
   }
 }

@@ -22,8 +22,9 @@ class EventSender {
 
   // Starts a round over the unacknowledged events, or continues one that was left unfinished.
   void start_repeat_round(EventSequence end);
-  // Starts a round over the events that were never sent, and over all if they share one block.
-  void start_first_round(EventSequence end);
+  // Starts a round over the events that were never sent. If `includes_sent`, it covers all that are
+  // unacknowledged, provided that they share one block.
+  void start_first_round(EventSequence end, bool includes_sent);
   // Replaces `block` with the round's next events, in at most `max_size` bytes. Requires
   // `!is_round_finished()`, and a `max_size` that holds the largest event.
   void write_block(std::size_t max_size, Bytes& block);

@@ -9,7 +9,6 @@ namespace {
 
 // The longest time without a datagram to a client, whatever its snapshot rate is.
 constexpr Duration kProbeInterval = 60ms;
-constexpr Duration kStallProbeInterval = 200ms;
 constexpr Duration kEndingInterval = 40ms;
 constexpr Duration kLinkStatusInterval = 250ms;
 constexpr Duration kReplicaListInterval = 50ms;
@@ -236,18 +235,8 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   if (handshake_cipher_ && has_snapshot) {
     send_admission();
   }
-  const bool is_silent = link_.get_estimator().is_silent(now);
-  // A stalled link loses nothing, so repeats would only lengthen its queue.
-  const bool is_stalled = is_silent && link_.get_estimator().is_prone_to_stalls(now);
-  const bool must_send = has_snapshot || now - link_.get_send_time() >=
-                                             (is_stalled ? kStallProbeInterval : kProbeInterval);
-  // A datagram of its own costs the worker nearly as much as a snapshot.
-  const bool is_unlimited = context_.snapshot_rate_limit == context_.tick_rate;
-  if (must_send ? !is_stalled : is_unlimited && !is_silent) {
-    events_.start_repeat_round(get_event_end());
-  } else {
-    events_.start_first_round(get_event_end());
-  }
+  const bool must_send = has_snapshot || now - link_.get_send_time() >= kProbeInterval;
+  start_event_round(update, must_send, now);
   ServerMessage message = make_message();
   message.event_block = send_event_blocks(must_send, now);
   if (link_.has_unsent_shards()) {
@@ -270,6 +259,7 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
     message.baseline_age = update.tick - update.plan->baseline.value_or(update.tick);
     if (link_.send_snapshot(message, update.snapshot, update.plan->is_recovery, now)) {
       ++context_.gateway.stats.snapshot_count;
+      pacer_.record_send(update.tick, *update.plan, link_, now);
     } else {
       end(DisconnectReason::kViewTooLarge, true, now);
     }
@@ -278,9 +268,30 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   }
 }
 
+void Session::start_event_round(const TickUpdate& update, bool must_send, TimePoint now) {
+  const LinkEstimator& estimator = link_.get_estimator();
+  const bool is_prone_to_stalls = estimator.is_prone_to_stalls(now);
+  bool repeats = false;
+  if (must_send) {
+    // Repeats would only lengthen a backlog, unless a later snapshot has passed the oldest event.
+    repeats = !estimator.is_backlogged(now) ||
+              events_.find_oldest_tick(get_event_end()).value_or(update.tick) < get_baseline();
+  } else {
+    // A datagram of its own costs the worker nearly as much as a snapshot.
+    repeats = context_.snapshot_rate_limit == context_.tick_rate && !estimator.is_silent(now) &&
+              !(is_prone_to_stalls && estimator.has_low_loss());
+  }
+  if (repeats) {
+    events_.start_repeat_round(get_event_end());
+  } else {
+    events_.start_first_round(get_event_end(), /*includes_sent=*/!is_prone_to_stalls);
+  }
+}
+
 void Session::send_new_events(TimePoint now) {
-  if (can_send() && !link_.get_estimator().is_silent(now)) {
-    events_.start_first_round(get_event_end());
+  const LinkEstimator& estimator = link_.get_estimator();
+  if (can_send() && !estimator.is_silent(now)) {
+    events_.start_first_round(get_event_end(), !estimator.is_prone_to_stalls(now));
     send_event_blocks(false, now);
   }
 }

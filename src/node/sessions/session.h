@@ -84,6 +84,8 @@ class Session {
   [[nodiscard]] bool can_send() const;
   [[nodiscard]] ServerMessage make_message() const;
   [[nodiscard]] EventSequence get_event_end() const;
+  // Selects the events for a tick's datagrams. If `must_send`, the tick has a datagram anyway.
+  void start_event_round(const TickUpdate& update, bool must_send, TimePoint now);
   // Sends the blocks of the current round. If `keeps_small_block`, a last small one is returned for
   // the caller to send.
   ByteSpan send_event_blocks(bool keeps_small_block, TimePoint now);

@@ -5,13 +5,22 @@ namespace {
 
 // Beyond this silence, deltas would only grow: small messages probe the link instead.
 constexpr Duration kStopSilence = 1s;
+constexpr Duration kChainStopSilence = 2s;  // Chained deltas do not grow.
 constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
 // A baseline is stale if it is this much older than the round trip explains.
 constexpr Duration kStaleBaselineMargin = 400ms;
 // What is sent into a stall must pass before any newer view can, so a link that stalls gets half as
-// many snapshots, and during a stall only enough for a fairly new one to be waiting at its end.
+// many snapshots. During a stall the intervals grow, up to the second constant.
 constexpr Duration kStallingLinkInterval = 34ms;
-constexpr Duration kStallInterval = 300ms;
+constexpr Duration kMaxStallInterval = 300ms;
+// The loss of any snapshot in a chain makes the later ones useless. So a chain restarts from the
+// acknowledged view after this many, unless that large delta would cost more than it saves: the
+// view is too old, or the link carries too few snapshots per second.
+constexpr std::size_t kMaxChainLength = 3;
+constexpr Duration kMaxChainRestartAge = 750ms;
+constexpr int kMinChainRestartRate = 100;
+// After a stall, the chain continues until the acknowledged view is within this of a round trip.
+constexpr Duration kChainEndMargin = 80ms;
 
 // Returns the least time from the previous snapshot to this one.
 Duration get_min_interval(const SnapshotPlan& plan, bool is_recovery_in_flight,
@@ -19,9 +28,12 @@ Duration get_min_interval(const SnapshotPlan& plan, bool is_recovery_in_flight,
   const LinkEstimator& estimator = link.get_estimator();
   const Duration silence = estimator.get_silence(now);
   Duration interval{};
-  if (estimator.is_prone_to_stalls(now)) {
-    interval = estimator.is_silent(now) ? kStallInterval : kStallingLinkInterval;
-  } else if (estimator.is_silent(now)) {
+  if (estimator.is_backlogged(now)) {
+    interval = std::clamp(estimator.get_flight_time(now) * 3 / 5, kStallingLinkInterval,
+                          kMaxStallInterval);
+  } else if (estimator.has_stalled_recently(now)) {
+    interval = kStallingLinkInterval;
+  } else if (estimator.is_silent(now) && !estimator.is_prone_to_stalls(now)) {
     interval = std::max(kMinRateInterval, silence / 4);
   }
   if (plan.is_recovery && is_recovery_in_flight) {
@@ -37,6 +49,38 @@ Duration get_min_interval(const SnapshotPlan& plan, bool is_recovery_in_flight,
 void SnapshotPacer::set_baseline(std::optional<Tick> tick) {
   baseline_ = tick >= join_tick_ ? tick : std::nullopt;
   has_had_baseline_ = has_had_baseline_ || baseline_.has_value();
+}
+
+void SnapshotPacer::forget_sent_tick() {
+  sent_tick_.reset();
+  chain_.clear();
+}
+
+std::optional<Tick> SnapshotPacer::choose_baseline(const SessionContext& context,
+                                                   const ClientLink& link, TimePoint now) {
+  const LinkEstimator& estimator = link.get_estimator();
+  chain_.remove_resolved(baseline_.value_or(0), estimator.get_reported_packet());
+  const auto in_flight = chain_.get_entries();
+  if (in_flight.empty()) {
+    return baseline_;
+  }
+  const auto is_older_than = [&](Duration age) {
+    return !baseline_ || context.match.get_tick() - *baseline_ > context.count_ticks(age);
+  };
+  if (estimator.is_backlogged(now) ||
+      is_older_than(estimator.get_round_trip_time() + kChainEndMargin)) {
+    const bool restarts = chain_.count_dependencies() > kMaxChainLength &&
+                          !is_older_than(kMaxChainRestartAge) &&
+                          link.can_carry_rate(kMinChainRestartRate);
+    return restarts ? baseline_ : in_flight.back().tick;
+  }
+  // While ticks are being skipped, two interleaved chains take a third fewer bytes, and one loss
+  // stops only every second snapshot.
+  if (in_flight.size() >= 2 && context.match.get_tick() - in_flight.back().tick > 1 &&
+      estimator.has_low_loss()) {
+    return in_flight[in_flight.size() - 2].tick;
+  }
+  return baseline_;
 }
 
 bool SnapshotPacer::is_within_limit(const SessionContext& context) const {
@@ -64,14 +108,17 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
                                                          const TickHistory& history,
                                                          ClientLink& link, TimePoint now) {
   const Tick tick = context.match.get_tick();
+  const LinkEstimator& estimator = link.get_estimator();
   if (sent_tick_ == tick || baseline_ >= tick ||
-      link.get_estimator().get_silence(now) > kStopSilence) {
+      estimator.get_silence(now) >
+          (estimator.is_prone_to_stalls(now) ? kChainStopSilence : kStopSilence)) {
     return std::nullopt;
   }
   SnapshotPlan plan{.is_recovery = true};
-  if (baseline_ && history.has_baseline(*baseline_)) {
-    const Duration max_age = link.get_estimator().get_round_trip_time() + kStaleBaselineMargin;
-    plan = {baseline_, tick - *baseline_ > context.count_ticks(max_age)};
+  if (const std::optional<Tick> baseline = choose_baseline(context, link, now);
+      baseline && history.has_baseline(*baseline)) {
+    const Duration max_age = estimator.get_round_trip_time() + kStaleBaselineMargin;
+    plan = {baseline, tick - *baseline > context.count_ticks(max_age)};
   }
   window_ <<= tick - std::exchange(window_tick_, tick);
   if (!sent_tick_) {
@@ -84,16 +131,29 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
       get_min_interval(plan, was_recovery_ && plan.baseline != sent_tick_, link, now);
   const bool is_early = sent_tick_ && tick - *sent_tick_ < context.count_ticks(min_interval);
   if (is_early || link.has_unsent_shards() || !is_within_limit(context) ||
-      !link.get_budget().check_credit(now)) {
+      (link.is_budgeted(now) && !link.get_budget().check_credit(now))) {
     plan.is_required = is_below_min_rate(context, plan, link, now);
     if (!plan.is_required) {
       return std::nullopt;
+    }
+    // The link has no room for this snapshot, so it is the smallest that is likely to be decodable.
+    if (const auto in_flight = chain_.get_entries(); !in_flight.empty() &&
+                                                     estimator.has_low_loss() &&
+                                                     history.has_baseline(in_flight.back().tick)) {
+      plan = {.baseline = in_flight.back().tick, .is_required = true};
     }
   }
   window_[0] = true;
   sent_tick_ = tick;
   was_recovery_ = plan.is_recovery;
   return plan;
+}
+
+void SnapshotPacer::record_send(Tick tick, const SnapshotPlan& plan, const ClientLink& link,
+                                TimePoint now) {
+  if (link.get_estimator().is_prone_to_stalls(now)) {
+    chain_.add_snapshot({tick, plan.baseline.value_or(0), link.get_last_shard_number()});
+  }
 }
 
 }  // namespace tickwire

@@ -1,11 +1,12 @@
 // Decides in which ticks one client gets a snapshot, and against which baseline.
-// journal/link-budget.md has the measurements behind the rules.
+// journal/link-budget.md and journal/cellular-links.md have the measurements behind the rules.
 #pragma once
 
 #include <bitset>
 
 #include "node/sessions/client_link.h"
 #include "node/sessions/session_context.h"
+#include "node/sessions/snapshot_chain.h"
 #include "snapshot/tick_history.h"
 
 namespace tickwire {
@@ -24,14 +25,19 @@ class SnapshotPacer {
   void set_baseline(std::optional<Tick> tick);
   [[nodiscard]] std::optional<Tick> get_baseline() const { return baseline_; }
   [[nodiscard]] bool has_had_baseline() const { return has_had_baseline_; }
-  void forget_sent_tick() { sent_tick_.reset(); }
+  void forget_sent_tick();
 
   // Returns nullopt if the match's newest tick is to be skipped.
   std::optional<SnapshotPlan> plan_snapshot(const SessionContext& context,
                                             const TickHistory& history, ClientLink& link,
                                             TimePoint now);
+  // Call when `link` has started to send the snapshot of `tick`.
+  void record_send(Tick tick, const SnapshotPlan& plan, const ClientLink& link, TimePoint now);
 
  private:
+  // Returns the acknowledged tick, or that of a snapshot in flight.
+  std::optional<Tick> choose_baseline(const SessionContext& context, const ClientLink& link,
+                                      TimePoint now);
   // Returns false if the worker's rate limit leaves no room for this tick.
   [[nodiscard]] bool is_within_limit(const SessionContext& context) const;
   // Returns true if skipping this tick would leave the last second with too few snapshots.
@@ -47,6 +53,7 @@ class SnapshotPacer {
   // Bit N is set if tick `window_tick_ - N` counts towards the minimum rate.
   std::bitset<kMaxTickRate> window_;
   Tick window_tick_ = 0;
+  SnapshotChain chain_;  // Only of a link that is prone to stalls.
 };
 
 }  // namespace tickwire

@@ -1,0 +1,48 @@
+#include "node/sessions/snapshot_chain.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// Bounds the memory for a client that reports nothing.
+constexpr std::size_t kMaxEntryCount = 64;
+
+}  // namespace
+
+void SnapshotChain::add_snapshot(const Entry& entry) {
+  if (entries_.size() < kMaxEntryCount) {
+    entries_.push_back(entry);
+  }
+}
+
+void SnapshotChain::remove_resolved(Tick acknowledged_tick, PacketNumber reported_packet) {
+  // Moves the remaining entries to the front, and the others behind them.
+  auto kept_end = entries_.begin();
+  for (auto entry = entries_.begin(); entry != entries_.end(); ++entry) {
+    const auto is_baseline = [&](const Entry& other) { return other.tick == entry->baseline; };
+    // A baseline that an acknowledgement has skipped may have been lost.
+    const bool has_baseline = entry->baseline == acknowledged_tick ||
+                              (entry->baseline < acknowledged_tick
+                                   ? std::none_of(kept_end, entry, is_baseline)
+                                   : std::any_of(entries_.begin(), kept_end, is_baseline));
+    if (entry->tick > acknowledged_tick && entry->last_packet > reported_packet && has_baseline) {
+      std::iter_swap(kept_end++, entry);
+    }
+  }
+  entries_.erase(kept_end, entries_.end());
+}
+
+std::size_t SnapshotChain::count_dependencies() const {
+  std::size_t count = 0;
+  Tick needed_tick = entries_.empty() ? 0 : entries_.back().tick;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    if (entry->tick == needed_tick) {
+      ++count;
+      needed_tick = entry->baseline;
+    }
+  }
+  return count;
+}
+
+}  // namespace tickwire

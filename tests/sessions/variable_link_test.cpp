@@ -1,0 +1,95 @@
+// Links whose capacity varies, and that queue what they cannot carry.
+#include <numeric>
+
+#include "sessions/session_checks.h"
+
+namespace tickwire::test {
+namespace {
+
+constexpr double kRoundTripMs = 100;
+
+struct Phase {
+  std::uint32_t duration_ms = 0;
+  std::uint32_t packet_interval_ms = 0;  // Per 1,500 bytes. 0 is a stall.
+};
+
+// The link repeats `phases`, from a random offset.
+LinkOptions make_variable_link(std::initializer_list<Phase> phases, double loss_percent = 0) {
+  auto trace = std::make_shared<LinkTrace>();
+  std::uint32_t end_ms = 0;
+  for (const auto& [duration_ms, interval_ms] : phases) {
+    const std::uint32_t start_ms = std::exchange(end_ms, end_ms + duration_ms);
+    for (std::uint32_t time_ms = start_ms + interval_ms; interval_ms > 0 && time_ms <= end_ms;
+         time_ms += interval_ms) {
+      trace->push_back(time_ms);
+    }
+  }
+  return {.rtt_ms = kRoundTripMs,
+          .reorder_percent = 0,
+          .loss_percent = loss_percent,
+          .loss_model = LossModel::kTrace,
+          .trace = trace,
+          .queue_ms = 2000};
+}
+
+// A stall of 1 s in every 3 s, after which the link is slow.
+LinkOptions make_stalling_link(double loss_percent) {
+  return make_variable_link({{1000, 0}, {1000, 15}, {1000, 3}}, loss_percent);
+}
+
+TEST(VariableLinkTest, ViewIsFreshSoonAfterALongStall) {
+  SessionCluster cluster(make_spec(3000), 1);
+  SessionClient& client = cluster.join_client("alice", make_stalling_link(0));
+  cluster.run_for(6s);
+  const Histogram ages = measure_view_ages(cluster, client, 6s);
+  // The stalls and the path alone take 300 ms.
+  EXPECT_LE(ages.get_percentile(0.75), 430);
+  EXPECT_EQ(client.undecodable_count, 0);
+}
+
+TEST(VariableLinkTest, LossWithinAChainCostsNoEventAndLittleTime) {
+  SessionCluster cluster(make_spec(3000), 1);
+  SessionClient& client = cluster.join_client("alice", make_stalling_link(4));
+  cluster.run_for(6s);
+  const Histogram ages = measure_view_ages(cluster, client, 15s);
+  EXPECT_LE(ages.get_percentile(0.75), 450);
+  EXPECT_LE(ages.get_max(), 1300);
+  EXPECT_GT(std::exchange(client.undecodable_count, 0), 0);
+  LinkOptions clean_link = make_clean_link(kRoundTripMs);
+  clean_link.nat = false;
+  client.link = LinkModel(clean_link, 1, cluster.now);
+  cluster.run_for(11s);
+  client.undecodable_count = 0;
+  EXPECT_GE(measure_downlink(cluster, client.address, 1s).snapshot_count, 59);
+  expect_complete_history(cluster, client);
+}
+
+TEST(VariableLinkTest, LongerPathAfterAStallIsNotMistakenForABacklog) {
+  SessionCluster cluster(make_spec(500), 1);
+  SessionClient& client = cluster.join_client("alice", make_stalling_link(0));
+  cluster.run_for(6s);
+  LinkOptions long_link = make_clean_link(3 * kRoundTripMs);
+  long_link.nat = false;
+  client.link = LinkModel(long_link, 1, cluster.now);
+  cluster.run_for(3s);
+  EXPECT_GE(measure_downlink(cluster, client.address, 1s).snapshot_count, 29);
+}
+
+TEST(VariableLinkTest, ShortDropInCapacityLeavesTwentySnapshotsInEverySecond) {
+  for (const double loss_percent : {0, 10}) {
+    SessionCluster cluster(make_spec(3000), 1);
+    SessionClient& client =
+        cluster.join_client("alice", make_variable_link({{600, 60}, {2400, 3}}, loss_percent));
+    cluster.run_for(6s);
+    std::vector<std::size_t> counts(60);
+    for (std::size_t& count : counts) {
+      count = measure_downlink(cluster, client.address, 100ms).snapshot_count;
+    }
+    for (auto start = counts.begin(); start + 10 <= counts.end(); ++start) {
+      EXPECT_GE(std::reduce(start, start + 10), 20) << "loss_percent " << loss_percent;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test

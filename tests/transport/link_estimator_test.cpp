@@ -1,0 +1,128 @@
+#include "transport/link_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kStep = 10ms;
+constexpr Duration kOneWayDelay = 40ms;
+
+// Sends one datagram and one report per step, over a link that the test controls.
+class LinkEstimatorTest : public testing::Test {
+ protected:
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStep) {
+      estimator_.record_send(++sent_number_, 500, now_);
+      if (!loses_datagrams_) {
+        downlink_.emplace_back(sent_number_, now_ + kOneWayDelay + extra_delay_);
+      }
+      for (int count = 0; count < max_step_datagram_count_ && !is_stalled_ && !downlink_.empty() &&
+                          downlink_.front().second <= now_;
+           ++count, downlink_.pop_front()) {
+        report_.packet_number = static_cast<std::uint16_t>(downlink_.front().first);
+        report_.receive_time = to_report_time(now_);
+        ++report_.received_count;
+        arrival_time_ = now_;
+      }
+      if (arrival_time_) {
+        const auto count_units = [&](Duration unit) {
+          return static_cast<std::uint8_t>(
+              std::min<std::int64_t>((now_ - *arrival_time_) / unit, 255));
+        };
+        report_.hold_time = count_units(kReportTimeUnit);
+        report_.idle_time = count_units(kIdleTimeUnit);
+        uplink_.emplace_back(report_, now_ + kOneWayDelay);
+      }
+      for (; !uplink_.empty() && uplink_.front().second <= now_; uplink_.pop_front()) {
+        estimator_.handle_report(uplink_.front().first, now_);
+      }
+    }
+  }
+
+  // Sets `condition` for `duration`, and then runs until the reports show its end.
+  void run_with(bool& condition, Duration duration) {
+    condition = true;
+    run_for(duration);
+    condition = false;
+    run_for(200ms);
+  }
+
+  LinkEstimator estimator_;
+  TimePoint now_{100s};
+  bool is_stalled_ = false;
+  bool loses_datagrams_ = false;
+  Duration extra_delay_{};
+  int max_step_datagram_count_ = 4;
+
+ private:
+  PacketNumber sent_number_ = 0;
+  LinkReport report_;
+  std::optional<TimePoint> arrival_time_;
+  std::deque<std::pair<PacketNumber, TimePoint>> downlink_;
+  std::deque<std::pair<LinkReport, TimePoint>> uplink_;
+};
+
+TEST_F(LinkEstimatorTest, FirstDelayStepCountsAsAStallAtOnceButOnlyBriefly) {
+  run_for(1s);
+  extra_delay_ = 100ms;
+  run_for(300ms);
+  EXPECT_TRUE(estimator_.has_stalled_recently(now_));
+  estimator_.rebase();
+  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+}
+
+TEST_F(LinkEstimatorTest, NextStallIsABacklogWithinARoundTrip) {
+  run_for(1s);
+  run_with(is_stalled_, 150ms);
+  run_for(30s);
+  EXPECT_FALSE(estimator_.has_stalled_recently(now_));
+  EXPECT_FALSE(estimator_.is_backlogged(now_));
+  is_stalled_ = true;
+  run_for(2 * kOneWayDelay);
+  EXPECT_TRUE(estimator_.is_backlogged(now_));
+}
+
+TEST_F(LinkEstimatorTest, StallThatDrainsAtOnceMakesTheLinkProneToStallsOnly) {
+  max_step_datagram_count_ = 100;
+  run_for(1s);
+  run_with(is_stalled_, 150ms);
+  EXPECT_TRUE(estimator_.is_prone_to_stalls(now_));
+  EXPECT_FALSE(estimator_.has_stalled_recently(now_));
+}
+
+TEST_F(LinkEstimatorTest, OutageIsNoStallAndEndsTheExpectationOfOne) {
+  run_for(1s);
+  run_with(loses_datagrams_, 150ms);
+  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+  run_for(21s);
+  run_with(is_stalled_, 150ms);
+  run_for(11s);
+  EXPECT_TRUE(estimator_.is_prone_to_stalls(now_));
+  run_with(loses_datagrams_, 30ms);
+  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+}
+
+TEST_F(LinkEstimatorTest, QueueThatGrowsSlowlyBecomesABacklog) {
+  run_for(1s);
+  for (; extra_delay_ < 100ms; extra_delay_ += 10ms) {
+    run_for(100ms);
+  }
+  EXPECT_FALSE(estimator_.has_stalled_recently(now_));
+  EXPECT_TRUE(estimator_.is_backlogged(now_));
+}
+
+TEST_F(LinkEstimatorTest, OnlyAGapOfAQuarterSecondIsRememberedAsAnInterruption) {
+  run_for(1s);
+  run_with(is_stalled_, 230ms);
+  EXPECT_FALSE(estimator_.was_interrupted(now_));
+  run_with(is_stalled_, 300ms);
+  EXPECT_TRUE(estimator_.was_interrupted(now_));
+  run_for(1s);
+  EXPECT_FALSE(estimator_.was_interrupted(now_));
+}
+
+}  // namespace
+}  // namespace tickwire
