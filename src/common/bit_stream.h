@@ -151,6 +151,7 @@ class BitReader {
   [[nodiscard]] bool is_complete() const {
     return (bit_index_ + 7) / 8 == input_.size() && peek_bits() == 0;
   }
+  [[nodiscard]] ByteSpan get_input() const { return input_; }
   // The number of bits consumed.
   [[nodiscard]] std::size_t get_bit_count() const { return bit_index_; }
 

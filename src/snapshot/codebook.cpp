@@ -124,16 +124,37 @@ Codebook make_default_codebook(const CodecPlan& plan) {
   return codebook;
 }
 
-bool read_codebook_changes(BitReader& reader, const Codebook& defaults, const Codebook& current,
-                           Codebook& updated) {
+CodebookReader::CodebookReader(const Codebook& defaults)
+    : defaults_(defaults), saved_tables_(defaults), is_saved_(defaults.size()) {}
+
+void CodebookReader::read_changes(BitReader& reader, Codebook& codebook) {
+  is_saved_.assign(is_saved_.size(), false);
   if (!reader.read_bool()) {
-    return false;
+    return;
   }
-  updated = reader.read_bool() ? defaults : current;
-  while (const std::optional index = read_listed_index(reader, updated.size())) {
-    read_table(reader, updated[*index]);
+  const bool is_reset = reader.read_bool();
+  for (std::size_t index = 0; is_reset && index < codebook.size(); ++index) {
+    save_table(codebook, index) = defaults_[index];
   }
-  return true;
+  while (const std::optional index = read_listed_index(reader, codebook.size())) {
+    read_table(reader, save_table(codebook, *index));
+  }
+}
+
+void CodebookReader::undo_changes(Codebook& codebook) const {
+  for (std::size_t index = 0; index < codebook.size(); ++index) {
+    if (is_saved_[index]) {
+      codebook[index] = saved_tables_[index];
+    }
+  }
+}
+
+RecordTable& CodebookReader::save_table(Codebook& codebook, std::size_t index) {
+  if (!is_saved_[index]) {
+    is_saved_[index] = true;
+    saved_tables_[index] = codebook[index];
+  }
+  return codebook[index];
 }
 
 CodebookSender::CodebookSender(const CodecPlan& plan, Tick first_tick)

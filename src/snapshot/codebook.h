@@ -20,10 +20,24 @@ inline std::size_t locate_table(const TypePlan& type, std::size_t table) {
 // The tables that both sides start from.
 [[nodiscard]] Codebook make_default_codebook(const CodecPlan& plan);
 
-// Reads what CodebookSender::write_changes wrote. Returns false, without touching `updated`, if
-// there is no change to `current`. Fails `reader` if the input is malformed.
-bool read_codebook_changes(BitReader& reader, const Codebook& defaults, const Codebook& current,
-                           Codebook& updated);
+// Reads what CodebookSender::write_changes wrote.
+class CodebookReader {
+ public:
+  // `defaults` must outlive the reader.
+  explicit CodebookReader(const Codebook& defaults);
+
+  // Fails `reader` if the input is malformed.
+  void read_changes(BitReader& reader, Codebook& codebook);
+  // Restores `codebook` to what it was before the last `read_changes`.
+  void undo_changes(Codebook& codebook) const;
+
+ private:
+  RecordTable& save_table(Codebook& codebook, std::size_t index);
+
+  const Codebook& defaults_;
+  Codebook saved_tables_;
+  std::vector<bool> is_saved_;
+};
 
 class CodebookSender {
  public:

@@ -40,13 +40,11 @@ struct SnapshotDecoder::State {
     view.set_viewer(viewer, stored.viewer);
   }
 
-  // Completes `view`, the prediction, and adopts the payload's tables if the result is valid.
+  // Completes `view`, the prediction, and changes the codebook.
   Status apply_payload(ByteSpan payload, Word age, World& view) {
     BitReader reader(payload);
     const auto checksum = static_cast<Word>(reader.read_bits(kChecksumBits));
-    Codebook& new_codebook = workspace->new_codebook;
-    const bool has_new_tables =
-        read_codebook_changes(reader, workspace->default_codebook, codebook, new_codebook);
+    workspace->codebook_reader.read_changes(reader, codebook);
     if (usage != nullptr) {
       ++usage->snapshot_count;
       usage->total_bits += payload.size() * 8;
@@ -56,18 +54,15 @@ struct SnapshotDecoder::State {
       const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(reader.read_bits(kAvatarBits)));
       view.set_viewer(viewer, {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))});
     }
-    read_object_sections(reader, {workspace->plan, has_new_tables ? new_codebook : codebook, age,
-                                  view, workspace->notes, workspace->index_storage, usage});
+    read_object_sections(reader, {workspace->plan, codebook, age, view, workspace->notes,
+                                  workspace->scratch, usage});
     if (!reader.is_complete()) {
       return make_error(StatusCode::kDataLoss, "the snapshot of tick {} ({} bytes) is malformed",
                         view.get_tick(), payload.size());
     }
-    if (compute_view_checksum(view, viewer) != checksum) {
+    if (compute_view_checksum(workspace->plan, view, viewer) != checksum) {
       return make_error(StatusCode::kDataLoss, "the view of tick {} does not match its checksum",
                         view.get_tick());
-    }
-    if (has_new_tables) {
-      std::swap(codebook, new_codebook);
     }
     return {};
   }
@@ -111,14 +106,18 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   World& view = cache.acquire_world();
   const auto age = static_cast<Word>(tick - baseline.value_or(tick));
   if (baseline) {
+    const CodecPlan& plan = state_->workspace->plan;
+    prefetch_table_headers(plan, state_->codebook, age);
     state_->unpack_view(*baseline_view, view);
-    advance_view(state_->workspace->plan, age, view);
+    prefetch_table_codes(plan, state_->codebook, age);
+    advance_view(plan, age, view);
   } else {
     clear_view(view);
   }
   state_->views.prefetch_storage();
   WorldAccess::set_tick(view, tick);
   if (Status status = state_->apply_payload(payload, age, view); !status.is_ok()) {
+    state_->workspace->codebook_reader.undo_changes(state_->codebook);
     state_->views.withdraw_acknowledgement();
     return status;
   }

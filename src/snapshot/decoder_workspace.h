@@ -3,6 +3,7 @@
 
 #include "snapshot/codebook.h"
 #include "snapshot/packed_view.h"
+#include "snapshot/payload_reader.h"
 #include "snapshot/view_cache.h"
 #include "snapshot/view_changes.h"
 
@@ -16,11 +17,11 @@ struct DecoderWorkspace {
 
   const CodecPlan plan;
   const Codebook default_codebook = make_default_codebook(plan);
-  Codebook new_codebook = default_codebook;
+  CodebookReader codebook_reader{default_codebook};
   ViewPacker packer{plan};
   ViewCache views{plan.layout};
   LifetimeNotes notes{*plan.layout};
-  std::vector<std::uint32_t> index_storage = std::vector<std::uint32_t>(plan.layout->index_count);
+  PayloadScratch scratch{};
 };
 
 }  // namespace tickwire

@@ -1,15 +1,34 @@
 #include "snapshot/payload_reader.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "common/prefetch.h"
 #include "snapshot/payload_format.h"
 #include "snapshot/record_application.h"
-#include "snapshot/record_reader.h"
-#include "snapshot/subset_reader.h"
 #include "world/world_access.h"
 
 namespace tickwire {
 namespace {
+
+// Returns how many of `indices`, which are ascending and not empty, are below `limit`.
+std::size_t count_below(std::span<const std::uint16_t> indices, std::size_t limit) {
+  std::size_t first = 0;
+  for (std::size_t size = indices.size(); size > 1; size -= size / 2) {
+    first += indices[first + size / 2] < limit ? size / 2 : 0;
+  }
+  return first + (indices[first] < limit ? 1 : 0);
+}
+
+template <class Visitor>
+void for_each_used_table(const CodecPlan& plan, const Codebook& codebook, Word age, Visitor visit) {
+  const std::size_t update_table = get_update_table(std::max(age, 1U), UpdateClass::kOrdinary);
+  for (const TypePlan& type : plan.types) {
+    for (const std::size_t table : {kAbsoluteTable, kSpawnTable, update_table}) {
+      visit(codebook[locate_table(type, table)]);
+    }
+  }
+}
 
 class SectionReader {
  public:
@@ -17,6 +36,7 @@ class SectionReader {
       : reader_(reader),
         target_(target),
         plan_(target.plan),
+        scratch_(target.scratch),
         view_(target.view),
         words_(WorldAccess::get_words(target.view)),
         generations_(WorldAccess::get_generations(target.view)),
@@ -40,29 +60,35 @@ class SectionReader {
   }
 
  private:
-  // The result is valid until the next call.
-  std::span<const std::uint32_t> read_members(ConstMaskSpan set) {
+  // The result, and its mask in `scratch_.subset`, are valid until the next call.
+  std::span<std::uint16_t> read_members(ConstMaskSpan set, std::size_t first_index = 0) {
     const std::size_t start = reader_.get_bit_count();
-    const std::span members = read_subset(reader_, set, target_.index_storage);
+    const std::span members = read_subset(reader_, set, first_index, scratch_.subset);
     if (target_.usage != nullptr) {
       target_.usage->index_bits += reader_.get_bit_count() - start;
     }
     return members;
   }
 
-  // The bits from `start` on that no column takes count as the records' overhead.
-  void read_records(const TypePlan& type, RecordKind kind, const RecordReader& records,
-                    std::size_t start, std::size_t record_count, Word* remainders,
-                    std::size_t stride) {
-    if (target_.usage == nullptr) {
-      records.read_records(reader_, record_count, remainders, stride, nullptr);
-      return;
+  // Reads the records of `indices`, which are ascending, and calls `apply(SymbolBatch)` for them.
+  template <class Function>
+  void read_batches(std::span<const std::uint16_t> indices, RecordKind kind, std::size_t table, Function apply) {
+    while (!indices.empty()) {
+      const TypePlan& type = plan_.get_type_at(indices.front());
+      const std::size_t count = count_below(indices.first(std::min(indices.size(), kBatchRecordCount)), type.range.first_index + type.range.stride);
+      const SymbolBatch batch{type, get_table(type, table), indices.first(count), scratch_.runs};
+      if (target_.usage == nullptr) {
+        read_records(reader_, batch.table, count, batch.runs, nullptr);
+      } else {
+        const std::size_t start = reader_.get_bit_count();
+        std::array<std::uint64_t, kMaxValueCount> bit_counts{};
+        read_records(reader_, batch.table, count, batch.runs, bit_counts.data());
+        target_.usage->add_records(type.id, kind, count, reader_.get_bit_count() - start, type.public_columns,
+                                   std::span(bit_counts).subspan(kFirstColumnValue));
+      }
+      apply(batch);
+      indices = indices.subspan(count);
     }
-    std::array<std::uint64_t, kMaxValueCount> bit_counts{};
-    records.read_records(reader_, record_count, remainders, stride, bit_counts.data());
-    target_.usage->add_records(type.id, kind, record_count, reader_.get_bit_count() - start,
-                               type.public_columns,
-                               std::span(bit_counts).subspan(kFirstColumnValue));
   }
 
   [[nodiscard]] const RecordTable& get_table(const TypePlan& type, std::size_t table) const {
@@ -74,53 +100,54 @@ class SectionReader {
     target_.notes.departed_generations[index] = generation;
   }
 
-  void read_removals() {
-    for (const std::uint32_t index : read_members(alive_)) {
-      const TypePlan& type = plan_.get_type_at(index);
-      const bool is_despawned = reader_.read_bool();
-      note_departure(index, is_despawned ? 0 : generations_[index]);
-      generations_[index] = 0;
-      WorldAccess::get_alive_mask(view_).reset(index);
-      for (const ColumnPlan& column : type.columns) {
-        words_[column.first_word + index - type.range.first_index] = 0;
-      }
+  // Inverts the bits of `mask` that are in the last subset, whose list is `members`.
+  void toggle_members(std::span<const std::uint16_t> members, MaskSpan mask) const {
+    for (std::size_t block = 0; !members.empty() && block < mask.size(); ++block) {
+      mask[block] ^= scratch_.subset.mask[block];
     }
+  }
+
+  void read_removals() {
+    const std::span indices = read_members(alive_);
+    toggle_members(indices, alive_);
+    toggle_members(indices, target_.notes.departed.get_words());
+    BitReader reader = reader_;
+    std::uint16_t* const departed_generations = target_.notes.departed_generations.data();
+    for (std::span remaining = indices; !remaining.empty();) {
+      const TypePlan& type = plan_.get_type_at(remaining.front());
+      const TypeRange range = type.range;
+      const std::size_t count = count_below(remaining, range.first_index + range.stride);
+      const std::span words = words_.subspan(range.first_word, type.columns.size() * range.stride);
+      for (const std::size_t index : remaining.first(count)) {
+        const auto left_mask = static_cast<std::uint16_t>(reader.read_bits(1) - 1);
+        departed_generations[index] = std::exchange(generations_[index], 0) & left_mask;
+        for (std::size_t word = index - range.first_index; word < words.size(); word += range.stride) {
+          words[word] = 0;
+        }
+      }
+      remaining = remaining.subspan(count);
+    }
+    reader_ = reader;
   }
 
   void read_updates() {
     std::array<std::uint64_t, kMaxBlockCount> candidates;
     std::ranges::copy(alive_, candidates.begin());
     if (reader_.read_bool()) {
-      for (const TypePlan& type : plan_.types) {
-        const MaskSpan set = get_blocks(MaskSpan(candidates), type.range);
-        const std::span slots = read_members(set);
-        read_update_records(type, UpdateClass::kOutlier, slots);
-        for (const std::uint32_t slot : slots) {
-          set[slot / 64] ^= std::uint64_t{1} << (slot % 64);
-        }
-      }
+      read_update_class(UpdateClass::kOutlier, candidates);
     }
-    for (const TypePlan& type : plan_.types) {
-      read_update_records(type, UpdateClass::kOrdinary,
-                          read_members(get_blocks(MaskSpan(candidates), type.range)));
-    }
+    read_update_class(UpdateClass::kOrdinary, candidates);
   }
 
-  void read_update_records(const TypePlan& type, UpdateClass update_class,
-                           std::span<const std::uint32_t> slots) {
-    if (slots.empty()) {
-      return;
-    }
-    const RecordTable& table = get_table(type, get_update_table(target_.age, update_class));
-    const RecordReader records(table);
-    UpdateRows rows;
-    while (!slots.empty()) {
-      const std::size_t count = std::min(slots.size(), kUpdateRowCount);
-      std::fill_n(rows.begin(), table.codes.size() * kUpdateRowCount, 0);
-      read_records(type, RecordKind::kUpdate, records, reader_.get_bit_count(), count, rows.data(),
-                   kUpdateRowCount);
-      apply_updates(type, table, target_.age, slots.first(count), rows, view_);
-      slots = slots.subspan(count);
+  void read_update_class(UpdateClass update_class, MaskSpan candidates) {
+    for (const TypePlan& type : plan_.types) {
+      const MaskSpan set = get_blocks(candidates, type.range);
+      const std::span indices = read_members(set, type.range.first_index);
+      if (update_class == UpdateClass::kOutlier) {
+        toggle_members(indices, set);
+      }
+      read_batches(indices, RecordKind::kUpdate, get_update_table(target_.age, update_class),
+                   [&](const SymbolBatch& batch) { apply_updates(batch, target_.age, view_); });
     }
   }
 
@@ -128,70 +155,45 @@ class SectionReader {
     std::array<std::uint64_t, kMaxBlockCount> vacant;
     std::ranges::transform(alive_, vacant.begin(), std::bit_not());
     const std::span indices = read_members(std::span(vacant).first(alive_.size()));
-    std::array<std::uint64_t, kMaxBlockCount> anchored{};
-    for (const std::uint32_t index : target_.age != 0 ? indices : indices.first(0)) {
-      const std::size_t start = reader_.get_bit_count();
-      const bool is_anchored = read_addition_flags(index);
-      anchored[index / 64] |= std::uint64_t{is_anchored} << (index % 64);
-      if (target_.usage != nullptr) {
-        target_.usage->add_records(plan_.get_type_at(index).id,
-                                   is_anchored ? RecordKind::kSpawn : RecordKind::kAbsolute, 0,
-                                   reader_.get_bit_count() - start, {}, {});
-      }
-    }
-    for (const bool is_anchored : {true, false}) {
-      for (auto index = indices.begin(); index != indices.end();) {
-        const TypePlan& type = plan_.get_type_at(*index);
-        const RecordReader records(get_table(type, is_anchored ? kSpawnTable : kAbsoluteTable));
-        for (; index != indices.end() && *index < type.range.first_index + type.range.stride;
-             ++index) {
-          if (test_bit(anchored, *index) == is_anchored) {
-            read_addition(type, *index, is_anchored, records);
-          }
-        }
-      }
-    }
-  }
-
-  // Returns true if the object has a spawn record.
-  bool read_addition_flags(std::size_t index) {
-    const bool is_anchored = reader_.read_bool();
-    if (is_anchored || reader_.read_bool()) {
-      target_.notes.spawned.set(index);
-      target_.notes.spawn_ages[index] =
-          static_cast<std::uint8_t>(reader_.read_bits(get_spawn_age_bits(target_.age)));
-    }
-    return is_anchored;
-  }
-
-  void read_addition(const TypePlan& type, std::size_t index, bool is_anchored,
-                     const RecordReader& records) {
-    const std::size_t start = reader_.get_bit_count();
-    const RecordTable& table = get_table(type, is_anchored ? kSpawnTable : kAbsoluteTable);
-    RecordValues remainders{};
-    read_records(type, is_anchored ? RecordKind::kSpawn : RecordKind::kAbsolute, records, start, 1,
-                 remainders.data(), 1);
-    const auto get_value = [&](std::size_t value) {
-      return remainders[value] + table.codes[value].predictor.predict(0);
-    };
-    const std::size_t slot = index - type.range.first_index;
-    const Word anchor_index = get_value(kContextValue);
-    generations_[index] = static_cast<std::uint16_t>(get_value(kGenerationValue));
-    set_bit(alive_, index);
-    if (generations_[index] == 0 || slot >= type.range.capacity ||
-        (is_anchored && !can_be_anchor(anchor_index))) {
+    toggle_members(indices, alive_);
+    const std::size_t spawn_count = target_.age != 0 ? read_addition_flags(indices) : 0;
+    bool is_valid = true;
+    read_batches(std::span(scratch_.spawn_indices).first(spawn_count), RecordKind::kSpawn, kSpawnTable,
+                 [&](const SymbolBatch& batch) { is_valid &= apply_spawns(batch, plan_, target_.notes.spawn_ages, view_); });
+    read_batches(indices.first(indices.size() - spawn_count), RecordKind::kAbsolute, kAbsoluteTable,
+                 [&](const SymbolBatch& batch) { is_valid &= apply_absolutes(batch, view_); });
+    if (!is_valid) {
       reader_.fail();
-    } else if (is_anchored) {
-      const Word age = target_.notes.spawn_ages[index];
-      apply_spawn(type, table, slot, age, read_anchor(plan_, view_, anchor_index, age), remainders,
-                  view_);
-    } else {
-      apply_absolute(type, table, slot, remainders, view_);
     }
   }
 
-  [[nodiscard]] bool can_be_anchor(std::size_t index) const {
-    return index < generations_.size() && plan_.get_type_at(index).has_axes;
+  // Moves the objects that have a spawn record from `indices` to `scratch_.spawn_indices`, and returns
+  // their number. The flags are unpredictable, so the loop does not branch on them.
+  std::size_t read_addition_flags(std::span<std::uint16_t> indices) {
+    const unsigned age_bits = get_spawn_age_bits(target_.age);
+    const MaskSpan spawned = target_.notes.spawned.get_words();
+    std::uint8_t* const spawn_ages = target_.notes.spawn_ages.data();
+    std::uint16_t* const spawn_indices = scratch_.spawn_indices.data();
+    BitUsage* const usage = target_.usage;
+    BitReader reader = reader_;
+    std::size_t spawn_count = 0;
+    for (std::size_t entry = 0; entry < indices.size(); ++entry) {
+      const std::uint16_t index = indices[entry];
+      const std::uint64_t bits = reader.peek_bits();
+      const std::uint64_t is_anchored = bits & 1;
+      const std::uint64_t has_age = (bits | bits >> 1) & 1;
+      const std::uint64_t length = 2 - is_anchored + (age_bits & (0 - has_age));
+      reader.skip_bits(length);
+      spawned[index / 64] |= has_age << (index % 64);
+      spawn_ages[index] = static_cast<std::uint8_t>(bits >> (2 - is_anchored) & make_low_mask(age_bits));
+      spawn_indices[spawn_count] = indices[entry - spawn_count] = index;
+      spawn_count += is_anchored;
+      if (usage != nullptr) [[unlikely]] {
+        usage->add_records(plan_.get_type_at(index).id, is_anchored != 0 ? RecordKind::kSpawn : RecordKind::kAbsolute, 0, length, {}, {});
+      }
+    }
+    reader_ = reader;
+    return spawn_count;
   }
 
   void read_departures() {
@@ -235,6 +237,7 @@ class SectionReader {
   BitReader& reader_;
   const PayloadTarget& target_;
   const CodecPlan& plan_;
+  PayloadScratch& scratch_;
   World& view_;
   std::span<std::int32_t> words_;
   std::span<std::uint16_t> generations_;
@@ -242,6 +245,14 @@ class SectionReader {
 };
 
 }  // namespace
+
+void prefetch_table_headers(const CodecPlan& plan, const Codebook& codebook, Word age) {
+  for_each_used_table(plan, codebook, age, prefetch_object<RecordTable>);
+}
+
+void prefetch_table_codes(const CodecPlan& plan, const Codebook& codebook, Word age) {
+  for_each_used_table(plan, codebook, age, [](const RecordTable& table) { prefetch_elements(table.codes); });
+}
 
 void read_object_sections(BitReader& reader, const PayloadTarget& target) {
   SectionReader(reader, target).read_sections();

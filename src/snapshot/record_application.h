@@ -1,23 +1,25 @@
-// Turns the remainders of records into stored values: the inverse of BatchBuilder.
+// Turns the symbols of records into stored values: the inverse of BatchBuilder.
 #pragma once
 
-#include "snapshot/record_model.h"
+#include "snapshot/record_reader.h"
 
 namespace tickwire {
 
-// Updates are applied this many at a time, column by column.
-inline constexpr std::size_t kUpdateRowCount = 64;
-using UpdateRows = std::array<Word, kMaxValueCount * kUpdateRowCount>;  // One run per value.
-using RecordValues = std::array<Word, kMaxValueCount>;
+// Records of one type and table, as read_records has left them.
+struct SymbolBatch {
+  const TypePlan& type;
+  const RecordTable& table;
+  std::span<const std::uint16_t> indices;  // Of the objects; at most kBatchRecordCount.
+  ValueRuns& runs;                         // Each of the functions below overwrites them.
+};
 
-// `view` holds the prediction from a baseline of `age`. Overwrites `rows`.
-void apply_updates(const TypePlan& type, const RecordTable& table, Word age,
-                   std::span<const std::uint32_t> slots, UpdateRows& rows, World& view);
+// `view` holds the prediction from a baseline of `age`.
+void apply_updates(const SymbolBatch& batch, Word age, World& view);
 
-void apply_absolute(const TypePlan& type, const RecordTable& table, std::size_t slot,
-                    const RecordValues& remainders, World& view);
-
-void apply_spawn(const TypePlan& type, const RecordTable& table, std::size_t slot, Word spawn_age,
-                 const Anchor& anchor, const RecordValues& remainders, World& view);
+// These two set the generations and the public columns. They return false if a record is invalid.
+[[nodiscard]] bool apply_absolutes(const SymbolBatch& batch, World& view);
+// `spawn_ages` is by object index.
+[[nodiscard]] bool apply_spawns(const SymbolBatch& batch, const CodecPlan& plan,
+                                std::span<const std::uint8_t> spawn_ages, World& view);
 
 }  // namespace tickwire

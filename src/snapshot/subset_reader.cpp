@@ -8,7 +8,7 @@
 #define HWY_TARGET_INCLUDE "snapshot/subset_reader.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/bit_list-inl.h"
 
 // Compiled per instruction set for the sake of the bit manipulation instructions.
 HWY_BEFORE_NAMESPACE();
@@ -30,63 +30,73 @@ HWY_INLINE std::size_t read_gap(BitReader& reader, unsigned gap_bits) {
          (bits >> (zero_count + 1) & make_low_mask(gap_bits));
 }
 
-// Returns the position of the set bit of `bits` that has `rank` set bits below it.
-HWY_INLINE unsigned select_bit(std::uint64_t bits, std::size_t rank) {
-  unsigned position = 0;
-  for (unsigned width = 32; width > 0; width /= 2) {
-    const auto below =
-        static_cast<std::size_t>(std::popcount(bits & make_low_mask(position + width)));
-    position += below <= rank ? width : 0;
-  }
-  return position;
-}
-
-// Overwrites `indices` with the listed members of `set`.
-HWY_INLINE bool read_listed(BitReader& input, ConstMaskSpan set, std::size_t set_size,
-                            std::span<std::uint32_t> indices) {
+// Sets the bits of `listed_count` ranks below `set_size` in `ranks`.
+HWY_INLINE bool read_ranks(BitReader& input, std::size_t set_size, std::size_t listed_count, MaskSpan ranks) {
+  // A gap with fewer zeros than this leaves as many bits for the next, which need not wait for a load.
+  constexpr unsigned kShortZeroCount = 16;
   BitReader reader = input;
-  const unsigned gap_bits = indices.empty() ? 0 : get_gap_bits(set_size, indices.size());
-  std::size_t block = 0;
-  std::size_t block_rank = 0;  // Of the first member in `block`.
-  std::size_t rank = 0;
-  for (std::uint32_t& index : indices) {
-    rank += read_gap(reader, gap_bits);
+  const unsigned gap_bits = listed_count == 0 ? 0 : get_gap_bits(set_size, listed_count);
+  std::uint64_t next_bits = reader.peek_bits();
+  for (std::size_t rank = 0; listed_count > 0; --listed_count) {
+    if (HWY_LIKELY((next_bits & make_low_mask(kShortZeroCount)) != 0)) {
+      const auto zero_count = static_cast<std::size_t>(__builtin_ctzll(next_bits));
+      const std::uint64_t bits = reader.peek_bits() >> 1 >> zero_count;
+      rank += zero_count << gap_bits | (bits & make_low_mask(gap_bits));
+      next_bits = bits >> gap_bits;
+      reader.skip_bits(zero_count + 1 + gap_bits);
+    } else {
+      rank += read_gap(reader, gap_bits);
+      next_bits = reader.peek_bits();
+    }
     if (rank >= set_size) {
       return false;
     }
-    while (rank - block_rank >= static_cast<std::size_t>(std::popcount(set[block]))) {
-      block_rank += static_cast<std::size_t>(std::popcount(set[block++]));
-    }
-    index = static_cast<std::uint32_t>(block * 64 + select_bit(set[block], rank++ - block_rank));
+    set_bit(ranks, rank++);
   }
   input = reader;
   return true;
 }
 
+// Moves the low bits of `bits` to the positions of the set bits of `mask`.
+HWY_INLINE std::uint64_t deposit_bits(std::uint64_t bits, std::uint64_t mask) {
+#if HWY_ARCH_X86_64 && HWY_TARGET <= HWY_AVX2
+  return _pdep_u64(bits, mask);
+#else
+  std::uint64_t deposited = 0;
+  for (; mask != 0; mask &= mask - 1, bits >>= 1) {
+    deposited |= mask & (0 - mask) & (0 - (bits & 1));
+  }
+  return deposited;
+#endif
+}
+
 }  // namespace
 
-std::span<const std::uint32_t> read_members(BitReader& reader, ConstMaskSpan set,
-                                            std::span<std::uint32_t> storage) {
-  const bool is_inverted = reader.read_bool();
+std::span<std::uint16_t> read_members(BitReader& reader, ConstMaskSpan set, std::size_t first_index, Subset& subset) {
+  const std::uint64_t inversion = reader.read_bool() ? ~std::uint64_t{0} : 0;
   const std::uint64_t listed_count = reader.read_golomb(kSubsetSizeOrder);
-  const std::size_t set_size = count_bits(set);
-  if (listed_count > set_size || !read_listed(reader, set, set_size, storage.first(listed_count)) ||
-      !reader.is_ok()) {
+  std::size_t set_size = 0;
+  for (const std::uint64_t word : set) {
+    set_size += static_cast<std::size_t>(__builtin_popcountll(word));
+  }
+  MaskBuffer ranks;
+  std::fill_n(ranks.begin(), set.size() + 2, 0);
+  if (listed_count > set_size || !read_ranks(reader, set_size, listed_count, ranks) || !reader.is_ok()) {
     reader.fail();
     return {};
   }
-  if (!is_inverted) {
-    return storage.first(listed_count);
+  std::size_t rank = 0;
+  for (std::size_t block = 0; block < set.size(); ++block) {
+    const std::uint64_t bits = ranks[rank / 64] >> rank % 64 | ranks[rank / 64 + 1] << 1 << (63 - rank % 64);
+    subset.mask[block] = deposit_bits(bits ^ inversion, set[block]);
+    rank += static_cast<std::size_t>(__builtin_popcountll(set[block]));
   }
-  std::array<std::uint64_t, kMaxBlockCount> members;
-  std::ranges::copy(set, members.begin());
-  for (const std::uint32_t index : storage.first(listed_count)) {
-    members[index / 64] ^= std::uint64_t{1} << (index % 64);
+  const std::span members = list_bits(std::span(subset.mask).first(set.size()), subset.indices.data());
+  const hn::CappedTag<std::uint16_t, kListPadding> tag;
+  for (std::size_t entry = 0; first_index != 0 && entry < members.size(); entry += hn::Lanes(tag)) {
+    hn::StoreU(hn::LoadU(tag, &members[entry]) + hn::Set(tag, static_cast<std::uint16_t>(first_index)), tag, &members[entry]);
   }
-  std::size_t count = 0;
-  for_each_bit(std::span(members).first(set.size()),
-               [&](std::size_t index) { storage[count++] = static_cast<std::uint32_t>(index); });
-  return storage.first(count);
+  return members;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -97,12 +107,11 @@ namespace tickwire {
 
 HWY_EXPORT(read_members);
 
-std::span<const std::uint32_t> read_subset(BitReader& reader, ConstMaskSpan set,
-                                           std::span<std::uint32_t> storage) {
+std::span<std::uint16_t> read_subset(BitReader& reader, ConstMaskSpan set, std::size_t first_index, Subset& subset) {
   if (!reader.read_bool()) {
     return {};
   }
-  return HWY_DYNAMIC_DISPATCH(read_members)(reader, set, storage);
+  return HWY_DYNAMIC_DISPATCH(read_members)(reader, set, first_index, subset);
 }
 
 }  // namespace tickwire

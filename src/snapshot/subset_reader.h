@@ -2,13 +2,17 @@
 #pragma once
 
 #include "common/bit_stream.h"
-#include "world/bit_set.h"
+#include "snapshot/scratch_memory.h"
 
 namespace tickwire {
 
-// Returns members of `set`, in ascending order, in `storage`, which can hold all of them. If the
-// input is malformed, it fails `reader` and returns none.
-std::span<const std::uint32_t> read_subset(BitReader& reader, ConstMaskSpan set,
-                                           std::span<std::uint32_t> storage);
+struct Subset {
+  MaskBuffer mask;  // As long as the set; unspecified if the subset is empty.
+  IndexBuffer indices;
+};
+
+// Stores members of `set` in `subset`. Returns them in ascending order, each plus `first_index`. If
+// the input is malformed, it fails `reader` and returns none.
+std::span<std::uint16_t> read_subset(BitReader& reader, ConstMaskSpan set, std::size_t first_index, Subset& subset);
 
 }  // namespace tickwire

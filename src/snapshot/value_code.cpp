@@ -65,17 +65,8 @@ constexpr Word reverse_bits(Word value, unsigned bit_count) {
 constexpr void assign_prefix(CodeShape& shape, std::size_t symbol_class, Word prefix) {
   const std::uint8_t length = shape.lengths[symbol_class];
   shape.prefixes[symbol_class] = prefix << 8 | length;
-  CodeShape::Match match{.prefix_length = length};
-  if (symbol_class == kEscapeClass) {
-    match.base = CodeShape::kEscapeBase;
-  } else if (symbol_class != kZeroClass) {
-    match.nonzero_mask = 0xff;
-    match.offset_bits = static_cast<std::uint8_t>(get_offset_bits(symbol_class));
-    match.base = static_cast<std::uint8_t>(get_class_base(symbol_class));
+  if (symbol_class != kEscapeClass && symbol_class != kZeroClass) {
     shape.scaled_limit = std::max(shape.scaled_limit, get_class_base(symbol_class + 1));
-  }
-  for (std::size_t bits = prefix; bits < shape.matches.size(); bits += std::size_t{1} << length) {
-    shape.matches[bits] = match;
   }
 }
 

@@ -37,20 +37,10 @@ constexpr Word get_class_base(std::size_t symbol_class) {
 // A prefix code over the classes. Shapes are those of common distributions; the encoder selects
 // one.
 struct CodeShape {
-  static constexpr std::uint8_t kEscapeBase = 0xff;
-
-  struct Match {
-    std::uint8_t prefix_length;
-    std::uint8_t offset_bits;   // At scale 0.
-    std::uint8_t base;          // The least scaled value of the class, or kEscapeBase.
-    std::uint8_t nonzero_mask;  // 0 for the zero class, else all ones.
-  };
-
   std::array<std::uint8_t, kClassCount> lengths;    // 0 for a class that this shape escapes.
   std::array<Word, kClassCount> prefixes;           // Each shifted left by 8, plus its length.
   Word zero_offset;                                 // 1 if the shape has the zero class, else 0.
   Word scaled_limit;                                // Scaled values from this one on are escaped.
-  std::array<Match, 1U << kMaxPrefixBits> matches;  // By the next bits of the input.
 };
 
 inline constexpr std::size_t kShapeCount = 42;
