@@ -1,10 +1,12 @@
 // The time and memory that a client needs in a full arena match, and the time of each C API call.
 // The server runs in this process on virtual time; only the clients' calls are timed.
 //
-//   client_bench [MATCH_SECONDS [CLIENT_COUNT]]
+//   client_bench [MATCH_SECONDS [CLIENT_COUNT]] [--no-avx512] [--share-workspace]
 #include <fmt/format.h>
+#include <hwy/targets.h>
 #include <malloc.h>
 
+#include <CLI/CLI.hpp>
 #include <map>
 
 #include "arena/bot.h"
@@ -149,12 +151,13 @@ double get_allocated_mib() {
   return static_cast<double>(info.uordblks + info.hblkhd) / (1 << 20);
 }
 
-void run_benchmark(Duration match_duration, int client_count) {
+void run_benchmark(Duration match_duration, int client_count, bool shares_workspace) {
   const GameDefinition game = arena::make_game_definition();
   test::SessionCluster cluster({.match_id = "match", .build = game.build, .seed = 1}, 1, game);
   cluster.step = Duration(1s) / 144;
   test::PlayerNetwork network(cluster);
   CallTimes times;
+  const auto workspace = shares_workspace ? std::make_shared<ClientWorkspace>() : nullptr;
   std::deque<BotClient> bots;
   for (int index = 0; index < client_count; ++index) {
     BotClient& player = bots.emplace_back(BotClient{
@@ -162,7 +165,8 @@ void run_benchmark(Duration match_duration, int client_count) {
         {*MatchParameters::create(game.parameters, {}), static_cast<std::uint64_t>(index)}});
     player.client = *Client::connect(
         {.schema = game.schema,
-         .predict_input = [&player](InputContext& context) { player.bot.predict_input(context); }},
+         .predict_input = [&player](InputContext& context) { player.bot.predict_input(context); },
+         .workspace = workspace},
         network.issue_token(fmt::format("player-{}", index)), cluster.now);
   }
   CApiRenderer renderer(*game.schema, times);
@@ -186,13 +190,19 @@ void run_benchmark(Duration match_duration, int client_count) {
 }  // namespace tickwire
 
 int main(int argc, char** argv) {
-  const int seconds = argc > 1 ? std::atoi(argv[1]) : 20;
-  const int client_count = argc > 2 ? std::atoi(argv[2]) : 63;
-  if (argc > 3 || seconds < 3 || client_count < 1 || client_count > 63) {
-    fmt::print(stderr,
-               "usage: client_bench [MATCH_SECONDS (at least 3) [CLIENT_COUNT (1 to 63)]]\n");
-    return 2;
+  int seconds = 20;
+  int client_count = 63;
+  bool disables_avx512 = false;
+  bool shares_workspace = false;
+  CLI::App command("Measures the client library in an arena match");
+  command.add_option("MATCH_SECONDS", seconds)->check(CLI::Range(3, 3600));
+  command.add_option("CLIENT_COUNT", client_count)->check(CLI::Range(1, 63));
+  command.add_flag("--no-avx512", disables_avx512, "Limit the codec to AVX2");
+  command.add_flag("--share-workspace", shares_workspace, "Give the clients one ClientWorkspace");
+  CLI11_PARSE(command, argc, argv);
+  if (disables_avx512) {
+    hwy::DisableTargets(HWY_AVX2 - 1);  // Better targets have lower bits.
   }
-  tickwire::run_benchmark(std::chrono::seconds(seconds), client_count);
+  tickwire::run_benchmark(std::chrono::seconds(seconds), client_count, shares_workspace);
   return 0;
 }
