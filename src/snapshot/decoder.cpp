@@ -36,6 +36,10 @@ struct SnapshotDecoder::State {
 
   void unpack_view(const StoredView& stored, World& view) const {
     prefetch_elements(stored.packed);
+    if (workspace.use_count() == 1) {
+      // Only the worlds of a shared workspace stay in the cache.
+      workspace->packer.prefetch_columns(view);
+    }
     workspace->packer.unpack_view(stored.packed, view);
     view.set_viewer(viewer, stored.viewer);
   }
@@ -103,7 +107,7 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   }
   ViewCache& cache = state_->select_cache();
   cache.start_snapshot();
-  World& view = cache.acquire_world();
+  World& view = cache.acquire_world(tick);
   const auto age = static_cast<Word>(tick - baseline.value_or(tick));
   if (baseline) {
     const CodecPlan& plan = state_->workspace->plan;
@@ -114,7 +118,7 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   } else {
     clear_view(view);
   }
-  state_->views.prefetch_storage();
+  prefetch_elements(state_->views.get_draft());
   WorldAccess::set_tick(view, tick);
   if (Status status = state_->apply_payload(payload, age, view); !status.is_ok()) {
     state_->workspace->codebook_reader.undo_changes(state_->codebook);
@@ -122,8 +126,8 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
     return status;
   }
   cache.publish_world();
-  state_->views.add_view(tick, baseline, view.get_viewer(state_->viewer),
-                         state_->workspace->packer.pack_view(view));
+  state_->workspace->packer.pack_view(view, state_->views.get_draft());
+  state_->views.commit_draft(tick, baseline, view.get_viewer(state_->viewer));
   state_->has_unlisted_changes = true;
   return {};
 }
@@ -141,7 +145,7 @@ const World& SnapshotDecoder::get_view(Tick tick) const {
   }
   const StoredView* const stored = state_->views.find_view(tick);
   check(stored != nullptr, "no view is retained for the tick");
-  World& view = cache.acquire_world();
+  World& view = cache.acquire_world(tick);
   state_->unpack_view(*stored, view);
   WorldAccess::set_tick(view, tick);
   cache.publish_world();

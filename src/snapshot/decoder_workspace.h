@@ -11,11 +11,13 @@ namespace tickwire {
 
 // Decoders on one thread can share a workspace, which then stays in the processor's cache.
 struct DecoderWorkspace {
-  explicit DecoderWorkspace(std::shared_ptr<const WorldLayout> layout) : plan(std::move(layout)) {}
+  explicit DecoderWorkspace(std::shared_ptr<const WorldLayout> layout)
+      : shared_plan(share_codec_plan(std::move(layout))) {}
   DecoderWorkspace(const DecoderWorkspace&) = delete;
   DecoderWorkspace& operator=(const DecoderWorkspace&) = delete;
 
-  const CodecPlan plan;
+  const std::shared_ptr<const CodecPlan> shared_plan;
+  const CodecPlan& plan = *shared_plan;
   const Codebook default_codebook = make_default_codebook(plan);
   CodebookReader codebook_reader{default_codebook};
   ViewPacker packer{plan};

@@ -8,6 +8,7 @@
 
 #include "common/bit_stream.h"
 #include "common/byte_stream.h"
+#include "common/prefetch.h"
 #include "world/bit_set.h"
 #include "world/world_access.h"
 
@@ -122,9 +123,28 @@ void assign_words(std::span<ColumnFormat> formats) {
   }
 }
 
-// The columns that share a word. `Leader` is the value type of the first.
+// Locates the columns that share a word. `Leader` is the value type of the first.
+template <class Leader, class Follower, std::size_t FollowerCount>
+struct WordLocation {
+  Leader* leader;
+  Follower* words;
+  const ColumnFormat* formats;
+  const std::size_t* first_words;
+};
+
+// Those columns, in a form that stays in registers.
 template <class Leader, class Follower, std::size_t FollowerCount>
 struct WordColumns {
+  HWY_INLINE explicit WordColumns(const WordLocation<Leader, Follower, FollowerCount>& location)
+      : leader(location.leader) {
+    formats[0] = location.formats[0];
+#pragma GCC unroll 4
+    for (std::size_t index = 0; index != FollowerCount; ++index) {
+      followers[index] = location.words + location.first_words[index + 1];
+      formats[index + 1] = location.formats[index + 1];
+    }
+  }
+
   // Calls `visit(values, format)` for each column.
   template <class Visitor>
   HWY_INLINE void for_each(Visitor visit) const {
@@ -136,8 +156,11 @@ struct WordColumns {
   }
 
   // A word of constant columns takes no space: the mask maps the rank of every object to 0.
-  [[nodiscard]] std::size_t get_rank_mask() const {
-    return std::ranges::any_of(formats, &ColumnFormat::bit_count) ? SIZE_MAX : 0;
+  [[nodiscard]] HWY_INLINE std::size_t get_rank_mask() const {
+    unsigned bit_count = 0;
+    for_each(
+        [&](const auto* /*values*/, const ColumnFormat& format) { bit_count += format.bit_count; });
+    return bit_count != 0 ? SIZE_MAX : 0;
   }
 
   Leader* leader;
@@ -145,7 +168,7 @@ struct WordColumns {
   std::array<ColumnFormat, FollowerCount + 1> formats{};
 };
 
-// Calls `visit(columns)` with the WordColumns that start at `formats`.
+// Calls `visit(location)` with the WordLocation that starts at `formats`.
 template <std::size_t FollowerCount = 0, class Leader, class Follower, class Visitor>
 HWY_INLINE void visit_word(Leader* leader, Follower* words, const ColumnFormat* formats,
                            const std::size_t* first_words, Visitor visit) {
@@ -155,12 +178,7 @@ HWY_INLINE void visit_word(Leader* leader, Follower* words, const ColumnFormat* 
       return;
     }
   }
-  WordColumns<Leader, Follower, FollowerCount> columns{leader};
-  std::copy_n(formats, FollowerCount + 1, columns.formats.begin());
-  for (std::size_t index = 0; index != FollowerCount; ++index) {
-    columns.followers[index] = words + first_words[index + 1];
-  }
-  visit(columns);
+  visit(WordLocation<Leader, Follower, FollowerCount>{leader, words, formats, first_words});
 }
 
 template <class View, class Visitor>
@@ -181,31 +199,34 @@ HWY_INLINE UnsignedVector broadcast_mask(const ColumnFormat& format) {
 }
 
 // Advances `output`, and may write one vector beyond it. Returns false if a value does not fit.
-template <class Columns>
-HWY_NOINLINE bool pack_word(ConstMaskSpan alive, const Columns columns, std::int32_t*& output) {
+template <class Location>
+HWY_NOINLINE bool pack_word(ConstMaskSpan alive, const Location& location, std::int32_t*& output) {
+  const WordColumns columns(location);
   const UnsignedTag tag;
   UnsignedVector live_excess = hn::Zero(tag);
   std::int32_t* const words = output;
   const std::size_t rank_mask = columns.get_rank_mask();
-  output += rank_mask & for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits,
-                                                   std::size_t rank) HWY_ATTR {
-              UnsignedVector word = hn::Zero(tag);
-              UnsignedVector excess = hn::Zero(tag);
-              columns.for_each([&](const auto* values, const ColumnFormat& format) HWY_ATTR {
-                const UnsignedVector offsets = load_widened(values + slot) - broadcast(format.base);
-                excess = excess | hn::AndNot(broadcast_mask(format), offsets);
-                word = word | offsets << broadcast(format.shift);
-              });
-              live_excess = live_excess | hn::IfThenElseZero(to_lane_mask(tag, bits), excess);
-              store_words(compress_lanes(word, bits), words + (rank & rank_mask));
-            });
+  const std::size_t count =
+      for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits, std::size_t rank) HWY_ATTR {
+        UnsignedVector word = hn::Zero(tag);
+        UnsignedVector excess = hn::Zero(tag);
+        columns.for_each([&](const auto* values, const ColumnFormat& format) HWY_ATTR {
+          const UnsignedVector offsets = load_widened(values + slot) - broadcast(format.base);
+          excess = excess | hn::AndNot(broadcast_mask(format), offsets);
+          word = word | offsets << broadcast(format.shift);
+        });
+        live_excess = live_excess | hn::IfThenElseZero(to_lane_mask(tag, bits), excess);
+        store_words(compress_lanes(word, bits), words + (rank & rank_mask));
+      });
+  output += count & rank_mask;
   return hn::AllTrue(tag, live_excess == hn::Zero(tag));
 }
 
 // Returns the end of the words, and may read one vector beyond it.
-template <class Columns>
-HWY_NOINLINE const std::int32_t* unpack_word(ConstMaskSpan alive, const Columns columns,
+template <class Location>
+HWY_NOINLINE const std::int32_t* unpack_word(ConstMaskSpan alive, const Location& location,
                                              const std::int32_t* input) {
+  const WordColumns columns(location);
   const std::size_t rank_mask = columns.get_rank_mask();
   const std::size_t count = for_each_vector(alive, [&](std::size_t slot, std::uint64_t bits,
                                                        std::size_t rank) HWY_ATTR {
@@ -238,7 +259,7 @@ std::int32_t* pack_type(const World& view, const TypeRange& range,
   const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), range);
   bool fits = true;
   for_each_word(view, range, formats, first_words,
-                [&](const auto& columns) HWY_ATTR { fits &= pack_word(alive, columns, output); });
+                [&](const auto& location) HWY_ATTR { fits &= pack_word(alive, location, output); });
   return fits ? output : nullptr;
 }
 
@@ -246,8 +267,9 @@ const std::int32_t* unpack_type(World& view, const TypeRange& range,
                                 std::span<const ColumnFormat> formats,
                                 const std::size_t* first_words, const std::int32_t* input) {
   const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), range);
-  for_each_word(view, range, formats, first_words,
-                [&](const auto& columns) HWY_ATTR { input = unpack_word(alive, columns, input); });
+  for_each_word(view, range, formats, first_words, [&](const auto& location) HWY_ATTR {
+    input = unpack_word(alive, location, input);
+  });
   return input;
 }
 
@@ -271,10 +293,29 @@ std::size_t count_columns(const TypePlan& type) {
   return 1 + type.public_columns.size() + type.private_columns.size();
 }
 
+// Returns the number of words per object.
+std::size_t count_words(std::span<const ColumnFormat> formats) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < formats.size(); index += 1 + formats[index].follower_count) {
+    count += std::ranges::any_of(formats.subspan(index, 1 + formats[index].follower_count),
+                                 &ColumnFormat::bit_count)
+                 ? 1
+                 : 0;
+  }
+  return count;
+}
+
+void grow_output(PackedView& output, std::size_t min_size) {
+  if (output.capacity() < min_size) {
+    // The margin ends the allocations once the size of the views only fluctuates.
+    output.reserve(min_size * 3 / 2);
+  }
+  output.resize(std::max(output.size(), min_size));
+}
+
 }  // namespace
 
 ViewPacker::ViewPacker(const CodecPlan& plan) : plan_(plan) {
-  std::size_t word_count = kMaxLaneCount;
   for (const TypePlan& type : plan.types) {
     first_words_.push_back(0);
     for (const ColumnPlan& column : type.columns) {
@@ -282,43 +323,56 @@ ViewPacker::ViewPacker(const CodecPlan& plan) : plan_(plan) {
         first_words_.push_back(column.first_word);
       }
     }
-    word_count += count_columns(type) * type.range.stride;
   }
   formats_.resize(first_words_.size());
   header_size_ =
       (plan.block_count * sizeof(std::uint64_t) + formats_.size() * sizeof(ColumnFormat)) /
       sizeof(Word);
-  output_.resize(header_size_ + word_count);
 }
 
-PackedSpan ViewPacker::pack_view(const World& view) {
+void ViewPacker::pack_view(const World& view, PackedView& output) {
   const std::size_t refit_phase =
       pack_count_++ % (kRefitInterval * std::max<std::size_t>(plan_.types.size(), 1));
-  std::int32_t* output = output_.data() + header_size_;
+  grow_output(output, std::max(last_size_, header_size_ + kMaxLaneCount));
+  std::size_t size = header_size_;
   std::size_t first_column = 0;
   for (const TypePlan& type : plan_.types) {
     const std::span formats = std::span(formats_).subspan(first_column, count_columns(type));
     const std::size_t* const first_words = &first_words_[first_column];
+    const std::size_t object_count = view.count_objects(type.id);
     const auto pack = [&] {
-      return HWY_DYNAMIC_DISPATCH(pack_type)(view, type.range, formats, first_words, output);
+      grow_output(output, size + object_count * count_words(formats) + kMaxLaneCount);
+      return HWY_DYNAMIC_DISPATCH(pack_type)(view, type.range, formats, first_words, &output[size]);
     };
-    std::int32_t* end = refit_phase == kRefitInterval * type.id.index ? nullptr : pack();
+    const std::int32_t* end = refit_phase == kRefitInterval * type.id.index ? nullptr : pack();
     if (end == nullptr) {
       HWY_DYNAMIC_DISPATCH(fit_formats)(view, type.range, formats, first_words);
       end = pack();
     }
-    output = end;
+    size = static_cast<std::size_t>(end - output.data());
     first_column += formats.size();
   }
-  std::byte* const formats = std::ranges::copy(std::as_bytes(view.get_alive_mask().get_words()),
-                                               reinterpret_cast<std::byte*>(output_.data()))
-                                 .out;
-  std::ranges::copy(std::as_bytes(std::span(formats_)), formats);
-  return {output_.data(), output + kMaxLaneCount};
+  last_size_ = size + kMaxLaneCount;
+  output.resize(last_size_);
+  std::byte* header = std::as_writable_bytes(std::span(output)).data();
+  header = std::ranges::copy(std::as_bytes(view.get_alive_mask().get_words()), header).out;
+  std::ranges::copy(std::as_bytes(std::span(formats_)), header);
 }
 
-void ViewPacker::unpack_view(PackedSpan packed, World& view) {
-  ByteSpan header = std::as_bytes(packed);
+void ViewPacker::prefetch_columns(const World& view) const {
+  prefetch_elements(WorldAccess::get_generations(view));
+  for (const TypePlan& type : plan_.types) {
+    for (const ColumnPlan& column : type.columns) {
+      if (column.visibility != Visibility::kServer) {
+        prefetch_elements(view.get_words().subspan(column.first_word, type.range.stride));
+      }
+    }
+  }
+}
+
+void ViewPacker::unpack_view(const PackedView& packed, World& view) {
+  last_size_ = packed.size();
+  ByteSpan header = std::as_bytes(std::span(packed));
   for (const std::span<std::byte> array :
        {std::as_writable_bytes(WorldAccess::get_alive_mask(view).get_words()),
         std::as_writable_bytes(std::span(formats_))}) {

@@ -1,12 +1,12 @@
 // A view in compact form: only its live objects, and each column in as few bits as its range of
-// values needs. An arena view shrinks from 90 kB to 14 kB. See journal/client-cpu.md.
+// values needs. An arena view shrinks from 90 kB to 13 kB. See journal/client-cpu.md.
 #pragma once
 
 #include "snapshot/codec_plan.h"
 
 namespace tickwire {
 
-using PackedSpan = std::span<const std::int32_t>;
+using PackedView = std::vector<std::int32_t>;
 
 // A column is stored as offsets from `base`, in a bit field of one 32-bit word per live object.
 struct ColumnFormat {
@@ -24,10 +24,12 @@ class ViewPacker {
   explicit ViewPacker(const CodecPlan& plan);
 
   // Tries the formats of the last packed or unpacked view first, which saves a pass for each that
-  // still fits. The result is valid until the next call.
-  [[nodiscard]] PackedSpan pack_view(const World& view);
-  // `packed` is a copy of a result of `pack_view`. Free slots become zero.
-  void unpack_view(PackedSpan packed, World& view);
+  // still fits. Overwrites `output`.
+  void pack_view(const World& view, PackedView& output);
+  // Free slots become zero.
+  void unpack_view(const PackedView& packed, World& view);
+  // Prefetches what `unpack_view` writes.
+  void prefetch_columns(const World& view) const;
 
  private:
   const CodecPlan& plan_;
@@ -35,7 +37,7 @@ class ViewPacker {
   std::vector<ColumnFormat> formats_;
   std::size_t pack_count_ = 0;
   std::size_t header_size_ = 0;  // In words.
-  std::vector<std::int32_t> output_;
+  std::size_t last_size_ = 0;    // Of the view that `formats_` belong to.
 };
 
 }  // namespace tickwire

@@ -1,8 +1,8 @@
 // The few views that exist as a World, in front of the packed views of a ViewStore.
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "tickwire/world.h"
 
@@ -12,7 +12,7 @@ namespace tickwire {
 // same memory. A world stays valid until the next `start_snapshot`, or until the owner changes.
 class ViewCache {
  public:
-  explicit ViewCache(std::shared_ptr<const WorldLayout> layout) : layout_(std::move(layout)) {}
+  explicit ViewCache(std::shared_ptr<const WorldLayout> layout);
 
   // Forgets all views unless `owner` is the current owner. Only `viewer` is set in its views.
   void select_owner(const void* owner, PlayerIndex viewer);
@@ -22,20 +22,22 @@ class ViewCache {
   void start_snapshot() { snapshot_start_count_ = use_count_; }
 
   [[nodiscard]] const World* find_view(Tick tick);
-  // Returns a world to overwrite. Its server-only columns and other viewers are zero.
-  [[nodiscard]] World& acquire_world();
+  // Returns a world to overwrite, for the view of `tick`. Its server-only columns and other viewers
+  // are zero.
+  [[nodiscard]] World& acquire_world(Tick tick);
   // Lets `find_view` return the last result of `acquire_world`.
-  void publish_world() { acquired_->tick = acquired_->world.get_tick(); }
+  void publish_world() { acquired_->tick = acquired_->world->get_tick(); }
 
  private:
   struct Entry {
-    World world;
+    std::unique_ptr<World> world;
     std::optional<Tick> tick{};  // Nullopt if the world is free.
     std::uint64_t last_use_count = 0;
   };
 
   std::shared_ptr<const WorldLayout> layout_;
-  std::deque<Entry> entries_;
+  std::size_t max_entry_count_;  // Exceeded only while all entries are in use.
+  std::vector<Entry> entries_;
   Entry* acquired_ = nullptr;
   const void* owner_ = nullptr;
   PlayerIndex viewer_ = 0;

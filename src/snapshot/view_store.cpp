@@ -31,19 +31,13 @@ ViewStore::ViewStore(const WorldLayout& layout, std::size_t min_view_count)
   view_indices_.reserve(view_capacity_ + 1);
 }
 
-void ViewStore::add_view(Tick tick, std::optional<Tick> baseline, const Viewer& viewer,
-                         PackedSpan packed) {
+void ViewStore::commit_draft(Tick tick, std::optional<Tick> baseline, const Viewer& viewer) {
   newest_baseline_ = ticks_.empty() ? tick : std::max(newest_baseline_, baseline.value_or(0));
   if (should_acknowledge(tick)) {
     acknowledged_tick_ = tick;
   }
-  if (free_storage_.capacity() < packed.size()) {
-    // The margin ends the allocations once the size of the views only fluctuates.
-    free_storage_.clear();
-    free_storage_.reserve(packed.size() * 3 / 2);
-  }
-  free_storage_.assign(packed.begin(), packed.end());
-  views_[free_index_] = {std::move(free_storage_), viewer, acknowledged_tick_ == tick};
+  views_[free_index_].viewer = viewer;
+  views_[free_index_].was_acknowledged = acknowledged_tick_ == tick;
   ticks_.push_back(tick);
   view_indices_.push_back(free_index_);
   if (ticks_.size() <= view_capacity_) {
@@ -54,7 +48,6 @@ void ViewStore::add_view(Tick tick, std::optional<Tick> baseline, const Viewer& 
     ticks_.erase(ticks_.begin() + evicted);
     view_indices_.erase(view_indices_.begin() + evicted);
   }
-  free_storage_ = std::move(views_[free_index_].packed);
 }
 
 void ViewStore::prefetch_index() const {
@@ -62,8 +55,6 @@ void ViewStore::prefetch_index() const {
   prefetch_elements(view_indices_);
   prefetch_elements(views_);
 }
-
-void ViewStore::prefetch_storage() const { prefetch_elements(free_storage_); }
 
 const StoredView* ViewStore::find_view(Tick tick) const {
   const auto found = std::find(ticks_.rbegin(), ticks_.rend(), tick);

@@ -9,7 +9,7 @@
 namespace tickwire {
 
 struct StoredView {
-  std::vector<std::int32_t> packed;  // From ViewPacker.
+  PackedView packed;
   Viewer viewer;
   bool was_acknowledged = false;
 };
@@ -20,14 +20,14 @@ class ViewStore {
  public:
   ViewStore(const WorldLayout& layout, std::size_t min_view_count);
 
-  // Copies the newest view, which was decoded against `baseline`.
-  void add_view(Tick tick, std::optional<Tick> baseline, const Viewer& viewer, PackedSpan packed);
-  // Acknowledges nothing until the next `add_view`.
+  // The storage to pack the next view into. Its content is unspecified.
+  [[nodiscard]] PackedView& get_draft() { return views_[free_index_].packed; }
+  // Makes the draft, which was decoded against `baseline`, the newest view.
+  void commit_draft(Tick tick, std::optional<Tick> baseline, const Viewer& viewer);
+  // Acknowledges nothing until the next commit.
   void withdraw_acknowledgement() { acknowledged_tick_.reset(); }
   // Prefetches what `find_view` reads.
   void prefetch_index() const;
-  // Prefetches the memory that the next `add_view` writes.
-  void prefetch_storage() const;
 
   [[nodiscard]] const StoredView* find_view(Tick tick) const;
   // In ascending order.
@@ -43,8 +43,7 @@ class ViewStore {
   std::vector<Tick> ticks_;
   std::vector<std::uint8_t> view_indices_;  // Parallel to `ticks_`: indices in `views_`.
   std::vector<StoredView> views_;
-  std::uint8_t free_index_ = 0;             // The entry of `views_` that is not in `view_indices_`.
-  std::vector<std::int32_t> free_storage_;  // The buffer of that entry.
+  std::uint8_t free_index_ = 0;  // The entry of `views_` that is not in `view_indices_`.
   std::optional<Tick> acknowledged_tick_;
   Tick newest_baseline_ = 0;  // The newest that the server has used, or else the first view.
 };

@@ -76,8 +76,9 @@ TEST_F(ViewStorageTest, PackingIsLosslessAtEveryOffsetWidthAndOccupancy) {
       for (const std::int32_t base : {0, -100, INT32_MIN, INT32_MAX - 100}) {
         for (const std::uint32_t range : {0U, 255U, 256U, 65535U, 65536U, UINT32_MAX}) {
           const World view = make_view(live_share, base, range);
-          const PackedSpan packed = workspace->packer.pack_view(view);
-          workspace->packer.unpack_view(std::vector(packed.begin(), packed.end()), unpacked);
+          PackedView packed;
+          workspace->packer.pack_view(view, packed);
+          workspace->packer.unpack_view(packed, unpacked);
           ASSERT_TRUE(unpacked == view) << live_share << " " << base << " " << range;
         }
       }
