@@ -14,6 +14,8 @@ namespace {
 
 // Bounds the queue while inputs are acknowledged but no view arrives.
 constexpr std::size_t kMaxQueuedInputCount = 1024;
+// The processor prefetches the rest of a longer copy by itself.
+constexpr std::size_t kMaxPrefetchedWordCount = 1024;
 
 // Calls `visit(ObjectId)` for each object of `type` that `player` owns.
 template <class Visitor>
@@ -70,19 +72,18 @@ void copy_object_if_omitted(const World& view, ObjectId id, World& world) {
   WorldAccess::get_alive_mask(world).set(id.index);
 }
 
-void advance_motion(World& world, ObjectId id, const MotionInfo& motion, std::int64_t tick_count) {
-  const IntField position{motion.position};
-  const IntField velocity{motion.velocity};
-  const std::int64_t start_velocity = world.get(id, velocity);
-  const std::int64_t velocity_change = motion.options.acceleration * tick_count;
+void advance_motion(std::int32_t& position, std::int32_t& velocity, const MotionOptions& options,
+                    std::int64_t tick_count) {
+  const std::int64_t start_velocity = velocity;
+  const std::int64_t velocity_change = options.acceleration * tick_count;
   const std::int64_t velocity_sum = static_cast<std::int32_t>(
       start_velocity * tick_count + velocity_change * (tick_count + 1) / 2);
-  std::int64_t travel = velocity_sum * motion.options.numerator;
-  if (motion.options.denominator != 1) {
-    travel /= motion.options.denominator;
+  std::int64_t travel = velocity_sum * options.numerator;
+  if (options.denominator != 1) {
+    travel /= options.denominator;
   }
-  world.set(id, position, static_cast<std::int32_t>(world.get(id, position) + travel));
-  world.set(id, velocity, static_cast<std::int32_t>(start_velocity + velocity_change));
+  position = static_cast<std::int32_t>(position + travel);
+  velocity = static_cast<std::int32_t>(start_velocity + velocity_change);
 }
 
 }  // namespace
@@ -121,6 +122,7 @@ bool InputPredictor::reconcile(const World& view, InputSequence last_applied_inp
   const bool was_paused = applied_count_ != pending_inputs_.size();
   find_own_objects(view);
   copy_view(view);
+  find_wrapped_words();
   retire_inputs(last_applied_input);
   applied_count_ = 0;
   const std::size_t input_count =
@@ -153,6 +155,7 @@ void InputPredictor::prefetch_for_input() const {
   prefetch_end(pending_inputs_);
   prefetch_elements(controlled_objects_);
   prefetch_elements(spawned_objects_);
+  prefetch_elements(wrapped_words_);
   prefetch_elements(world_.get_alive_mask().get_words());
   prefetch_elements(alive_before_input_.get_words());
   prefetch_object(world_.get_viewer(session_.player));
@@ -162,6 +165,16 @@ void InputPredictor::prefetch_for_input() const {
 // Most of the player's objects in the next view are those of the last one.
 void InputPredictor::prefetch_for_reconciliation() const {
   smoother_.prefetch_next_tracks();
+  prefetch_elements(WorldAccess::get_generations(world_));
+  const std::vector<TypeInfo>& types = world_.get_schema().get_types();
+  for (std::size_t index = 0; index < types.size(); ++index) {
+    if (!types[index].options.omitted_from_prediction) {
+      const TypeRange& range = world_.get_layout().ranges[index];
+      prefetch_elements(world_.get_words().subspan(
+          range.first_word,
+          std::min(types[index].column_count * range.stride, kMaxPrefetchedWordCount)));
+    }
+  }
   for (const SpawnedObject& spawned : spawned_objects_) {
     prefetch_words(world_, spawned.id);
   }
@@ -259,7 +272,10 @@ void InputPredictor::apply_input(PendingInput& pending) {
     find_new_spawns();
   }
   ++applied_count_;
-  wrap_predicted_fields();
+  // The server does the same at the end of each tick.
+  for (const auto [index, value_mask] : wrapped_words_) {
+    WorldAccess::get_words(world_)[index] &= value_mask;
+  }
 }
 
 // Adds the objects that the last input has spawned.
@@ -281,21 +297,29 @@ void InputPredictor::advance_spawned_objects() {
   for (auto& [id, advanced_count] : spawned_objects_) {
     const auto tick_count = static_cast<std::int64_t>(applied_count_ - advanced_count);
     advanced_count = applied_count_;
-    if (world_.contains(id)) {
-      for (const MotionInfo& motion : world_.get_schema().get_type(world_.get_type(id)).motions) {
-        advance_motion(world_, id, motion, tick_count);
-      }
+    if (!world_.contains(id)) {
+      continue;
+    }
+    const TypeId type = world_.get_type(id);
+    const TypeRange range = world_.get_range(type);
+    const std::span words =
+        WorldAccess::get_words(world_).subspan(range.first_word + id.index - range.first_index);
+    for (const MotionInfo& motion : world_.get_schema().get_type(type).motions) {
+      advance_motion(words[motion.position.index * range.stride],
+                     words[motion.velocity.index * range.stride], motion.options, tick_count);
     }
   }
 }
 
-// The server does the same at the end of each tick.
-void InputPredictor::wrap_predicted_fields() {
+void InputPredictor::find_wrapped_words() {
+  wrapped_words_.clear();
   for (const ObjectId id : controlled_objects_) {
     for_each_predicted_column(world_, id, [&](const FieldInfo& field, Column column) {
       if (field.options.wrap_bits != 0) {
-        const auto stored = static_cast<std::uint32_t>(get_stored_value(world_, id, column));
-        world_.set(id, IntField{column}, static_cast<std::int32_t>(stored & get_value_mask(field)));
+        const auto index =
+            &world_.get_column(column)[world_.get_slot(id)] - world_.get_words().data();
+        wrapped_words_.push_back(
+            {static_cast<std::size_t>(index), static_cast<std::int32_t>(get_value_mask(field))});
       }
     });
   }

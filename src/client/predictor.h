@@ -46,6 +46,11 @@ class InputPredictor {
     ObjectId id;
     std::size_t advanced_count = 0;  // The inputs before it existed, or for which it has moved.
   };
+  // A predicted field with `wrap_bits`, of a controlled object.
+  struct WrappedWord {
+    std::size_t index = 0;  // In World::get_words.
+    std::int32_t value_mask = 0;
+  };
 
   void find_own_objects(const World& view);
   void copy_view(const World& view);
@@ -54,7 +59,7 @@ class InputPredictor {
   [[nodiscard]] ObjectId find_spawned_object(std::int32_t spawn_key) const;
   void apply_input(PendingInput& pending);
   void advance_spawned_objects();
-  void wrap_predicted_fields();
+  void find_wrapped_words();
 
   const ClientOptions& options_;
   SessionInfo session_;
@@ -70,6 +75,7 @@ class InputPredictor {
   std::vector<ObjectId>
       controlled_objects_;  // The avatar and the owned objects that are no spawns.
   std::vector<SpawnedObject> spawned_objects_;  // The owned objects of `predicted_spawn` types.
+  std::vector<WrappedWord> wrapped_words_;
   ObjectMask alive_before_input_;
   std::vector<SpawnOutcome> spawn_outcomes_;
   std::vector<std::int32_t> dropped_spawn_keys_;
