@@ -168,10 +168,10 @@ void Worker::handle_peer_datagram(const Address& /*source*/, std::span<std::byte
   implementation_->run_call(now, [&] { implementation_->handle_peer_datagram(datagram); });
 }
 
-void Worker::handle_store_response(std::uint64_t request_id, const StoreResponse& response,
+void Worker::handle_store_response(std::uint64_t attempt_id, const StoreResponse& response,
                                    TimePoint now) {
   implementation_->run_call(
-      now, [&] { implementation_->context.store.handle_response(request_id, response, now); });
+      now, [&] { implementation_->context.store.handle_response(attempt_id, response); });
 }
 
 void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint now) {

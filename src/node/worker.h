@@ -7,6 +7,7 @@
 #include "common/received_datagram.h"
 #include "match/fault_injection.h"
 #include "node/control.h"
+#include "node/store_dispatcher.h"
 #include "node/worker_io.h"
 #include "node/worker_stats.h"
 #include "tickwire/game.h"
@@ -20,6 +21,7 @@ struct WorkerOptions {
   WorkerEndpoint endpoint;
   std::size_t worker_index = 0;  // With the node's name, it identifies the worker across restarts.
   std::shared_ptr<const Keyring> keyring;
+  StoreOptions store;
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
   bool is_standalone = false;        // Matches get no standby.
   // A record outlives its match by this time, so that a late create request cannot start it again.
@@ -49,7 +51,7 @@ class Worker {
   // Both may overwrite the datagrams' bytes.
   void handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
   void handle_peer_datagram(const Address& source, std::span<std::byte> datagram, TimePoint now);
-  void handle_store_response(std::uint64_t request_id, const StoreResponse& response,
+  void handle_store_response(std::uint64_t attempt_id, const StoreResponse& response,
                              TimePoint now);
   void handle_journal_progress(const JournalProgress& progress, TimePoint now);
   void handle_archive_completion(std::uint64_t task_id, TimePoint now);

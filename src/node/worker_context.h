@@ -18,7 +18,7 @@ struct WorkerContext {
         schema_hash(game.schema->compute_hash()),
         io(worker_io),
         scheduler(now),
-        store(io),
+        store(io, scheduler, options.store),
         archive(io),
         link(to_peer(options.endpoint), options.keyring),
         sender(link, scheduler),

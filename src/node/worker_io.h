@@ -26,7 +26,7 @@ class WorkerIo {
   virtual WallTime get_wall_time() = 0;
 
   // Answered through Worker::handle_store_response.
-  virtual void submit_store_request(std::uint64_t request_id, StoreRequest request) = 0;
+  virtual void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) = 0;
   // Appends one encoded record to the node's journal. Answered through
   // Worker::handle_journal_progress, without delay after its fsync if `is_urgent`.
   virtual void append_journal_record(ByteSpan record, bool is_urgent) = 0;

@@ -7,15 +7,10 @@
 namespace tickwire::replication {
 namespace {
 
-// A paused store member accepts a request and never answers. The next attempt, which goes to
-// another member, therefore does not wait for the timeout of the previous one.
-constexpr Duration kResendInterval = 60ms;
-// A member that refuses connections fails at once; the others are tried without that wait.
-constexpr Duration kFailureRetryInterval = 5ms;
-constexpr int kMaxImmediateRetryCount = 3;
-// An outage that outlasts an election is polled at a lower rate.
-constexpr int kMaxElectionAttemptCount = 40;
-constexpr Duration kOutageResendInterval = 250ms;
+// The StoreClient repeats a request while the store is silent, and paces failures. These pace the
+// requests whose answers do not help.
+constexpr Duration kMinRequestInterval = 5ms;
+constexpr Duration kUnreadableRecordInterval = 250ms;
 
 Result<StoredConfig> parse_response(const StoreResponse& response, Revision min_revision) {
   if (!response.is_answered) {
@@ -43,14 +38,17 @@ ConfigChannel::ConfigChannel(std::string key, StoreClient& store, Listener liste
     : key_(std::move(key)), store_(store), listener_(std::move(listener)) {}
 
 void ConfigChannel::refresh(Duration max_age, TimePoint now) {
-  if (!has_answered_since(now - max_age) && now >= retry_time_) {
+  const bool is_awaiting_answer = is_request_pending_ && priority_ == StorePriority::kFailover;
+  if (!has_answered_since(now - max_age) && !is_awaiting_answer && now >= retry_time_) {
+    priority_ = StorePriority::kFailover;
     submit_request(now);
   }
 }
 
-void ConfigChannel::propose(MatchConfig config, TimePoint now) {
+void ConfigChannel::propose(MatchConfig config, StorePriority priority, TimePoint now) {
   check(!proposal_, "a proposal is already pending at this revision");
   proposal_ = std::move(config);
+  priority_ = priority;
   submit_request(now);
 }
 
@@ -67,16 +65,14 @@ void ConfigChannel::resend_proposal_if_due(TimePoint now) {
 
 // The answer to a proposal holds the key's value, so a pending proposal also serves as the read.
 void ConfigChannel::submit_request(TimePoint now) {
-  StoreRequest request{.key = key_};
+  StoreRequest request{.key = key_, .priority = priority_};
   if (proposal_) {
     request.kind = StoreRequest::Kind::kCompareAndSwap;
     request.value = format_match_config(*proposal_);
     request.expected_revision = revision_;
   }
-  unanswered_count_ = std::min(unanswered_count_ + 1, kMaxElectionAttemptCount);
-  submit_time_ = now;
-  retry_time_ = now + (unanswered_count_ < kMaxElectionAttemptCount ? kResendInterval
-                                                                    : kOutageResendInterval);
+  is_request_pending_ = true;
+  retry_time_ = now + kMinRequestInterval;
   store_.submit(std::move(request), [self = std::weak_ptr(self_), request_number = ++request_count_,
                                      min_revision = revision_](const StoreResponse& response,
                                                                TimePoint response_time) {
@@ -91,11 +87,10 @@ void ConfigChannel::handle_response(const StoreResponse& response, std::uint64_t
   const Result<StoredConfig> stored = parse_response(response, min_revision);
   if (stored.is_ok()) {
     answer_time_ = now;
-    unanswered_count_ = 0;
+  } else if (response.is_answered) {
+    retry_time_ = now + kUnreadableRecordInterval;
   }
-  if (request_number == request_count_ && unanswered_count_ <= kMaxImmediateRetryCount) {
-    retry_time_ = std::max(now, submit_time_ + kFailureRetryInterval);
-  }
+  is_request_pending_ &= request_number != request_count_;
   listener_(stored, now);
 }
 

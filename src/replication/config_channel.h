@@ -6,15 +6,10 @@
 #include <optional>
 
 #include "common/time.h"
-#include "replication/match_config.h"
 #include "replication/store_client.h"
+#include "replication/stored_config.h"
 
 namespace tickwire::replication {
-
-struct StoredConfig {
-  MatchConfig config;
-  Revision revision = 0;  // 0: the key does not exist.
-};
 
 // A compare-and-swap that timed out may still commit. So there is one proposal per revision, which
 // is resent unchanged until the revision moves.
@@ -29,11 +24,11 @@ class ConfigChannel {
   ConfigChannel(const ConfigChannel&) = delete;
   ConfigChannel& operator=(const ConfigChannel&) = delete;
 
-  // Reads the key unless a read was answered within `max_age`, or a retry is not due yet. The
-  // caller repeats the call for as long as it needs the answer.
+  // Reads the key unless a read was answered within `max_age`, or an urgent request is in
+  // progress. The caller repeats the call for as long as it needs the answer.
   void refresh(Duration max_age, TimePoint now);
   // Requires that no proposal is pending.
-  void propose(MatchConfig config, TimePoint now);
+  void propose(MatchConfig config, StorePriority priority, TimePoint now);
   // Records the newest known revision, which decides a pending proposal.
   void set_revision(Revision revision);
   void resend_proposal_if_due(TimePoint now);
@@ -45,7 +40,9 @@ class ConfigChannel {
   [[nodiscard]] bool has_answered_since(TimePoint time) const {
     return answer_time_ && *answer_time_ >= time;
   }
-  [[nodiscard]] TimePoint get_next_deadline() const { return proposal_ ? retry_time_ : kNever; }
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return proposal_ && !is_request_pending_ ? retry_time_ : kNever;
+  }
 
  private:
   void submit_request(TimePoint now);
@@ -61,8 +58,9 @@ class ConfigChannel {
   Revision revision_ = 0;
   std::optional<MatchConfig> proposal_;
   std::uint64_t request_count_ = 0;
-  int unanswered_count_ = 0;
-  TimePoint submit_time_;
+  // Of the latest request.
+  StorePriority priority_ = StorePriority::kFailover;
+  bool is_request_pending_ = false;
   TimePoint retry_time_ = TimePoint::min();
   std::optional<TimePoint> answer_time_;
 };

@@ -5,16 +5,27 @@
 #include <string>
 #include <vector>
 
+#include "tickwire/types.h"
+
 namespace tickwire {
 
 // The store's revision at a key's last change. 0 means that the key does not exist.
 using Revision = std::uint64_t;
 
+// From the most urgent to the least.
+enum class StorePriority : std::uint8_t {
+  kFailover,     // A match stands still until the answer arrives, or is about to.
+  kInteractive,  // A backend or a client waits, or a match cannot fail over.
+  kUpkeep,       // A new standby, or the end of a match.
+  kBackground,   // Sweeps and audits.
+};
+inline constexpr std::size_t kStorePriorityCount = 4;
+
+// A request may be executed more than once, so every write has a condition.
 struct StoreRequest {
   enum class Kind : std::uint8_t {
     kGet,
     kList,              // Up to `limit` entries in [key, range_end), in key order.
-    kPut,               // Unconditional.
     kCompareAndSwap,    // Writes `value` if the key is at `expected_revision`.
     kCompareAndDelete,  // Deletes the key if it is at `expected_revision`.
   };
@@ -25,8 +36,14 @@ struct StoreRequest {
   Revision expected_revision = 0;
   std::string range_end;
   std::size_t limit = 0;
+  StorePriority priority = StorePriority::kInteractive;
+};
 
-  auto operator<=>(const StoreRequest&) const = default;
+// One transmission of a request. It gets exactly one response, after `timeout` at the latest.
+struct StoreAttempt {
+  StoreRequest request;
+  std::size_t member_index = 0;
+  Duration timeout{};
 };
 
 struct StoreEntry {
@@ -35,8 +52,7 @@ struct StoreEntry {
   Revision revision = 0;
 };
 
-// Every request gets exactly one response, after one attempt with a short timeout. Responses may
-// arrive in any order.
+// Responses may arrive in any order.
 struct StoreResponse {
   // False after a timeout or an error. A write may then still commit, at any later time.
   bool is_answered = false;

@@ -10,7 +10,7 @@ StoreResponse MemoryStore::execute(const StoreRequest& request) {
   const auto previous = entries_.find(request.key);
   const Revision revision = previous == entries_.end() ? 0 : previous->second.revision;
   const bool is_expected = revision == request.expected_revision;
-  if (request.kind == Kind::kPut || (request.kind == Kind::kCompareAndSwap && is_expected)) {
+  if (request.kind == Kind::kCompareAndSwap && is_expected) {
     entries_[request.key] = {.key = request.key, .value = request.value, .revision = ++revision_};
   } else if (request.kind == Kind::kCompareAndDelete && is_expected) {
     revision_ += entries_.erase(request.key);

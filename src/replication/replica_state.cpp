@@ -1,6 +1,29 @@
 #include "replication/replica_state.h"
 
+#include <algorithm>
+
 namespace tickwire::replication {
+namespace {
+
+StorePriority get_priority(const MatchConfig& current, const MatchConfig& proposal) {
+  if (current.term == 0) {
+    return StorePriority::kInteractive;  // A creation.
+  }
+  const auto retained_count = std::ranges::count_if(
+      current.standbys,
+      [&](const ReplicaEndpoint& standby) { return proposal.has_member(standby.id); });
+  if (proposal.phase != MatchPhase::kRunning) {
+    return StorePriority::kUpkeep;
+  }
+  if (proposal.term > current.term || retained_count == 0) {
+    return StorePriority::kFailover;
+  }
+  // A takeover needs every listed standby, so a removal must not wait.
+  return retained_count < std::ssize(current.standbys) ? StorePriority::kInteractive
+                                                       : StorePriority::kUpkeep;
+}
+
+}  // namespace
 
 ReplicaState::ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_host,
                            StoreClient& store_client, ConfigChannel::Listener store_listener,
@@ -25,7 +48,8 @@ void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& b
 
 void ReplicaState::propose(MatchConfig proposal, TimePoint now) {
   proposal.attempt_id = host.get_entropy().draw_id();
-  store.propose(std::move(proposal), now);
+  const StorePriority priority = get_priority(config, proposal);
+  store.propose(std::move(proposal), priority, now);
 }
 
 void ReplicaState::propose_finish(MatchPhase phase, std::string reason, TimePoint now) {

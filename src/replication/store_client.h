@@ -14,7 +14,8 @@ class StoreClient {
 
   virtual ~StoreClient() = default;
 
-  // Calls `callback` at most once, and never before `submit` has returned.
+  // Calls `callback` once, within seconds, and never before `submit` has returned. A failure is
+  // delayed, so the caller may repeat its request at once.
   virtual void submit(StoreRequest request, Callback callback) = 0;
 };
 

@@ -25,14 +25,13 @@ json encode_write(const StoreRequest& request, const std::string& key) {
       request.kind == Kind::kCompareAndDelete
           ? json{{"request_delete_range", {{"key", key}}}}
           : json{{"request_put", {{"key", key}, {"value", encode_standard_base64(request.value)}}}};
-  json transaction = {{"success", json::array({write, read})}, {"failure", json::array({read})}};
-  if (request.kind != Kind::kPut) {
-    transaction["compare"].push_back({{"key", key},
-                                      {"target", "MOD"},
-                                      {"result", "EQUAL"},
-                                      {"mod_revision", std::to_string(request.expected_revision)}});
-  }
-  return transaction;
+  const json comparison = {{"key", key},
+                           {"target", "MOD"},
+                           {"result", "EQUAL"},
+                           {"mod_revision", std::to_string(request.expected_revision)}};
+  return {{"compare", json::array({comparison})},
+          {"success", json::array({write, read})},
+          {"failure", json::array({read})}};
 }
 
 // The gateway writes 64-bit integers as strings, and omits fields that are zero or empty.

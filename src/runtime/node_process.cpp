@@ -10,7 +10,6 @@
 #include "replication/memory_store.h"
 #include "runtime/api_fields.h"
 #include "runtime/api_router.h"
-#include "runtime/coalescing_store.h"
 #include "runtime/disk_file_system.h"
 #include "runtime/node_monitor.h"
 #include "runtime/signals.h"
@@ -26,9 +25,9 @@ constexpr Duration kHeapTrimInterval = 10s;
 
 class StandaloneStore final : public StoreService {
  public:
-  void submit(StoreRequest request, Callback callback) override {
+  void submit(StoreAttempt attempt, Callback callback) override {
     const std::scoped_lock lock(mutex_);
-    callback(store_.execute(request));
+    callback(store_.execute(attempt.request));
   }
 
  private:
@@ -226,8 +225,7 @@ void NodeProcess::start_store() {
   const auto observe = [this](const Status& status, Duration latency) {
     monitor_.handle_etcd_request(status, latency);
   };
-  store_ = std::make_unique<CoalescingStore>(
-      std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get()));
+  store_ = std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get());
   etcd_check_thread_ = std::jthread([this] { monitor_.log_etcd_findings(config_.etcd); });
 }
 
@@ -246,6 +244,8 @@ Status NodeProcess::start_workers() {
     WorkerOptions options{.endpoint = endpoints_[index],
                           .worker_index = index,
                           .keyring = keyring_,
+                          .store = {std::max<std::size_t>(config_.etcd.endpoints.size(), 1),
+                                    config_.etcd.request_timeout},
                           .failure_timeout = config_.failure_timeout,
                           .is_standalone = config_.is_standalone,
                           .record_retention = config_.record_retention,

@@ -51,10 +51,10 @@ Bytes WorkerThread::take_reports() {
   return reports;
 }
 
-void WorkerThread::submit_store_request(std::uint64_t request_id, StoreRequest request) {
-  services_.store.submit(std::move(request), [this, request_id](StoreResponse response) {
-    post_task([request_id, response = std::move(response)](Worker& worker, TimePoint now) {
-      worker.handle_store_response(request_id, response, now);
+void WorkerThread::submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) {
+  services_.store.submit(std::move(attempt), [this, attempt_id](StoreResponse response) {
+    post_task([attempt_id, response = std::move(response)](Worker& worker, TimePoint now) {
+      worker.handle_store_response(attempt_id, response, now);
     });
   });
 }

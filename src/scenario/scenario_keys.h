@@ -69,6 +69,7 @@ void visit_keys(auto& visitor, ClusterSection& cluster) {
 void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("link_jitter_ms", simulation.link_jitter_ms, 0, kMaxLinkRttMs);
   visitor.visit_number("clock_drift_ppm", simulation.clock_drift_ppm, 0, 100'000);
+  visitor.visit_number("etcd_request_rate", simulation.etcd_request_rate, 1, 7700);
   visitor.visit_number("etcd_delay_ms", simulation.etcd_delay_ms, 0, 180);
   visitor.visit_number("etcd_timeout_percent", simulation.etcd_timeout_percent, 0, 50);
   visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);

@@ -14,17 +14,19 @@ class EtcdTest : public DirectoryTest {
  protected:
   void start_etcd(std::size_t member_count, Duration timeout) {
     etcd = *LocalEtcd::start({get_path(), member_count});
-    client.emplace(EtcdOptions{.endpoints = etcd->get_endpoints(), .request_timeout = timeout});
+    client.emplace(EtcdOptions{.endpoints = etcd->get_endpoints()});
+    attempt_timeout = timeout;
   }
 
   std::future<StoreResponse> submit(const StoreRequest& request) {
     const auto promise = std::make_shared<std::promise<StoreResponse>>();
     std::future<StoreResponse> future = promise->get_future();
-    client->submit(request, [promise](const StoreResponse& value) { promise->set_value(value); });
+    client->submit({request, attempt_count++ % etcd->get_endpoints().size(), attempt_timeout},
+                   [promise](const StoreResponse& value) { promise->set_value(value); });
     return future;
   }
 
-  // Repeats the request until it is answered.
+  // Repeats the request at each member in turn until it is answered.
   std::vector<StoreEntry> execute(const StoreRequest& request) {
     StoreResponse response;
     EXPECT_TRUE(wait_until([&] { return (response = submit(request).get()).is_answered; }));
@@ -33,6 +35,8 @@ class EtcdTest : public DirectoryTest {
 
   std::unique_ptr<LocalEtcd> etcd;
   std::optional<EtcdClient> client;
+  Duration attempt_timeout{};
+  std::size_t attempt_count = 0;
 };
 
 // The simulator's results hold for production only if the two stores agree.
@@ -43,7 +47,7 @@ TEST_F(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
   const std::array<std::string, 4> keys{"a", "a/b", std::string("b\0\xfb\xff", 4), "c"};
   Random random(1);
   for (int step = 0; step < 300; ++step) {
-    StoreRequest request{.kind = static_cast<Kind>(random.draw_int(0, 4)),
+    StoreRequest request{.kind = static_cast<Kind>(random.draw_int(0, 3)),
                          .key = keys.at(random.draw_int(0, 3)),
                          .value = std::string(random.draw_int(0, 5), static_cast<char>(step)),
                          .range_end = random.draw_bool(0.5) ? "c" : "z",

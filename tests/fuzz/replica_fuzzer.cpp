@@ -41,8 +41,10 @@ void corrupt_record(FuzzedDataProvider& input, ReplicaCluster& cluster) {
   if (const Result<MatchConfig> parsed = parse_match_config(record); parsed.is_ok()) {
     check(parse_match_config(format_match_config(*parsed)).is_ok(), "a record cannot be rewritten");
   }
-  cluster.store.execute(
-      {StoreRequest::Kind::kPut, get_match_key(ReplicaCluster::kMatchId), record});
+  const std::string key = get_match_key(ReplicaCluster::kMatchId);
+  const std::vector<StoreEntry> entries = cluster.store.execute({.key = key}).entries;
+  cluster.store.execute({StoreRequest::Kind::kCompareAndSwap, key, record,
+                         entries.empty() ? 0 : entries.front().revision});
 }
 
 void run_step(FuzzedDataProvider& input, ReplicaCluster& cluster, int& message_countdown) {

@@ -77,7 +77,7 @@ TEST(MemoryStoreTest, ComparisonsHoldOnlyAtTheCurrentRevision) {
 TEST(MemoryStoreTest, ListReturnsTheRangeInKeyOrderUpToTheLimit) {
   MemoryStore store;
   for (const char* key : {"d", "b", "a", "c"}) {
-    store.execute({Kind::kPut, key});
+    store.execute({Kind::kCompareAndSwap, key});
   }
   const auto entries = store.execute({.kind = Kind::kList, .key = "b", .range_end = "d"}).entries;
   ASSERT_EQ(entries.size(), 2);
@@ -104,14 +104,17 @@ class ConfigChannelTest : public testing::Test, public StoreClient {
 
 TEST_F(ConfigChannelTest, ProposalIsResentUnchangedUntilTheRevisionMoves) {
   channel->set_revision(4);
-  channel->propose(make_config(), kStartTime);
+  channel->propose(make_config(), StorePriority::kFailover, kStartTime);
   // Neither a timeout nor an answer with the old revision shows that the write will not commit.
   callbacks[0]({}, kStartTime + 1ms);
   channel->resend_proposal_if_due(kStartTime + 10ms);
   callbacks.at(1)({true, {{"key", format_match_config(make_config()), 4}}}, kStartTime + 11ms);
   channel->resend_proposal_if_due(kStartTime + 20ms);
-  // The third attempt goes to a paused member, which never answers.
-  channel->resend_proposal_if_due(kStartTime + 90ms);
+  // The StoreClient repeats a request that is in progress.
+  channel->resend_proposal_if_due(kStartTime + 1s);
+  ASSERT_EQ(requests.size(), 3);
+  callbacks.at(2)({}, kStartTime + 2s);
+  channel->resend_proposal_if_due(kStartTime + 2s);
   ASSERT_EQ(requests.size(), 4);
   for (const StoreRequest& request : requests) {
     EXPECT_EQ(request.value, requests[0].value);
@@ -123,12 +126,21 @@ TEST_F(ConfigChannelTest, ProposalIsResentUnchangedUntilTheRevisionMoves) {
   EXPECT_EQ(channel->get_next_deadline(), kNever);
 }
 
-TEST_F(ConfigChannelTest, LongOutageIsPolledAFewTimesPerSecond) {
+TEST_F(ConfigChannelTest, UrgentReadResendsADeferrableProposalOnceWithItsPriority) {
+  channel->propose(make_config(), StorePriority::kUpkeep, kStartTime);
+  channel->refresh(0s, kStartTime + 100ms);
+  channel->refresh(0s, kStartTime + 200ms);
+  ASSERT_EQ(requests.size(), 2);
+  EXPECT_EQ(requests[1].priority, StorePriority::kFailover);
+  EXPECT_EQ(requests[1].value, requests[0].value);
+}
+
+TEST_F(ConfigChannelTest, UnreadableRecordIsPolledAFewTimesPerSecond) {
   for (TimePoint now = kStartTime; now < kStartTime + 60s; now += 1ms) {
     const std::size_t previous_count = callbacks.size();
     channel->refresh(0s, now);
     if (callbacks.size() > previous_count) {
-      callbacks.back()({}, now);
+      callbacks.back()({true, {{"key", "not JSON", 4}}}, now);
     }
   }
   EXPECT_GT(requests.size(), 60);

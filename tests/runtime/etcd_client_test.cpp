@@ -13,20 +13,16 @@ namespace {
 
 struct ScriptedMember {
   ScriptedMember() {
-    const auto handle = [this](const HttpRequest& request, const HttpResponder& respond) {
-      const bool is_probe = request.path == "/version";
-      request_count += is_probe ? 0 : 1;
+    const auto handle = [this](const HttpRequest&, const HttpResponder& respond) {
+      ++request_count;
       if (!is_silent) {
-        std::this_thread::sleep_for(is_probe ? Duration() : latency.load());
-        respond({.status_code = status_code, .body = R"({"header":{}})"});
+        respond({.status_code = 200, .body = R"({"header":{}})"});
       }
     };
     check(server->start(handle).is_ok(), "cannot start a scripted member");
   }
 
   std::atomic<bool> is_silent = false;
-  std::atomic<int> status_code = 200;
-  std::atomic<Duration> latency{};
   std::atomic<int> request_count = 0;
   std::unique_ptr<HttpServer> server = *HttpServer::bind({make_loopback_address(0)});
   std::string url = "http://" + to_string(server->get_address());
@@ -34,17 +30,18 @@ struct ScriptedMember {
 
 class EtcdClientTest : public DirectoryTest {
  protected:
-  void start_client(std::vector<std::string> endpoints, Duration timeout) {
-    client.emplace(EtcdOptions{.endpoints = std::move(endpoints), .request_timeout = timeout},
-                   EtcdClient::Observer(), faults.get());
+  void start_client(std::vector<std::string> endpoints) {
+    client.emplace(EtcdOptions{.endpoints = std::move(endpoints)}, EtcdClient::Observer(),
+                   faults.get());
   }
 
-  bool send_request(const StoreRequest& request = {StoreRequest::Kind::kPut, "k"}) {
+  bool send_attempt(std::size_t member_index, Duration timeout) {
     std::promise<bool> is_answered;
     std::future<bool> future = is_answered.get_future();
     client->submit(
-        request, [promise = std::make_shared<std::promise<bool>>(std::move(is_answered))](
-                     const StoreResponse& response) { promise->set_value(response.is_answered); });
+        {{.key = "k"}, member_index, timeout},
+        [promise = std::make_shared<std::promise<bool>>(std::move(is_answered))](
+            const StoreResponse& response) { promise->set_value(response.is_answered); });
     return future.get();
   }
 
@@ -54,70 +51,39 @@ class EtcdClientTest : public DirectoryTest {
   std::optional<EtcdClient> client;
 };
 
-TEST_F(EtcdClientTest, RefusedConnectionMovesToTheNextMemberWithinOneRequest) {
-  PortReservation ports;
-  start_client({"http://" + to_string(make_loopback_address(*ports.reserve_ports(1))), second.url},
-               kTestTimeout);
-
-  EXPECT_TRUE(send_request());
-}
-
-TEST_F(EtcdClientTest, SilentMemberIsAvoidedUntilItAnswersAProbe) {
+TEST_F(EtcdClientTest, AttemptGoesOnlyToItsMemberAndEndsWithItsTimeout) {
   first.is_silent = true;
-  second.status_code = 503;
-  start_client({first.url, second.url}, 2s);
-  for (int attempt = 0; attempt < 6; ++attempt) {
-    EXPECT_FALSE(send_request());
-  }
-  EXPECT_EQ(first.request_count, 1);
-  EXPECT_EQ(second.request_count, 5);
+  start_client({first.url, second.url});
 
-  first.is_silent = false;
-  EXPECT_TRUE(wait_until([&] { return send_request(); }));
-}
-
-TEST_F(EtcdClientTest, SlowReadOrComparisonAlsoGoesToTheNextMember) {
-  first.is_silent = true;
-  for (const auto kind : {StoreRequest::Kind::kGet, StoreRequest::Kind::kCompareAndSwap}) {
-    start_client({first.url, second.url}, 1h);
-    EXPECT_TRUE(send_request({.kind = kind, .key = "k", .expected_revision = 7}));
-    EXPECT_TRUE(send_request()) << "a later request must go to the member that answered";
-  }
-}
-
-TEST_F(EtcdClientTest, CreationIsNeverDuplicated) {
-  first.is_silent = true;
-  start_client({first.url, second.url}, 300ms);
-
-  EXPECT_FALSE(send_request({.kind = StoreRequest::Kind::kCompareAndSwap, .key = "k"}));
+  EXPECT_FALSE(send_attempt(0, 100ms));
   EXPECT_EQ(second.request_count, 0);
+  EXPECT_TRUE(send_attempt(1, kTestTimeout));
 }
 
-TEST_F(EtcdClientTest, TimeoutGrowsUntilASlowMemberCanAnswer) {
-  first.latency = 40ms;
-  start_client({first.url}, 10ms);
+TEST_F(EtcdClientTest, RefusedConnectionFailsBeforeTheTimeout) {
+  PortReservation ports;
+  start_client({"http://" + to_string(make_loopback_address(*ports.reserve_ports(1)))});
 
-  EXPECT_FALSE(send_request());
-  EXPECT_TRUE(wait_until([&] { return send_request(); }));
+  EXPECT_FALSE(send_attempt(0, 1h));
 }
 
 TEST_F(EtcdClientTest, InjectedFaultsDropTheRequestOrOnlyItsReply) {
-  start_client({first.url}, 1s);
+  start_client({first.url});
   faults->store({.drops_cluster_output = true});
-  EXPECT_FALSE(send_request());
+  EXPECT_FALSE(send_attempt(0, 1s));
   EXPECT_EQ(first.request_count, 0);
 
   faults->store({.drops_cluster_input = true});
-  EXPECT_FALSE(send_request());
+  EXPECT_FALSE(send_attempt(0, 1s));
   EXPECT_EQ(first.request_count, 1);
 }
 
 TEST_F(EtcdClientTest, DestructorAnswersPendingRequests) {
   first.is_silent = true;
-  start_client({first.url, second.url}, 1h);
+  start_client({first.url});
   std::atomic<int> response_count = 0;
   for (int index = 0; index < 100; ++index) {
-    client->submit({.key = "k"}, [&](const StoreResponse&) { ++response_count; });
+    client->submit({{.key = "k"}, 0, 1h}, [&](const StoreResponse&) { ++response_count; });
   }
   client.reset();
 

@@ -11,13 +11,12 @@ class StoreFixture {
       : store(queue, 3, {.etcd_timeout_percent = timeout_percent}, 1) {}
 
   // Returns whether the write was answered.
-  bool put(const std::string& key, std::size_t endpoint_index = 1) {
+  bool put(const std::string& key, std::size_t member_index = 1) {
     std::optional<StoreResponse> result;
-    store.submit_request(endpoint_index, {.kind = StoreRequest::Kind::kPut, .key = key},
+    store.submit_attempt({{StoreRequest::Kind::kCompareAndSwap, key}, member_index, 200ms},
                          queue.get_time(),
                          [&](const StoreResponse& response) { result = response; });
-    EXPECT_TRUE(queue.run_until(queue.get_time() + SimulatedStore::kRequestTimeout,
-                                [&] { return result.has_value(); }));
+    EXPECT_TRUE(queue.run_until(queue.get_time() + 200ms, [&] { return result.has_value(); }));
     return result->is_answered;
   }
   std::size_t count_keys() {
@@ -43,6 +42,24 @@ TEST(SimulatedStoreTest, WritesFailUntilAnotherLeaderIsElected) {
   EXPECT_FALSE(fixture.put("c", 0));
   EXPECT_TRUE(fixture.put("d"));
   EXPECT_EQ(fixture.count_keys(), 2U);
+}
+
+TEST(SimulatedStoreTest, ElectionFailsAWaitingReadAndLeavesAWriteHanging) {
+  StoreFixture fixture;
+  fixture.store.set_member_state(0, StoreMemberState::kKilled);
+  std::vector<std::string> failed_keys;
+  for (const StoreRequest& request : {StoreRequest{StoreRequest::Kind::kGet, "read"},
+                                      StoreRequest{StoreRequest::Kind::kCompareAndSwap, "write"}}) {
+    fixture.store.submit_attempt({request, 1, 5s}, fixture.queue.get_time(),
+                                 [&, key = request.key](const StoreResponse& response) {
+                                   EXPECT_FALSE(response.is_answered);
+                                   failed_keys.push_back(key);
+                                 });
+  }
+  fixture.run_for(400ms);
+  EXPECT_TRUE(failed_keys.empty());
+  fixture.run_for(1s);
+  EXPECT_EQ(failed_keys, std::vector<std::string>{"read"});
 }
 
 TEST(SimulatedStoreTest, MinorityCommitsNothing) {

@@ -9,7 +9,7 @@
 namespace tickwire::test {
 
 // Provides what the session layer uses, and refuses the rest.
-class SessionIo final : public WorkerIo {
+class SessionIo : public WorkerIo {
  public:
   explicit SessionIo(std::uint64_t seed) : entropy_(seed) {}
 
@@ -19,7 +19,7 @@ class SessionIo final : public WorkerIo {
   void report_event(const NodeEvent& event) override { events.push_back(event); }
 
   DatagramSink& get_peer_sink() override { refuse_call(); }
-  void submit_store_request(std::uint64_t /*id*/, StoreRequest /*request*/) override {
+  void submit_store_attempt(std::uint64_t /*id*/, StoreAttempt /*attempt*/) override {
     refuse_call();
   }
   void append_journal_record(ByteSpan /*record*/, bool /*is_urgent*/) override { refuse_call(); }

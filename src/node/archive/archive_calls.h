@@ -2,8 +2,8 @@
 #pragma once
 
 #include "node/control.h"
-#include "node/control/stored_config.h"
 #include "node/rpc.h"
+#include "replication/stored_config.h"
 
 namespace tickwire {
 

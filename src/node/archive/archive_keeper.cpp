@@ -219,10 +219,11 @@ void ArchiveKeeper::read_record(const CheckPointer& check) {
     handle_record(check, *check->known_record);
     return;
   }
-  context_.store.submit({.key = get_match_key(check->match_id)},
-                        [this, check](const StoreResponse& response, TimePoint) {
-                          handle_record(check, parse_stored_config(check->match_id, response));
-                        });
+  context_.store.submit(
+      {.key = get_match_key(check->match_id), .priority = StorePriority::kBackground},
+      [this, check](const StoreResponse& response, TimePoint) {
+        handle_record(check, parse_stored_config(check->match_id, response));
+      });
 }
 
 void ArchiveKeeper::handle_record(const CheckPointer& check, const Result<StoredConfig>& stored) {
@@ -393,7 +394,8 @@ void ArchiveKeeper::update_record(const CheckPointer& check, const MatchConfig& 
   context_.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
                          .key = get_match_key(check->match_id),
                          .value = format_match_config(config),
-                         .expected_revision = check->stored.revision},
+                         .expected_revision = check->stored.revision,
+                         .priority = StorePriority::kUpkeep},
                         [this, check](const StoreResponse& response, TimePoint) {
                           handle_write_response(check, response);
                         });

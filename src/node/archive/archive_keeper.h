@@ -8,8 +8,8 @@
 #include "journal/record.h"
 #include "match/match.h"
 #include "node/archive/archive_calls.h"
-#include "node/control/stored_config.h"
 #include "node/control/worker_directory.h"
+#include "replication/stored_config.h"
 
 namespace tickwire {
 

@@ -1,8 +1,8 @@
 // Answers the backend's requests about a finished match, on any worker.
 #pragma once
 
-#include "node/control/stored_config.h"
 #include "node/worker_context.h"
+#include "replication/stored_config.h"
 
 namespace tickwire {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "node/control/stored_config.h"
 #include "node/match_table.h"
+#include "replication/stored_config.h"
 
 namespace tickwire {
 

@@ -56,25 +56,26 @@ MatchSweeper::MatchSweeper(WorkerContext& context, WorkerDirectory& directory,
 }
 
 void MatchSweeper::read_next_page() {
-  context_.store.submit(make_match_list_request(cursor_, kPageSize),
-                        [this](const StoreResponse& response, TimePoint) {
-                          for (const StoreEntry& entry : response.entries) {
-                            sweep_record(entry);
-                          }
-                          if (response.entries.size() == kPageSize) {
-                            cursor_ = response.entries.back().key.substr(kMatchKeyPrefix.size());
-                          } else if (response.is_answered) {
-                            cursor_.clear();
-                          }
-                          // Workers that started together would all read the same pages. Jumping to
-                          // the id of a local match spreads them over the records.
-                          Random random(context_.io.get_entropy().draw_id());
-                          if (const auto& local = matches_.get_matches();
-                              !cursor_.empty() && !local.empty() && random.draw_bool(0.25)) {
-                            cursor_ = local[random.draw_bits() % local.size()]->get_spec().match_id;
-                          }
-                          schedule_next_page(kMinPageInterval);
-                        });
+  StoreRequest request = make_match_list_request(cursor_, kPageSize);
+  request.priority = StorePriority::kBackground;
+  context_.store.submit(std::move(request), [this](const StoreResponse& response, TimePoint) {
+    for (const StoreEntry& entry : response.entries) {
+      sweep_record(entry);
+    }
+    if (response.entries.size() == kPageSize) {
+      cursor_ = response.entries.back().key.substr(kMatchKeyPrefix.size());
+    } else if (response.is_answered) {
+      cursor_.clear();
+    }
+    // Workers that started together would all read the same pages. Jumping to
+    // the id of a local match spreads them over the records.
+    Random random(context_.io.get_entropy().draw_id());
+    if (const auto& local = matches_.get_matches();
+        !cursor_.empty() && !local.empty() && random.draw_bool(0.25)) {
+      cursor_ = local[random.draw_bits() % local.size()]->get_spec().match_id;
+    }
+    schedule_next_page(kMinPageInterval);
+  });
 }
 
 void MatchSweeper::schedule_next_page(Duration min_interval) {
@@ -107,7 +108,8 @@ void MatchSweeper::sweep_record(const StoreEntry& entry) {
              context_.io.get_wall_time() > config->end_time + context_.options.record_retention) {
     context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
                            .key = entry.key,
-                           .expected_revision = entry.revision},
+                           .expected_revision = entry.revision,
+                           .priority = StorePriority::kBackground},
                           [](const StoreResponse&, TimePoint) {});
   }
 }
@@ -196,7 +198,8 @@ void MatchSweeper::abort_match(const std::string& match_id, const StoredConfig& 
       {.kind = StoreRequest::Kind::kCompareAndSwap,
        .key = get_match_key(match_id),
        .value = record,
-       .expected_revision = stored.revision},
+       .expected_revision = stored.revision,
+       .priority = StorePriority::kUpkeep},
       [=, this](const StoreResponse& response, TimePoint now) {
         checked_match_ids_.erase(match_id);
         if (!response.entries.empty() && response.entries.front().value == record) {

@@ -180,6 +180,8 @@ void SimulatedNode::start_process() {
                           .keyring = environment_.keyring,
                           .record_retention = environment_.options.record_retention,
                           .allows_fault_injection = true};
+    options.store.member_count =
+        static_cast<std::size_t>(environment_.options.cluster.etcd_member_count);
     options.failure_timeout = from_milliseconds(environment_.options.simulation.failure_timeout_ms);
     options.endpoint.client_address = Address::from_ipv4(ip, kFirstClientPort + index);
     options.endpoint.peer_address = Address::from_ipv4(ip, kFirstPeerPort + index);

@@ -9,13 +9,13 @@ namespace tickwire {
 namespace {
 
 // Measured on three etcd 3.4 members with 50 ms heartbeats and a 500 ms election timeout.
-constexpr Duration kServiceTime = 130us;  // Requests queue for this; the rest overlaps.
-constexpr Duration kMinLegTime = 500us;   // From the request to the commit, and from there back.
+constexpr Duration kMinLegTime = 500us;  // From the request to the commit, and from there back.
 constexpr Duration kMaxLegTime = 4ms;
 constexpr Duration kMinElectionTime = 500ms;
 constexpr Duration kMaxElectionTime = 850ms;
 constexpr double kLateCommitProbability = 0.5;
-constexpr Duration kMaxLateCommitDelay = 1s;
+constexpr Duration kMinLateCommitDelay = 200ms;
+constexpr Duration kMaxLateCommitDelay = 1s;  // After the timeout.
 
 }  // namespace
 
@@ -23,16 +23,19 @@ SimulatedStore::SimulatedStore(EventQueue& queue, int member_count,
                                const SimulationSection& conditions, std::uint64_t seed)
     : queue_(queue),
       random_(seed),
+      service_time_(from_seconds(1 / conditions.etcd_request_rate)),
       timeout_share_(conditions.etcd_timeout_percent / 100),
       max_leg_time_(kMaxLegTime + from_milliseconds(conditions.etcd_delay_ms / 2)),
       members_(static_cast<std::size_t>(member_count)),
       election_timer_(queue, [this] { finish_election(); }) {}
 
-void SimulatedStore::submit_request(std::size_t endpoint_index, StoreRequest request,
-                                    TimePoint send_time, Callback callback) {
-  const auto attempt = std::make_shared<Attempt>(Attempt{std::move(request), std::move(callback)});
-  const std::size_t member_index = endpoint_index % members_.size();
-  answer_attempt(attempt, {}, send_time + kRequestTimeout);
+void SimulatedStore::submit_attempt(StoreAttempt submitted, TimePoint send_time,
+                                    Callback callback) {
+  ++attempt_count_;
+  const auto attempt =
+      std::make_shared<Attempt>(Attempt{std::move(submitted.request), std::move(callback)});
+  const std::size_t member_index = submitted.member_index;
+  answer_attempt(attempt, {}, send_time + submitted.timeout);
   if (!random_.draw_bool(timeout_share_)) {
     queue_.post(send_time,
                 [this, member_index, attempt] { receive_attempt(member_index, attempt); });
@@ -41,7 +44,8 @@ void SimulatedStore::submit_request(std::size_t endpoint_index, StoreRequest req
   // The caller sees a timeout, whether the request commits before it, after it, or never.
   const auto unanswered = std::make_shared<Attempt>(Attempt{attempt->request});
   const std::array<Duration, 2> delays{
-      Duration{}, draw_duration(random_, kRequestTimeout, kMaxLateCommitDelay)};
+      Duration{},
+      draw_duration(random_, kMinLateCommitDelay, submitted.timeout + kMaxLateCommitDelay)};
   if (const auto outcome = static_cast<std::size_t>(random_.draw_int(0, 2));
       outcome < delays.size()) {
     queue_.post(send_time + delays[outcome],
@@ -71,10 +75,16 @@ void SimulatedStore::receive_attempt(std::size_t member_index, const AttemptPoin
     answer_attempt(attempt, {}, now + kMinLegTime);  // The connection is refused.
   } else if (member.state == StoreMemberState::kPaused) {
     member.held_attempts.push_back(attempt);
-  } else if (leader.state == StoreMemberState::kPaused) {
-    leader.held_attempts.push_back(attempt);
-  } else if (is_available_) {
-    busy_until_ = std::max(busy_until_, now) + kServiceTime;
+  } else if (!is_available_) {
+    if (leader.state == StoreMemberState::kPaused) {
+      leader.held_attempts.push_back(attempt);
+    }
+    const StoreRequest::Kind kind = attempt->request.kind;
+    if (kind == StoreRequest::Kind::kGet || kind == StoreRequest::Kind::kList) {
+      waiting_reads_.push_back(attempt);
+    }
+  } else {
+    busy_until_ = std::max(busy_until_, now) + service_time_;
     queue_.post(busy_until_ + draw_duration(random_, kMinLegTime, max_leg_time_),
                 [this, attempt] { execute_attempt(attempt); });
   }
@@ -130,6 +140,11 @@ void SimulatedStore::finish_election() {
   } while (members_[static_cast<std::size_t>(leader_index_)].state != StoreMemberState::kRunning);
   has_leader_crashed_ = false;
   is_available_ = true;
+  // etcd fails these with "leader changed". A write gets no answer.
+  for (const AttemptPointer& attempt : std::exchange(waiting_reads_, {})) {
+    answer_attempt(attempt, {},
+                   queue_.get_time() + draw_duration(random_, kMinLegTime, max_leg_time_));
+  }
 }
 
 }  // namespace tickwire

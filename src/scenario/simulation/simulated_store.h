@@ -16,22 +16,18 @@ class SimulatedStore {
  public:
   using Callback = std::function<void(StoreResponse)>;
 
-  // The client's timeout for one attempt, as in the runtime's etcd client.
-  static constexpr Duration kRequestTimeout = 200ms;
-
   SimulatedStore(EventQueue& queue, int member_count, const SimulationSection& conditions,
                  std::uint64_t seed);
 
-  // Makes one attempt through member `endpoint_index` modulo the member count. Calls `callback`
-  // exactly once, later.
-  void submit_request(std::size_t endpoint_index, StoreRequest request, TimePoint send_time,
-                      Callback callback);
+  // Calls `callback` exactly once, later. The store does the work of an attempt that has timed out.
+  void submit_attempt(StoreAttempt submitted, TimePoint send_time, Callback callback);
 
   void set_member_state(int member_index, StoreMemberState state);
   // Returns the member that leads, or led last.
   [[nodiscard]] int get_leader_index() const { return leader_index_; }
   // The stored data, without any fault or latency.
   MemoryStore& get_data() { return data_; }
+  [[nodiscard]] std::size_t get_attempt_count() const { return attempt_count_; }
 
  private:
   struct Attempt {
@@ -53,6 +49,7 @@ class SimulatedStore {
 
   EventQueue& queue_;
   Random random_;
+  Duration service_time_;  // Requests queue for this; the rest of their latency overlaps.
   double timeout_share_;
   Duration max_leg_time_;
   MemoryStore data_;
@@ -63,6 +60,9 @@ class SimulatedStore {
   TimePoint election_end_time_ = kNever;
   Timer election_timer_;
   TimePoint busy_until_;
+  // Received by running members while there was no leader.
+  std::vector<AttemptPointer> waiting_reads_;
+  std::size_t attempt_count_ = 0;
 };
 
 }  // namespace tickwire

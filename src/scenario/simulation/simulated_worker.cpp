@@ -24,7 +24,6 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
                      [this](TimePoint time) { timer_.schedule(get_client_poll_time(time)); }),
       peer_socket_(environment.network, options.endpoint.peer_address,
                    [this](TimePoint time) { timer_.schedule(time); }),
-      store_endpoint_index_(static_cast<std::size_t>(process.node_index)),
       cpu_time_(environment.queue.get_time()) {
   options.endpoint.id = entropy_.draw_id();
   options.crash_hook = [this] { handle_game_crash(); };
@@ -148,14 +147,16 @@ WallTime SimulatedWorker::get_wall_time() {
          process_.conditions.wall_clock_offset;
 }
 
-void SimulatedWorker::submit_store_request(std::uint64_t request_id, StoreRequest request) {
-  const auto respond = [self = std::weak_ptr(self_), request_id,
-                        endpoint_index = store_endpoint_index_](StoreResponse response) {
-    if (const auto worker = self.lock()) {
-      (*worker)->handle_store_response(request_id, endpoint_index, std::move(response));
+void SimulatedWorker::submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) {
+  const auto respond = [self = std::weak_ptr(self_), attempt_id](StoreResponse response) {
+    if (const auto driver = self.lock()) {
+      (*driver)->post_message(
+          [attempt_id, response = std::move(response)](Worker& worker, TimePoint now) {
+            worker.handle_store_response(attempt_id, response, now);
+          });
     }
   };
-  const TimePoint timeout_time = cpu_time_ + SimulatedStore::kRequestTimeout;
+  const TimePoint timeout_time = cpu_time_ + attempt.timeout;
   const auto respond_with_timeout = [&queue = environment_.queue, respond, timeout_time] {
     queue.post(timeout_time, [respond] { respond({}); });
   };
@@ -163,8 +164,8 @@ void SimulatedWorker::submit_store_request(std::uint64_t request_id, StoreReques
     respond_with_timeout();
     return;
   }
-  environment_.store.submit_request(
-      store_endpoint_index_, std::move(request), cpu_time_,
+  environment_.store.submit_attempt(
+      std::move(attempt), cpu_time_,
       [&conditions = process_.conditions, respond, respond_with_timeout](StoreResponse response) {
         if (conditions.blocks_cluster_input) {
           respond_with_timeout();
@@ -172,16 +173,6 @@ void SimulatedWorker::submit_store_request(std::uint64_t request_id, StoreReques
           respond(std::move(response));
         }
       });
-}
-
-void SimulatedWorker::handle_store_response(std::uint64_t request_id, std::size_t endpoint_index,
-                                            StoreResponse response) {
-  if (!response.is_answered && endpoint_index == store_endpoint_index_) {
-    ++store_endpoint_index_;
-  }
-  post_message([request_id, response = std::move(response)](Worker& worker, TimePoint now) {
-    worker.handle_store_response(request_id, response, now);
-  });
 }
 
 void SimulatedWorker::append_journal_record(ByteSpan record, bool /*is_urgent*/) {

@@ -58,7 +58,7 @@ class SimulatedWorker final : private WorkerIo {
   DatagramSink& get_peer_sink() override { return peer_sink_; }
   EntropySource& get_entropy() override { return entropy_; }
   WallTime get_wall_time() override;
-  void submit_store_request(std::uint64_t request_id, StoreRequest request) override;
+  void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) override;
   void append_journal_record(ByteSpan record, bool is_urgent) override;
   void start_journal_commit() override;
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
@@ -73,8 +73,6 @@ class SimulatedWorker final : private WorkerIo {
   void send_datagrams();
   void send_from_sink(Sink& sink, const SimulatedSocket& socket, const PathOptions& path,
                       bool is_blocked);
-  void handle_store_response(std::uint64_t request_id, std::size_t endpoint_index,
-                             StoreResponse response);
   void handle_game_crash();
   [[nodiscard]] TimePoint get_local_time() const { return process_.clock.to_local(cpu_time_); }
 
@@ -90,7 +88,6 @@ class SimulatedWorker final : private WorkerIo {
   std::deque<Message> messages_;
   std::map<std::uint64_t, ControlCallback> control_callbacks_;
   std::uint64_t last_control_request_id_ = 0;
-  std::size_t store_endpoint_index_;
   // The simulation time up to which the worker is busy. It runs ahead of the event queue by the
   // cost of the current task.
   TimePoint cpu_time_;

@@ -1,4 +1,4 @@
-#include "node/control/stored_config.h"
+#include "replication/stored_config.h"
 
 #include "common/error.h"
 

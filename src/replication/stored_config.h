@@ -6,7 +6,7 @@ namespace tickwire {
 
 struct StoredConfig {
   MatchConfig config;
-  Revision revision = 0;
+  Revision revision = 0;  // 0: the key does not exist.
   TICKWIRE_FIELDS(config, revision)
 };
 

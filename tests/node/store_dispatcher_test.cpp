@@ -1,0 +1,160 @@
+#include "node/store_dispatcher.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "support/session_replica.h"
+
+namespace tickwire::test {
+namespace {
+
+using enum StorePriority;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr TimePoint kStartTime{1h};
+
+class StoreDispatcherTest : public testing::Test, public SessionIo {
+ protected:
+  StoreDispatcherTest() : SessionIo(1) {}
+
+  struct SentAttempt {
+    std::uint64_t id = 0;
+    StoreAttempt attempt;
+    TimePoint send_time;
+  };
+
+  void submit_store_attempt(std::uint64_t id, StoreAttempt attempt) override {
+    scheduler.run_after(attempt.timeout, [this, id] { dispatcher.handle_response(id, {}); });
+    if (const std::optional<Duration> latency = latencies.at(attempt.member_index)) {
+      scheduler.run_after(*latency, [this, id] { dispatcher.handle_response(id, {is_answering}); });
+    }
+    sent.push_back({id, std::move(attempt), scheduler.get_now()});
+  }
+
+  void submit(StorePriority priority) {
+    dispatcher.submit({.key = "k", .priority = priority},
+                      [this](const StoreResponse& response, TimePoint) {
+                        outcomes.push_back(response.is_answered);
+                      });
+  }
+
+  void run_for(Duration duration) {
+    const TimePoint end_time = scheduler.get_now() + duration;
+    while (scheduler.get_next_deadline() <= end_time) {
+      scheduler.set_now(scheduler.get_next_deadline());
+      scheduler.run_next_timer();
+    }
+    scheduler.set_now(end_time);
+  }
+
+  // Repeats a request as soon as it fails, and returns the time until it is answered.
+  Duration request_until_answered(StorePriority priority, Duration timeout) {
+    const TimePoint start_time = scheduler.get_now();
+    do {
+      outcomes.clear();
+      submit(priority);
+      while (outcomes.empty()) {
+        run_for(1ms);
+      }
+    } while (!outcomes.back() && scheduler.get_now() < start_time + timeout);
+    return scheduler.get_now() - start_time;
+  }
+
+  Scheduler scheduler{kStartTime};
+  StoreDispatcher dispatcher{*this, scheduler, {.member_count = 3}};
+  std::array<std::optional<Duration>, 3> latencies;  // By member. Absent: the member is silent.
+  bool is_answering = true;                          // False: the responses are errors.
+  std::vector<SentAttempt> sent;
+  std::vector<bool> outcomes;
+};
+
+TEST_F(StoreDispatcherTest, FailoverPassesASilentMemberAndLaterRequestsAvoidIt) {
+  latencies.fill(5ms);
+  request_until_answered(kFailover, 1s);
+  latencies.at(sent.back().attempt.member_index).reset();
+  EXPECT_LE(request_until_answered(kFailover, 1s), 30ms);
+  EXPECT_EQ(request_until_answered(kBackground, 1s), 5ms);
+}
+
+TEST_F(StoreDispatcherTest, SlowAnswerIsAcceptedAndStopsFurtherRepeats) {
+  latencies.fill(700ms);
+  EXPECT_EQ(request_until_answered(kFailover, 1s), 700ms);
+  sent.clear();
+  EXPECT_EQ(request_until_answered(kFailover, 1s), 700ms);
+  EXPECT_THAT(sent, SizeIs(1));
+}
+
+TEST_F(StoreDispatcherTest, TimeoutGrowsUntilAVerySlowStoreCanAnswer) {
+  latencies.fill(5s);
+  request_until_answered(kUpkeep, 20s);
+  EXPECT_THAT(outcomes, ElementsAre(true));
+}
+
+TEST_F(StoreDispatcherTest, ErrorMovesToTheNextMemberAndFailsAfterAllOfThem) {
+  latencies.fill(1ms);
+  is_answering = false;
+  submit(kInteractive);
+  run_for(4ms);
+  std::set<std::size_t> members;
+  for (const SentAttempt& entry : sent) {
+    members.insert(entry.attempt.member_index);
+  }
+  EXPECT_THAT(members, SizeIs(3));
+  run_for(30ms);
+  EXPECT_THAT(outcomes, ElementsAre(false));
+  EXPECT_THAT(sent, SizeIs(3));
+}
+
+TEST_F(StoreDispatcherTest, LongOutageIsPolledAFewTimesPerSecond) {
+  request_until_answered(kFailover, 60s);
+  EXPECT_THAT(sent.size(), testing::AllOf(testing::Gt(60U), testing::Lt(5 * 60U)));
+  sent.clear();
+  latencies.fill(1ms);
+  is_answering = false;
+  request_until_answered(kFailover, 60s);
+  EXPECT_THAT(sent.size(), testing::AllOf(testing::Gt(3 * 60U), testing::Lt(3 * 5 * 60U)));
+}
+
+TEST_F(StoreDispatcherTest, BacklogOfEndsIsLimitedAndDoesNotDelayAFailover) {
+  latencies.fill(5ms);
+  for (int index = 0; index < 100; ++index) {
+    submit(kUpkeep);
+  }
+  EXPECT_THAT(sent, SizeIs(4));
+  submit(kFailover);
+  EXPECT_EQ(sent.back().attempt.request.priority, kFailover);
+  run_for(1s);
+  EXPECT_EQ(outcomes, std::vector<bool>(101, true));
+  EXPECT_THAT(sent, SizeIs(101));
+}
+
+TEST_F(StoreDispatcherTest, QueueingDelayDefersOnlyTheRequestsThatCanWait) {
+  latencies.fill(5ms);
+  request_until_answered(kInteractive, 1s);
+  latencies.fill(250ms);
+  request_until_answered(kInteractive, 1s);
+  sent.clear();
+  submit(kUpkeep);
+  submit(kBackground);
+  EXPECT_THAT(sent, IsEmpty());
+  submit(kFailover);
+  submit(kInteractive);
+  EXPECT_THAT(sent, SizeIs(2));
+  run_for(3s);
+  EXPECT_THAT(sent, SizeIs(4));
+}
+
+TEST_F(StoreDispatcherTest, RequestsThatWaitDuringAnOutageFailWithoutBeingSent) {
+  for (int index = 0; index < 1000; ++index) {
+    submit(kInteractive);
+  }
+  run_for(4s);
+  EXPECT_EQ(outcomes, std::vector<bool>(1000, false));
+  EXPECT_LT(sent.size(), 100U);
+}
+
+}  // namespace
+}  // namespace tickwire::test
