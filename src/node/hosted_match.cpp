@@ -464,8 +464,11 @@ void HostedMatch::release_output() {
 }
 
 MatchRunner* HostedMatch::find_leading_runner() {
-  const bool is_leading = leading_term_ != 0 && !is_closed_ && !has_failed_ &&
-                          context_.get_now() - last_replication_time_ <= kMaxLeaderSilence;
+  // A match whose end is saved has no more frames to replicate, and only waits for the store.
+  const bool is_leading =
+      leading_term_ != 0 && !is_closed_ && !has_failed_ &&
+      (context_.get_now() - last_replication_time_ <= kMaxLeaderSilence ||
+       (runner_->get_match().is_over() && replica_.get_saved_tick() == runner_->get_tick()));
   return is_leading ? runner_.get() : nullptr;
 }
 

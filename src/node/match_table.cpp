@@ -21,16 +21,23 @@ Demand get_demand(const ReplicaDescription& replica) {
   return demand;
 }
 
+std::size_t count_promised_seats(const HostedMatch& match) {
+  const bool is_new = match.is_primary() && match.get_age() < kSeatPromiseDuration;
+  return std::max(match.count_sessions(), is_new ? match.get_spec().player_capacity : 0);
+}
+
 WorkPriority get_priority(const ReplicaDescription& replica) {
   return replica.is_new_match ? WorkPriority::kNewWork : WorkPriority::kPromisedWork;
 }
 
 }  // namespace
 
-MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper)
+MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper,
+                       MachineTraffic& machine_traffic)
     : context_(context),
       directory_(directory),
       keeper_(keeper),
+      machine_traffic_(machine_traffic),
       gateway_(context.game, context.options.keyring, context.io),
       load_(context.get_now()),
       snapshot_rate_limit_(load_.get_snapshot_rate_limit()) {
@@ -68,14 +75,16 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
 
 // A standby costs little until it is promoted. Ranked by load alone, standbys would gather on the
 // worker with the fewest primaries, and one failure would promote them all.
-double MatchTable::get_placement_load(const ReplicaDescription& replica) const {
+double MatchTable::get_placement_score(const ReplicaDescription& replica) const {
   Demand promotions;
   for (const auto& match : matches_) {
     if (!replica.is_primary && match->is_active() && !match->is_primary()) {
       promotions.add_sessions(match->get_spec().tick_rate, match->get_spec().player_capacity);
     }
   }
-  return load_.get_promised_load() + load_.get_full_rate_load(promotions) / kMaxStandbyCount;
+  return compute_placement_score(
+      replica, machine_traffic_,
+      load_.get_promised_load() + load_.get_full_rate_load(promotions) / kMaxStandbyCount);
 }
 
 // In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
@@ -100,7 +109,7 @@ LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   return {.is_eligible = is_eligible(replica),
           .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica),
                                              get_standby_reserve(replica)),
-          .load = get_placement_load(replica)};
+          .score = get_placement_score(replica)};
 }
 
 // Declining instead would send a whole burst of requests to the first worker that is calibrated.
@@ -135,8 +144,8 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     respond({.outcome = Outcome::kFailed, .status = status});
     return;
   }
-  if (const double load = get_placement_load(replica); load > request.load_limit) {
-    respond({.outcome = Outcome::kLoadChanged, .load = load});
+  if (const double score = get_placement_score(replica); score > request.score_limit) {
+    respond({.outcome = Outcome::kScoreChanged, .score = score});
     return;
   }
   if (status = admit_replica(replica); !status.is_ok()) {
@@ -161,6 +170,20 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   } else {
     finish({});
   }
+  update_traffic();
+}
+
+void MatchTable::update_traffic() {
+  HostedTraffic traffic;
+  for (const auto& match : matches_) {
+    const MatchSpec& spec = match->get_spec();
+    if (match->is_primary()) {
+      traffic.as_primary += estimate_traffic(spec, count_promised_seats(*match));
+    } else if (match->is_active()) {
+      traffic.as_standby += estimate_traffic(spec, spec.player_capacity);
+    }
+  }
+  machine_traffic_.set_own_traffic(traffic);
 }
 
 Status MatchTable::admit_replica(const ReplicaDescription& replica) {
@@ -223,11 +246,8 @@ void MatchTable::update_load() {
       promised += updates;
       continue;
     }
-    const std::size_t session_count = match->count_sessions();
-    const bool has_promised_seats = match->is_primary() && match->get_age() < kSeatPromiseDuration;
-    current.add_replica(spec.tick_rate, session_count);
-    promised.add_replica(spec.tick_rate,
-                         std::max(session_count, has_promised_seats ? spec.player_capacity : 0));
+    current.add_replica(spec.tick_rate, match->count_sessions());
+    promised.add_replica(spec.tick_rate, count_promised_seats(*match));
     max_tick_rate_ = std::max(max_tick_rate_, spec.tick_rate);
   }
   load_.update(current, promised, context_.get_now());
@@ -237,6 +257,7 @@ void MatchTable::update_load() {
     match->set_load(load_.get_promised_load());
   }
   apply_snapshot_rate_limit();
+  update_traffic();
   if (std::erase_if(matches_, [](const auto& match) { return match->is_done(); }) > 0) {
     vacated_time_ = context_.get_now() + kReferralPeriod;
   }

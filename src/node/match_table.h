@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/control/machine_traffic.h"
 #include "node/hosted_match.h"
 
 namespace tickwire {
@@ -17,7 +18,8 @@ enum class HostingPolicy : std::uint8_t {
 class MatchTable {
  public:
   // Serves the placement calls of other workers.
-  MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper);
+  MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper,
+             MachineTraffic& machine_traffic);
 
   void set_hosting_policy(HostingPolicy policy);
 
@@ -43,7 +45,7 @@ class MatchTable {
   [[nodiscard]] WorkerStats get_stats() const;
 
  private:
-  [[nodiscard]] double get_placement_load(const ReplicaDescription& replica) const;
+  [[nodiscard]] double get_placement_score(const ReplicaDescription& replica) const;
   [[nodiscard]] Demand get_standby_reserve(const ReplicaDescription& replica) const;
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
@@ -55,11 +57,13 @@ class MatchTable {
   DisconnectReason admit_join(bool is_spectator);
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;
   void update_load();
+  void update_traffic();
   void apply_snapshot_rate_limit();
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
   ArchiveKeeper& keeper_;
+  MachineTraffic& machine_traffic_;
   ClientGateway gateway_;
   LoadController load_;
   std::vector<std::unique_ptr<HostedMatch>> matches_;

@@ -37,6 +37,8 @@ enum class RpcMethod : std::uint8_t {
   kReadCopyChunk,
   kReadCopy,
   kFetchState,
+  kReportTraffic,
+  kIsListingCopies,
 };
 
 struct RpcRequestMessage {

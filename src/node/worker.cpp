@@ -11,11 +11,13 @@ class Worker::Implementation final : private PeerReceiver {
  public:
   Implementation(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
       : context(std::move(options), game, io, now),
+        registration(context, WorkerKeyRange::of_build(game.build), kVerificationInterval),
+        machine_traffic(context),
         directory(context),
         keeper(context, directory),
         copy_service(context, keeper),
-        matches(context, directory, keeper),
-        sweeper(context, directory, matches),
+        matches(context, directory, keeper, machine_traffic),
+        sweeper(context, registration, directory, matches),
         router(context, directory, matches, sweeper) {
     serve_primary_requests(context, matches);
     matches.get_gateway().set_match_locator(std::bind_front(&RequestRouter::locate_match, &router));
@@ -81,13 +83,16 @@ class Worker::Implementation final : private PeerReceiver {
     }
     if (matches.is_vacated() && router.is_idle() && keeper.is_evacuated()) {
       start_stopping(is_draining);  // No further replica may arrive.
-      directory.deregister([this] { is_stopped = true; });
+      machine_traffic.deregister(
+          [this] { registration.deregister([this] { is_stopped = true; }); });
     } else {
       context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_vacated(); });
     }
   }
 
   WorkerContext context;
+  WorkerRegistration registration;
+  MachineTraffic machine_traffic;
   WorkerDirectory directory;
   ArchiveKeeper keeper;
   CopyService copy_service;
@@ -103,6 +108,7 @@ class Worker::Implementation final : private PeerReceiver {
 
  private:
   static constexpr Duration kTimerSlack = 5ms;
+  static constexpr Duration kVerificationInterval = 60s;
   static constexpr Duration kStopCheckInterval = 50ms;
 
   void handle_peer_message(const Peer& source, ByteSpan bytes) override {
@@ -235,7 +241,7 @@ void Worker::start_drain(TimePoint now) {
 }
 
 bool Worker::is_ready() const {
-  return implementation_->directory.is_registered() && !implementation_->is_cordoned &&
+  return implementation_->registration.is_registered() && !implementation_->is_cordoned &&
          !implementation_->is_draining;
 }
 

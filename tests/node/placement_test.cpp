@@ -45,6 +45,90 @@ TEST_F(PlacementTest, BurstOfCreatesSpreadsEvenly) {
   }
 }
 
+struct FleetShape {
+  int nodes_per_machine = 1;
+  int threads_per_node = 1;
+  Duration creation_interval{};
+  int api_node_count = 1;
+};
+
+class EvenPlacementTest : public PlacementTest, public testing::WithParamInterface<FleetShape> {};
+
+TEST_P(EvenPlacementTest, EveryMachineIsWithinTwoPrimariesOfTheMeanWhateverItsSpeed) {
+  constexpr int kMachineCount = 16;
+  constexpr int kMeanPrimaryCount = 10;
+  const FleetShape& shape = GetParam();
+  const ClusterSection layout{.node_count = kMachineCount * shape.nodes_per_machine,
+                              .threads_per_node = shape.threads_per_node,
+                              .nodes_per_machine = shape.nodes_per_machine,
+                              .link_rtt_ms = 1};
+  start_cluster({.cluster = layout});
+  for (int index = 0; index < layout.node_count; ++index) {
+    cluster->get_node(index).set_conditions(
+        {.extra_tick_cost = layout.get_machine_index(index) % 3 * 100us});
+  }
+  cluster->run_for(1s);
+  int created_count = 0;
+  for (int index = 0; index < kMachineCount * kMeanPrimaryCount; ++index) {
+    MatchSpec spec = make_test_spec("match-" + std::to_string(index));
+    spec.tick_rate = 20;
+    cluster->submit_request(
+        index % shape.api_node_count, CreateMatchRequest{spec},
+        [&](const ControlResponse& response) { created_count += response.status.is_ok() ? 1 : 0; });
+    cluster->run_for(shape.creation_interval);
+  }
+  ASSERT_TRUE(
+      cluster->run_until([&] { return created_count == kMachineCount * kMeanPrimaryCount; }, 5s));
+
+  std::map<std::string, int> primary_counts;
+  for (const MatchSummary& match : list_matches()) {
+    ++primary_counts[match.primary.worker.machine];
+  }
+  EXPECT_EQ(std::ssize(primary_counts), kMachineCount);
+  for (const auto& [machine, count] : primary_counts) {
+    EXPECT_NEAR(count, kMeanPrimaryCount, 2) << machine;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, EvenPlacementTest,
+                         testing::Values(FleetShape{1, 4, 5ms, 16}, FleetShape{2, 2, 0ms, 16},
+                                         FleetShape{4, 1, 5ms, 1}, FleetShape{1, 8, 1ms, 1}));
+
+TEST_F(PlacementTest, MachineThatIsShortOfCpuGetsFewerMatches) {
+  start_cluster({.cluster = {.node_count = 6}});
+  // Each replica takes 12% of this worker.
+  cluster->get_node(0).set_conditions({.extra_tick_cost = 2ms});
+  for (int index = 0; index < 24; ++index) {
+    create_match("match-" + std::to_string(index));
+    cluster->run_for(200ms);
+  }
+  const WorkerStats stats = cluster->get_node(0).get_worker_stats();
+  EXPECT_LE(stats.primary_count + stats.standby_count, 8U);  // The mean is 12.
+  EXPECT_LT(stats.load, 0.8);
+}
+
+TEST_F(PlacementTest, CreationCostsOneReadAndOneWrite) {
+  start_cluster();
+  cluster->run_for(5s);
+  const std::size_t attempt_count = cluster->get_store().get_attempt_count();
+  for (int index = 0; index < 50; ++index) {
+    create_match("match-" + std::to_string(index));
+  }
+  // Each of the four workers also lists the others once per second, and sweeps.
+  EXPECT_LE(cluster->get_store().get_attempt_count() - attempt_count, 2 * 50U + 20);
+}
+
+TEST_F(PlacementTest, StoppedNodeLeavesNoKeyInTheStore) {
+  start_cluster();
+  cluster->get_node(0).start_drain();
+  ASSERT_TRUE(cluster->run_until([&] { return !cluster->get_node(0).is_running(); }, 5s));
+  EXPECT_THAT(cluster->get_store()
+                  .get_data()
+                  .execute({.kind = StoreRequest::Kind::kList, .range_end = "~"})
+                  .entries,
+              testing::SizeIs(2 * 3));
+}
+
 TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
   start_cluster({.cluster = {.node_count = 12}});
   create_concurrently(72, 64);

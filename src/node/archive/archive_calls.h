@@ -30,6 +30,14 @@ struct CheckCopyRequest {
   TICKWIRE_FIELDS(match_id, record)
 };
 
+// Asks the last primary whether the write that lists the copies of all members is still to come.
+struct IsListingCopiesRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kIsListingCopies;
+  using Response = bool;
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
 // Asks a worker to fetch the copy of `source`. It answers true once its own copy is durable.
 struct FetchCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kFetchCopy;

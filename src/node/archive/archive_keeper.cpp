@@ -7,7 +7,6 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kProbeTimeout = 500ms;
-constexpr Duration kMemberProbeTimeout = 100ms;
 constexpr Duration kFetchTimeout = 30s;
 // A missing copy is replaced only if it is still missing after this time: the other replicas of a
 // match write theirs at the same moment, and a restarted node lists its own again.
@@ -17,7 +16,7 @@ constexpr Duration kProbeIntervalPerCopy = 20ms;
 // How often the file and the record are read although the partner answers.
 constexpr Duration kAuditInterval = 1h;
 // The primary lists the copies of all members with one write, once they have had time to make
-// theirs. A standby that hears nothing of that lists its own.
+// theirs. A standby lists its own only if the primary has not, and is no longer trying to.
 constexpr Duration kPrimaryListingDelay = 10ms;
 constexpr Duration kStandbyListingDelay = 500ms;
 // Spreads the checks of many copies over time.
@@ -105,6 +104,9 @@ void ArchiveKeeper::write_replica_copy(const std::string& match_id,
           copies_[match_id].partner.reset();
           if (config.primary.id == replica_id) {
             schedule_check(match_id, kPrimaryListingDelay, record);
+            copies_[match_id].is_listing_members = true;
+          } else if (config.phase == MatchPhase::kEnded) {
+            wait_for_listing(match_id, config.primary.worker);
           } else {
             schedule_check(match_id, kStandbyListingDelay);
           }
@@ -115,6 +117,30 @@ void ArchiveKeeper::write_replica_copy(const std::string& match_id,
           write_replica_copy(match_id, bytes, replica_id, record);
         });
       });
+}
+
+// While the store is slow, two more writers per match would slow it further.
+void ArchiveKeeper::wait_for_listing(const std::string& match_id, const WorkerEndpoint& primary) {
+  const auto check =
+      std::make_shared<Check>(Check{match_id, copies_[match_id].check_id = ++last_check_id_});
+  context_.scheduler.run_after(kStandbyListingDelay, [=, this] {
+    if (find_copy(check) == nullptr) {
+      return;
+    }
+    context_.rpc.call(primary, IsListingCopiesRequest{match_id}, {kProbeTimeout},
+                      [=, this](const Result<bool>& is_listing) {
+                        if (!is_listing.is_ok() || !*is_listing) {
+                          probe_partner(check);
+                        } else if (find_copy(check) != nullptr) {
+                          wait_for_listing(match_id, primary);
+                        }
+                      });
+  });
+}
+
+bool ArchiveKeeper::is_listing_copies(const std::string& match_id) const {
+  const auto copy = copies_.find(match_id);
+  return copy != copies_.end() && copy->second.is_listing_members;
 }
 
 void ArchiveKeeper::add_copy(const std::string& match_id, Bytes bytes,
@@ -166,6 +192,7 @@ void ArchiveKeeper::report_error(const std::string& match_id, const std::string&
 void ArchiveKeeper::schedule_check(const std::string& match_id, Duration delay,
                                    std::optional<StoredConfig> record) {
   const std::uint64_t check_id = copies_[match_id].check_id = ++last_check_id_;
+  copies_[match_id].is_listing_members = false;
   // A pointer keeps the timers of the many copies without a record small.
   const auto known = record ? std::make_shared<StoredConfig>(*std::move(record)) : nullptr;
   context_.scheduler.run_after(delay, [this, match_id, check_id, known] {
@@ -267,7 +294,7 @@ void ArchiveKeeper::list_copies(const CheckPointer& check) {
   check->pending_call_count = members.size();
   for (const ReplicaEndpoint& member : members) {
     context_.rpc.call(
-        member.worker, DescribeCopyRequest{check->match_id}, {kMemberProbeTimeout},
+        member.worker, DescribeCopyRequest{check->match_id}, {kProbeTimeout},
         [this, check, config, worker = member.worker](const Result<CopyState>& state) {
           if (state.is_ok() && state->position) {
             add_listing(*config, {worker, *state->position});
@@ -318,9 +345,10 @@ void ArchiveKeeper::repair_copies(const CheckPointer& check) {
   if (has_failure && !had_failure && !is_evacuating_) {
     repeat_check(check, kRepairDelay);
   } else if (!has_enough_copies(*check)) {
-    directory_.get_sample(context_.game.build, [this, check](WorkerDirectory::Sample sample) {
-      offer_copy(check, std::move(sample), /*has_tried_other_builds=*/false);
-    });
+    directory_.get_sample(context_.game.build, SampleAge::kUsable,
+                          [this, check](WorkerDirectory::Sample sample) {
+                            offer_copy(check, std::move(sample), /*has_tried_other_builds=*/false);
+                          });
   } else if (has_failure && !is_evacuating_) {
     MatchConfig config = check->stored.config;
     std::erase_if(config.archive_copies, [&](const ArchiveCopy& listed) {

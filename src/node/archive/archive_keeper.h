@@ -28,6 +28,7 @@ class ArchiveKeeper {
   void add_copy(const std::string& match_id, Bytes bytes, const Callback<bool>& callback);
   // If this worker looks after a copy of the match, compares it with `record`, or with the store's.
   void request_check(const std::string& match_id, std::optional<StoredConfig> record = {});
+  [[nodiscard]] bool is_listing_copies(const std::string& match_id) const;
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   [[nodiscard]] bool is_accepting() const { return is_accepting_; }
@@ -38,7 +39,8 @@ class ArchiveKeeper {
 
  private:
   struct Copy {
-    std::uint64_t check_id = 0;  // Of the one check that is scheduled or running.
+    std::uint64_t check_id = 0;       // Of the one check that is scheduled or running.
+    bool is_listing_members = false;  // That check is the first of the last primary.
     // Another machine's copy that was as new. While it answers, the store is not consulted.
     std::optional<ArchiveCopy> partner;
     TimePoint next_audit_time;
@@ -59,6 +61,7 @@ class ArchiveKeeper {
   void recover_copies();
   void write_replica_copy(const std::string& match_id, const std::shared_ptr<const Bytes>& bytes,
                           ReplicaId replica_id, const StoredConfig& record);
+  void wait_for_listing(const std::string& match_id, const WorkerEndpoint& primary);
   void report_error(const std::string& match_id, const std::string& message);
 
   // The steps of a check, in order.

@@ -70,6 +70,10 @@ CopyService::CopyService(WorkerContext& context, ArchiveKeeper& keeper)
         context_.archive.submit(
             [request](ArchiveStore& store) { return read_chunk(store, request); }, respond);
       });
+  rpc.serve<IsListingCopiesRequest>(
+      [this](const IsListingCopiesRequest& request, const Callback<bool>& respond) {
+        respond(keeper_.is_listing_copies(request.match_id));
+      });
   rpc.serve<CheckCopyRequest>(
       [this](const CheckCopyRequest& request, const Callback<std::monostate>& respond) {
         keeper_.request_check(request.match_id, request.record);

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "node/control/worker_directory.h"
+#include "node/control/worker_record.h"
 
 namespace tickwire {
 namespace {

@@ -39,9 +39,9 @@ MemberState to_member_state(const Result<bool>& is_found) {
 
 }  // namespace
 
-MatchSweeper::MatchSweeper(WorkerContext& context, WorkerDirectory& directory,
-                           const MatchTable& matches)
-    : context_(context), directory_(directory), matches_(matches) {
+MatchSweeper::MatchSweeper(WorkerContext& context, const WorkerRegistration& registration,
+                           WorkerDirectory& directory, const MatchTable& matches)
+    : context_(context), registration_(registration), directory_(directory), matches_(matches) {
   context_.rpc.serve<FindReplicaRequest>(
       [this](const FindReplicaRequest& request, const Callback<bool>& respond) {
         const HostedMatch* const match = matches_.find_replica(request.replica_id);
@@ -79,7 +79,7 @@ void MatchSweeper::read_next_page() {
 }
 
 void MatchSweeper::schedule_next_page(Duration min_interval) {
-  if (!directory_.is_registered()) {
+  if (!registration_.is_registered()) {
     context_.scheduler.run_after(kFleetPageInterval,
                                  [=, this] { schedule_next_page(min_interval); });
     return;
@@ -164,25 +164,26 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
 
 // A worker that is itself cut off from its peers must not abort their matches.
 void MatchSweeper::confirm_silence(const std::string& match_id, const StoredConfig& stored) {
-  directory_.get_sample(context_.game.build, [=, this](const WorkerDirectory::Sample& sample) {
-    const std::vector<ReplicaEndpoint> members = get_members(stored.config);
-    const auto witness = std::ranges::find_if(sample, [&](const WorkerEndpoint& worker) {
-      return worker.machine != context_.options.endpoint.machine &&
-             std::ranges::count(members, worker, &ReplicaEndpoint::worker) == 0;
-    });
-    if (witness == sample.end()) {
-      checked_match_ids_.erase(match_id);
-      return;
-    }
-    context_.rpc.call(*witness, ProbeMembersRequest{members}, {2 * kProbeTimeout},
-                      [=, this](const Result<MemberState>& state) {
-                        if (state.is_ok() && *state != MemberState::kAlive) {
-                          abort_match(match_id, stored, "all its replicas are unreachable");
-                        } else {
-                          checked_match_ids_.erase(match_id);
-                        }
-                      });
-  });
+  directory_.get_sample(
+      context_.game.build, SampleAge::kUsable, [=, this](const WorkerDirectory::Sample& sample) {
+        const std::vector<ReplicaEndpoint> members = get_members(stored.config);
+        const auto witness = std::ranges::find_if(sample, [&](const WorkerEndpoint& worker) {
+          return worker.machine != context_.options.endpoint.machine &&
+                 std::ranges::count(members, worker, &ReplicaEndpoint::worker) == 0;
+        });
+        if (witness == sample.end()) {
+          checked_match_ids_.erase(match_id);
+          return;
+        }
+        context_.rpc.call(*witness, ProbeMembersRequest{members}, {2 * kProbeTimeout},
+                          [=, this](const Result<MemberState>& state) {
+                            if (state.is_ok() && *state != MemberState::kAlive) {
+                              abort_match(match_id, stored, "all its replicas are unreachable");
+                            } else {
+                              checked_match_ids_.erase(match_id);
+                            }
+                          });
+      });
 }
 
 // The comparison fails if the match has been reconfigured since `stored` was read.

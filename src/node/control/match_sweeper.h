@@ -19,7 +19,8 @@ enum class MemberState : std::uint8_t {
 class MatchSweeper {
  public:
   // Starts to read the records, one page at a time and more slowly in a larger fleet.
-  MatchSweeper(WorkerContext& context, WorkerDirectory& directory, const MatchTable& matches);
+  MatchSweeper(WorkerContext& context, const WorkerRegistration& registration,
+               WorkerDirectory& directory, const MatchTable& matches);
 
   // Aborts the match if every member is gone, or if those that are not stay silent for 10 s both
   // to this worker and to one on another machine.
@@ -36,6 +37,7 @@ class MatchSweeper {
   void abort_match(const std::string& match_id, const StoredConfig& stored, std::string reason);
 
   WorkerContext& context_;
+  const WorkerRegistration& registration_;
   WorkerDirectory& directory_;
   const MatchTable& matches_;
   std::string cursor_;

@@ -1,21 +1,28 @@
 #include "node/control/placement.h"
 
 #include <algorithm>
+#include <cmath>
 #include <memory>
 
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kProbesPerRound = 6;
-constexpr int kMaxRoundCount = 3;
+constexpr std::size_t kProbesPerRound = 8;
+constexpr int kRoundsPerSample = 3;
 constexpr Duration kProbeTimeout = 150ms;
 // How long the other probes may take once one worker has offered its capacity.
 constexpr Duration kProbeGracePeriod = 8ms;
 constexpr Duration kStandbyCallTimeout = 200ms;
 constexpr Duration kCreationTimeout = 3s;
-// Less than the load of a match, so that workers take turns. It grows with every attempt, so that
-// a placement ends however many others compete.
-constexpr double kLoadTolerance = 0.002;
+// Relative, and less than one replica adds, so that workers take turns. It grows with every
+// attempt, so that a placement ends however many others compete.
+constexpr double kScoreTolerance = 0.01;
+// The weight of a worker's own traffic. The rest is that of its machine's mean.
+constexpr double kOwnTrafficWeight = 0.25;
+// Below this CPU load, a fast machine gets no more matches than a slow one, because its network is
+// no faster. Above it, the load decides.
+constexpr double kMaxIgnoredLoad = 0.6;
+constexpr double kScorePerExcessLoad = 200;
 
 class Placement : public std::enable_shared_from_this<Placement> {
  public:
@@ -28,13 +35,11 @@ class Placement : public std::enable_shared_from_this<Placement> {
         callback_(std::move(callback)) {}
 
   void start() {
-    directory_.get_sample(
-        replica_.spec.build,
-        [self = shared_from_this()](WorkerDirectory::Sample sample) {
-          self->select_workers(std::move(sample));
-          self->start_round();
-        },
-        constraints_.is_urgent);
+    if (constraints_.is_urgent) {
+      request_sample(SampleAge::kAny);
+    } else {
+      request_sample(replica_.is_new_match ? SampleAge::kRecent : SampleAge::kUsable);
+    }
   }
 
  private:
@@ -42,7 +47,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
     WorkerEndpoint worker;
     bool lacks_capacity = false;
     bool shares_zone = false;
-    double load = 0;
+    double score = 0;
 
     [[nodiscard]] auto get_class() const { return std::pair(lacks_capacity, shares_zone); }
   };
@@ -50,6 +55,16 @@ class Placement : public std::enable_shared_from_this<Placement> {
   [[nodiscard]] bool is_retained(const WorkerEndpoint& worker,
                                  std::string WorkerEndpoint::* domain) const {
     return std::ranges::count(constraints_.retained_workers, worker.*domain, domain) > 0;
+  }
+
+  void request_sample(SampleAge age) {
+    sample_age_ = age;
+    last_round_ = round_ + kRoundsPerSample;
+    directory_.get_sample(replica_.spec.build, age,
+                          [self = shared_from_this()](WorkerDirectory::Sample sample) {
+                            self->select_workers(std::move(sample));
+                            self->start_round();
+                          });
   }
 
   void select_workers(WorkerDirectory::Sample sample) {
@@ -64,18 +79,31 @@ class Placement : public std::enable_shared_from_this<Placement> {
     unprobed_workers_ = std::move(sample);
   }
 
+  [[nodiscard]] bool can_start_round() const {
+    return !unprobed_workers_.empty() && round_ < last_round_;
+  }
+
+  void handle_exhausted_sample() {
+    if (!failure_.is_ok()) {
+      callback_(failure_);
+    } else if (sample_age_ != SampleAge::kAny && sample_age_ != SampleAge::kCurrent) {
+      request_sample(SampleAge::kCurrent);  // A node that has just started may be eligible.
+    } else {
+      callback_(make_error(StatusCode::kUnavailable, R"(no eligible node of build "{}" answered)",
+                           replica_.spec.build));
+    }
+  }
+
   void start_round() {
-    if (unprobed_workers_.empty() || round_ == kMaxRoundCount) {
-      callback_(failure_.is_ok()
-                    ? make_error(StatusCode::kUnavailable,
-                                 R"(no eligible node of build "{}" answered)", replica_.spec.build)
-                    : failure_);
+    if (!can_start_round()) {
+      handle_exhausted_sample();
       return;
     }
     ++round_;
     pending_probe_count_ = std::min(kProbesPerRound, unprobed_workers_.size());
     for (std::size_t index = 0; index < pending_probe_count_; ++index) {
       probe_worker(unprobed_workers_.back());
+      constraints_.excluded_workers.push_back(unprobed_workers_.back().id);
       unprobed_workers_.pop_back();
     }
   }
@@ -92,7 +120,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
     directory_.record_call_outcome(replica_.spec.build, worker.id, report.get_status().get_code());
     if (report.is_ok() && report->is_eligible) {
       candidates_.push_back({worker, !report->has_capacity,
-                             is_retained(worker, &WorkerEndpoint::zone), report->load});
+                             is_retained(worker, &WorkerEndpoint::zone), report->score});
     }
     if (round != round_ || pending_probe_count_ == 0) {
       return;
@@ -110,11 +138,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
 
   void ask_best_candidate() {
     std::ranges::stable_sort(candidates_, {}, [](const Candidate& candidate) {
-      return std::pair(candidate.get_class(), candidate.load);
+      return std::pair(candidate.get_class(), candidate.score);
     });
     // A full worker lowers its rates when it refuses, so it is asked only if no other is left.
-    if (candidates_.empty() || (candidates_.front().lacks_capacity && !unprobed_workers_.empty() &&
-                                round_ < kMaxRoundCount)) {
+    if (candidates_.empty() || (candidates_.front().lacks_capacity && can_start_round())) {
       start_round();
       return;
     }
@@ -122,7 +149,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
     candidates_.erase(candidates_.begin());
     HostReplicaRequest request{replica_};
     if (!candidates_.empty() && candidates_.front().get_class() == best.get_class()) {
-      request.load_limit = candidates_.front().load + kLoadTolerance * (load_change_count_ + 1);
+      const double next_score = candidates_.front().score;
+      request.score_limit =
+          next_score + kScoreTolerance * (1 + next_score) * (score_change_count_ + 1);
     }
     context_.rpc.call(
         best.worker, request,
@@ -148,9 +177,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
       case Outcome::kOverloaded:
         failure_ = get_error(*response);
         break;
-      case Outcome::kLoadChanged:
-        ++load_change_count_;
-        candidate.load = response->load;
+      case Outcome::kScoreChanged:
+        ++score_change_count_;
+        candidate.score = response->score;
         candidates_.push_back(std::move(candidate));
         break;
       case Outcome::kDeclined:
@@ -172,13 +201,29 @@ class Placement : public std::enable_shared_from_this<Placement> {
   Callback<Result<ReplicaEndpoint>> callback_;
   WorkerDirectory::Sample unprobed_workers_;
   std::vector<Candidate> candidates_;
+  SampleAge sample_age_{};
   int round_ = 0;
+  int last_round_ = 0;  // For the current sample.
   std::size_t pending_probe_count_ = 0;
-  int load_change_count_ = 0;
+  int score_change_count_ = 0;
   Status failure_;
 };
 
 }  // namespace
+
+// A match without players still sends frames to its standbys.
+double estimate_traffic(const MatchSpec& spec, std::size_t seat_count) {
+  return static_cast<double>(seat_count + 1) * std::max(spec.tick_rate, kMinTickRate);
+}
+
+double compute_placement_score(const ReplicaDescription& replica, const MachineTraffic& traffic,
+                               double load) {
+  const auto role = replica.is_primary ? &HostedTraffic::as_primary : &HostedTraffic::as_standby;
+  return std::lerp(traffic.get_mean_traffic().*role, traffic.get_own_traffic().*role,
+                   kOwnTrafficWeight) /
+             estimate_traffic(replica.spec, replica.spec.player_capacity) +
+         kScorePerExcessLoad * std::max(load - kMaxIgnoredLoad, 0.0);
+}
 
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
                    StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback) {

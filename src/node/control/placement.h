@@ -1,9 +1,10 @@
 // Finds a worker for a new replica, without a master: probes a few random workers and asks the
-// least loaded, which admits or refuses by its own load.
+// one with the lowest score, which admits or refuses by its own load.
 #pragma once
 
 #include <limits>
 
+#include "node/control/machine_traffic.h"
 #include "node/control/worker_directory.h"
 #include "replication/replica_host.h"
 
@@ -20,8 +21,8 @@ struct ReplicaDescription {
 struct LoadReport {
   bool is_eligible = false;  // False if the worker is draining or short of disk, for example.
   bool has_capacity = false;
-  double load = 0;
-  TICKWIRE_FIELDS(is_eligible, has_capacity, load)
+  double score = 0;
+  TICKWIRE_FIELDS(is_eligible, has_capacity, score)
 };
 
 struct ProbeLoadRequest {
@@ -34,17 +35,17 @@ struct ProbeLoadRequest {
 struct HostReplicaResponse {
   enum class Outcome : std::uint8_t {
     kHosted,
-    kFailed,       // The creation failed with `status`, as it would on any worker.
-    kOverloaded,   // `status` has the figures.
-    kLoadChanged,  // `load` exceeds the request's `load_limit`.
-    kDeclined,     // The worker is not eligible now.
+    kFailed,        // The creation failed with `status`, as it would on any worker.
+    kOverloaded,    // `status` has the figures.
+    kScoreChanged,  // `score` exceeds the request's `score_limit`.
+    kDeclined,      // The worker is not eligible now.
   };
 
   Outcome outcome = Outcome::kDeclined;
   ReplicaId replica_id = 0;
-  double load = 0;
+  double score = 0;
   Status status;
-  TICKWIRE_FIELDS(outcome, replica_id, load, status)
+  TICKWIRE_FIELDS(outcome, replica_id, score, status)
 };
 
 // For a primary, the response comes when the match exists or its creation has failed.
@@ -52,10 +53,18 @@ struct HostReplicaRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kHostReplica;
   using Response = HostReplicaResponse;
   ReplicaDescription replica;
-  // Keeps simultaneous placements, which all saw the same loads, from choosing one worker.
-  double load_limit = std::numeric_limits<double>::infinity();
-  TICKWIRE_FIELDS(replica, load_limit)
+  // Keeps simultaneous placements, which all saw the same scores, from choosing one worker.
+  double score_limit = std::numeric_limits<double>::infinity();
+  TICKWIRE_FIELDS(replica, score_limit)
 };
+
+// In the unit of HostedTraffic.
+[[nodiscard]] double estimate_traffic(const MatchSpec& spec, std::size_t seat_count);
+
+// Returns about the number of replicas like `replica` that a worker of this machine hosts, plus a
+// penalty if this worker's CPU `load` is high.
+[[nodiscard]] double compute_placement_score(const ReplicaDescription& replica,
+                                             const MachineTraffic& traffic, double load);
 
 // Calls `callback` once, after returning. The error is kResourceExhausted if workers refused
 // because of their load, kUnavailable if none was eligible or answered, or that of a failed

@@ -74,7 +74,14 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
           },
           [&](const SendCommandRequest& command) { enqueue(command); },
           [&](const KickPlayerRequest& kick) { enqueue(kick); },
-          [&](const EndMatchRequest& end) { enqueue(end); },
+          [&](const EndMatchRequest& end) {
+            if (runner.get_match().is_over() &&
+                replica.get_replicated_tick() == runner.get_tick()) {
+              respond(ControlResponse{.body = AppliedTick{runner.get_tick()}});
+            } else {
+              enqueue(end);
+            }
+          },
           [&](const auto&) {
             respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
                                                R"(match "{}" is still running)",

@@ -11,7 +11,8 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kRequestTimeout = 4500ms;
-constexpr Duration kRetryDelay = 25ms;
+constexpr Duration kMinRetryDelay = 25ms;
+constexpr Duration kMaxRetryDelay = 400ms;
 constexpr Duration kQueryTimeout = 200ms;
 constexpr Duration kCommandTimeout = 2s;
 // After this long without a primary, the status of a match is given from its record alone.
@@ -97,7 +98,11 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
 
 void RequestRouter::retry(const OperationPointer& operation, const Status& error) {
   operation->last_error = {StatusCode::kUnavailable, error.get_message()};
-  context_.scheduler.run_after(kRetryDelay, [this, operation] { start_attempt(operation); });
+  // Each attempt reads the store, whose slowness may be the cause.
+  const Duration delay =
+      std::clamp((context_.get_now() - operation->start_time) / 4, kMinRetryDelay, kMaxRetryDelay);
+  context_.scheduler.run_after(context_.draw_delay(delay),
+                               [this, operation] { start_attempt(operation); });
 }
 
 void RequestRouter::finish(const OperationPointer& operation, ControlResponse response) {
@@ -161,7 +166,7 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
         if (replica.is_ok()) {
           operation->request = GetMatchRequest{get_match_id(operation->request)};
           operation->start_time = context_.get_now();
-          start_attempt(operation);
+          call_replica(operation, replica->worker);
         } else if (code == StatusCode::kUnavailable || code == StatusCode::kAlreadyExists) {
           retry(operation, replica.get_status());
         } else {

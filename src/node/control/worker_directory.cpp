@@ -1,40 +1,19 @@
 #include "node/control/worker_directory.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
-#include <cstdlib>
 
 namespace tickwire {
 namespace {
 
-constexpr std::uint8_t kRecordFormatVersion = 1;
 constexpr std::size_t kSampleSize = 32;
+// A backend that sends all its requests to one node must still fill the whole fleet.
+constexpr std::size_t kMaxUseCount = 8;
 constexpr double kMaxWorkerCount = 100'000;
 constexpr Duration kSampleLifetime = 10s;
-constexpr Duration kRefreshDelay = 5s;
-// In a small cluster, a node that has just started may be the only one that can take a replica.
-constexpr Duration kCompleteSampleLifetime = 50ms;
-constexpr Duration kMinRetryDelay = 100ms;
-constexpr Duration kMaxRetryDelay = 5s;
-constexpr Duration kVerificationInterval = 60s;
+constexpr Duration kCompleteSampleLifetime = 1s;
+constexpr Duration kMaxCurrentAge = 50ms;
 constexpr Duration kSilenceBeforeDeletion = 10min;
 constexpr std::size_t kMaxSilentWorkerCount = 1024;
-
-std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
-
-// Within a build, keys are ordered by a hash, so a range from a random position is a random sample.
-std::string make_key(std::string_view build, std::uint64_t position) {
-  return fmt::format("{}{:016x}-{:016x}", kWorkerKeyPrefix, hash_text(build), position);
-}
-
-std::uint64_t get_position(const std::string& key) {
-  return std::strtoull(key.substr(key.rfind('-') + 1).c_str(), nullptr, 16);
-}
-
-std::string make_end_key(std::string_view build) {
-  return fmt::format("{}{:016x}.", kWorkerKeyPrefix, hash_text(build));
-}
 
 // std::shuffle differs between standard libraries, and the simulator must not.
 void shuffle_workers(WorkerDirectory::Sample& workers, EntropySource& entropy) {
@@ -44,111 +23,55 @@ void shuffle_workers(WorkerDirectory::Sample& workers, EntropySource& entropy) {
   }
 }
 
+StoreRequest make_delete_request(const StoreEntry& entry) {
+  return {.kind = StoreRequest::Kind::kCompareAndDelete,
+          .key = entry.key,
+          .expected_revision = entry.revision,
+          .priority = StorePriority::kBackground};
+}
+
 }  // namespace
 
-std::string format_worker_record(const WorkerRecord& record) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  write_values(writer, kRecordFormatVersion, record);
-  return std::string(to_string_view(bytes));
-}
-
-Result<WorkerRecord> parse_worker_record(std::string_view text) {
-  ByteReader reader(to_byte_span(text));
-  std::uint8_t version = 0;
-  WorkerRecord record;
-  read_values(reader, version, record);
-  if (version != kRecordFormatVersion || !reader.is_complete()) {
-    return make_error(StatusCode::kDataLoss,
-                      "the worker record is malformed, or its format version ({}) is not {}",
-                      version, kRecordFormatVersion);
-  }
-  return record;
-}
-
-WorkerDirectory::WorkerDirectory(WorkerContext& context)
-    : context_(context),
-      key_(
-          make_key(context.game.build, hash_text(fmt::format("{}/{}", context.options.endpoint.node,
-                                                             context.options.worker_index)))),
-      record_(format_worker_record({context.options.endpoint, context.game.build})) {
-  context_.scheduler.run_after(0s, [this] { verify_registration(); });
-}
-
-void WorkerDirectory::verify_registration() {
-  if (is_deregistered_) {
-    return;
-  }
-  context_.store.submit({.key = key_}, [this](const StoreResponse& response, TimePoint) {
-    if (!response.is_answered) {
-      retry_registration();
-      return;
-    }
-    revision_ = response.entries.empty() ? 0 : response.entries.front().revision;
-    if (revision_ != 0 && response.entries.front().value == record_) {
-      is_registered_ = true;
-      retry_delay_ = {};
-      context_.scheduler.run_after(context_.draw_delay(kVerificationInterval),
-                                   [this] { verify_registration(); });
-    } else if (!is_deregistered_) {
-      register_worker();
-    }
-  });
-}
-
-// The backoff keeps a fleet that starts all at once from saturating the store with retries.
-void WorkerDirectory::retry_registration() {
-  retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
-  context_.scheduler.run_after(context_.draw_delay(retry_delay_),
-                               [this] { verify_registration(); });
-}
-
-// The comparison keeps a late write of an earlier process from replacing this worker's record.
-void WorkerDirectory::register_worker() {
-  context_.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
-                         .key = key_,
-                         .value = record_,
-                         .expected_revision = revision_},
-                        [this](const StoreResponse& response, TimePoint) {
-                          if (response.is_answered) {
-                            verify_registration();
-                          } else {
-                            retry_registration();
-                          }
-                        });
-}
-
-void WorkerDirectory::deregister(std::function<void()> callback) {
-  is_deregistered_ = true;
-  context_.store.submit(
-      {.kind = StoreRequest::Kind::kCompareAndDelete, .key = key_, .expected_revision = revision_},
-      [callback = std::move(callback)](const StoreResponse&, TimePoint) { callback(); });
-}
-
-void WorkerDirectory::get_sample(const std::string& build, Callback<Sample> callback,
-                                 bool is_urgent) {
+void WorkerDirectory::get_sample(const std::string& build, SampleAge age,
+                                 Callback<Sample> callback) {
   BuildSample& sample = samples_[build];
-  sample.waiting_callbacks.push_back(std::move(callback));
-  const bool is_expired = context_.get_now() >= sample.expiry_time;
-  // When a zone fails, the store must serve takeovers first. An old sample of a large fleet still
-  // has enough live workers, so it is used at once and replaced later.
-  const bool is_usable = !is_expired || sample.workers.size() == kSampleSize;
-  if (is_usable || (is_urgent && !sample.workers.empty())) {
-    context_.scheduler.run_after(0s, [this, build] { answer_callbacks(build); });
+  const TimePoint now = context_.get_now();
+  const bool is_partial = sample.workers.size() == kSampleSize;
+  bool is_acceptable = now < sample.expiry_time;
+  if (age <= SampleAge::kUsable) {
+    is_acceptable |= is_partial;
+  } else if (age == SampleAge::kRecent) {
+    is_acceptable &= !is_partial || sample.use_count < kMaxUseCount;
+  } else {
+    is_acceptable &= now - kMaxCurrentAge < sample.read_time;
   }
-  if (is_expired && !std::exchange(sample.is_refreshing, true)) {
-    context_.scheduler.run_after(
-        is_usable ? context_.draw_delay(kRefreshDelay) : 0s, [this, build] {
-          list_workers(build, make_key(build, context_.io.get_entropy().draw_id()),
-                       make_end_key(build), {});
-        });
+  if (is_acceptable || (age == SampleAge::kAny && !sample.workers.empty())) {
+    deliver_sample(sample, std::move(callback));
+  } else {
+    sample.waiting_callbacks.push_back(std::move(callback));
+  }
+  if (!is_acceptable && !sample.is_refreshing) {
+    start_refresh(build);
   }
 }
 
-void WorkerDirectory::list_workers(const std::string& build, const std::string& first_key,
+// A small cluster is listed from its start, which takes one request instead of two. In a large one,
+// each sample continues the last, so that this worker's samples cover the fleet evenly.
+void WorkerDirectory::start_refresh(const std::string& build) {
+  BuildSample& sample = samples_[build];
+  sample.is_refreshing = true;
+  list_workers(build,
+               sample.workers.size() < kSampleSize
+                   ? 0
+                   : parse_worker_position(sample.workers.back().entry.key) + 1,
+               WorkerKeyRange::of_build(build).make_end_key(), {});
+}
+
+void WorkerDirectory::list_workers(const std::string& build, std::uint64_t position,
                                    const std::string& end_key, std::vector<SampledWorker> workers) {
+  const auto range = WorkerKeyRange::of_build(build);
   StoreRequest request{.kind = StoreRequest::Kind::kList,
-                       .key = first_key,
+                       .key = range.make_key(position),
                        .range_end = end_key,
                        .limit = kSampleSize - workers.size()};
   context_.store.submit(std::move(request), [=, this](const StoreResponse& response,
@@ -156,38 +79,60 @@ void WorkerDirectory::list_workers(const std::string& build, const std::string& 
     for (const StoreEntry& entry : response.entries) {
       if (Result<WorkerRecord> record = parse_worker_record(entry.value);
           record.is_ok() && record->build == build) {
-        workers.push_back({std::move(record->endpoint), entry.key, entry.revision});
+        workers.push_back({std::move(record->endpoint), entry});
       }
     }
+    const bool is_partial = workers.size() == kSampleSize;
+    if (response.is_answered && !is_partial && position != 0) {
+      list_workers(build, 0, range.make_key(position), std::move(workers));  // Wraps around.
+      return;
+    }
+    BuildSample& sample = samples_[build];
     if (response.is_answered) {
-      if (workers.size() < kSampleSize && end_key == make_end_key(build)) {
-        list_workers(build, make_key(build, 0), first_key, std::move(workers));  // Wraps around.
+      const bool was_partial = sample.workers.size() == kSampleSize;
+      sample.workers = std::move(workers);
+      if (is_partial && !was_partial) {
+        // Every worker would have this sample.
+        list_workers(build, context_.io.get_entropy().draw_id(), range.make_end_key(), {});
         return;
       }
-      samples_[build].expiry_time =
-          now + (workers.size() < kSampleSize ? kCompleteSampleLifetime : kSampleLifetime);
-      samples_[build].workers = std::move(workers);
-    } else if (samples_[build].workers.empty()) {
-      samples_[build].workers = std::move(workers);  // Those before the wrap-around, if any.
+      // Workers that start together must not keep the samples that they took before the others had
+      // registered.
+      sample.expiry_time = now + std::clamp((now - start_time_) / 4, kMaxCurrentAge,
+                                            is_partial ? kSampleLifetime : kCompleteSampleLifetime);
+      sample.read_time = now;
+      sample.use_count = 0;
     }
-    samples_[build].is_refreshing = false;
-    answer_callbacks(build);
+    finish_refresh(build, response.is_answered);
   });
 }
 
-void WorkerDirectory::answer_callbacks(const std::string& build) {
-  Sample endpoints;
-  for (const SampledWorker& worker : samples_[build].workers) {
-    endpoints.push_back(worker.endpoint);
+void WorkerDirectory::finish_refresh(const std::string& build, bool is_answered) {
+  BuildSample& sample = samples_[build];
+  sample.is_refreshing = false;
+  for (; !sample.waiting_callbacks.empty(); sample.waiting_callbacks.pop_front()) {
+    if (is_answered && sample.workers.size() == kSampleSize && sample.use_count == kMaxUseCount) {
+      start_refresh(build);
+      return;
+    }
+    deliver_sample(sample, std::move(sample.waiting_callbacks.front()));
   }
-  const auto callbacks = std::exchange(samples_[build].waiting_callbacks, {});
-  if (endpoints.empty() && !samples_[build].is_refreshing) {
+  if (sample.workers.empty()) {
     samples_.erase(build);
   }
-  for (const Callback<Sample>& callback : callbacks) {
-    shuffle_workers(endpoints, context_.io.get_entropy());
-    callback(endpoints);
+}
+
+void WorkerDirectory::deliver_sample(BuildSample& sample, Callback<Sample> callback) {
+  ++sample.use_count;
+  Sample endpoints;
+  for (const SampledWorker& worker : sample.workers) {
+    endpoints.push_back(worker.endpoint);
   }
+  shuffle_workers(endpoints, context_.io.get_entropy());
+  context_.scheduler.run_after(
+      0s, [endpoints = std::move(endpoints), callback = std::move(callback)]() mutable {
+        callback(std::move(endpoints));
+      });
 }
 
 void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
@@ -197,7 +142,8 @@ void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
         {.kind = StoreRequest::Kind::kList,
          .key = std::move(first_key),
          .range_end = std::move(end_key),
-         .limit = kSampleSize},
+         .limit = kSampleSize,
+         .priority = StorePriority::kBackground},
         [handle_sample = std::move(handle_sample)](const StoreResponse& response, TimePoint) {
           Sample workers;
           for (const StoreEntry& entry : response.entries) {
@@ -208,10 +154,10 @@ void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
           handle_sample(std::move(workers));
         });
   };
-  const std::string& build = context_.game.build;
-  list_range(make_end_key(build), std::string(kWorkerKeyRangeEnd),
+  const auto own_range = WorkerKeyRange::of_build(context_.game.build);
+  list_range(own_range.make_end_key(), std::string(kWorkerKeyRangeEnd),
              [=, this, callback = std::move(callback)](const Sample& later) {
-               list_range(std::string(kWorkerKeyPrefix), make_key(build, 0),
+               list_range(std::string(kWorkerKeyPrefix), own_range.make_key(0),
                           [=, this](Sample workers) {
                             workers.insert(workers.end(), later.begin(), later.end());
                             shuffle_workers(workers, context_.io.get_entropy());
@@ -221,14 +167,16 @@ void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
 }
 
 void WorkerDirectory::estimate_worker_count(Callback<std::size_t> callback) {
-  get_sample(context_.game.build, [this, callback = std::move(callback)](const Sample& sample) {
-    if (sample.size() < kSampleSize) {
-      callback(sample.size());
+  const std::string& build = context_.game.build;
+  get_sample(build, SampleAge::kRecent, [=, this, callback = std::move(callback)](const Sample&) {
+    const std::vector<SampledWorker>& workers = samples_[build].workers;
+    if (workers.size() < kSampleSize) {
+      callback(workers.size());
       return;
     }
     // The keys are uniformly distributed, and the sample is consecutive, modulo 2^64.
-    const std::vector<SampledWorker>& workers = samples_[context_.game.build].workers;
-    const std::uint64_t span = get_position(workers.back().key) - get_position(workers.front().key);
+    const std::uint64_t span = parse_worker_position(workers.back().entry.key) -
+                               parse_worker_position(workers.front().entry.key);
     callback(static_cast<std::size_t>(
         std::min(kSampleSize * 0x1p64 / (static_cast<double>(span) + 1), kMaxWorkerCount)));
   });
@@ -254,12 +202,30 @@ void WorkerDirectory::record_call_outcome(const std::string& build, WorkerId wor
   sample->second.expiry_time = now;
   for (const SampledWorker& sampled : sample->second.workers) {
     if (sampled.endpoint.id == worker) {
-      context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
-                             .key = sampled.key,
-                             .expected_revision = sampled.revision},
-                            [](const StoreResponse&, TimePoint) {});
+      delete_records(sampled);
     }
   }
+}
+
+// Nothing else would find the key in its machine's range, so that one is deleted first.
+void WorkerDirectory::delete_records(const SampledWorker& worker) {
+  const auto delete_build_key = [this, entry = worker.entry](const StoreResponse& response,
+                                                             TimePoint) {
+    if (response.is_answered) {
+      context_.store.submit(make_delete_request(entry), [](const StoreResponse&, TimePoint) {});
+    }
+  };
+  context_.store.submit(
+      {.key = WorkerKeyRange::of_machine(worker.endpoint.machine)
+                  .make_key(parse_worker_position(worker.entry.key)),
+       .priority = StorePriority::kBackground},
+      [=, this, record = worker.entry.value](const StoreResponse& response, TimePoint now) {
+        if (!response.entries.empty() && response.entries.front().value == record) {
+          context_.store.submit(make_delete_request(response.entries.front()), delete_build_key);
+        } else {
+          delete_build_key(response, now);
+        }
+      });
 }
 
 }  // namespace tickwire

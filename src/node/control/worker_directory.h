@@ -1,80 +1,68 @@
-// The workers' records in the configuration store. Each worker reads only small random samples, so
+// Finds other workers in the configuration store. Each worker reads only small random samples, so
 // neither its memory nor its store traffic grows with the fleet.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
-#include <string_view>
 #include <vector>
 
+#include "node/control/worker_record.h"
 #include "node/worker_context.h"
 
 namespace tickwire {
 
-// The keys of all workers are in [kWorkerKeyPrefix, kWorkerKeyRangeEnd).
-inline constexpr std::string_view kWorkerKeyPrefix = "workers/";
-inline constexpr std::string_view kWorkerKeyRangeEnd = "workers0";
-
-struct WorkerRecord {
-  WorkerEndpoint endpoint;
-  std::string build;
-  TICKWIRE_FIELDS(endpoint, build)
+// How old a sample may be, from the oldest to the newest.
+enum class SampleAge : std::uint8_t {
+  kAny,  // The caller must not wait for the store. An expired sample is replaced for the next call.
+  // Any age in a large fleet, whose old samples still have enough live workers. The failure of a
+  // zone therefore causes no listing.
+  kUsable,
+  kRecent,   // Not expired, and not used for many placements.
+  kCurrent,  // Includes a worker that has just started.
 };
-
-// Returns the stored form: a format version and the fields.
-[[nodiscard]] std::string format_worker_record(const WorkerRecord& record);
-Result<WorkerRecord> parse_worker_record(std::string_view text);
 
 class WorkerDirectory {
  public:
   using Sample = std::vector<WorkerEndpoint>;
 
-  // Registers this worker, and restores its record whenever it is found missing.
-  explicit WorkerDirectory(WorkerContext& context);
-
-  [[nodiscard]] bool is_registered() const { return is_registered_; }
-  // Makes one attempt to delete this worker's record, and then calls `callback`.
-  void deregister(std::function<void()> callback);
+  explicit WorkerDirectory(WorkerContext& context)
+      : context_(context), start_time_(context.get_now()) {}
 
   // Calls `callback` once, after returning, with workers of `build` in random order: all of them in
   // a small cluster. Some may be dead. While the store is unavailable the last sample is reused.
-  // If `is_urgent`, an expired sample is returned at once, and refreshed for the next call.
-  void get_sample(const std::string& build, Callback<Sample> callback, bool is_urgent = false);
+  void get_sample(const std::string& build, SampleAge age, Callback<Sample> callback);
   // Calls `callback` with some workers of builds other than this worker's.
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
   void estimate_worker_count(Callback<std::size_t> callback);
-  // Reports the outcome of a call to `worker`. The record of one that has restarted, or stays
-  // silent, is deleted.
+  // Reports the outcome of a call to `worker`. The records of one that has restarted, or stays
+  // silent, are deleted.
   void record_call_outcome(const std::string& build, WorkerId worker, StatusCode outcome);
 
  private:
   struct SampledWorker {
     WorkerEndpoint endpoint;
-    std::string key;
-    Revision revision = 0;
+    StoreEntry entry;
   };
   struct BuildSample {
     std::vector<SampledWorker> workers;
+    TimePoint read_time = TimePoint::min();
     TimePoint expiry_time = TimePoint::min();
+    std::size_t use_count = 0;
     bool is_refreshing = false;
-    std::vector<Callback<Sample>> waiting_callbacks;
+    std::deque<Callback<Sample>> waiting_callbacks;
   };
 
-  void verify_registration();
-  void retry_registration();
-  void register_worker();
-  void list_workers(const std::string& build, const std::string& first_key,
-                    const std::string& end_key, std::vector<SampledWorker> workers);
-  void answer_callbacks(const std::string& build);
+  void start_refresh(const std::string& build);
+  void list_workers(const std::string& build, std::uint64_t position, const std::string& end_key,
+                    std::vector<SampledWorker> workers);
+  void finish_refresh(const std::string& build, bool is_answered);
+  void deliver_sample(BuildSample& sample, Callback<Sample> callback);
+  void delete_records(const SampledWorker& worker);
 
   WorkerContext& context_;
-  std::string key_;
-  std::string record_;
-  Revision revision_ = 0;
-  Duration retry_delay_{};
-  bool is_registered_ = false;
-  bool is_deregistered_ = false;
+  TimePoint start_time_;
   std::map<std::string, BuildSample> samples_;
   std::map<WorkerId, TimePoint> first_silence_times_;
 };

@@ -1,0 +1,70 @@
+#include "node/control/worker_registration.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+using Kind = StoreRequest::Kind;
+
+constexpr Duration kMinRetryDelay = 100ms;
+constexpr Duration kMaxRetryDelay = 5s;
+
+}  // namespace
+
+WorkerRegistration::WorkerRegistration(WorkerContext& context, const WorkerKeyRange& range,
+                                       Duration verification_interval,
+                                       std::function<void()> handle_verification)
+    : context_(context),
+      key_(range.make_key(
+          compute_worker_position(context.options.endpoint.node, context.options.worker_index))),
+      record_(format_worker_record({context.options.endpoint, context.game.build})),
+      verification_interval_(verification_interval),
+      handle_verification_(std::move(handle_verification)) {
+  context_.scheduler.run_after(0s, [this] { submit_request(Kind::kCompareAndSwap); });
+}
+
+// The comparison keeps a late write of an earlier process from replacing this worker's record.
+void WorkerRegistration::submit_request(Kind kind) {
+  if (!is_deregistered_) {
+    context_.store.submit(
+        {.kind = kind,
+         .key = key_,
+         .value = record_,
+         .expected_revision = revision_,
+         .priority = is_registered_ ? StorePriority::kBackground : StorePriority::kUpkeep},
+        [this](const StoreResponse& response, TimePoint) { handle_response(response); });
+  }
+}
+
+void WorkerRegistration::handle_response(const StoreResponse& response) {
+  const auto read_after = [this](Duration mean_delay) {
+    context_.scheduler.run_after(context_.draw_delay(mean_delay),
+                                 [this] { submit_request(Kind::kGet); });
+  };
+  if (!response.is_answered) {
+    retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
+    read_after(retry_delay_);
+    return;
+  }
+  revision_ = response.entries.empty() ? 0 : response.entries.front().revision;
+  if (revision_ == 0 || response.entries.front().value != record_) {
+    submit_request(Kind::kCompareAndSwap);
+    return;
+  }
+  is_registered_ = true;
+  retry_delay_ = {};
+  read_after(verification_interval_);
+  if (handle_verification_) {
+    handle_verification_();
+  }
+}
+
+void WorkerRegistration::deregister(std::function<void()> callback) {
+  is_deregistered_ = true;
+  context_.store.submit(
+      {.kind = Kind::kCompareAndDelete, .key = key_, .expected_revision = revision_},
+      [callback = std::move(callback)](const StoreResponse&, TimePoint) { callback(); });
+}
+
+}  // namespace tickwire

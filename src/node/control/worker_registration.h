@@ -1,0 +1,37 @@
+// Keeps this worker's record under one key of the configuration store.
+#pragma once
+
+#include "node/control/worker_record.h"
+#include "node/worker_context.h"
+
+namespace tickwire {
+
+class WorkerRegistration {
+ public:
+  // Writes the record, reads it about every `verification_interval`, and restores it if it is
+  // missing. Calls `handle_verification`, if set, each time the record is known to be there.
+  WorkerRegistration(WorkerContext& context, const WorkerKeyRange& range,
+                     Duration verification_interval,
+                     std::function<void()> handle_verification = {});
+
+  [[nodiscard]] bool is_registered() const { return is_registered_; }
+  [[nodiscard]] const std::string& get_key() const { return key_; }
+  // Makes one request to delete the record, and then calls `callback`.
+  void deregister(std::function<void()> callback);
+
+ private:
+  void submit_request(StoreRequest::Kind kind);
+  void handle_response(const StoreResponse& response);
+
+  WorkerContext& context_;
+  std::string key_;
+  std::string record_;
+  Duration verification_interval_;
+  std::function<void()> handle_verification_;
+  Revision revision_ = 0;
+  Duration retry_delay_{};
+  bool is_registered_ = false;
+  bool is_deregistered_ = false;
+};
+
+}  // namespace tickwire
