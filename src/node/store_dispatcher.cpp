@@ -9,36 +9,47 @@ namespace tickwire {
 namespace {
 
 struct Policy {
-  std::size_t max_started_count = 0;
+  std::size_t max_call_count = 0;  // In progress at once.
+  // The store serves in order of arrival, so one worker's request gets ahead of another's only if
+  // that one is not sent. With this queueing delay, one call is in progress at a time. The number
+  // falls with the square of the delay, and a pause between calls makes up a fraction.
+  Duration single_call_delay;
+  Duration max_pause;
   Duration queue_timeout;
   int resend_delay_factor = 0;  // Multiplies StoreOptions::resend_delay.
   Duration min_timeout;
   Duration max_timeout;
-  // While the store has a queue, a call first waits for up to this multiple of the queueing delay.
-  // The store serves in order of arrival, so only this lets other workers' failovers go first.
-  int deferral_factor = 0;
 };
 
 // By StorePriority.
-constexpr std::array<Policy, kStorePriorityCount> kPolicies{{{32, 2s, 1, 2s, 8s, 0},
-                                                             {8, 1s, 2, 1s, 2s, 0},
-                                                             {4, 10s, 3, 2s, 8s, 4},
-                                                             {4, 10s, 5, 2s, 8s, 8}}};
+constexpr std::array<Policy, kStorePriorityCount> kPolicies{{{32, 10s, 0s, 2s, 1, 2s, 8s},
+                                                             {16, 500ms, 1s, 10s, 3, 2s, 8s},
+                                                             {8, 250ms, 3s, 1s, 2, 1s, 2s},
+                                                             {4, 150ms, 4s, 10s, 5, 2s, 8s},
+                                                             {4, 100ms, 8s, 10s, 8, 2s, 8s}}};
 
 // Several times etcd's usual latency. A failover's second attempt follows after this, because the
 // machine that has failed may also have hosted a member.
 constexpr Duration kHedgeDelay = 25ms;
-constexpr Duration kMinQueueingDelay = 50ms;
-constexpr Duration kMaxDeferral = 3s;
+// A worker without a recent answer starts carefully, because the whole fleet may be starting too.
+constexpr Duration kUnknownQueueingDelay = 200ms;
+// Even after its caller has given up, the answer to a first attempt measures the latency.
+constexpr Duration kFirstAttemptTimeout = 8s;
 constexpr Duration kMinErrorBackoff = 25ms;
 constexpr Duration kMaxBackoff = 500ms;
 // Bounds the effect of a latency sample that includes a pause of this process.
-constexpr Duration kMaxLatency = 1s;
+constexpr Duration kMaxLatency = 1500ms;
 // After this long without traffic, the latency and the silence say nothing about the store.
 constexpr Duration kObservationLifetime = 2s;
 
-const Policy& get_policy(const StoreRequest& request) {
-  return kPolicies.at(static_cast<std::size_t>(request.priority));
+const Policy& get_policy(StorePriority priority) {
+  return kPolicies.at(static_cast<std::size_t>(priority));
+}
+
+double compute_call_count(const Policy& policy, Duration queueing_delay) {
+  const double ratio =
+      to_seconds(policy.single_call_delay) / to_seconds(std::max<Duration>(queueing_delay, 1ms));
+  return std::min(ratio * ratio, static_cast<double>(policy.max_call_count));
 }
 
 }  // namespace
@@ -52,8 +63,9 @@ StoreDispatcher::StoreDispatcher(WorkerIo& io, Scheduler& scheduler, const Store
       activity_time_(scheduler.get_now()) {}
 
 void StoreDispatcher::submit(StoreRequest request, Callback callback) {
-  if (attempts_.empty() && scheduler_.get_now() - activity_time_ > kObservationLifetime) {
-    latency_ = {};
+  if (scheduler_.get_now() - activity_time_ > kObservationLifetime + 4 * get_latency() &&
+      std::ranges::count(queues_, 0U, &Queue::started_count) == std::ssize(queues_)) {
+    latency_.reset();
     silence_start_.reset();
   }
   const auto call = std::make_shared<Call>(Call{std::move(request), std::move(callback)});
@@ -62,7 +74,7 @@ void StoreDispatcher::submit(StoreRequest request, Callback callback) {
   start_waiting_calls(call->request.priority);
   if (!call->is_started) {
     scheduler_.run_after(
-        get_policy(call->request).queue_timeout, [this, weak = std::weak_ptr(call)] {
+        get_policy(call->request.priority).queue_timeout, [this, weak = std::weak_ptr(call)] {
           if (const CallPointer queued = weak.lock(); queued && !queued->is_started) {
             finish_call(queued, {});
           }
@@ -77,29 +89,41 @@ void StoreDispatcher::start_waiting_calls(StorePriority priority) {
     if (!call->callback) {
       continue;
     }
-    const Policy& policy = get_policy(call->request);
-    if (queue.started_count == policy.max_started_count) {
+    const Policy& policy = get_policy(call->request.priority);
+    if (queue.started_count >= get_call_limit(call->request.priority)) {
       return;
     }
     ++queue.started_count;
     call->is_started = true;
-    const Duration queueing_delay = latency_ - std::min(latency_, min_latency_);
-    if (policy.deferral_factor == 0 || queueing_delay < kMinQueueingDelay) {
+    const Duration delay = get_queueing_delay();
+    const double pause_factor = 1 / compute_call_count(policy, delay) - 1;
+    if (pause_factor <= 0) {
       start_call(call);
     } else {
-      scheduler_.run_after(
-          draw_duration({}, std::min(policy.deferral_factor * queueing_delay, kMaxDeferral)),
-          [this, call] { start_call(call); });
+      const Duration max_pause = from_seconds(2 * pause_factor * to_seconds(delay));
+      scheduler_.run_after(draw_duration({}, std::min(max_pause, policy.max_pause)),
+                           [this, call] { start_call(call); });
     }
   }
+}
+
+std::size_t StoreDispatcher::get_call_limit(StorePriority priority) const {
+  const Policy& policy = get_policy(priority);
+  if (priority == StorePriority::kFailover) {
+    return policy.max_call_count;
+  }
+  const Duration delay =
+      std::max(latency_ ? get_queueing_delay() : kUnknownQueueingDelay, get_silence());
+  return std::max<std::size_t>(static_cast<std::size_t>(compute_call_count(policy, delay)), 1);
 }
 
 // The timeout grows until it exceeds the store's latency. A store that answers every request too
 // late would do no useful work.
 void StoreDispatcher::start_call(const CallPointer& call) {
-  const Policy& policy = get_policy(call->request);
-  fail_call_at(call, scheduler_.get_now() + std::clamp(std::max(4 * latency_, 2 * get_silence()),
-                                                       policy.min_timeout, policy.max_timeout));
+  const Policy& policy = get_policy(call->request.priority);
+  fail_call_at(call,
+               scheduler_.get_now() + std::clamp(std::max(4 * get_latency(), 2 * get_silence()),
+                                                 policy.min_timeout, policy.max_timeout));
   send_attempt(call, preferred_member_index_);
 }
 
@@ -110,7 +134,9 @@ void StoreDispatcher::send_attempt(const CallPointer& call, std::size_t member_i
   call->member_index = member_index;
   ++call->attempt_count;
   attempts_.emplace(++last_attempt_id_, Attempt{call, member_index, now});
-  io_.submit_store_attempt(last_attempt_id_, {call->request, member_index, call->deadline - now});
+  io_.submit_store_attempt(
+      last_attempt_id_, {call->request, member_index,
+                         call->attempt_count == 1 ? kFirstAttemptTimeout : call->deadline - now});
 
   const Duration delay = get_resend_delay(*call);
   scheduler_.run_after(draw_duration(delay * 3 / 4, delay),
@@ -123,15 +149,17 @@ void StoreDispatcher::send_attempt(const CallPointer& call, std::size_t member_i
                        });
 }
 
-// An election of about a second leaves the delay as configured.
+// An election fails the reads that wait for it, so only a write depends on a later repeat.
 Duration StoreDispatcher::get_resend_delay(const Call& call) const {
-  const bool is_hedge =
-      call.request.priority == StorePriority::kFailover && call.attempt_count == 1;
-  const Duration backoff =
-      std::max(options_.resend_delay, std::min(get_silence() / 4, kMaxBackoff));
-  return std::max(3 * latency_, is_hedge && get_silence() < kObservationLifetime
-                                    ? kHedgeDelay
-                                    : get_policy(call.request).resend_delay_factor * backoff);
+  const bool is_failover = call.request.priority == StorePriority::kFailover;
+  const bool is_outage = get_silence() >= kObservationLifetime;
+  Duration delay = options_.resend_delay * get_policy(call.request.priority).resend_delay_factor;
+  if (is_failover && call.attempt_count == 1 && !is_outage) {
+    delay = kHedgeDelay;
+  } else if (call.attempt_count > (is_failover ? 2 : 1) || is_outage) {
+    delay *= 2;
+  }
+  return std::max(delay, 2 * get_latency());
 }
 
 void StoreDispatcher::handle_response(std::uint64_t attempt_id, const StoreResponse& response) {
@@ -142,6 +170,9 @@ void StoreDispatcher::handle_response(std::uint64_t attempt_id, const StoreRespo
   if (response.is_answered) {
     record_answer(entry.mapped());
     finish_call(entry.mapped().call, response);
+    for (std::size_t index = 0; index < queues_.size(); ++index) {
+      start_waiting_calls(static_cast<StorePriority>(index));
+    }
   } else {
     handle_error(entry.mapped());
   }
@@ -152,7 +183,7 @@ void StoreDispatcher::record_answer(const Attempt& attempt) {
   if (attempt.send_time >= sample_send_time_) {
     sample_send_time_ = attempt.send_time;
     latency_ = std::min(scheduler_.get_now() - attempt.send_time, kMaxLatency);
-    min_latency_ = std::min(min_latency_, latency_);
+    min_latency_ = std::min(min_latency_, *latency_);
     preferred_member_index_ = attempt.member_index;
   }
 }
@@ -204,6 +235,10 @@ void StoreDispatcher::finish_call(const CallPointer& call, const StoreResponse& 
       call->is_started ? 1 : 0;
   start_waiting_calls(call->request.priority);
   callback(response, scheduler_.get_now());
+}
+
+Duration StoreDispatcher::get_queueing_delay() const {
+  return get_latency() - std::min(get_latency(), min_latency_);
 }
 
 Duration StoreDispatcher::get_silence() const {

@@ -60,6 +60,9 @@ class StoreDispatcher final : public StoreClient {
   void fail_call_at(const CallPointer& call, TimePoint time);
   [[nodiscard]] std::size_t select_next_member(const Call& call, std::size_t failed_index) const;
   [[nodiscard]] Duration get_resend_delay(const Call& call) const;
+  [[nodiscard]] std::size_t get_call_limit(StorePriority priority) const;
+  [[nodiscard]] Duration get_latency() const { return latency_.value_or(Duration()); }
+  [[nodiscard]] Duration get_queueing_delay() const;
   [[nodiscard]] Duration get_silence() const;
   Duration draw_duration(Duration min, Duration max);
 
@@ -71,7 +74,8 @@ class StoreDispatcher final : public StoreClient {
   std::uint64_t last_attempt_id_ = 0;
   std::size_t preferred_member_index_;
 
-  Duration latency_{};  // Of the answered attempt that was sent last, at `sample_send_time_`.
+  // Of the answered attempt that was sent last, at `sample_send_time_`.
+  std::optional<Duration> latency_;
   TimePoint sample_send_time_ = TimePoint::min();
   Duration min_latency_ = Duration::max();
   std::optional<TimePoint> silence_start_;  // The first send after the last answer.

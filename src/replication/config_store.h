@@ -15,11 +15,12 @@ using Revision = std::uint64_t;
 // From the most urgent to the least.
 enum class StorePriority : std::uint8_t {
   kFailover,     // A match stands still until the answer arrives, or is about to.
-  kInteractive,  // A backend or a client waits, or a match cannot fail over.
+  kMembership,   // A match cannot start, or cannot fail over.
+  kInteractive,  // A backend or a client waits.
   kUpkeep,       // A new standby, or the end of a match.
   kBackground,   // Sweeps and audits.
 };
-inline constexpr std::size_t kStorePriorityCount = 4;
+inline constexpr std::size_t kStorePriorityCount = 5;
 
 // A request may be executed more than once, so every write has a condition.
 struct StoreRequest {

@@ -7,7 +7,7 @@ namespace {
 
 StorePriority get_priority(const MatchConfig& current, const MatchConfig& proposal) {
   if (current.term == 0) {
-    return StorePriority::kInteractive;  // A creation.
+    return StorePriority::kMembership;  // A creation.
   }
   const auto retained_count = std::ranges::count_if(
       current.standbys,
@@ -19,7 +19,7 @@ StorePriority get_priority(const MatchConfig& current, const MatchConfig& propos
     return StorePriority::kFailover;
   }
   // A takeover needs every listed standby, so a removal must not wait.
-  return retained_count < std::ssize(current.standbys) ? StorePriority::kInteractive
+  return retained_count < std::ssize(current.standbys) ? StorePriority::kMembership
                                                        : StorePriority::kUpkeep;
 }
 

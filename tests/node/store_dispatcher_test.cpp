@@ -123,7 +123,9 @@ TEST_F(StoreDispatcherTest, BacklogOfEndsIsLimitedAndDoesNotDelayAFailover) {
   for (int index = 0; index < 100; ++index) {
     submit(kUpkeep);
   }
-  EXPECT_THAT(sent, SizeIs(4));
+  EXPECT_THAT(sent, SizeIs(1));
+  run_for(5ms);
+  EXPECT_THAT(sent, SizeIs(1 + 4));
   submit(kFailover);
   EXPECT_EQ(sent.back().attempt.request.priority, kFailover);
   run_for(1s);
@@ -141,7 +143,7 @@ TEST_F(StoreDispatcherTest, QueueingDelayDefersOnlyTheRequestsThatCanWait) {
   submit(kBackground);
   EXPECT_THAT(sent, IsEmpty());
   submit(kFailover);
-  submit(kInteractive);
+  submit(kMembership);
   EXPECT_THAT(sent, SizeIs(2));
   run_for(3s);
   EXPECT_THAT(sent, SizeIs(4));

@@ -32,8 +32,8 @@ StoreRequest make_delete_request(const StoreEntry& entry) {
 
 }  // namespace
 
-void WorkerDirectory::get_sample(const std::string& build, SampleAge age,
-                                 Callback<Sample> callback) {
+void WorkerDirectory::get_sample(const std::string& build, SampleAge age, Callback<Sample> callback,
+                                 StorePriority priority) {
   BuildSample& sample = samples_[build];
   const TimePoint now = context_.get_now();
   const bool is_partial = sample.workers.size() == kSampleSize;
@@ -50,6 +50,8 @@ void WorkerDirectory::get_sample(const std::string& build, SampleAge age,
   } else {
     sample.waiting_callbacks.push_back(std::move(callback));
   }
+  sample.refresh_priority =
+      sample.is_refreshing ? std::min(sample.refresh_priority, priority) : priority;
   if (!is_acceptable && !sample.is_refreshing) {
     start_refresh(build);
   }
@@ -60,11 +62,13 @@ void WorkerDirectory::get_sample(const std::string& build, SampleAge age,
 void WorkerDirectory::start_refresh(const std::string& build) {
   BuildSample& sample = samples_[build];
   sample.is_refreshing = true;
-  list_workers(build,
-               sample.workers.size() < kSampleSize
-                   ? 0
-                   : parse_worker_position(sample.workers.back().entry.key) + 1,
-               WorkerKeyRange::of_build(build).make_end_key(), {});
+  std::uint64_t position = 0;
+  if (sample.workers.empty()) {
+    position = context_.io.get_entropy().draw_id();
+  } else if (sample.workers.size() == kSampleSize) {
+    position = parse_worker_position(sample.workers.back().entry.key) + 1;
+  }
+  list_workers(build, position, WorkerKeyRange::of_build(build).make_end_key(), {});
 }
 
 void WorkerDirectory::list_workers(const std::string& build, std::uint64_t position,
@@ -73,7 +77,8 @@ void WorkerDirectory::list_workers(const std::string& build, std::uint64_t posit
   StoreRequest request{.kind = StoreRequest::Kind::kList,
                        .key = range.make_key(position),
                        .range_end = end_key,
-                       .limit = kSampleSize - workers.size()};
+                       .limit = kSampleSize - workers.size(),
+                       .priority = samples_[build].refresh_priority};
   context_.store.submit(std::move(request), [=, this](const StoreResponse& response,
                                                       TimePoint now) mutable {
     for (const StoreEntry& entry : response.entries) {
@@ -89,19 +94,20 @@ void WorkerDirectory::list_workers(const std::string& build, std::uint64_t posit
     }
     BuildSample& sample = samples_[build];
     if (response.is_answered) {
-      const bool was_partial = sample.workers.size() == kSampleSize;
       sample.workers = std::move(workers);
-      if (is_partial && !was_partial) {
-        // Every worker would have this sample.
-        list_workers(build, context_.io.get_entropy().draw_id(), range.make_end_key(), {});
+      if (is_partial && position == 0 && end_key == range.make_end_key()) {
+        // The cluster has grown, and every worker would have this sample.
+        list_workers(build, context_.io.get_entropy().draw_id(), end_key, {});
         return;
       }
       // Workers that start together must not keep the samples that they took before the others had
       // registered.
-      sample.expiry_time = now + std::clamp((now - start_time_) / 4, kMaxCurrentAge,
+      sample.expiry_time = now + std::clamp(now - start_time_, kMaxCurrentAge,
                                             is_partial ? kSampleLifetime : kCompleteSampleLifetime);
       sample.read_time = now;
       sample.use_count = 0;
+    } else if (sample.workers.empty()) {
+      sample.workers = std::move(workers);  // Those before the wrap-around, if any.
     }
     finish_refresh(build, response.is_answered);
   });
@@ -168,18 +174,21 @@ void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
 
 void WorkerDirectory::estimate_worker_count(Callback<std::size_t> callback) {
   const std::string& build = context_.game.build;
-  get_sample(build, SampleAge::kRecent, [=, this, callback = std::move(callback)](const Sample&) {
-    const std::vector<SampledWorker>& workers = samples_[build].workers;
-    if (workers.size() < kSampleSize) {
-      callback(workers.size());
-      return;
-    }
-    // The keys are uniformly distributed, and the sample is consecutive, modulo 2^64.
-    const std::uint64_t span = parse_worker_position(workers.back().entry.key) -
-                               parse_worker_position(workers.front().entry.key);
-    callback(static_cast<std::size_t>(
-        std::min(kSampleSize * 0x1p64 / (static_cast<double>(span) + 1), kMaxWorkerCount)));
-  });
+  get_sample(
+      build, SampleAge::kRecent,
+      [=, this, callback = std::move(callback)](const Sample&) {
+        const std::vector<SampledWorker>& workers = samples_[build].workers;
+        if (workers.size() < kSampleSize) {
+          callback(workers.size());
+          return;
+        }
+        // The keys are uniformly distributed, and the sample is consecutive, modulo 2^64.
+        const std::uint64_t span = parse_worker_position(workers.back().entry.key) -
+                                   parse_worker_position(workers.front().entry.key);
+        callback(static_cast<std::size_t>(
+            std::min(kSampleSize * 0x1p64 / (static_cast<double>(span) + 1), kMaxWorkerCount)));
+      },
+      StorePriority::kBackground);
 }
 
 void WorkerDirectory::record_call_outcome(const std::string& build, WorkerId worker,

@@ -31,7 +31,8 @@ class WorkerDirectory {
 
   // Calls `callback` once, after returning, with workers of `build` in random order: all of them in
   // a small cluster. Some may be dead. While the store is unavailable the last sample is reused.
-  void get_sample(const std::string& build, SampleAge age, Callback<Sample> callback);
+  void get_sample(const std::string& build, SampleAge age, Callback<Sample> callback,
+                  StorePriority priority = StorePriority::kInteractive);
   // Calls `callback` with some workers of builds other than this worker's.
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
@@ -51,6 +52,7 @@ class WorkerDirectory {
     TimePoint expiry_time = TimePoint::min();
     std::size_t use_count = 0;
     bool is_refreshing = false;
+    StorePriority refresh_priority{};
     std::deque<Callback<Sample>> waiting_callbacks;
   };
 
