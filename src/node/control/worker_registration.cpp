@@ -27,6 +27,7 @@ WorkerRegistration::WorkerRegistration(WorkerContext& context, const WorkerKeyRa
 // The comparison keeps a late write of an earlier process from replacing this worker's record.
 void WorkerRegistration::submit_request(Kind kind) {
   if (!is_deregistered_) {
+    is_write_pending_ = kind == Kind::kCompareAndSwap;
     context_.store.submit(
         {.kind = kind,
          .key = key_,
@@ -38,6 +39,7 @@ void WorkerRegistration::submit_request(Kind kind) {
 }
 
 void WorkerRegistration::handle_response(const StoreResponse& response) {
+  is_write_pending_ = false;
   const auto read_after = [this](Duration mean_delay) {
     context_.scheduler.run_after(context_.draw_delay(mean_delay),
                                  [this] { submit_request(Kind::kGet); });
@@ -62,6 +64,10 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
 
 void WorkerRegistration::deregister(std::function<void()> callback) {
   is_deregistered_ = true;
+  if (is_write_pending_) {
+    context_.scheduler.run_after(kMinRetryDelay, [=, this] { deregister(callback); });
+    return;
+  }
   context_.store.submit(
       {.kind = Kind::kCompareAndDelete, .key = key_, .expected_revision = revision_},
       [callback = std::move(callback)](const StoreResponse&, TimePoint) { callback(); });

@@ -30,6 +30,7 @@ class WorkerRegistration {
   std::function<void()> handle_verification_;
   Revision revision_ = 0;
   Duration retry_delay_{};
+  bool is_write_pending_ = false;
   bool is_registered_ = false;
   bool is_deregistered_ = false;
 };
