@@ -12,6 +12,8 @@ constexpr unsigned kCounterOrder = 12;
 constexpr unsigned kCountOrder = 3;
 constexpr unsigned kCommandSizeOrder = 5;
 constexpr unsigned kFractionBits = 8;
+// A flag and the longest exponential-Golomb code.
+constexpr std::size_t kMaxCodeBytes = 2 * kMaxBitsPerCall / 8;
 
 // Codes one field as a difference modulo its range, so that an angle that wraps stays cheap. The
 // Golomb order follows the size of the field's previous difference.
@@ -24,7 +26,7 @@ class FieldCoder {
         offset_(std::clamp(0, field.min, field.max) - min_),
         order_(static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(range_ - 1) / 2))) {}
 
-  void write(BitWriter& writer, std::int32_t value) {
+  void write(BitCursor& writer, std::int32_t value) {
     std::int64_t difference = value - min_ - offset_;
     if (2 * difference >= range_) {
       difference -= range_;
@@ -77,7 +79,7 @@ class EntryCoder {
                            [](const InputFieldInfo& field) { return FieldCoder(field); });
   }
 
-  void write(BitWriter& writer, const InputEntry& entry) {
+  void write(BitCursor& writer, const InputEntry& entry) {
     writer.write_bool(entry.command.has_value());
     if (entry.command) {
       writer.write_golomb(entry.command->size(), kCommandSizeOrder);
@@ -90,8 +92,9 @@ class EntryCoder {
       fields_[index].write(writer, entry.input.values[index]);
     }
     const auto to_tick = static_cast<std::int64_t>(entry.view_time.to_tick);
-    writer.write_signed_golomb(to_tick - expected_tick_, get_tick_order());
-    writer.write_signed_golomb(to_tick - 1 - static_cast<std::int64_t>(entry.view_time.from_tick));
+    writer.write_golomb(encode_zigzag(to_tick - expected_tick_), get_tick_order());
+    writer.write_golomb(
+        encode_zigzag(to_tick - 1 - static_cast<std::int64_t>(entry.view_time.from_tick)));
     writer.write_bits(entry.view_time.fraction, kFractionBits);
     expected_tick_ = to_tick - 1;
   }
@@ -136,13 +139,21 @@ class EntryCoder {
 
 void write_input_block(std::span<const InputFieldInfo> fields, InputSequence first_sequence,
                        std::span<const InputEntry> entries, Bytes& output) {
-  BitWriter writer(output);
+  // The first counter, the count, and the eight bytes that a cursor writes ahead.
+  std::size_t max_size = 3 * kMaxCodeBytes;
+  for (const InputEntry& entry : entries) {
+    max_size +=
+        entry.command ? kMaxCodeBytes + entry.command->size() : (fields.size() + 3) * kMaxCodeBytes;
+  }
+  const std::size_t first_byte = output.size();
+  output.resize(first_byte + max_size);
+  BitCursor writer(&output[first_byte]);
   writer.write_golomb(first_sequence, kCounterOrder);
   writer.write_golomb(entries.size() - 1, kCountOrder);
   EntryCoder coder(fields);
   std::for_each(entries.rbegin(), entries.rend(),
                 [&](const InputEntry& entry) { coder.write(writer, entry); });
-  writer.finish();
+  output.resize(first_byte + (writer.count_bits_from(&output[first_byte]) + 7) / 8);
 }
 
 bool read_input_block(std::span<const InputFieldInfo> fields, InputSequence next_sequence,
