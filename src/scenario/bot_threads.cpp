@@ -25,12 +25,15 @@ constexpr std::size_t kReceiveBatchCapacity = 16;
 
 class UdpPlayerSocket final : public PlayerSocket {
  public:
-  UdpPlayerSocket(UdpSocket socket, ReceiveBatch& receive_batch, SendBatch& send_batch)
-      : socket_(std::move(socket)), receive_batch_(receive_batch), send_batch_(send_batch) {}
+  UdpPlayerSocket(UdpSocket socket, ReceiveBatch& receive_batch)
+      : socket_(std::move(socket)), receive_batch_(receive_batch) {}
 
   void send_datagram(const Address& destination, ByteSpan datagram) override {
-    std::ranges::copy(datagram, send_batch_.add_datagram(destination, datagram.size()).begin());
-    send_batch_.flush(socket_);
+    const SocketAddress address =
+        SocketAddress::from_address(destination, get_address_family(socket_.get_local_address()));
+    // A datagram that the kernel refuses is lost, as on a network.
+    sendto(socket_.get_descriptor(), datagram.data(), datagram.size(), MSG_DONTWAIT,
+           &address.generic, address.get_size());
   }
 
   void receive_datagrams(const Receiver& receiver) override {
@@ -44,7 +47,6 @@ class UdpPlayerSocket final : public PlayerSocket {
  private:
   UdpSocket socket_;
   ReceiveBatch& receive_batch_;
-  SendBatch& send_batch_;
 };
 
 }  // namespace
@@ -78,7 +80,7 @@ class BotThreads::Thread final : private PlayerHost {
     TICKWIRE_RETURN_IF_ERROR(socket);
     // Otherwise loopback splits each GSO message on the server's time, which is a device's work.
     socket->enable_gro();
-    return {std::make_unique<UdpPlayerSocket>(std::move(*socket), receive_batch_, send_batch_)};
+    return {std::make_unique<UdpPlayerSocket>(std::move(*socket), receive_batch_)};
   }
 
   EntropySource& get_entropy() override { return entropy_; }
@@ -126,7 +128,6 @@ class BotThreads::Thread final : private PlayerHost {
   std::size_t bin_index_ = 0;
   SystemEntropy entropy_;
   ReceiveBatch receive_batch_{kReceiveBatchCapacity, kMaxGroMessageBytes};
-  SendBatch send_batch_;
   Mailbox<PlayerCommand> commands_;
   WakeupEvent wakeup_;
   PlayerGroup group_;
