@@ -128,6 +128,33 @@ class ClientTest : public testing::Test {
   int undrawn_event_count = 0;
 };
 
+// The second client gets the same datagrams at the same times, and sends nothing.
+TEST_F(ClientTest, AHeadlessClientInASharedWorkspaceHasTheSameViewsAndRenderTicks) {
+  const std::string token = network.issue_token("player");
+  link = &network.add_link(LinkOptions{.rtt_ms = 120});
+  options.workspace = std::make_shared<ClientWorkspace>();
+  submits_inputs = false;
+  client = *Client::connect(options, token, get_time());
+  options.listener = nullptr;
+  Client headless = *Client::connect(options, token, get_time());
+  network.run_for(3s, [&] {
+    const TimePoint now = get_time();
+    while (const auto datagram = link->poll_downlink(now)) {
+      headless.handle_datagram(datagram->address, datagram->bytes, now);
+      client->handle_datagram(datagram->address, datagram->bytes, now);
+    }
+    while (headless.poll_datagram(now)) {
+    }
+    run_frame();
+    ASSERT_EQ(headless.advance_render_tick(now).value_or(0), render_tick);
+    if (client->has_view()) {
+      const World view = client->get_view();
+      ASSERT_TRUE(headless.get_view() == view);
+    }
+  });
+  EXPECT_GT(headless.get_stats(get_time()).view_count, 100);
+}
+
 TEST_F(ClientTest, PredictsEveryInputCorrectlyThroughBurstLoss) {
   connect(LinkOptions{.rtt_ms = 200});
   play(20s);

@@ -5,6 +5,7 @@
 #include "snapshot/decoder.h"
 #include "snapshot/decoder_workspace.h"
 #include "snapshot/encoder.h"
+#include "snapshot/view_checksum.h"
 #include "support/simd_targets.h"
 #include "support/unit_schema.h"
 #include "tickwire/random.h"
@@ -109,6 +110,34 @@ TEST_F(ViewStorageTest, EveryReturnedViewStaysValidUntilTheNextSnapshot) {
   for (const auto& [tick, view] : views) {
     EXPECT_TRUE(*view == expected_views.at({1, tick}));
   }
+}
+
+TEST_F(ViewStorageTest, TheChecksumCoversEveryWordThatAViewCanHold) {
+  World view = make_view(1, 0, 1000);
+  const Word checksum = compute_view_checksum(workspace->plan, view, 0);
+  for_each_simd_target([&] {
+    ASSERT_EQ(compute_view_checksum(workspace->plan, view, 0), checksum);
+    for (const ColumnPlan& column : workspace->plan.types[unit.index].columns) {
+      for (unsigned bit = 0; column.visibility != Visibility::kServer && bit < 32; ++bit) {
+        std::int32_t& word = WorldAccess::get_words(view)[column.first_word + bit * std::size_t{6}];
+        word ^= 1 << bit;
+        EXPECT_NE(compute_view_checksum(workspace->plan, view, 0), checksum);
+        word ^= 1 << bit;
+      }
+    }
+  });
+}
+
+TEST_F(ViewStorageTest, TheTablesOfAFailedSnapshotAreUndone) {
+  Codebook codebook = workspace->default_codebook;
+  codebook[0].codes[0].scale = 9;
+  const Codebook original = codebook;
+  // Tables follow, a reset, and the end of the list.
+  BitReader reader(std::as_bytes(std::span("\x03", 1)));
+  workspace->codebook_reader.read_changes(reader, codebook);
+  EXPECT_EQ(codebook, workspace->default_codebook);
+  workspace->codebook_reader.undo_changes(codebook);
+  EXPECT_EQ(codebook, original);
 }
 
 }  // namespace
