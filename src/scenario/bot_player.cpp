@@ -131,7 +131,12 @@ void BotPlayer::run_frame(TimePoint now) {
       from_seconds(random_.draw_real(1 - kFrameTimeVariation, 1 + kFrameTimeVariation) /
                    context_.scenario.players.frame_rate);
   // A thread that has fallen behind skips frames, as a game does.
-  next_frame_time_ += frame_time * ((now - next_frame_time_) / frame_time + 1);
+  const Duration lateness = now - next_frame_time_;
+  next_frame_time_ += frame_time * (lateness / frame_time + 1);
+  if (lateness >= frame_time) {
+    // The datagram of the skipped frame leaves that late, although its send will be on time.
+    context_.record.bot_send_delay_ms.record(to_milliseconds(lateness));
+  }
 
   prefetch_state();
   const Duration floor_lag = monitor_.advance_to(now);

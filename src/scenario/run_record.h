@@ -75,7 +75,8 @@ struct PlayedMatch {
 struct PlayerRecord {
   std::map<std::string, ClientFigures> by_link;
   std::vector<TimelineBin> timeline;
-  // How late uplink datagrams left the link model: the timing error of overloaded bot threads.
+  // How late uplink datagrams left the link model, and how late frames ran that made a bot
+  // skip one: the timing error of overloaded bot threads.
   Histogram bot_send_delay_ms;
   std::map<std::string, PlayedMatch> matches;  // By match id.
 

@@ -1,0 +1,93 @@
+#include "scenario/player_group.h"
+
+#include <gtest/gtest.h>
+
+#include "support/player_network.h"
+#include "tickwire/bot.h"
+
+namespace tickwire {
+namespace {
+
+struct IdleBot final : Bot {
+  Input choose_input(const Client& /*client*/) override { return {}; }
+  void predict_input(InputContext& /*context*/) override {}
+};
+
+// Loses every datagram, and calls `record_read` for each read.
+struct SilentSocket final : PlayerSocket {
+  void send_datagram(const Address& /*destination*/, ByteSpan /*datagram*/) override {}
+  void receive_datagrams(const Receiver& /*receiver*/) override { record_read(); }
+
+  std::function<void()> record_read;
+};
+
+class PlayerGroupTest : public testing::Test, private PlayerHost {
+ protected:
+  void start_client(double rtt_ms) {
+    scenario.links[0].rtt_low_ms = scenario.links[0].rtt_high_ms = rtt_ms;
+    group.handle_command({0, StartClient{.match_id = "match",
+                                         .player_id = "player",
+                                         .token = network.issue_token("player"),
+                                         .match_start_time = now}},
+                         now);
+  }
+
+  // Runs the tasks that are due at the next deadline plus `lateness`.
+  void run_next_tasks(Duration lateness = {}) {
+    now = group.get_next_deadline() + lateness;
+    while (group.run_next_task(now)) {
+    }
+  }
+
+  Histogram finish_run() {
+    PlayerRecord record;
+    group.finish(now, record);
+    return record.bot_send_delay_ms;
+  }
+
+  test::SessionCluster cluster;
+  test::PlayerNetwork network{cluster};
+  TimePoint now = cluster.now;
+  std::vector<TimePoint> read_times;
+  Scenario scenario;
+  Application application{cluster.game, [](const MatchParameters&, std::uint64_t) {
+                            return std::make_unique<IdleBot>();
+                          }};
+  SeededEntropy entropy{1};
+  PlayerGroup group{scenario, application, *this, now};
+
+ private:
+  Result<std::unique_ptr<PlayerSocket>> open_socket() override {
+    auto socket = std::make_unique<SilentSocket>();
+    socket->record_read = [this] { read_times.push_back(now); };
+    return {std::move(socket)};
+  }
+  EntropySource& get_entropy() override { return entropy; }
+  void send_notice(PlayerNotice /*notice*/) override {}
+};
+
+TEST_F(PlayerGroupTest, ASocketIsReadAtTheFirstFrameAtWhichANewDatagramCanBeDue) {
+  constexpr Duration kLinkDelay = 30ms;
+  const Duration max_frame_time = from_seconds(1.05 / scenario.players.frame_rate);
+  start_client(2 * to_milliseconds(kLinkDelay));
+  while (read_times.size() < 50) {
+    run_next_tasks();
+  }
+  for (std::size_t index = 1; index < read_times.size(); ++index) {
+    EXPECT_GE(read_times[index] - read_times[index - 1], kLinkDelay);
+    EXPECT_LT(read_times[index] - read_times[index - 1], kLinkDelay + max_frame_time);
+  }
+  EXPECT_EQ(finish_run().get_max(), 0);
+}
+
+TEST_F(PlayerGroupTest, ASkippedFrameCountsAsALateSend) {
+  start_client(100);
+  // The client has queued no datagram before its first frame.
+  run_next_tasks(40ms);
+  const Histogram delays_ms = finish_run();
+  EXPECT_EQ(delays_ms.get_count(), 1);
+  EXPECT_DOUBLE_EQ(delays_ms.get_max(), 40);
+}
+
+}  // namespace
+}  // namespace tickwire
