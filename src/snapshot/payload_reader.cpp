@@ -72,10 +72,13 @@ class SectionReader {
 
   // Reads the records of `indices`, which are ascending, and calls `apply(SymbolBatch)` for them.
   template <class Function>
-  void read_batches(std::span<const std::uint16_t> indices, RecordKind kind, std::size_t table, Function apply) {
+  void read_batches(std::span<const std::uint16_t> indices, RecordKind kind, std::size_t table,
+                    Function apply) {
     while (!indices.empty()) {
       const TypePlan& type = plan_.get_type_at(indices.front());
-      const std::size_t count = count_below(indices.first(std::min(indices.size(), kBatchRecordCount)), type.range.first_index + type.range.stride);
+      const std::size_t count =
+          count_below(indices.first(std::min(indices.size(), kBatchRecordCount)),
+                      type.range.first_index + type.range.stride);
       const SymbolBatch batch{type, get_table(type, table), indices.first(count), scratch_.runs};
       if (target_.usage == nullptr) {
         read_records(reader_, batch.table, count, batch.runs, nullptr);
@@ -83,7 +86,8 @@ class SectionReader {
         const std::size_t start = reader_.get_bit_count();
         std::array<std::uint64_t, kMaxValueCount> bit_counts{};
         read_records(reader_, batch.table, count, batch.runs, bit_counts.data());
-        target_.usage->add_records(type.id, kind, count, reader_.get_bit_count() - start, type.public_columns,
+        target_.usage->add_records(type.id, kind, count, reader_.get_bit_count() - start,
+                                   type.public_columns,
                                    std::span(bit_counts).subspan(kFirstColumnValue));
       }
       apply(batch);
@@ -121,7 +125,8 @@ class SectionReader {
       for (const std::size_t index : remaining.first(count)) {
         const auto left_mask = static_cast<std::uint16_t>(reader.read_bits(1) - 1);
         departed_generations[index] = std::exchange(generations_[index], 0) & left_mask;
-        for (std::size_t word = index - range.first_index; word < words.size(); word += range.stride) {
+        for (std::size_t word = index - range.first_index; word < words.size();
+             word += range.stride) {
           words[word] = 0;
         }
       }
@@ -158,8 +163,10 @@ class SectionReader {
     toggle_members(indices, alive_);
     const std::size_t spawn_count = target_.age != 0 ? read_addition_flags(indices) : 0;
     bool is_valid = true;
-    read_batches(std::span(scratch_.spawn_indices).first(spawn_count), RecordKind::kSpawn, kSpawnTable,
-                 [&](const SymbolBatch& batch) { is_valid &= apply_spawns(batch, plan_, target_.notes.spawn_ages, view_); });
+    read_batches(std::span(scratch_.spawn_indices).first(spawn_count), RecordKind::kSpawn,
+                 kSpawnTable, [&](const SymbolBatch& batch) {
+                   is_valid &= apply_spawns(batch, plan_, target_.notes.spawn_ages, view_);
+                 });
     read_batches(indices.first(indices.size() - spawn_count), RecordKind::kAbsolute, kAbsoluteTable,
                  [&](const SymbolBatch& batch) { is_valid &= apply_absolutes(batch, view_); });
     if (!is_valid) {
@@ -167,8 +174,8 @@ class SectionReader {
     }
   }
 
-  // Moves the objects that have a spawn record from `indices` to `scratch_.spawn_indices`, and returns
-  // their number. The flags are unpredictable, so the loop does not branch on them.
+  // Moves the objects that have a spawn record from `indices` to `scratch_.spawn_indices`, and
+  // returns their number. The flags are unpredictable, so the loop does not branch on them.
   std::size_t read_addition_flags(std::span<std::uint16_t> indices) {
     const unsigned age_bits = get_spawn_age_bits(target_.age);
     const MaskSpan spawned = target_.notes.spawned.get_words();
@@ -185,11 +192,14 @@ class SectionReader {
       const std::uint64_t length = 2 - is_anchored + (age_bits & (0 - has_age));
       reader.skip_bits(length);
       spawned[index / 64] |= has_age << (index % 64);
-      spawn_ages[index] = static_cast<std::uint8_t>(bits >> (2 - is_anchored) & make_low_mask(age_bits));
+      spawn_ages[index] =
+          static_cast<std::uint8_t>(bits >> (2 - is_anchored) & make_low_mask(age_bits));
       spawn_indices[spawn_count] = indices[entry - spawn_count] = index;
       spawn_count += is_anchored;
       if (usage != nullptr) [[unlikely]] {
-        usage->add_records(plan_.get_type_at(index).id, is_anchored != 0 ? RecordKind::kSpawn : RecordKind::kAbsolute, 0, length, {}, {});
+        usage->add_records(plan_.get_type_at(index).id,
+                           is_anchored != 0 ? RecordKind::kSpawn : RecordKind::kAbsolute, 0, length,
+                           {}, {});
       }
     }
     reader_ = reader;
@@ -251,7 +261,8 @@ void prefetch_table_headers(const CodecPlan& plan, const Codebook& codebook, Wor
 }
 
 void prefetch_table_codes(const CodecPlan& plan, const Codebook& codebook, Word age) {
-  for_each_used_table(plan, codebook, age, [](const RecordTable& table) { prefetch_elements(table.codes); });
+  for_each_used_table(plan, codebook, age,
+                      [](const RecordTable& table) { prefetch_elements(table.codes); });
 }
 
 void read_object_sections(BitReader& reader, const PayloadTarget& target) {

@@ -23,7 +23,7 @@ struct PayloadTarget {
   World& view;  // The baseline after advance_view, or an empty world.
   LifetimeNotes& notes;
   PayloadScratch& scratch;
-  BitUsage* usage;                         // Optional.
+  BitUsage* usage;  // Optional.
 };
 
 // Prefetch the tables that a payload with a baseline of `age` uses. Call the second a microsecond

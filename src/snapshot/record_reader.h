@@ -13,7 +13,8 @@ struct alignas(64) ValueRun : std::array<std::int32_t, kBatchRecordCount> {};
 using ValueRuns = std::array<ValueRun, kMaxValueCount>;
 
 // Reads `record_count` records, at most kBatchRecordCount, and stores the symbol of value `v` of
-// record `r` in `symbols[v][r]`. If `bit_counts` is not null, this adds the bits of each value to it.
+// record `r` in `symbols[v][r]`. If `bit_counts` is not null, this adds the bits of each value to
+// it.
 void read_records(BitReader& reader, const RecordTable& table, std::size_t record_count,
                   ValueRuns& symbols, std::uint64_t* bit_counts);
 

@@ -31,8 +31,10 @@ HWY_INLINE std::size_t read_gap(BitReader& reader, unsigned gap_bits) {
 }
 
 // Sets the bits of `listed_count` ranks below `set_size` in `ranks`.
-HWY_INLINE bool read_ranks(BitReader& input, std::size_t set_size, std::size_t listed_count, MaskSpan ranks) {
-  // A gap with fewer zeros than this leaves as many bits for the next, which need not wait for a load.
+HWY_INLINE bool read_ranks(BitReader& input, std::size_t set_size, std::size_t listed_count,
+                           MaskSpan ranks) {
+  // A gap with fewer zeros than this leaves as many bits for the next, which need not wait for a
+  // load.
   constexpr unsigned kShortZeroCount = 16;
   BitReader reader = input;
   const unsigned gap_bits = listed_count == 0 ? 0 : get_gap_bits(set_size, listed_count);
@@ -72,7 +74,8 @@ HWY_INLINE std::uint64_t deposit_bits(std::uint64_t bits, std::uint64_t mask) {
 
 }  // namespace
 
-std::span<std::uint16_t> read_members(BitReader& reader, ConstMaskSpan set, std::size_t first_index, Subset& subset) {
+std::span<std::uint16_t> read_members(BitReader& reader, ConstMaskSpan set, std::size_t first_index,
+                                      Subset& subset) {
   const std::uint64_t inversion = reader.read_bool() ? ~std::uint64_t{0} : 0;
   const std::uint64_t listed_count = reader.read_golomb(kSubsetSizeOrder);
   std::size_t set_size = 0;
@@ -81,20 +84,25 @@ std::span<std::uint16_t> read_members(BitReader& reader, ConstMaskSpan set, std:
   }
   MaskBuffer ranks;
   std::fill_n(ranks.begin(), set.size() + 2, 0);
-  if (listed_count > set_size || !read_ranks(reader, set_size, listed_count, ranks) || !reader.is_ok()) {
+  if (listed_count > set_size || !read_ranks(reader, set_size, listed_count, ranks) ||
+      !reader.is_ok()) {
     reader.fail();
     return {};
   }
   std::size_t rank = 0;
   for (std::size_t block = 0; block < set.size(); ++block) {
-    const std::uint64_t bits = ranks[rank / 64] >> rank % 64 | ranks[rank / 64 + 1] << 1 << (63 - rank % 64);
+    const std::uint64_t bits = ranks[rank / 64] >> rank % 64 | ranks[rank / 64 + 1]
+                                                                   << 1 << (63 - rank % 64);
     subset.mask[block] = deposit_bits(bits ^ inversion, set[block]);
     rank += static_cast<std::size_t>(__builtin_popcountll(set[block]));
   }
-  const std::span members = list_bits(std::span(subset.mask).first(set.size()), subset.indices.data());
+  const std::span members =
+      list_bits(std::span(subset.mask).first(set.size()), subset.indices.data());
   const hn::CappedTag<std::uint16_t, kListPadding> tag;
   for (std::size_t entry = 0; first_index != 0 && entry < members.size(); entry += hn::Lanes(tag)) {
-    hn::StoreU(hn::LoadU(tag, &members[entry]) + hn::Set(tag, static_cast<std::uint16_t>(first_index)), tag, &members[entry]);
+    hn::StoreU(
+        hn::LoadU(tag, &members[entry]) + hn::Set(tag, static_cast<std::uint16_t>(first_index)),
+        tag, &members[entry]);
   }
   return members;
 }
@@ -107,7 +115,8 @@ namespace tickwire {
 
 HWY_EXPORT(read_members);
 
-std::span<std::uint16_t> read_subset(BitReader& reader, ConstMaskSpan set, std::size_t first_index, Subset& subset) {
+std::span<std::uint16_t> read_subset(BitReader& reader, ConstMaskSpan set, std::size_t first_index,
+                                     Subset& subset) {
   if (!reader.read_bool()) {
     return {};
   }

@@ -13,6 +13,7 @@ struct Subset {
 
 // Stores members of `set` in `subset`. Returns them in ascending order, each plus `first_index`. If
 // the input is malformed, it fails `reader` and returns none.
-std::span<std::uint16_t> read_subset(BitReader& reader, ConstMaskSpan set, std::size_t first_index, Subset& subset);
+std::span<std::uint16_t> read_subset(BitReader& reader, ConstMaskSpan set, std::size_t first_index,
+                                     Subset& subset);
 
 }  // namespace tickwire

@@ -10,12 +10,14 @@ void fill_table(const CodeShape& shape, unsigned scale, SymbolTable& table) {
       continue;
     }
     const bool has_offset = symbol_class != kZeroClass && symbol_class != kEscapeClass;
-    const unsigned length = prefix_length + (has_offset ? get_offset_bits(symbol_class) + scale : 0);
+    const unsigned length =
+        prefix_length + (has_offset ? get_offset_bits(symbol_class) + scale : 0);
     for (std::size_t bits = shape.prefixes[symbol_class] >> 8; bits < SymbolTable::kSize;
          bits += std::size_t{1} << prefix_length) {
       table.lengths[bits] = static_cast<std::uint8_t>(symbol_class == kEscapeClass ? 0 : length);
       table.prefix_lengths[bits] = static_cast<std::uint8_t>(prefix_length);
-      table.bases[bits] = has_offset ? (get_class_base(symbol_class) << scale) + shape.zero_offset : 0;
+      table.bases[bits] =
+          has_offset ? (get_class_base(symbol_class) << scale) + shape.zero_offset : 0;
     }
   }
 }

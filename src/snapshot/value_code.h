@@ -37,10 +37,10 @@ constexpr Word get_class_base(std::size_t symbol_class) {
 // A prefix code over the classes. Shapes are those of common distributions; the encoder selects
 // one.
 struct CodeShape {
-  std::array<std::uint8_t, kClassCount> lengths;    // 0 for a class that this shape escapes.
-  std::array<Word, kClassCount> prefixes;           // Each shifted left by 8, plus its length.
-  Word zero_offset;                                 // 1 if the shape has the zero class, else 0.
-  Word scaled_limit;                                // Scaled values from this one on are escaped.
+  std::array<std::uint8_t, kClassCount> lengths;  // 0 for a class that this shape escapes.
+  std::array<Word, kClassCount> prefixes;         // Each shifted left by 8, plus its length.
+  Word zero_offset;                               // 1 if the shape has the zero class, else 0.
+  Word scaled_limit;                              // Scaled values from this one on are escaped.
 };
 
 inline constexpr std::size_t kShapeCount = 42;
