@@ -6,13 +6,8 @@
 namespace tickwire {
 namespace {
 
-// A longer stall moves the schedule instead of being caught up.
-constexpr Duration kMaxCatchUp = 2s;
-// A primary that is behind its schedule skips snapshots, but not for longer than this.
-constexpr Duration kMaxEncodeInterval = 40ms;
 // A standby's simulation yields to the ticks of primaries for this long.
 constexpr Duration kStandbySlack = 30ms;
-constexpr Duration kMaxLeaderSilence = 500ms;
 constexpr Tick kProbeCheckIntervalTicks = 4;
 
 NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
@@ -68,6 +63,7 @@ void HostedMatch::create_match(std::uint64_t spec_hash,
 void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint) {
   runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(match), checkpoint);
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
+  pipeline_.emplace(context_, gateway_, replica_, *runner_);
   passive_standby_.emplace(context_, replica_, id_, *runner_, [this](const Status& status) {
     report_progress(status);
     replica_.set_probed_by_clients(false);  // The first standby watches for that.
@@ -203,8 +199,10 @@ void HostedMatch::poll_replica() {
     journal_new_frames();
     update_replica_list();
     passive_standby_->poll(is_game_heavy_ && !has_failed_);
-    if (is_active()) {
-      update_leadership();
+    if (is_active() && pipeline_->update_leadership()) {
+      if (const std::optional<Bytes> notice = replica_.take_crash_notice()) {
+        handle_crash_notice(*notice);
+      }
     }
   }
   // The copy of a finished match is made from the state after its last frame.
@@ -248,47 +246,22 @@ void HostedMatch::update_replica_list() {
   }
 }
 
-void HostedMatch::update_leadership() {
-  const TimePoint now = context_.get_now();
-  const bool is_leading = replica_.get_role() == ReplicaRole::kPrimary &&
-                          runner_->get_tick() >= replica_.get_last_tick();
-  if (!is_leading) {
-    if (std::exchange(leading_term_, 0) != 0) {
-      runner_->get_sessions().become_standby();
-      runner_->get_backend_queue().cancel_requests();
-      is_encode_pending_ = is_release_pending_ = false;
-    }
-    return;
-  }
-  if (leading_term_ != replica_.get_term()) {
-    leading_term_ = replica_.get_term();
-    last_replication_time_ = last_encode_time_ = now;
-    is_release_pending_ = true;
-    runner_->get_sessions().become_primary(leading_term_, replica_.get_start_time(), now);
-    if (const std::optional<Bytes> notice = replica_.take_crash_notice()) {
-      handle_crash_notice(*notice);
-    }
-  }
-  is_release_pending_ |= replica_.get_replicated_tick() > released_tick_ ||
-                         runner_->get_match().get_event_log().count_events_through(
-                             replica_.get_saved_tick()) > released_event_count_;
-}
-
 void HostedMatch::close() {
   is_closed_ = true;
-  is_encode_pending_ = is_release_pending_ = false;
   if (!runner_) {
     return;
   }
+  pipeline_->cancel();
   if (replica_.get_role() == ReplicaRole::kDiscarded) {
     runner_->get_backend_queue().cancel_requests();
     runner_->get_journal().append_close(CloseKind::kDiscarded,
                                         replica_.get_discard_reason().get_message());
     passive_standby_.reset();
+    pipeline_.reset();
     runner_.reset();
     return;
   }
-  release_output();
+  pipeline_->release_output();
   runner_->get_backend_queue().cancel_requests();
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
@@ -303,21 +276,11 @@ bool HostedMatch::has_unsimulated_frame() const {
   return runner_ && !has_failed_ && runner_->get_tick() < replica_.get_last_tick();
 }
 
-TimePoint HostedMatch::get_release_time() {
-  if (gateway_.is_busy()) {
-    return context_.get_now();
-  }
-  const EventLog& log = runner_->get_match().get_event_log();
-  return event_hold_.get_release_time(log.count_events_through(replica_.get_replicated_tick()) >
-                                          log.count_events_through(replica_.get_saved_tick()),
-                                      context_.get_now());
-}
-
 void HostedMatch::select_next_task() {
   using Kind = MatchTask::Kind;
   const TimePoint now = context_.get_now();
   // A tick that has been simulated is sent before any match starts another.
-  if (is_encode_pending_) {
+  if (pipeline_ && pipeline_->is_encode_pending()) {
     next_task_ = {Kind::kEncode, now, TimePoint::min()};
     return;
   }
@@ -325,9 +288,9 @@ void HostedMatch::select_next_task() {
       std::min(is_closed_ ? kNever : replica_.get_next_deadline(),
                runner_ ? runner_->get_sessions().get_next_deadline() : kNever);
   next_task_ = {Kind::kTimeout, deadline, deadline};
-  if (is_release_pending_) {
-    if (const TimePoint release_time = get_release_time();
-        release_time <= std::max(deadline, now)) {
+  if (const TimePoint release_time = pipeline_ ? pipeline_->poll_release_time() : kNever;
+      release_time != kNever) {
+    if (release_time <= std::max(deadline, now)) {
       next_task_ = {Kind::kRelease, release_time, TimePoint::min()};
     }
     return;
@@ -338,7 +301,7 @@ void HostedMatch::select_next_task() {
   const TimePoint batch_time = batch_.poll_simulation_time(
       has_unsimulated_frame() ? replica_.get_last_tick() - runner_->get_tick() : 0, now);
   if (has_unsimulated_frame()) {
-    const TimePoint tick_time = get_tick_time(runner_->get_tick() + 1);
+    const TimePoint tick_time = pipeline_->get_next_tick_time();
     // A deferred backlog must not hold up the ticks of other matches.
     const TimePoint standby_time =
         (passive_standby_->has_backlog() ? now : tick_time + StandbyBatch::kMaxDelay) +
@@ -350,8 +313,8 @@ void HostedMatch::select_next_task() {
       next_task_ = {Kind::kSimulate, due_time,
                     std::min(deadline, is_primary() ? tick_time : standby_time)};
     }
-  } else if (leading_term_ != 0 && replica_.can_append_frame()) {
-    if (const TimePoint tick_time = get_tick_time(runner_->get_tick() + 1); tick_time < deadline) {
+  } else if (pipeline_ && pipeline_->is_leading() && replica_.can_append_frame()) {
+    if (const TimePoint tick_time = pipeline_->get_next_tick_time(); tick_time < deadline) {
       next_task_ = {Kind::kTick, tick_time, tick_time};
     }
   }
@@ -362,18 +325,21 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   std::optional<TaskWork> work;
   switch (next_task_.kind) {
     case MatchTask::Kind::kTick:
-      run_tick();
+      abort_on_error(pipeline_->run_tick());
       work = {Activity::kSimulation, 1};
       break;
     case MatchTask::Kind::kSimulate:
       simulate_next_frame();
       work = {Activity::kSimulation, 1};
       break;
-    case MatchTask::Kind::kEncode:
-      work = {Activity::kSnapshots, encode_snapshots()};
+    case MatchTask::Kind::kEncode: {
+      const Result<std::size_t> snapshot_count = pipeline_->encode_snapshots();
+      abort_on_error(snapshot_count.get_status());
+      work = {Activity::kSnapshots, snapshot_count.is_ok() ? *snapshot_count : 0};
       break;
+    }
     case MatchTask::Kind::kRelease:
-      release_output();
+      pipeline_->release_output();
       work = {Activity::kSnapshots, 0};
       break;
     case MatchTask::Kind::kTimeout:
@@ -392,30 +358,11 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   return work;
 }
 
-void HostedMatch::run_tick() {
-  const TimePoint now = context_.get_now();
-  const Tick tick = runner_->get_tick() + 1;
-  if (const Duration delay = now - get_tick_time(tick); delay > kMaxCatchUp) {
-    replica_.set_start_time(replica_.get_start_time() + delay);
-    runner_->get_sessions().become_primary(leading_term_, replica_.get_start_time(), now);
-    report_node_event(NodeEventKind::kScheduleReset,
-                      fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(delay)));
-  }
-  context_.io.record_tick_start_delay(now - get_tick_time(tick));
-  const bool is_catching_up = get_tick_time(tick + 1) <= now;
-  if (const Status status = runner_->produce_frame(leading_term_, is_catching_up);
-      !status.is_ok()) {
+void HostedMatch::abort_on_error(const Status& status) {
+  if (!status.is_ok()) {
     has_failed_ = true;
-    replica_.abort_match(status.get_message(), now);
-    return;
+    replica_.abort_match(status.get_message(), context_.get_now());
   }
-  const Frame& frame = runner_->get_frame();
-  const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
-  runner_->get_journal().append_frame(runner_->get_frame_bytes(),
-                                      flags.has_events || flags.is_last);
-  replica_.append_frame(runner_->get_frame_bytes(), flags, runner_->get_hints(), now);
-  is_encode_pending_ =
-      !is_catching_up || frame.is_last || now - last_encode_time_ >= kMaxEncodeInterval;
 }
 
 void HostedMatch::simulate_next_frame() {
@@ -436,39 +383,8 @@ bool HostedMatch::report_progress(const Status& status) {
   return status.is_ok();
 }
 
-std::size_t HostedMatch::encode_snapshots() {
-  is_encode_pending_ = false;
-  last_encode_time_ = context_.get_now();
-  is_release_pending_ |= released_tick_ >= runner_->get_tick();
-  const Result<std::size_t> snapshot_count =
-      runner_->get_sessions().encode_snapshots(last_encode_time_);
-  if (!snapshot_count.is_ok()) {
-    has_failed_ = true;
-    replica_.abort_match(snapshot_count.get_status().get_message(), last_encode_time_);
-    return 0;
-  }
-  context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);
-  return *snapshot_count;
-}
-
-void HostedMatch::release_output() {
-  const Tick replicated_tick = std::min(replica_.get_replicated_tick(), runner_->get_tick());
-  const Tick saved_tick = std::min(replica_.get_saved_tick(), runner_->get_tick());
-  if (std::exchange(released_tick_, replicated_tick) < replicated_tick) {
-    last_replication_time_ = context_.get_now();
-  }
-  released_event_count_ = runner_->get_match().get_event_log().count_events_through(saved_tick);
-  is_release_pending_ = false;
-  runner_->get_sessions().release(replicated_tick, saved_tick, context_.get_now());
-  runner_->get_backend_queue().confirm_requests(replicated_tick);
-}
-
 MatchRunner* HostedMatch::find_leading_runner() {
-  // A match whose end is saved has no more frames to replicate, and only waits for the store.
-  const bool is_leading =
-      leading_term_ != 0 && !is_closed_ && !has_failed_ &&
-      (context_.get_now() - last_replication_time_ <= kMaxLeaderSilence ||
-       (runner_->get_match().is_over() && replica_.get_saved_tick() == runner_->get_tick()));
+  const bool is_leading = pipeline_ && pipeline_->is_replicating() && !is_closed_ && !has_failed_;
   return is_leading ? runner_.get() : nullptr;
 }
 

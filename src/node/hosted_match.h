@@ -5,10 +5,10 @@
 
 #include "node/archive/archive_keeper.h"
 #include "node/control/placement.h"
-#include "node/event_hold.h"
 #include "node/load_controller.h"
 #include "node/match_runner.h"
 #include "node/passive_standby.h"
+#include "node/primary_pipeline.h"
 #include "node/standby_batch.h"
 #include "replication/replica.h"
 
@@ -98,19 +98,15 @@ class HostedMatch final : private ReplicaHost {
   void finish_creation();
   void journal_new_frames();
   void update_replica_list();
-  void update_leadership();
   void handle_crash_notice(ByteSpan notice_bytes);
   void close();
   void select_next_task();
-  TimePoint get_release_time();
   [[nodiscard]] bool has_unsimulated_frame() const;
 
-  void run_tick();
+  void abort_on_error(const Status& status);
   void simulate_next_frame();
   // Returns false if `status` says that the replica has diverged.
   bool report_progress(const Status& status);
-  std::size_t encode_snapshots();
-  void release_output();
 
   WorkerContext& context_;
   ClientGateway& gateway_;
@@ -121,22 +117,16 @@ class HostedMatch final : private ReplicaHost {
   MatchSpec spec_;
   Replica replica_;
   StandbyBatch batch_;
-  std::unique_ptr<MatchRunner> runner_;            // From the seed on.
-  std::optional<PassiveStandby> passive_standby_;  // While there is a runner.
+  std::unique_ptr<MatchRunner> runner_;  // From the seed on.
+  // Both exist while there is a runner.
+  std::optional<PrimaryPipeline> pipeline_;
+  std::optional<PassiveStandby> passive_standby_;
   std::function<TimePoint()> choose_start_time_;
   Callback<Status> creation_callback_;
   int snapshot_rate_limit_ = kMaxTickRate;
 
   Revision known_revision_ = 0;
-  Term leading_term_ = 0;  // The term in which the sessions act as primary, or 0.
-  Tick released_tick_ = 0;
-  EventSequence released_event_count_ = 0;
-  EventHold event_hold_;
-  TimePoint last_replication_time_;
-  TimePoint last_encode_time_;
   bool is_game_heavy_ = false;
-  bool is_encode_pending_ = false;
-  bool is_release_pending_ = false;
   bool has_failed_ = false;  // The match has diverged or thrown, and cannot be stepped again.
   bool is_closed_ = false;
 };
