@@ -54,14 +54,14 @@ class LoadControllerTest : public testing::Test {
   LoadController controller{now};
 };
 
-TEST_F(LoadControllerTest, IsBusyFromHalfLoadUntilWellBelowIt) {
-  run_matches(8, 3s);
+TEST_F(LoadControllerTest, IsBusyFromHighLoadUntilWellBelowIt) {
+  run_matches(12, 3s);
   EXPECT_FALSE(controller.is_busy());
-  run_matches(10, 3s);
+  run_matches(13, 3s);
   EXPECT_TRUE(controller.is_busy());
-  run_matches(6, 3s);
+  run_matches(9, 3s);
   EXPECT_TRUE(controller.is_busy());
-  run_matches(4, 3s);
+  run_matches(8, 3s);
   EXPECT_FALSE(controller.is_busy());
 }
 
