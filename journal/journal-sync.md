@@ -57,3 +57,15 @@ all variants, with no visible order: the samples of 4 s are too few.
 Not tried: syncing on only one standby at once and on the second a few milliseconds later, which would remove up to a
 third of the commits; and submitting the write from the worker through io_uring, which would remove the journal
 thread's wake-ups but put the file system on the tick path.
+
+## Pacing in the worker
+
+The token bucket first ran in the journal thread, which woke for each urgent record and then slept until
+its turn. It is now in the worker, where the simulator runs the same code, and knows the load. A busy
+worker sends events with the next tick ([tick-cost.md](tick-cost.md)), so it spaces its commits by 12 ms:
+the longest interval at which a commit of up to 4 ms still ends before that tick. The journal thread fell
+from 170 to 69 us per match tick (24 and 28 matches on four cores; real, one profile each).
+
+A commit then costs about 300 us of CPU time here, not the benchmark's 74. On this kernel, ext4 without
+its own journal writes the inode at every commit although only its modification time has changed, which
+makes three round trips to the disk. No flag that a process may use prevents that.
