@@ -220,16 +220,18 @@ const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpa
   return batch_;
 }
 
-void BatchBuilder::find_updates(const TypePlan& type, MaskSpan slots) {
+bool BatchBuilder::find_updates(const TypePlan& type, MaskSpan slots) {
   const ConstMaskSpan candidates =
       get_blocks(type.has_nonlinear_motion ? world_->get_alive_mask().get_words()
                                            : window_->get_changes(kPublicChanges),
                  type.range);
-  std::ranges::transform(
-      candidates, get_blocks(window_->get_replaced(window_->get_age()), type.range), slots.begin(),
-      [](std::uint64_t bits, std::uint64_t replaced) { return bits & ~replaced; });
-  if (is_empty(slots)) {
-    return;
+  const ConstMaskSpan replaced = get_blocks(window_->get_replaced(window_->get_age()), type.range);
+  std::uint64_t any_bits = 0;
+  for (std::size_t block = 0; block < slots.size(); ++block) {
+    any_bits |= slots[block] = candidates[block] & ~replaced[block];
+  }
+  if (any_bits == 0) {
+    return false;
   }
   for (const std::uint8_t index : type.public_columns) {
     const ColumnPlan& column = type.columns[index];
@@ -238,7 +240,9 @@ void BatchBuilder::find_updates(const TypePlan& type, MaskSpan slots) {
   }
   if (type.has_nonlinear_motion) {
     predict_nonlinear_motions(type, slots);
+    return !is_empty(slots);
   }
+  return true;
 }
 
 // Also removes the objects that have no residual from `slots`.

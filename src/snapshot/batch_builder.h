@@ -19,9 +19,9 @@ class BatchBuilder {
   const RecordBatch& build_spawns(const TypePlan& type, ConstMaskSpan slots,
                                   const std::int32_t* anchor_indices);
 
-  // Overwrites `slots` with the objects that left their prediction since the window's baseline. The
-  // next two functions concern the type of the last call of this one.
-  void find_updates(const TypePlan& type, MaskSpan slots);
+  // Overwrites `slots` with the objects that left their prediction since the window's baseline, and
+  // returns false if there is none. The next two functions concern the type of the last such call.
+  bool find_updates(const TypePlan& type, MaskSpan slots);
 
   // Overwrites `outliers` with those of `slots` that have a velocity residual above `limit`.
   void find_outliers(const TypePlan& type, ConstMaskSpan slots, Word limit,

@@ -107,7 +107,7 @@ void ChangeWindow::start_tick(const TickHistory& history) {
   }
   std::fill_n(scanned_private_changes_.begin(), block_count_, 0);
   std::fill_n(replaced_.begin(), block_count_, 0);
-  std::fill_n(spawn_ages_.begin(), layout.index_count, UINT8_MAX);
+  spawn_ages_.assign(layout.index_count, UINT8_MAX);
   const std::span viewers = WorldAccess::get_viewers(history.get_newest_world());
   viewers_.assign(viewers.begin(), viewers.end());
 }

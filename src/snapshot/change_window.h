@@ -39,7 +39,7 @@ class ChangeWindow {
   [[nodiscard]] ConstMaskSpan get_replaced(std::size_t age) const {
     return std::span(replaced_).subspan(age * block_count_, block_count_);
   }
-  // By any 16-bit index: the age of the newest scanned tick with a spawn or despawn at it, and
+  // By object index: the age of the newest scanned tick with a spawn or despawn at it, and
   // otherwise a number above every age.
   [[nodiscard]] std::span<const std::uint8_t> get_spawn_ages() const { return spawn_ages_; }
   [[nodiscard]] ConstMaskSpan get_scanned_private_changes() const {
@@ -60,7 +60,7 @@ class ChangeWindow {
   std::vector<Viewer> viewers_;
   std::size_t scanned_age_ = 0;
   std::vector<std::uint64_t> replaced_;  // One mask per age.
-  std::vector<std::uint8_t> spawn_ages_ = std::vector<std::uint8_t>(std::size_t{1} << 16);
+  std::vector<std::uint8_t> spawn_ages_;
   MaskBuffer scanned_private_changes_;
 };
 

@@ -10,7 +10,8 @@ namespace tickwire {
 struct ClientView {
   std::size_t request_index = 0;
   PlayerIndex viewer = 0;
-  std::size_t age = 0;  // Of the baseline; 0 without one.
+  std::size_t age = 0;           // Of the baseline; 0 without one.
+  std::size_t retained_age = 0;  // Of the oldest baseline that a later view may have.
   MaskSpan visible;
   MaskSpan baseline;  // Zero without a baseline.
   MaskSpan kept;      // The objects that are in both views.

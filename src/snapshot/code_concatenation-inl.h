@@ -113,15 +113,16 @@ HWY_INLINE void concatenate_codes(const CodeMatrix codes, const RecordBatch& bat
     OpenPieces first;
     OpenPieces second;
     LaneMask has_tail = hn::FirstN(tag, 0);
-    for (std::size_t column = codes.column_count; column-- > 0;) {
-      first.prepend_codes(codes.load_codes(column, row), codes.load_lengths(column, row));
+    // A cheaper loop runs for as long as every row fits one piece.
+    std::size_t column = codes.column_count;
+    for (; column > 0; --column) {
+      const UnsignedVector lengths = codes.load_lengths(column - 1, row);
+      if (is_any(is_greater(first.length + lengths, max_length))) {
+        break;
+      }
+      first.prepend_codes(codes.load_codes(column - 1, row), lengths);
     }
-    if (!is_any(is_greater(first.length, max_length))) {
-      scatter_heads(first, second, has_tail, batch.slots + row, heads);
-      continue;
-    }
-    first = OpenPieces();
-    for (std::size_t column = codes.column_count; column-- > 0;) {
+    while (column-- > 0) {
       const UnsignedVector lengths = codes.load_lengths(column, row);
       const LaneMask is_full = is_greater(first.length + lengths, max_length);
       if (const LaneMask is_pushed = hn::And(is_full, second.is_used());

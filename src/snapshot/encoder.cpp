@@ -33,14 +33,24 @@ struct Workspace {
     grow_to(masks, 4 * stride * requests.size() + kMaskPadding);
     views.resize(requests.size());
     for (std::size_t index = 0; index < requests.size(); ++index) {
-      const std::size_t age = tick - requests[index].baseline.value_or(tick);
+      const SnapshotRequest& request = requests[index];
+      const std::size_t age = tick - request.baseline.value_or(tick);
       const std::size_t position = positions[age]++;
       const auto get_mask = [&](std::size_t kind) {
         return std::span(masks).subspan((kind * requests.size() + position) * stride,
                                         plan.block_count);
       };
-      views[position] = {
-          index, requests[index].viewer, age, get_mask(0), get_mask(1), get_mask(2), get_mask(3)};
+      const Tick retained_age =
+          age == 0 ? kMaxBaselineAge
+                   : std::max(age, tick - std::min(tick, request.acknowledged.value_or(tick)));
+      views[position] = {.request_index = index,
+                         .viewer = request.viewer,
+                         .age = age,
+                         .retained_age = std::min({retained_age, kMaxBaselineAge, tick}),
+                         .visible = get_mask(0),
+                         .baseline = get_mask(1),
+                         .kept = get_mask(2),
+                         .entitled = get_mask(3)};
       get_mask(2).data()[plan.block_count] = 0;
     }
   }

@@ -13,6 +13,8 @@ namespace tickwire {
 struct SnapshotRequest {
   PlayerIndex viewer = 0;
   std::optional<Tick> baseline;
+  // Set it if a later request may have this older baseline, so that view changes stay exact then.
+  std::optional<Tick> acknowledged;
   // Set by the encoder: the position of the payload in the output.
   std::size_t offset = 0;
   std::size_t size = 0;

@@ -21,7 +21,7 @@ std::span<const std::uint16_t> list_departed(ConstMaskSpan previous, ConstMaskSp
     departed[block] = previous[block] & ~visible[block] & ~replaced[block];
   }
   std::fill_n(departed.begin() + previous.size(), kMaskPadding, 0);
-  return list_few_bits(std::span(departed).first(previous.size()), output);
+  return list_rare_bits(std::span(departed).first(previous.size()), output);
 }
 
 void compute_kept(ConstMaskSpan stored_baseline, const std::uint64_t* visible,
@@ -87,8 +87,8 @@ void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_c
 void MaskCache::update_view(ClientView& view, ChangeWindow& window,
                             std::vector<ObjectId>& departures) {
   const Tick tick = history_.get_newest_world().get_tick();
-  const Tick oldest_needed_tick =
-      tick - (view.age != 0 ? view.age : std::min(tick, kMaxBaselineAge));
+  const Tick baseline = tick - view.age;
+  const Tick oldest_needed_tick = tick - view.retained_age;
   const ConstMaskSpan replaced = window.get_replaced(view.age);
   ViewerLog& log = logs_[view.viewer];
   log_departures(log, view.visible, window);
@@ -96,13 +96,12 @@ void MaskCache::update_view(ClientView& view, ChangeWindow& window,
     std::ranges::fill(view.baseline, 0);
     std::ranges::fill(view.kept, 0);
   } else {
-    if (find_mask(log, oldest_needed_tick).empty()) {
-      select_view_objects(rewind_to(oldest_needed_tick), history_.get_rule(), view.viewer,
-                          selection_);
-      store_mask(log, oldest_needed_tick, selection_.get_words(), oldest_needed_tick);
+    if (find_mask(log, baseline).empty()) {
+      select_view_objects(rewind_to(baseline), history_.get_rule(), view.viewer, selection_);
+      store_mask(log, baseline, selection_.get_words(), oldest_needed_tick);
     }
     HWY_DYNAMIC_DISPATCH(compute_kept)
-    (find_mask(log, oldest_needed_tick), view.visible.data(), replaced.data(), view.baseline.data(),
+    (find_mask(log, baseline), view.visible.data(), replaced.data(), view.baseline.data(),
      view.kept.data());
   }
   list_departures(log, view, replaced, departures);
@@ -156,26 +155,28 @@ void MaskCache::log_departures(ViewerLog& log, ConstMaskSpan visible, ChangeWind
   }
 }
 
-// Also discards the departures from views up to the baseline.
+// Also discards the departures that no later baseline precedes.
 void MaskCache::list_departures(ViewerLog& log, const ClientView& view, ConstMaskSpan replaced,
                                 std::vector<ObjectId>& departures) const {
   const World& world = history_.get_newest_world();
   const auto tick = static_cast<std::uint32_t>(world.get_tick());
-  const std::size_t max_age = view.age != 0 ? view.age : kMaxBaselineAge;
+  log.departures.erase(log.departures.begin(),
+                       std::ranges::find_if(log.departures, [&](const Departure& departure) {
+                         return tick - departure.last_seen_tick < view.retained_age;
+                       }));
   const std::uint64_t* visible = view.visible.data();
   const std::uint64_t* baseline = view.baseline.data();
-  Departure* end = log.departures.data();
-  for (const Departure departure : log.departures) {
-    const std::size_t is_recent = tick - departure.last_seen_tick < max_age ? 1 : 0;
-    *end = departure;
-    end += is_recent;
-    const std::size_t block = departure.id.index / 64;
-    const std::uint64_t known = visible[block] | (baseline[block] & ~replaced[block]);
-    if ((~known >> departure.id.index % 64 & is_recent) != 0 && world.contains(departure.id)) {
+  const std::uint64_t* alive = world.get_alive_mask().get_words().data();
+  for (const Departure& departure : log.departures) {
+    const std::size_t index = departure.id.index;
+    const std::size_t block = index / 64;
+    const std::uint64_t unknown =
+        (~baseline[block] | replaced[block]) & ~visible[block] & alive[block];
+    if ((unknown >> (index % 64) & 1) != 0 && tick - departure.last_seen_tick < view.age &&
+        world.contains(departure.id)) [[unlikely]] {
       departures.push_back(departure.id);
     }
   }
-  log.departures.resize(static_cast<std::size_t>(end - log.departures.data()));
 }
 
 const World& MaskCache::rewind_to(Tick tick) {

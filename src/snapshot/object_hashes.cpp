@@ -1,6 +1,8 @@
 #include "snapshot/object_hashes.h"
 
 #include <algorithm>
+#include <cstring>
+#include <numeric>
 
 #include "snapshot/view_checksum.h"
 
@@ -15,16 +17,28 @@ namespace tickwire::HWY_NAMESPACE {
 
 Word sum_selected(const std::int32_t* hashes, ConstMaskSpan selected) {
   const UnsignedTag tag;
+  std::array<Word, 32> shifts;  // Moves the bit of each lane to the top.
+  std::iota(shifts.rbegin(), shifts.rend(), 0);
   UnsignedVector sum = broadcast(0);
-  for (std::size_t block = 0; block < selected.size(); ++block) {
-    UnsignedVector block_sum = broadcast(0);
-    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
-      block_sum = block_sum + hn::IfThenElseZero(load_lane_mask(tag, &selected[block], lane),
-                                                 load_words(hashes + block * 64 + lane));
+  UnsignedVector other_sum = broadcast(0);
+#pragma GCC unroll 2
+  for (std::size_t half = 0; half < 2 * selected.size(); ++half, hashes += 32) {
+    Word bits;
+    std::memcpy(&bits, reinterpret_cast<const char*>(selected.data()) + half * 4, sizeof bits);
+    for (std::size_t lane = 0; lane < 32; lane += hn::Lanes(tag)) {
+      const UnsignedVector values = load_words(hashes + lane);
+      if constexpr (HWY_MAX_BYTES >= 64) {
+        sum = hn::IfThenElse(load_lane_mask(tag, selected.data(), half * 32 + lane), sum + values,
+                             sum);
+      } else {
+        const auto top_bits =
+            hn::BitCast(IntTag(), broadcast(bits) << hn::LoadU(tag, &shifts[lane]));
+        sum = sum + (values & hn::BitCast(tag, hn::BroadcastSignBit(top_bits)));
+      }
+      std::swap(sum, other_sum);
     }
-    sum = sum + block_sum;
   }
-  return sum_lanes(sum);
+  return sum_lanes(sum + other_sum);
 }
 
 // Sums over the selected slots whose key is `key`, and adds them to `matching`.
@@ -52,7 +66,6 @@ std::span<const std::uint16_t> list_owned_slots(const World& world, const TypePl
   MaskBuffer buffer;
   const MaskSpan slots = std::span(buffer).first(changed.size());
   std::ranges::copy(changed, slots.begin());
-  std::fill_n(buffer.begin() + slots.size(), kMaskPadding, 0);
   for (const std::uint8_t index : type.private_columns) {
     const ColumnPlan& column = type.columns[index];
     if (column.visibility == Visibility::kOwner) {

@@ -25,9 +25,14 @@ class PackedRecords {
   [[nodiscard]] Head* get_heads() { return heads_.data(); }
   [[nodiscard]] const Head* get_heads() const { return heads_.data(); }
 
-  // Appends the pieces after the head, of which there must be one, and returns their end.
-  Piece* copy_tail(std::size_t index, Piece* output) const {
-    for (; is_continued(*output++ = tails_[index]); index += index_count_) {
+  // Copies the pieces of a record to `output`, which has room for two or more, and returns their
+  // end.
+  Piece* copy_record(std::size_t index, Piece* output) const {
+    const Head head = heads_[index];
+    std::memcpy(output, &head, sizeof head);
+    output += is_continued(head.first) ? 2 : 1;
+    for (Piece piece = head.second; is_continued(piece); index += index_count_) {
+      *output++ = piece = tails_[index];
     }
     return output;
   }

@@ -32,20 +32,32 @@ HWY_INLINE ConstMaskSpan compute_mask(std::size_t block_count, MaskBuffer& buffe
   return {words, block_count};
 }
 
+// Returns the number of pieces, and the union of the bits of all second pieces.
+HWY_NOINLINE std::pair<std::size_t, Piece> copy_heads(const PackedRecords::Head* heads,
+                                                      Indices indices, Piece* output) {
+  const auto* pieces = reinterpret_cast<const Piece*>(heads);
+  std::size_t second_count = 0;
+  Piece second_pieces = 0;
+#pragma GCC unroll 4
+  for (const std::size_t index : indices) {
+    const Piece second = pieces[2 * index + 1];
+    second_pieces |= second;
+    std::memcpy(output++ + second_count, pieces + 2 * index, sizeof *heads);
+    second_count += static_cast<std::size_t>(second != 0);
+  }
+  return {indices.size() + second_count, second_pieces};
+}
+
 // `indices` count from the object `first_index`.
 HWY_INLINE Piece* append_records(const PackedRecords& records, std::size_t first_index,
                                  Indices indices, Piece* output) {
-  const PackedRecords::Head* heads = records.get_heads() + first_index;
-  HWY_UNROLL(2)
+  const auto [count, second_pieces] =
+      copy_heads(records.get_heads() + first_index, indices, output);
+  if (HWY_LIKELY(!is_continued(second_pieces))) {
+    return output + count;
+  }
   for (const std::size_t index : indices) {
-    const PackedRecords::Head& head = heads[index];
-    const bool has_tail = is_continued(head.second);
-    const std::size_t count = is_continued(head.first) ? 2 : 1;
-    std::memcpy(output, &head, sizeof head);
-    output += count;
-    if (HWY_UNLIKELY(has_tail)) {
-      output = records.copy_tail(first_index + index, output);
-    }
+    output = records.copy_record(first_index + index, output);
   }
   return output;
 }
@@ -72,17 +84,21 @@ HWY_NOINLINE Piece* append_removals(const PayloadRequest& request, PayloadScratc
   const ConstMaskSpan removed = compute_mask(kept.size(), scratch.members, [=](std::size_t block) {
     return baseline[block] ^ kept[block];
   });
-  const Indices indices = append_subset(baseline, removed, scratch, output);
+  const Indices indices = append_subset(baseline, removed, false, scratch, output);
   // An object has despawned if its index was freed after the baseline.
   const std::uint8_t* spawn_ages = request.window.get_spawn_ages().data();
-  const auto age = static_cast<std::uint8_t>(request.view.age);
-  for (std::size_t first = 0; first < indices.size(); first += 8) {
-    std::uint64_t flags = 0;
-    for (std::size_t entry = 8; entry-- > 0;) {
-      flags += flags + (spawn_ages[indices.data()[first + entry]] < age ? 1 : 0);
-    }
-    const auto count = static_cast<unsigned>(std::min<std::size_t>(indices.size() - first, 8));
-    *output++ = make_piece(flags & make_low_mask(count), count);
+  auto* ages = reinterpret_cast<std::uint8_t*>(scratch.other_indices.data());
+#pragma GCC unroll 4
+  for (std::size_t row = 0; row < indices.size(); ++row) {
+    ages[row] = spawn_ages[indices[row]];
+  }
+  const hn::CappedTag<std::uint8_t, 32> tag;
+  const auto max_age = hn::Set(tag, static_cast<std::uint8_t>(request.view.age - 1));
+  for (std::size_t row = 0; row < indices.size(); row += hn::Lanes(tag)) {
+    const auto vector = hn::LoadU(tag, ages + row);
+    const auto count = static_cast<unsigned>(std::min(indices.size() - row, hn::Lanes(tag)));
+    *output++ =
+        make_piece(to_bits(tag, hn::Min(vector, max_age) == vector) & make_low_mask(count), count);
   }
   return output;
 }
@@ -106,8 +122,9 @@ HWY_NOINLINE Piece* append_updates(const PayloadRequest& request, UpdateClass up
       *output++ = make_piece(0, 1);
       continue;
     }
-    const Indices slots = append_subset(get_blocks(set, type.range),
-                                        get_blocks(members, type.range), scratch, output);
+    const Indices slots =
+        append_subset(get_blocks(set, type.range), get_blocks(members, type.range),
+                      update_set.dense_types[type.id.index], scratch, output);
     output = append_records(request.records.get_updates(), type.range.first_index, slots, output);
   }
   return output;
@@ -141,31 +158,32 @@ HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, PayloadScrat
   const ConstMaskSpan added = compute_mask(kept.size(), scratch.members, [=](std::size_t block) {
     return visible[block] ^ kept[block];
   });
-  const Indices indices = append_subset(vacant, added, scratch, output);
+  const Indices indices = append_subset(vacant, added, request.view.age == 0, scratch, output);
   const std::size_t age = request.view.age;
   if (age == 0) {
     return append_records(records.get_absolutes(), 0, indices, output);
   }
-  const std::uint8_t* spawn_ages = request.window.get_spawn_ages().data();
-  const std::uint16_t* anchors = records.get_anchors().data();
-  std::uint16_t* spawn_indices = scratch.spawn_indices.data();
-  std::uint16_t* absolute_indices = scratch.absolute_indices.data();
+  // The indices are split in place: those with a spawn record stay, and the others move.
+  const SharedRecords::Addition* additions = records.get_additions().data();
+  std::uint16_t* spawn_indices = scratch.indices.data();
+  std::uint16_t* absolute_indices = scratch.other_indices.data();
   std::int32_t* kinds = scratch.addition_kinds.data();
   std::size_t spawn_count = 0;
+  std::size_t absolute_count = 0;
+#pragma GCC unroll 2
   for (std::size_t row = 0; row < indices.size(); ++row) {
-    const std::uint16_t index = indices[row];
-    const std::size_t anchor = anchors[index];
-    const std::size_t spawn_age = spawn_ages[index];
-    const std::size_t is_anchored =
-        kept.data()[anchor / 64] >> (anchor % 64) & (spawn_age < age ? 1 : 0);
-    kinds[row] = static_cast<std::int32_t>(spawn_age * 2 + is_anchored);
-    spawn_indices[spawn_count] = absolute_indices[row - spawn_count] = index;
+    const std::size_t index = indices[row];
+    const std::size_t anchor = additions[index].anchor;
+    const std::size_t is_anchored = kept.data()[anchor / 64] >> (anchor % 64) & 1;
+    kinds[row] = static_cast<std::int32_t>(additions[index].doubled_spawn_age + is_anchored);
+    spawn_indices[spawn_count] = absolute_indices[absolute_count] =
+        static_cast<std::uint16_t>(index);
     spawn_count += is_anchored;
+    absolute_count += is_anchored ^ 1;
   }
   output = append_addition_flags({kinds, indices.size()}, age, output);
   output = append_records(records.get_spawns(), 0, {spawn_indices, spawn_count}, output);
-  return append_records(records.get_absolutes(), 0,
-                        {absolute_indices, indices.size() - spawn_count}, output);
+  return append_records(records.get_absolutes(), 0, {absolute_indices, absolute_count}, output);
 }
 
 BitCursor write_departures(const PayloadRequest& request, BitCursor cursor) {
@@ -190,8 +208,8 @@ Indices list_private_candidates(const PayloadRequest& request, PayloadScratch& s
   const auto get_word = [=](std::size_t block) {
     return (entitled[block] & (~kept[block] | changed[block])) | (kept[block] & transferred[block]);
   };
-  return list_few_bits(compute_mask(kept.size(), scratch.members, get_word),
-                       scratch.indices.data());
+  return list_rare_bits(compute_mask(kept.size(), scratch.members, get_word),
+                        scratch.indices.data());
 }
 
 }  // namespace
@@ -239,8 +257,7 @@ ByteSpan write_payload(const PayloadRequest& request, PayloadScratch& scratch) {
   const std::size_t index_count = plan.layout->index_count;
   grow_to(scratch.indices, index_count + kListPadding);
   grow_to(scratch.ranks, index_count + 2 * kListPadding);
-  grow_to(scratch.spawn_indices, index_count);
-  grow_to(scratch.absolute_indices, index_count);
+  grow_to(scratch.other_indices, index_count + kListPadding);
   grow_to(scratch.addition_kinds, index_count + kListPadding);
   const std::size_t piece_count =
       index_count * (kMaxIndexPieceCount + request.records.get_max_piece_count()) +

@@ -10,11 +10,10 @@ namespace tickwire {
 struct PayloadScratch {
   MaskBuffer set;
   MaskBuffer members;
-  MaskBuffer missing;
+  MaskBuffer listed;
   AlignedVector<std::uint16_t> indices;
   AlignedVector<std::uint16_t> ranks;
-  AlignedVector<std::uint16_t> spawn_indices;
-  AlignedVector<std::uint16_t> absolute_indices;
+  AlignedVector<std::uint16_t> other_indices;
   AlignedVector<std::int32_t> addition_kinds;
   UninitializedBuffer<Piece> pieces;
   UninitializedBuffer<std::byte> bytes;

@@ -100,12 +100,23 @@ HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, Bi
 
 // Writes `pieces` at `cursor`, which started at `output`. May overwrite the pieces, 16 words after
 // them, and 64 bytes after the result.
-HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* /*output*/,
-                                  BitCursor cursor) {
-  HWY_UNROLL(4)
+HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, BitCursor cursor) {
+  std::uint64_t bit_count = cursor.count_bits_from(output);
+  output += bit_count / 8;
+  bit_count %= 8;
+  std::uint64_t bits = std::to_integer<std::uint64_t>(*output) & make_low_mask(bit_count);
+#pragma GCC unroll 4
   for (const Piece piece : pieces) {
-    cursor.write_bits(piece >> kPieceContentShift, get_piece_length(piece));
+    bits |= piece >> kPieceContentShift << bit_count;
+    std::memcpy(output, &bits, sizeof bits);
+    bit_count += piece;  // Only the low 6 bits of the sum are used.
+    const std::uint64_t written_bit_count = bit_count & 56;
+    bits >>= written_bit_count;
+    output += written_bit_count / 8;
+    bit_count %= 8;
   }
+  cursor = BitCursor(output);
+  cursor.write_bits(bits, bit_count);
   return cursor;
 }
 

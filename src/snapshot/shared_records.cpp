@@ -2,8 +2,43 @@
 
 #include <algorithm>
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "snapshot/shared_records.cpp"
+#include <hwy/foreach_target.h>
+
+#include "world/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+
+// Overwrites `output` with the objects that any of `views` adds, or else keeps.
+void unite_masks(std::span<const ClientView> views, bool selects_additions, std::uint64_t* output) {
+  const hn::CappedTag<std::uint64_t, kMaskPadding> tag;
+  for (std::size_t block = 0; block < views.front().kept.size(); block += hn::Lanes(tag)) {
+    auto united = hn::Zero(tag);
+    for (const ClientView& view : views) {
+      const auto kept = hn::LoadU(tag, view.kept.data() + block);
+      united =
+          united | (selects_additions ? kept ^ hn::LoadU(tag, view.visible.data() + block) : kept);
+    }
+    hn::StoreU(united, tag, output + block);
+  }
+}
+
+std::size_t count_objects(ConstMaskSpan mask) { return count_bits(mask); }
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace tickwire {
 namespace {
+
+HWY_EXPORT(unite_masks);
+HWY_EXPORT(count_objects);
+
+// Unlike count_bits in this namespace, this uses the processor's instruction.
+std::size_t count_slots(ConstMaskSpan slots) { return HWY_DYNAMIC_DISPATCH(count_objects)(slots); }
 
 // Another timing must save this share of a record.
 constexpr double kMinTimingGainShare = 0.03;
@@ -19,7 +54,7 @@ bool has_isolated_changes(const TypePlan& type, ConstMaskSpan slots, const Chang
   for_each_bit(slots, [&](std::size_t slot) {
     isolated_count += window.get_change_ages()[type.range.first_index + slot] > 0 ? 1 : 0;
   });
-  return 4 * isolated_count >= count_bits(slots);
+  return 4 * isolated_count >= count_slots(slots);
 }
 
 }  // namespace
@@ -44,7 +79,7 @@ void SharedRecords::start_tick(const TickHistory& history, ChangeWindow& window,
     grow_to(packer_scratch_, get_packer_scratch_size(type));
   }
   grow_to(anchor_indices_, index_count);
-  usable_anchors_.assign(index_count, static_cast<std::uint16_t>(index_count));
+  additions_.assign(index_count, {static_cast<std::uint16_t>(index_count), 2 * UINT8_MAX});
 }
 
 template <class Build>
@@ -54,7 +89,7 @@ void SharedRecords::encode_slots(const TypePlan& type, ConstMaskSpan slots, std:
     return;
   }
   const RecordTable& table = tables_->get_table(table_index);
-  if (const std::size_t count = count_bits(slots); tables_->is_fit_due(table_index, count)) {
+  if (const std::size_t count = count_slots(slots); tables_->is_fit_due(table_index, count)) {
     fitted_table_ = table;
     const FitResult result = fit_table(build(slots, nullptr), fitted_table_);
     tables_->finish_fit(table_index, count, fitted_table_, result);
@@ -73,12 +108,7 @@ void SharedRecords::encode_slots(const TypePlan& type, ConstMaskSpan slots, std:
 void SharedRecords::encode_additions(std::span<const ClientView> views,
                                      AnchorFinder& anchor_finder) {
   const std::size_t block_count = plan_->block_count;
-  std::fill_n(needed_.begin(), block_count, 0);
-  for (const ClientView& view : views) {
-    for (std::size_t block = 0; block < block_count; ++block) {
-      needed_[block] |= view.visible[block] ^ view.kept[block];
-    }
-  }
+  HWY_DYNAMIC_DISPATCH(unite_masks)(views, true, needed_.data());
   std::ranges::copy(history_->get_newest_world().get_alive_mask().get_words(), candidates_.begin());
   for (const TypePlan& type : plan_->types) {
     encode_slots(type, get_slots(candidates_, type), locate_table(type, kAbsoluteTable), absolutes_,
@@ -97,26 +127,36 @@ void SharedRecords::encode_additions(std::span<const ClientView> views,
                  });
   }
   std::ranges::transform(anchored, needed_, anchored.begin(), std::bit_and());
+  std::fill_n(has_spawn_record_.begin(), block_count, 0);
   for_each_bit(anchored, [&](std::size_t index) {
-    if (spawns_.count_bits(index) < absolutes_.count_bits(index)) {
-      usable_anchors_[index] = static_cast<std::uint16_t>(anchor_indices_[index]);
-    }
+    const bool is_shorter = spawns_.count_bits(index) < absolutes_.count_bits(index);
+    has_spawn_record_[index / 64] |= std::uint64_t{is_shorter} << (index % 64);
   });
 }
 
+// Updates `additions_` for the objects that spawned between the window's age and `age`.
+void SharedRecords::mark_new_objects(std::size_t age) {
+  const std::uint8_t* spawn_ages = window_->get_spawn_ages().data();
+  const auto no_anchor = static_cast<std::int32_t>(plan_->layout->index_count);
+  for (std::size_t record_age = window_->get_age(); record_age < age; ++record_age) {
+    for (const std::uint64_t entry : history_->get_log().get_record(record_age)[kOldIdentities]) {
+      const std::size_t index = std::bit_cast<OldIdentity>(entry).index;
+      const std::array anchors{no_anchor, anchor_indices_[index]};
+      additions_[index] = {static_cast<std::uint16_t>(anchors[test_bit(has_spawn_record_, index)]),
+                           static_cast<std::uint16_t>(2 * spawn_ages[index])};
+    }
+  }
+}
+
 void SharedRecords::encode_updates(std::span<const ClientView> views) {
+  mark_new_objects(views.front().age);
   window_->extend_to(views.front().age);
   const std::size_t block_count = plan_->block_count;
-  std::fill_n(needed_.begin(), block_count, 0);
+  HWY_DYNAMIC_DISPATCH(unite_masks)(views, false, needed_.data());
   std::fill_n(outliers_.objects.begin(), block_count, 0);
   outliers_.types.reset();
-  for (const ClientView& view : views) {
-    std::ranges::transform(view.kept, needed_, needed_.begin(), std::bit_or());
-  }
   for (const TypePlan& type : plan_->types) {
-    const MaskSpan slots = get_slots(updated_.objects, type);
-    builder_.find_updates(type, slots);
-    updated_.types[type.id.index] = !is_empty(slots);
+    updated_.types[type.id.index] = builder_.find_updates(type, get_slots(updated_.objects, type));
     if (updated_.types[type.id.index]) {
       encode_type_updates(type);
     }
@@ -134,32 +174,32 @@ void SharedRecords::encode_type_updates(const TypePlan& type) {
                  });
   };
   const ConstMaskSpan slots = get_slots(updated_.objects, type);
+  const std::size_t record_count = count_slots(slots);
+  const ConstMaskSpan alive = history_->get_newest_world().get_alive_mask().get_words();
+  updated_.dense_types[type.id.index] =
+      2 * record_count >= count_slots(get_blocks(alive, type.range));
   const std::size_t table_index =
       locate_table(type, get_update_table(window_->get_age(), UpdateClass::kOrdinary));
-  if (tables_->get_table(table_index).timing == ChangeTiming::kGradual && split_outliers(type)) {
+  if (tables_->get_table(table_index).timing == ChangeTiming::kGradual &&
+      split_outliers(type, record_count)) {
     outliers_.types.set(type.id.index);
     encode_class(UpdateClass::kOutlier, get_slots(outliers_.objects, type));
-  } else if (tables_->is_fit_due(table_index, count_bits(slots))) {
+  } else if (tables_->is_fit_due(table_index, record_count)) {
     fit_update_table(type, slots, table_index);
   }
   encode_class(UpdateClass::kOrdinary, slots);
 }
 
 // If most objects of the type are updated and few of them by much, moves those to `outliers_`.
-bool SharedRecords::split_outliers(const TypePlan& type) {
-  if (type.range.capacity < kMinSplitCount) {
+bool SharedRecords::split_outliers(const TypePlan& type, std::size_t record_count) {
+  if (record_count < kMinSplitCount || !updated_.dense_types[type.id.index]) {
     return false;
   }
   const MaskSpan ordinary = get_slots(updated_.objects, type);
-  const std::size_t record_count = count_bits(ordinary);
-  if (record_count < kMinSplitCount ||
-      2 * record_count < history_->get_newest_world().count_objects(type.id)) {
-    return false;
-  }
   const MaskSpan outliers = get_slots(outliers_.objects, type);
   builder_.find_outliers(type, ordinary, kMaxDrift + static_cast<Word>(window_->get_age() / 3),
                          outliers);
-  const std::size_t outlier_count = count_bits(outliers);
+  const std::size_t outlier_count = count_slots(outliers);
   if (outlier_count == 0 || 5 * outlier_count > 2 * record_count) {
     std::ranges::fill(outliers, 0);
     return false;
@@ -192,7 +232,8 @@ void SharedRecords::fit_update_table(const TypePlan& type, ConstMaskSpan slots,
       fitted_table_ = trial_table_;
     }
   }
-  tables_->finish_fit(table_index, count_bits(slots), fitted_table_, best);
+  tables_->finish_fit(table_index, count_slots(slots), fitted_table_, best);
 }
 
 }  // namespace tickwire
+#endif

@@ -24,7 +24,8 @@ class SharedRecords {
 
   struct UpdateSet {
     MaskBuffer objects;
-    std::bitset<kMaxTypeCount> types;  // Those that have objects.
+    std::bitset<kMaxTypeCount> types;        // Those that have objects.
+    std::bitset<kMaxTypeCount> dense_types;  // Those of which it has at least half.
   };
 
   [[nodiscard]] const UpdateSet& get_updated(UpdateClass update_class) const {
@@ -33,9 +34,16 @@ class SharedRecords {
   [[nodiscard]] const PackedRecords& get_updates() const { return updates_; }
   [[nodiscard]] const PackedRecords& get_absolutes() const { return absolutes_; }
   [[nodiscard]] const PackedRecords& get_spawns() const { return spawns_; }
-  // By object index: the index of the anchor, if the object has a spawn record that is shorter than
-  // its absolute record, and otherwise WorldLayout::index_count.
-  [[nodiscard]] std::span<const std::uint16_t> get_anchors() const { return usable_anchors_; }
+
+  struct Addition {
+    // The anchor's index if the object is newer than the baseline and its spawn record is shorter
+    // than its absolute record, and otherwise WorldLayout::index_count.
+    std::uint16_t anchor;
+    std::uint16_t doubled_spawn_age;  // Of any object that is newer than the baseline.
+  };
+
+  // By object index, for the age of the last `encode_updates`.
+  [[nodiscard]] std::span<const Addition> get_additions() const { return additions_; }
   [[nodiscard]] std::size_t get_max_piece_count() const {
     return std::max({absolutes_.get_max_piece_count(), spawns_.get_max_piece_count(),
                      updates_.get_max_piece_count()});
@@ -45,8 +53,9 @@ class SharedRecords {
   [[nodiscard]] MaskSpan get_slots(MaskBuffer& mask, const TypePlan& type) const {
     return get_blocks(MaskSpan(mask), type.range);
   }
+  void mark_new_objects(std::size_t age);
   void encode_type_updates(const TypePlan& type);
-  bool split_outliers(const TypePlan& type);
+  bool split_outliers(const TypePlan& type, std::size_t record_count);
   // `build(slots, table)` returns a batch, with all regressors if `table` is null.
   template <class Build>
   void encode_slots(const TypePlan& type, ConstMaskSpan slots, std::size_t table_index,
@@ -65,7 +74,8 @@ class SharedRecords {
   PackedRecords spawns_;
   PackedRecords updates_;
   AlignedVector<std::int32_t> anchor_indices_;
-  std::vector<std::uint16_t> usable_anchors_;
+  std::vector<Addition> additions_;
+  MaskBuffer has_spawn_record_{};  // The objects for which that is the shorter record.
   MaskBuffer needed_{};    // The objects of which some view needs the current kind of record.
   MaskBuffer selected_{};  // The slots of the current batch.
   MaskBuffer candidates_{};

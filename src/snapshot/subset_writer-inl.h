@@ -14,29 +14,59 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// Stores, for each bit of `listed`, the number of bits of `set` below it. `indices` is the list of
-// `listed`, or empty if the caller has not made that.
-HWY_INLINE void list_ranks(ConstMaskSpan set, ConstMaskSpan listed,
-                           [[maybe_unused]] std::span<const std::uint16_t> indices,
-                           std::uint16_t* ranks) {
-  std::size_t rank = 0;
+struct SubsetSizes {
+  std::size_t set_size = 0;
+  std::size_t member_count = 0;
+};
+
+// Stores the number of each bit of `members`, and its rank: the number of bits of `set` below it.
+HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
+                                    std::uint16_t* HWY_RESTRICT indices,
+                                    std::uint16_t* HWY_RESTRICT ranks) {
+  SubsetSizes sizes;
 #if HWY_TARGET == HWY_AVX3_DL
   for (std::size_t block = 0; block < set.size(); ++block) {
-    ranks = append_word_bits(_pext_u64(listed[block], set[block]), rank, ranks);
-    rank += static_cast<std::size_t>(std::popcount(set[block]));
+    const std::uint64_t bits = members[block];
+    append_word_bits(bits, block * 64, indices + sizes.member_count);
+    append_word_bits(_pext_u64(bits, set[block]), sizes.set_size, ranks + sizes.member_count);
+    sizes.set_size += static_cast<std::size_t>(std::popcount(set[block]));
+    sizes.member_count += static_cast<std::size_t>(std::popcount(bits));
   }
 #else
-  std::array<std::uint16_t, kMaxBlockCount> end_ranks;
+  // After the blocks that have members are listed, one loop visits all members.
+  struct OccupiedBlock {
+    std::uint64_t members;
+    std::uint64_t set;
+    std::size_t first_index;
+    std::size_t end_rank;
+  };
+  std::array<OccupiedBlock, kMaxBlockCount + 1> blocks;
+  std::size_t offset = 0;  // In bytes, which saves a multiplication per step.
+  const auto get_block = [&]() -> OccupiedBlock& {
+    return *reinterpret_cast<OccupiedBlock*>(reinterpret_cast<char*>(blocks.data()) + offset);
+  };
   for (std::size_t block = 0; block < set.size(); ++block) {
-    rank += static_cast<std::size_t>(std::popcount(set[block]));
-    end_ranks[block] = static_cast<std::uint16_t>(rank);
+    const std::uint64_t bits = members[block];
+    sizes.set_size += static_cast<std::size_t>(std::popcount(set[block]));
+    sizes.member_count += static_cast<std::size_t>(std::popcount(bits));
+    get_block() = {bits, set[block], block * 64, sizes.set_size};
+    offset += bits != 0 ? sizeof(OccupiedBlock) : 0;
   }
-  HWY_UNROLL(2)
-  for (const std::size_t index : indices.empty() ? list_few_bits(listed, ranks) : indices) {
-    *ranks++ = static_cast<std::uint16_t>(end_ranks[index / 64] -
-                                          std::popcount(set[index / 64] >> (index % 64)));
+  get_block().members = 0;
+  const OccupiedBlock* block = blocks.data();
+  std::uint64_t bits = block->members;
+  for (std::size_t row = 0; row < sizes.member_count; ++row) {
+    const auto position = static_cast<std::size_t>(std::countr_zero(bits));
+    indices[row] = static_cast<std::uint16_t>(block->first_index + position);
+    ranks[row] = static_cast<std::uint16_t>(
+        block->end_rank - static_cast<std::size_t>(std::popcount(block->set >> (position % 64))));
+    bits &= bits - 1;
+    const std::uint64_t is_last = 0 - std::uint64_t{bits == 0};
+    bits |= block[1].members & is_last;
+    block -= static_cast<std::ptrdiff_t>(is_last);
   }
 #endif
+  return sizes;
 }
 
 // Appends the Rice code of each gap, whatever its length. `ranks[-1]` precedes the first gap.
@@ -79,32 +109,36 @@ HWY_INLINE Piece* append_gaps(const std::uint16_t* ranks, std::size_t count, uns
 }
 
 // Appends the subset `members` of `set` at `output`, and returns the numbers of its bits, which are
-// in `scratch.indices`. Both masks are padded.
+// in `scratch.indices`. `is_dense` is a guess that it is most of the set.
 HWY_INLINE std::span<const std::uint16_t> append_subset(ConstMaskSpan set, ConstMaskSpan members,
-                                                        PayloadScratch& scratch, Piece*& output) {
-  const std::span indices = list_bits(members, scratch.indices.data());
-  if (indices.empty()) {
-    *output++ = make_piece(0, 1);
-    return indices;
-  }
-  const std::size_t set_size = count_bits(set);
-  const bool is_inverted = 2 * indices.size() > set_size;
-  const std::size_t listed_count = is_inverted ? set_size - indices.size() : indices.size();
-  *output++ = make_piece(is_inverted ? 3 : 1, 2);
-  *output++ = make_golomb_piece(listed_count, kSubsetSizeOrder);
-  if (listed_count == 0) {
-    return indices;
-  }
+                                                        bool is_dense, PayloadScratch& scratch,
+                                                        Piece*& output) {
+  std::uint16_t* indices = scratch.indices.data();
   std::uint16_t* ranks = scratch.ranks.data() + kListPadding;
-  ranks[-1] = UINT16_MAX;
-  if (is_inverted) {
-    std::ranges::transform(set, members, scratch.missing.begin(), std::bit_xor());
-    list_ranks(set, std::span(scratch.missing).first(set.size()), {}, ranks);
-  } else {
-    list_ranks(set, members, indices, ranks);
+  const SubsetSizes sizes = is_dense
+                                ? SubsetSizes{count_bits(set), list_bits(members, indices).size()}
+                                : list_members(set, members.data(), indices, ranks);
+  if (sizes.member_count == 0) {
+    *output++ = make_piece(0, 1);
+    return {};
   }
-  output = append_gaps(ranks, listed_count, get_gap_bits(set_size, listed_count), output);
-  return indices;
+  const bool is_inverted = 2 * sizes.member_count > sizes.set_size;
+  const std::size_t listed_count =
+      is_inverted ? sizes.set_size - sizes.member_count : sizes.member_count;
+  const Piece size = make_golomb_piece(listed_count, kSubsetSizeOrder);
+  *output++ = make_piece((size >> kPieceContentShift) * 4 + (is_inverted ? 3 : 1),
+                         get_piece_length(size) + 2);
+  if (listed_count != 0) {
+    if (is_inverted || is_dense) {
+      for (std::size_t block = 0; block < set.size(); ++block) {
+        scratch.listed[block] = members[block] ^ (is_inverted ? set[block] : 0);
+      }
+      list_members(set, scratch.listed.data(), scratch.other_indices.data(), ranks);
+    }
+    ranks[-1] = UINT16_MAX;
+    output = append_gaps(ranks, listed_count, get_gap_bits(sizes.set_size, listed_count), output);
+  }
+  return {indices, sizes.member_count};
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

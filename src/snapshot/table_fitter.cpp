@@ -73,37 +73,60 @@ class SymbolHistogram {
     return static_cast<int>(median - totals_[1].begin() + 1) / 2;
   }
 
-  [[nodiscard]] int compute_cost(const ValueCode& code) const {
-    if (code.usage == Usage::kConstant) {
-      return is_all_zero() ? 0 : kImpossibleCost;
+  // What the size under every shape with one scale and one CodeShape::zero_offset follows from.
+  struct ClassCounts {
+    std::array<std::int16_t, kClassCount> counts{};  // Without the zero and escape classes.
+    // By the first class that a shape escapes: the bits that follow all prefixes, and the number of
+    // escapes.
+    std::array<int, kClassCount> suffix_bits{};
+    std::array<int, kClassCount> escape_counts{};
+  };
+
+  [[nodiscard]] ClassCounts count_classes(Word zero_offset, unsigned scale) const {
+    const Totals& totals = totals_[zero_offset];
+    const Totals& nibbles = nibble_totals_[zero_offset];
+    ClassCounts classes;
+    int offset_bits = 0;
+    std::size_t bucket = 0;
+    for (std::size_t index = 1; index < kClassCount; ++index) {
+      classes.escape_counts[index] = totals.back() - totals[bucket];
+      classes.suffix_bits[index] =
+          offset_bits + 4 * (nibbles.back() - nibbles[bucket]) +
+          classes.escape_counts[index] * static_cast<int>(kNibbleCountBits);
+      const std::size_t end = scale > 0 && index == 1 ? 2 * scale : 2 * scale + index;
+      const int count = index == kEscapeClass ? 0 : totals[end] - totals[bucket];
+      classes.counts[index] = static_cast<std::int16_t>(count);
+      offset_bits += count * static_cast<int>(get_offset_bits(index) + scale);
+      bucket = end;
     }
+    return classes;
+  }
+
+  // Requires the counts for the code's scale and shape.
+  [[nodiscard]] int compute_cost(const ValueCode& code, const ClassCounts& classes) const {
     const CodeShape& shape = kCodeShapes[code.shape];
-    const int nonzero_bits = compute_nonzero_cost(shape, code.scale);
+    const std::size_t first_escaped = get_half_octave(shape.scaled_limit) + 1;
+    int nonzero_bits = classes.suffix_bits[first_escaped] +
+                       classes.escape_counts[first_escaped] * shape.lengths[kEscapeClass];
+#pragma GCC unroll 1  // The compiler then vectorizes the loop.
+    for (std::size_t index = 0; index < kClassCount; ++index) {
+      nonzero_bits += classes.counts[index] * std::int16_t{shape.lengths[index]};
+    }
     if (code.usage == Usage::kFrequent) {
       return nonzero_bits + zero_count_ * shape.lengths[kZeroClass];
     }
     return nonzero_bits + (count_ - zero_count_) * kRarePenaltyBits + (count_ + 3) / 4;
   }
 
+  [[nodiscard]] int compute_cost(const ValueCode& code) const {
+    if (code.usage == Usage::kConstant) {
+      return is_all_zero() ? 0 : kImpossibleCost;
+    }
+    return compute_cost(code, count_classes(kCodeShapes[code.shape].zero_offset, code.scale));
+  }
+
  private:
   using Totals = std::array<int, kHalfOctaveCount + 1>;  // Entry n counts the buckets below n.
-
-  // The bits of the symbols that are not in the zero class.
-  [[nodiscard]] int compute_nonzero_cost(const CodeShape& shape, unsigned scale) const {
-    const Totals& totals = totals_[shape.zero_offset];
-    int bits = 0;
-    std::size_t bucket = 0;
-    for (std::size_t index = 1; index < kEscapeClass && shape.lengths[index] != 0; ++index) {
-      const std::size_t end = scale > 0 && index == 1 ? 2 * scale : 2 * scale + index;
-      bits += (totals[end] - totals[bucket]) *
-              static_cast<int>(shape.lengths[index] + get_offset_bits(index) + scale);
-      bucket = end;
-    }
-    const Totals& nibbles = nibble_totals_[shape.zero_offset];
-    return bits + 4 * (nibbles.back() - nibbles[bucket]) +
-           (totals.back() - totals[bucket]) *
-               static_cast<int>(shape.lengths[kEscapeClass] + kNibbleCountBits);
-  }
 
   int count_;
   int zero_count_ = 0;
@@ -123,19 +146,23 @@ Candidate fit_prefix_code(const Sample& sample, const Predictor& predictor) {
   }
   const int max_scale = std::clamp<int>(histogram.get_median_width() - 1, 0, kMaxScale);
   Candidate best;
-  const auto consider = [&](const ValueCode& code) {
-    if (const int cost = histogram.compute_cost(code); cost < best.cost) {
+  const auto consider = [&](const ValueCode& code, int cost) {
+    if (cost < best.cost) {
       best = {code, cost};
     }
   };
   for (int scale = std::max(max_scale - 3, 0); scale <= max_scale; ++scale) {
+    const std::array classes{histogram.count_classes(0, scale), histogram.count_classes(1, scale)};
     for (std::uint8_t shape = 0; shape < kShapeCount; ++shape) {
-      if (kCodeShapes[shape].zero_offset == 0 || histogram.has_many_zeros()) {
-        consider({predictor, Usage::kFrequent, shape, static_cast<std::uint8_t>(scale)});
+      const Word zero_offset = kCodeShapes[shape].zero_offset;
+      if (zero_offset == 0 || histogram.has_many_zeros()) {
+        const ValueCode code{predictor, Usage::kFrequent, shape, static_cast<std::uint8_t>(scale)};
+        consider(code, histogram.compute_cost(code, classes[zero_offset]));
       }
     }
   }
-  consider({predictor, Usage::kRare, best.code.shape, best.code.scale});
+  const ValueCode rare{predictor, Usage::kRare, best.code.shape, best.code.scale};
+  consider(rare, histogram.compute_cost(rare));
   return best;
 }
 

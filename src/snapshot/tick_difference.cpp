@@ -203,7 +203,7 @@ void record_objects(const CodecPlan& plan, const WorldArrays& previous, const Wo
   std::fill_n(replaced.begin() + plan.block_count, kMaskPadding, 0);
   IndexBuffer indices;
   for (const std::size_t index :
-       list_few_bits(std::span(replaced).first(plan.block_count), indices.data())) {
+       list_rare_bits(std::span(replaced).first(plan.block_count), indices.data())) {
     record_old_object(plan, previous, index, draft);
   }
   for (const TypePlan& type : plan.types) {

@@ -53,16 +53,14 @@ void select_type(const World& world, FloatField x_field, FloatField y_field, Poi
   const std::int32_t* y_values = world.get_column(y_field).data();
   const auto limit = hn::Set(tag, radius * radius);
   for (std::size_t block = 0; block < mask.size(); ++block) {
-    std::uint64_t bits = 0;
     for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
       const std::size_t slot = block * 64 + lane;
       const auto x =
           load_coordinates<IsInteger>(x_values + slot, x_field.precision) - hn::Set(tag, centre[0]);
       const auto y =
           load_coordinates<IsInteger>(y_values + slot, y_field.precision) - hn::Set(tag, centre[1]);
-      bits |= to_bits(tag, x * x + y * y <= limit) << lane;
+      add_lane_bits(tag, x * x + y * y <= limit, &mask[block], lane);
     }
-    mask[block] |= bits;
   }
 }
 

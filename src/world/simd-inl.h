@@ -11,6 +11,7 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
@@ -45,13 +46,27 @@ HWY_INLINE std::uint64_t to_bits(Tag tag, hn::Mask<Tag> mask) {
   return bits;
 }
 
-// Selects the lanes of the vector at `lane` of a block, whose mask is `*word`.
+// Selects the lanes of the vector at bit `lane` of `words`.
 template <class Tag>
-HWY_INLINE hn::Mask<Tag> load_lane_mask(Tag tag, const std::uint64_t* word, std::size_t lane) {
+HWY_INLINE hn::Mask<Tag> load_lane_mask(Tag tag, const std::uint64_t* words, std::size_t lane) {
   if constexpr (hn::MaxLanes(Tag()) >= 8 && !HWY_HAVE_SCALABLE) {
-    return hn::LoadMaskBits(tag, reinterpret_cast<const std::uint8_t*>(word) + lane / 8);
+    return hn::LoadMaskBits(tag, reinterpret_cast<const std::uint8_t*>(words) + lane / 8);
   } else {
-    return to_lane_mask(tag, *word >> lane);
+    return to_lane_mask(tag, words[lane / 64] >> (lane % 64));
+  }
+}
+
+// Sets the bits of `words` from bit `lane` on for which `mask` is true.
+template <class Tag>
+HWY_INLINE void add_lane_bits(Tag tag, hn::Mask<Tag> mask, std::uint64_t* words, std::size_t lane) {
+  if constexpr (hn::MaxLanes(Tag()) >= 8 && !HWY_HAVE_SCALABLE) {
+    hwy::UnsignedFromSize<hn::MaxLanes(Tag()) / 8> bits;
+    auto* bytes = reinterpret_cast<std::uint8_t*>(words) + lane / 8;
+    std::memcpy(&bits, bytes, sizeof bits);
+    bits |= to_bits(tag, mask);
+    std::memcpy(bytes, &bits, sizeof bits);
+  } else {
+    words[lane / 64] |= to_bits(tag, mask) << (lane % 64);
   }
 }
 

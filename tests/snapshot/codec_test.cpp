@@ -28,11 +28,12 @@ struct Connection : UnitSchema {
   }
 
   // Ends the tick.
-  Snapshot encode(std::optional<Tick> baseline) {
+  Snapshot encode(std::optional<Tick> baseline, std::optional<Tick> acknowledged = {}) {
     WorldAccess::canonicalize(world);
     history.record(world);
     Snapshot snapshot{baseline, {}, World(world.share_layout())};
-    encoder.encode(0, baseline, snapshot.payload);
+    SnapshotRequest request{0, baseline, acknowledged};
+    encoder.encode({&request, 1}, snapshot.payload);
     project_view(world, *rule, 0, snapshot.view);
     WorldAccess::set_tick(world, world.get_tick() + 1);
     return snapshot;
@@ -214,6 +215,17 @@ TEST_F(CodecTest, ChangesAreRelativeToThePreviousViewNotTheBaseline) {
   EXPECT_THAT(deliver(0), ElementsAre(ViewChange{avatar, ChangeKind::kTeleported},
                                       ViewChange{visitor, ChangeKind::kLeft},
                                       ViewChange{bullet, ChangeKind::kDespawned}));
+}
+
+TEST_F(CodecTest, ObjectStillLeavesWhenTheBaselineReturnsToTheAcknowledgedView) {
+  const ObjectId visitor = spawn_unit(world, 2 * kRadius);
+  deliver(std::nullopt);
+  world.set(visitor, x, 0);
+  EXPECT_THAT(deliver(0), ElementsAre(ViewChange{visitor, ChangeKind::kEntered}));
+  world.set(visitor, x, 2 * kRadius);
+  encode(1, 0);  // Two deltas against snapshots in flight are lost.
+  encode(2, 0);
+  EXPECT_THAT(deliver(0), ElementsAre(ViewChange{visitor, ChangeKind::kLeft}));
 }
 
 TEST_F(CodecTest, PrivateFieldsFollowChangesOfOwnerAndGroup) {

@@ -146,6 +146,7 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
   window_[0] = true;
   sent_tick_ = tick;
   was_recovery_ = plan.is_recovery;
+  plan.acknowledged = baseline_;
   return plan;
 }
 

@@ -15,6 +15,7 @@ struct SnapshotPlan {
   std::optional<Tick> baseline;
   bool is_recovery = false;  // The baseline is missing or stale, so the snapshot is large.
   bool is_required = false;  // The minimum rate needs it, so no earlier snapshot may delay it.
+  std::optional<Tick> acknowledged;  // Older than `baseline` if that is a snapshot in flight.
 };
 
 class SnapshotPacer {

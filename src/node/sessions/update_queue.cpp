@@ -43,7 +43,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
     entry.plan = sessions[player]->plan_snapshot(history_, now);
     if (entry.plan) {
-      requests_.push_back({player, entry.plan->baseline});
+      requests_.push_back({player, entry.plan->baseline, entry.plan->acknowledged});
     }
   }
   encoder_error_ = context_.match.call_game_code([this, &batch] { encode_batch(batch); });
