@@ -18,15 +18,19 @@ constexpr Duration kExtendedStallMemory = 60s;
 // A queue of this length also shows that overdue datagrams may be waiting instead of lost.
 constexpr Duration kLongQueueDelay = 50ms;
 constexpr double kMaxLowLossRate = 0.07;
-constexpr std::size_t kMinBurstDatagramCount = 3;
+constexpr std::size_t kMaxLossSampleSize = 256;
+constexpr std::size_t kMinBurstLossCount = 3;
 constexpr Duration kBurstLossMemory = 20s;
 // What jitter and the interval between reports add to the round trip.
-constexpr Duration kBacklogThreshold = 25ms;
-constexpr Duration kInterruption = 240ms;
-// An interruption is remembered if the client reports the first, or is silent for the second.
+constexpr Duration kBacklogThreshold = 20ms;
+// A link is interrupted if the client reports that nothing has arrived for the first duration, or
+// if nothing is known to have arrived for the second.
 constexpr Duration kReportedInterruption = 260ms;
+constexpr Duration kUnreportedInterruption = 300ms;
+// A shorter silence of the client is not remembered as an interruption.
 constexpr Duration kLongInterruption = 400ms;
-constexpr Duration kInterruptionMemory = 1s;
+// The minimum rate applies again a second after an interruption, whose end the server learns late.
+constexpr Duration kInterruptionMemory = 600ms;
 constexpr Duration kInitialRoundTripTime = 250ms;
 // To follow clock drift, the base delay rises by the time that passes over one of these divisors.
 // The fast rise would also absorb a standing queue, so it applies only while the link has room.
@@ -53,10 +57,14 @@ void LinkEstimator::record_send(PacketNumber number, std::size_t size, TimePoint
 std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
                                                        TimePoint receive_time) {
   shard_loss_rate_ = report.shard_loss_rate / 256.0;
-  update_progress(report.idle_time * kIdleTimeUnit, receive_time);
+  const Duration idle_time = report.idle_time * kIdleTimeUnit;
+  const Duration reported_silence = std::min(idle_time, get_silence(receive_time));
+  detect_interruption(reported_silence, receive_time);
+  progress_time_ = receive_time - idle_time;
   const auto age = static_cast<std::uint16_t>(newest_sent_ - report.packet_number);
   if (age == newest_sent_ - newest_reported_) {
     hold_time_ = report.hold_time * kReportTimeUnit;
+    reported_silence_ = reported_silence;
   }
   if (age >= newest_sent_ - newest_reported_ || age >= kSentPacketCount) {
     return std::nullopt;
@@ -82,6 +90,7 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
   previous_send_time_ = receive_time - elapsed;
   newest_reported_ = number;
   hold_time_ = {};
+  reported_silence_ = {};
   return interval_.duration >= kSampleDuration ? std::optional(finish_interval()) : std::nullopt;
 }
 
@@ -116,7 +125,8 @@ std::size_t LinkEstimator::count_bytes(const SentPacket& earlier, const SentPack
 }
 
 bool LinkEstimator::has_low_loss() const {
-  return loss_rate_ <= kMaxLowLossRate && previous_send_time_ - kBurstLossMemory > burst_loss_time_;
+  return long_term_loss_rate_ <= kMaxLowLossRate &&
+         previous_send_time_ - kBurstLossMemory > burst_loss_time_;
 }
 
 // A delay step counts before it is known to be a stall, because stalls come in series.
@@ -142,7 +152,7 @@ bool LinkEstimator::is_silent(TimePoint now) const {
 }
 
 bool LinkEstimator::is_interrupted(TimePoint now) const {
-  return std::min(now - progress_time_, get_silence(now)) > kInterruption;
+  return std::min(now - progress_time_, get_silence(now)) > kUnreportedInterruption;
 }
 
 bool LinkEstimator::was_interrupted(TimePoint now) const {
@@ -158,12 +168,11 @@ Duration LinkEstimator::get_silence(TimePoint now) const {
   return std::max(get_flight_time(now) - expected, Duration{});
 }
 
-void LinkEstimator::update_progress(Duration idle_time, TimePoint receive_time) {
-  if (is_interrupted(receive_time) &&
-      (idle_time > kReportedInterruption || receive_time - progress_time_ > kLongInterruption)) {
+void LinkEstimator::detect_interruption(Duration reported_silence, TimePoint receive_time) {
+  if (reported_silence > kReportedInterruption ||
+      (is_interrupted(receive_time) && receive_time - progress_time_ > kLongInterruption)) {
     interruption_end_time_ = receive_time;
   }
-  progress_time_ = receive_time - idle_time;
 }
 
 void LinkEstimator::update_round_trip_time(Duration sample) {
@@ -198,12 +207,11 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
       static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
   interval_.sent_count += sent_count;
   interval_.received_count += received_count;
-  if (sent_count >= received_count + std::max(kMinBurstDatagramCount, received_count)) {
+  if (sent_count >= received_count + std::max(kMinBurstLossCount, received_count)) {
     burst_loss_time_ = previous_send_time_;
   }
-  // A stall that drains between two reports shows no delay step, only a gap without a loss.
-  if (receive_gap > kMinStall && hold_time_ > kMinStall * 3 / 4 &&
-      sent_count >= kMinBurstDatagramCount && received_count >= sent_count) {
+  // A stall that drains between two reports shows no delay step, only a silence without a loss.
+  if (reported_silence_ > kLongQueueDelay && received_count >= sent_count) {
     long_queue_time_ = previous_send_time_;
   }
 }
@@ -233,7 +241,7 @@ void LinkEstimator::update_base_delay() {
   }
   // Only a longer path, or a queue that overflows, keeps its delay level for this long.
   if (level_duration_ > kMaxLevelQueueDuration && sample_delay_ - base_delay_ > kBacklogThreshold &&
-      loss_rate_ <= kMaxLowLossRate) {
+      long_term_loss_rate_ <= kMaxLowLossRate) {
     rebase();
   }
 }
@@ -242,6 +250,10 @@ LinkSample LinkEstimator::finish_interval() {
   const double received_share =
       static_cast<double>(interval_.received_count) / static_cast<double>(interval_.sent_count);
   loss_rate_ = std::clamp(loss_rate_ + (1 - received_share - loss_rate_) / 16, 0.0, 1.0);
+  loss_sample_size_ = std::min(loss_sample_size_ + interval_.sent_count, kMaxLossSampleSize);
+  long_term_loss_rate_ += (1 - received_share - long_term_loss_rate_) *
+                          static_cast<double>(std::min(interval_.sent_count, loss_sample_size_)) /
+                          static_cast<double>(loss_sample_size_);
   update_base_delay();
   const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{

@@ -69,8 +69,7 @@ class LinkEstimator {
   // True if the silence is long enough to send less. On most links that takes a while, because
   // short outages are common and the first snapshot after one must not wait.
   [[nodiscard]] bool is_silent(TimePoint now) const;
-  // True while nothing has arrived for a quarter of a second, and for a second after a
-  // longer interruption.
+  // True while nothing has arrived for a quarter of a second, and shortly after that.
   [[nodiscard]] bool was_interrupted(TimePoint now) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] PacketNumber get_reported_packet() const { return newest_reported_; }
@@ -105,7 +104,7 @@ class LinkEstimator {
   // Returns the bytes that were sent after `earlier`, up to and including `later`.
   static std::size_t count_bytes(const SentPacket& earlier, const SentPacket& later);
   [[nodiscard]] bool is_interrupted(TimePoint now) const;
-  void update_progress(Duration idle_time, TimePoint receive_time);
+  void detect_interruption(Duration reported_silence, TimePoint receive_time);
   void update_round_trip_time(Duration sample);
   void add_to_interval(const LinkReport& report, PacketNumber number);
   void detect_stall(Duration extra_delay, TimePoint send_time);
@@ -124,8 +123,10 @@ class LinkEstimator {
   TimePoint stall_time_ = TimePoint::min();
   TimePoint long_queue_time_ = TimePoint::min();
   TimePoint burst_loss_time_ = TimePoint::min();
-  Duration hold_time_{};     // Of the last report of `newest_reported_`.
-  TimePoint progress_time_;  // When a report of the client's last arrival would have come.
+  // Both are of the last report of `newest_reported_`.
+  Duration hold_time_{};
+  Duration reported_silence_{};  // For which a datagram was overdue at the client.
+  TimePoint progress_time_;      // When a report of the client's last arrival would have come.
   TimePoint interruption_end_time_ = TimePoint::min();
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
@@ -138,6 +139,9 @@ class LinkEstimator {
   Duration base_round_trip_time_{};  // Without the downlink's queue.
   Duration jitter_{};
   double loss_rate_ = 0;
+  // Over the last `loss_sample_size_` datagrams, which starts with some that were never lost.
+  double long_term_loss_rate_ = 0;
+  std::size_t loss_sample_size_ = 32;
   double shard_loss_rate_ = 0;
   std::array<SentPacket, kSentPacketCount> sent_{};
 };

@@ -29,11 +29,8 @@ SnapshotChain make_interleaved_chain() {
 
 TEST(SnapshotChainTest, AcknowledgementRemovesOnlyTheSnapshotsUpToIt) {
   SnapshotChain chain = make_interleaved_chain();
-  chain.remove_resolved(/*acknowledged_tick=*/10, /*reported_packet=*/0);
-  EXPECT_EQ(chain.count_dependencies(), 3);
   chain.remove_resolved(/*acknowledged_tick=*/12, /*reported_packet=*/1);
   EXPECT_THAT(list_ticks(chain), ElementsAre(14, 16, 18, 20));
-  EXPECT_EQ(chain.count_dependencies(), 2);
 }
 
 TEST(SnapshotChainTest, LostSnapshotRemovesAllThatDependOnIt) {

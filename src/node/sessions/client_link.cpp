@@ -16,6 +16,8 @@ constexpr Duration kMaxBurstQueue = 45ms;
 constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
 constexpr double kMinRecoveryLossRate = 0.04;
+// A loss in a backlog shows only once that has drained. This gives two shards a parity shard.
+constexpr double kMinBacklogLossRate = 0.05;
 
 }  // namespace
 
@@ -96,7 +98,9 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
     return false;
   }
   double loss_rate = estimator_.get_shard_loss_rate();
-  if (is_recovery) {
+  if (estimator_.is_backlogged(now)) {
+    loss_rate = std::max(loss_rate, kMinBacklogLossRate);
+  } else if (is_recovery) {
     loss_rate = std::max(loss_rate, kMinRecoveryLossRate);
   }
   transfer_ = {

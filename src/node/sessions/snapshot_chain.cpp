@@ -33,16 +33,4 @@ void SnapshotChain::remove_resolved(Tick acknowledged_tick, PacketNumber reporte
   entries_.erase(kept_end, entries_.end());
 }
 
-std::size_t SnapshotChain::count_dependencies() const {
-  std::size_t count = 0;
-  Tick needed_tick = entries_.empty() ? 0 : entries_.back().tick;
-  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    if (entry->tick == needed_tick) {
-      ++count;
-      needed_tick = entry->baseline;
-    }
-  }
-  return count;
-}
-
 }  // namespace tickwire

@@ -27,8 +27,6 @@ class SnapshotChain {
 
   // Oldest first.
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
-  // Returns how many snapshots in flight the client needs to decode the newest, which counts too.
-  [[nodiscard]] std::size_t count_dependencies() const;
 
  private:
   std::vector<Entry> entries_;

@@ -12,13 +12,12 @@ constexpr Duration kStaleBaselineMargin = 400ms;
 // What is sent into a stall must pass before any newer view can, so a link that stalls gets half as
 // many snapshots. During a stall the intervals grow, up to the second constant.
 constexpr Duration kStallingLinkInterval = 34ms;
-constexpr Duration kMaxStallInterval = 300ms;
+constexpr Duration kMaxStallInterval = 200ms;
 // The loss of any snapshot in a chain makes the later ones useless. So a chain restarts from the
-// acknowledged view after this many, unless that large delta would cost more than it saves: the
-// view is too old, or the link carries too few snapshots per second.
-constexpr std::size_t kMaxChainLength = 3;
+// acknowledged view while that has an age in this range, if the link can afford so large a delta.
+constexpr Duration kMinChainRestartAge = 450ms;
 constexpr Duration kMaxChainRestartAge = 750ms;
-constexpr int kMinChainRestartRate = 100;
+constexpr int kMinChainRestartRate = 100;  // Snapshots per second that the link could carry.
 // After a stall, the chain continues until the acknowledged view is within this of a round trip.
 constexpr Duration kChainEndMargin = 80ms;
 
@@ -69,7 +68,7 @@ std::optional<Tick> SnapshotPacer::choose_baseline(const SessionContext& context
   };
   if (estimator.is_backlogged(now) ||
       is_older_than(estimator.get_round_trip_time() + kChainEndMargin)) {
-    const bool restarts = chain_.count_dependencies() > kMaxChainLength &&
+    const bool restarts = is_older_than(kMinChainRestartAge) &&
                           !is_older_than(kMaxChainRestartAge) &&
                           link.can_carry_rate(kMinChainRestartRate);
     return restarts ? baseline_ : in_flight.back().tick;
