@@ -69,7 +69,7 @@ std::span<const std::uint16_t> list_owned_slots(const World& world, const TypePl
   for (const std::uint8_t index : type.private_columns) {
     const ColumnPlan& column = type.columns[index];
     if (column.visibility == Visibility::kOwner) {
-      add_nonzero_slots(&world.get_words()[column.first_word], column.value_mask, slots);
+      add_nonzero_slots(world.get_words().data() + column.first_word, column.value_mask, slots);
     }
   }
   return list_bits(slots, output);
