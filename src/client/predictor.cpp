@@ -44,10 +44,6 @@ void for_each_word(const World& world, ObjectId id, Visitor visit) {
   }
 }
 
-void prefetch_words(const World& world, ObjectId id) {
-  for_each_word(world, id, [&](std::size_t word) { prefetch_bytes(&world.get_words()[word], 1); });
-}
-
 // `world` has the alive mask of `view`.
 void copy_or_omit_type(const World& view, TypeId type, World& world) {
   const TypeInfo& info = view.get_schema().get_type(type);
@@ -79,7 +75,7 @@ void advance_motion(std::int32_t& position, std::int32_t& velocity, const Motion
   const std::int64_t velocity_sum = static_cast<std::int32_t>(
       start_velocity * tick_count + velocity_change * (tick_count + 1) / 2);
   std::int64_t travel = velocity_sum * options.numerator;
-  if (options.denominator != 1) {
+  if (options.denominator > 1) {
     travel /= options.denominator;
   }
   position = static_cast<std::int32_t>(position + travel);
@@ -162,9 +158,13 @@ void InputPredictor::prefetch_for_input() const {
   smoother_.prefetch_tracks();
 }
 
-// Most of the player's objects in the next view are those of the last one.
 void InputPredictor::prefetch_for_reconciliation() const {
   smoother_.prefetch_next_tracks();
+  if (gv & 32) {
+    prefetch_bytes(spawn_outcomes_.data(), 16);
+    prefetch_bytes(options_.schema->get_types().data(),
+                   options_.schema->get_types().size() * sizeof(TypeInfo));
+  }
   prefetch_elements(WorldAccess::get_generations(world_));
   const std::vector<TypeInfo>& types = world_.get_schema().get_types();
   for (std::size_t index = 0; index < types.size(); ++index) {
@@ -174,9 +174,6 @@ void InputPredictor::prefetch_for_reconciliation() const {
           range.first_word,
           std::min(types[index].column_count * range.stride, kMaxPrefetchedWordCount)));
     }
-  }
-  for (const SpawnedObject& spawned : spawned_objects_) {
-    prefetch_words(world_, spawned.id);
   }
 }
 

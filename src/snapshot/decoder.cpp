@@ -37,7 +37,8 @@ struct SnapshotDecoder::State {
   void unpack_view(const StoredView& stored, World& view) const {
     prefetch_elements(stored.packed);
     if (workspace.use_count() == 1) {
-      // Only the worlds of a shared workspace stay in the cache.
+      // Only a shared workspace stays in the cache.
+      workspace->prefetch_scratch();
       workspace->packer.prefetch_columns(view);
     }
     workspace->packer.unpack_view(stored.packed, view);

@@ -1,6 +1,7 @@
 // The memory in which a SnapshotDecoder works, apart from the state of its connection.
 #pragma once
 
+#include "common/prefetch.h"
 #include "snapshot/codebook.h"
 #include "snapshot/packed_view.h"
 #include "snapshot/payload_reader.h"
@@ -15,6 +16,18 @@ struct DecoderWorkspace {
       : shared_plan(share_codec_plan(std::move(layout))) {}
   DecoderWorkspace(const DecoderWorkspace&) = delete;
   DecoderWorkspace& operator=(const DecoderWorkspace&) = delete;
+
+  // Prefetches the part of the notes and the scratch memory that a usual payload uses.
+  void prefetch_scratch() const {
+    constexpr std::size_t kValueCount = 12;
+    constexpr std::size_t kIndexCount = 128;
+    prefetch_elements(notes.spawned.get_words());
+    prefetch_elements(notes.departed.get_words());
+    prefetch_elements(std::span(scratch.runs).first(kValueCount));
+    prefetch_elements(std::span(scratch.subset.mask).first(plan.block_count));
+    prefetch_elements(std::span(scratch.subset.indices).first(kIndexCount));
+    prefetch_elements(std::span(scratch.spawn_indices).first(kIndexCount));
+  }
 
   const std::shared_ptr<const CodecPlan> shared_plan;
   const CodecPlan& plan = *shared_plan;
