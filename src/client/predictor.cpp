@@ -75,7 +75,7 @@ void advance_motion(std::int32_t& position, std::int32_t& velocity, const Motion
   const std::int64_t velocity_sum = static_cast<std::int32_t>(
       start_velocity * tick_count + velocity_change * (tick_count + 1) / 2);
   std::int64_t travel = velocity_sum * options.numerator;
-  if (options.denominator > 1) {
+  if (options.denominator > 1) {  // Saves a slow division in the usual case.
     travel /= options.denominator;
   }
   position = static_cast<std::int32_t>(position + travel);
@@ -160,11 +160,6 @@ void InputPredictor::prefetch_for_input() const {
 
 void InputPredictor::prefetch_for_reconciliation() const {
   smoother_.prefetch_next_tracks();
-  if (gv & 32) {
-    prefetch_bytes(spawn_outcomes_.data(), 16);
-    prefetch_bytes(options_.schema->get_types().data(),
-                   options_.schema->get_types().size() * sizeof(TypeInfo));
-  }
   prefetch_elements(WorldAccess::get_generations(world_));
   const std::vector<TypeInfo>& types = world_.get_schema().get_types();
   for (std::size_t index = 0; index < types.size(); ++index) {
