@@ -83,6 +83,7 @@ class Worker::Implementation final : private PeerReceiver {
     }
     if (matches.is_vacated() && router.is_idle() && keeper.is_evacuated()) {
       start_stopping(is_draining);  // No further replica may arrive.
+      keeper.report_remaining_copies();
       machine_traffic.deregister(
           [this] { registration.deregister([this] { is_stopped = true; }); });
     } else {

@@ -205,7 +205,19 @@ TEST_F(ArchiveTest, DrainedHoldersHandTheirCopiesOver) {
   EXPECT_TRUE(cluster->run_until(
       [&] { return std::ranges::none_of(holders, &SimulatedNode::is_running); }, 3s));
   EXPECT_GE(find_holders().size(), 2U);
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
   expect_complete_archive();
+}
+
+TEST_F(ArchiveTest, HolderThatCannotHandItsCopyOverSaysSoWhenItStops) {
+  play_match({.cluster = {.node_count = 3}});
+  end_match();
+  cluster->get_node(1).kill();
+  cluster->get_node(0).start_drain();
+  ASSERT_TRUE(cluster->run_until([&] { return !cluster->get_node(0).is_running(); }, 15s));
+  cluster->run_for(1ms);
+  ASSERT_EQ(count_events(NodeEventKind::kArchiveError), 1);
+  EXPECT_THAT(events.back().detail, testing::HasSubstr("1 unacknowledged results"));
 }
 
 TEST_F(ArchiveTest, CorruptCopyIsReportedAndNeverServed) {

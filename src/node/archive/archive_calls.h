@@ -14,6 +14,12 @@ struct CopyState {
   TICKWIRE_FIELDS(position, is_leaving, accepts_copies)
 };
 
+inline bool holds_copy(const Result<CopyState>& state, LogPosition min_position) {
+  return state.is_ok() && state->position >= min_position;
+}
+
+inline constexpr Duration kCopyProbeTimeout = 500ms;
+
 struct DescribeCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kDescribeCopy;
   using Response = CopyState;

@@ -7,7 +7,8 @@
 
 #include "journal/record.h"
 #include "match/match.h"
-#include "node/archive/archive_calls.h"
+#include "node/archive/copy_listing.h"
+#include "node/archive/copy_survey.h"
 #include "node/control/worker_directory.h"
 #include "replication/stored_config.h"
 
@@ -32,10 +33,13 @@ class ArchiveKeeper {
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   [[nodiscard]] bool is_accepting() const { return is_accepting_; }
-  // Before the node stops: gives each copy to two other machines, for a limited time.
+  // Before the node stops: gives each copy to two other machines, for as long as that makes
+  // progress.
   void start_evacuation();
   [[nodiscard]] bool is_evacuating() const { return is_evacuating_; }
   [[nodiscard]] bool is_evacuated() const;
+  // Reports an error if the evacuation has left a copy that two other machines may lack.
+  void report_remaining_copies();
 
  private:
   struct Copy {
@@ -49,14 +53,7 @@ class ArchiveKeeper {
   struct Check {
     std::string match_id;
     std::uint64_t id = 0;
-    std::optional<StoredConfig> known_record;  // Used instead of reading the store.
-    ArchiveSummary summary;
-    StoredConfig stored;
-    std::vector<ArchiveCopy> confirmed_copies;  // Of other machines, and at least as new.
-    std::vector<std::string> failed_nodes;
-    std::size_t pending_call_count = 0;
   };
-  using CheckPointer = std::shared_ptr<Check>;
 
   void recover_copies();
   void write_replica_copy(const std::string& match_id, const std::shared_ptr<const Bytes>& bytes,
@@ -67,34 +64,27 @@ class ArchiveKeeper {
   // The steps of a check, in order.
   void schedule_check(const std::string& match_id, Duration delay,
                       std::optional<StoredConfig> record = {});
-  void probe_partner(const CheckPointer& check);
-  void verify_file(const CheckPointer& check);
-  void read_record(const CheckPointer& check);
-  void handle_record(const CheckPointer& check, const Result<StoredConfig>& stored);
-  void list_copies(const CheckPointer& check);
-  void probe_holders(const CheckPointer& check);
-  void repair_copies(const CheckPointer& check);
-  void offer_copy(const CheckPointer& check, std::vector<WorkerEndpoint> candidates,
-                  bool has_tried_other_builds);
+  void probe_partner(const Check& check, const std::optional<StoredConfig>& known_record);
+  void verify_file(const Check& check, const std::optional<StoredConfig>& known_record);
+  void handle_listing(const Check& check, const ArchiveSummary& summary,
+                      const ListingOutcome& outcome);
+  void repair_copies(const Check& check, const ArchiveSummary& summary, const StoredConfig& record,
+                     const std::shared_ptr<CopySurvey>& survey);
+  void remove_copy(const Check& check, const ArchiveSummary& summary);
 
-  void restore_record(const CheckPointer& check);
-  void update_record(const CheckPointer& check, const MatchConfig& config);
-  void handle_write_response(const CheckPointer& check, const StoreResponse& response);
-  void remove_copy(const CheckPointer& check);
   // Returns null if the copy is gone or a later check has started.
-  Copy* find_copy(const CheckPointer& check);
-  void repeat_check(const CheckPointer& check, Duration delay);
+  Copy* find_copy(const Check& check);
+  void repeat_check(const Check& check, Duration delay, std::optional<StoredConfig> record = {});
   // Ends a check that has done all it can.
-  void finish_check(const CheckPointer& check);
-  void forget_copy(const CheckPointer& check);
-  [[nodiscard]] bool has_copy_on(const Check& check, const std::string& machine) const;
-  [[nodiscard]] bool has_enough_copies(const Check& check) const;
+  void finish_check(const Check& check, bool has_enough_copies);
+  void forget_copy(const Check& check);
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
   std::map<std::string, Copy> copies_;
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
+  std::size_t unevacuated_count_ = 0;  // Of the copies that the evacuation has given up.
   bool is_accepting_ = true;
   bool is_evacuating_ = false;
   TimePoint evacuation_deadline_;

@@ -1,0 +1,155 @@
+#include "node/archive/copy_listing.h"
+
+#include <algorithm>
+
+#include "node/archive/archive_calls.h"
+
+namespace tickwire {
+namespace {
+
+using Kind = ListingOutcome::Kind;
+
+constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kReadRetryDelay = 3s;
+
+void add_listing(MatchConfig& config, const ArchiveCopy& added) {
+  std::vector<ArchiveCopy>& copies = config.archive_copies;
+  std::erase_if(copies,
+                [&](const ArchiveCopy& copy) { return copy.worker.node == added.worker.node; });
+  if (copies.size() >= kMaxArchiveCopyCount) {
+    copies.erase(std::ranges::min_element(copies, {}, &ArchiveCopy::position));
+  }
+  copies.push_back(added);
+}
+
+// The standbys that the first write has listed need not read the record.
+void announce_record(WorkerContext& context, const std::string& match_id,
+                     const StoredConfig& record) {
+  for (const ArchiveCopy& copy : record.config.archive_copies) {
+    if (copy.worker != context.options.endpoint) {
+      context.rpc.call(copy.worker, CheckCopyRequest{match_id, record}, {kCopyProbeTimeout},
+                       [](const Result<std::monostate>&) {});
+    }
+  }
+}
+
+void write_record(WorkerContext& context, const std::string& match_id, const StoredConfig& current,
+                  const MatchConfig& config, const Callback<ListingOutcome>& callback) {
+  context.store.submit(
+      {.kind = StoreRequest::Kind::kCompareAndSwap,
+       .key = get_match_key(match_id),
+       .value = format_match_config(config),
+       .expected_revision = current.revision,
+       .priority = StorePriority::kUpkeep},
+      [&context, match_id, callback, is_first = current.config.archive_copies.empty()](
+          const StoreResponse& response, TimePoint) {
+        const Result<StoredConfig> record = parse_stored_config(match_id, response);
+        if (!record.is_ok()) {
+          callback({.retry_delay = kRetryDelay});
+          return;
+        }
+        if (is_first) {
+          announce_record(context, match_id, *record);
+        }
+        callback({Kind::kWritten, *record});
+      });
+}
+
+// The last primary, if it is the first to list itself, also lists its standbys' copies.
+void add_copies(WorkerContext& context, const ArchiveSummary& summary, const StoredConfig& record,
+                const Callback<ListingOutcome>& callback) {
+  const WorkerEndpoint& self = context.options.endpoint;
+  const auto config = std::make_shared<MatchConfig>(record.config);
+  const bool lists_standbys = config->archive_copies.empty() && config->primary.worker == self;
+  add_listing(*config, {self, summary.position});
+  const auto write = [=, &context, match_id = summary.match_id] {
+    write_record(context, match_id, record, *config, callback);
+  };
+  if (!lists_standbys || config->standbys.empty()) {
+    write();
+    return;
+  }
+  const auto pending_call_count = std::make_shared<std::size_t>(config->standbys.size());
+  for (const ReplicaEndpoint& standby : config->standbys) {
+    context.rpc.call(standby.worker, DescribeCopyRequest{summary.match_id}, {kCopyProbeTimeout},
+                     [=, worker = standby.worker](const Result<CopyState>& state) {
+                       if (state.is_ok() && state->position) {
+                         add_listing(*config, {worker, *state->position});
+                       }
+                       if (--*pending_call_count == 0) {
+                         write();
+                       }
+                     });
+  }
+}
+
+// The store of a standalone node does not outlive its process, and an etcd cluster may be restored
+// from a backup. Without a record, nobody could read or acknowledge the copy.
+void restore_record(WorkerContext& context, const ArchiveSummary& summary,
+                    const Callback<ListingOutcome>& callback) {
+  if (summary.position.tick == 0) {
+    callback({Kind::kObsolete});  // The match's creation did not finish.
+    return;
+  }
+  write_record(context, summary.match_id, {},
+               {.build = summary.build,
+                .term = std::max<Term>(summary.position.term, 1),
+                .primary = {summary.replica_id, context.options.endpoint},
+                .min_tick = summary.position.tick,
+                .phase = summary.is_over ? MatchPhase::kEnded : MatchPhase::kAborted,
+                .end_reason = "the match's record was restored from a node's disk",
+                .end_time = context.io.get_wall_time()},
+               callback);
+}
+
+void compare_with_record(WorkerContext& context, const ArchiveSummary& summary,
+                         const StoredConfig& record, const Callback<ListingOutcome>& callback) {
+  const MatchConfig& config = record.config;
+  const bool is_running = config.phase == MatchPhase::kRunning;
+  if (is_running && config.has_member(summary.replica_id)) {
+    // The node has restarted, and the match is about to fail over or to be aborted.
+    callback({.retry_delay = kRetryDelay});
+  } else if (is_running || config.is_result_acknowledged) {
+    callback({Kind::kObsolete});
+  } else if (std::ranges::count(config.archive_copies,
+                                ArchiveCopy{context.options.endpoint, summary.position}) > 0) {
+    callback({Kind::kListed, record});
+  } else {
+    add_copies(context, summary, record, callback);
+  }
+}
+
+}  // namespace
+
+void list_copy(WorkerContext& context, const ArchiveSummary& summary,
+               const std::optional<StoredConfig>& known_record,
+               const Callback<ListingOutcome>& callback) {
+  if (known_record) {
+    compare_with_record(context, summary, *known_record, callback);
+    return;
+  }
+  context.store.submit(
+      {.key = get_match_key(summary.match_id), .priority = StorePriority::kBackground},
+      [=, &context](const StoreResponse& response, TimePoint) {
+        const Result<StoredConfig> record = parse_stored_config(summary.match_id, response);
+        if (record.is_ok()) {
+          compare_with_record(context, summary, *record, callback);
+        } else if (record.get_status().get_code() == StatusCode::kNotFound) {
+          restore_record(context, summary, callback);
+        } else {
+          callback({.retry_delay = kReadRetryDelay});
+        }
+      });
+}
+
+void unlist_copies(WorkerContext& context, const std::string& match_id, const StoredConfig& record,
+                   const std::vector<std::string>& nodes,
+                   const Callback<ListingOutcome>& callback) {
+  MatchConfig config = record.config;
+  std::erase_if(config.archive_copies, [&](const ArchiveCopy& listed) {
+    return std::ranges::count(nodes, listed.worker.node) > 0;
+  });
+  write_record(context, match_id, record, config, callback);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,32 @@
+// Keeps a finished match's record in agreement with a copy on this node's disk.
+#pragma once
+
+#include "journal/archive_file.h"
+#include "node/worker_context.h"
+#include "replication/stored_config.h"
+
+namespace tickwire {
+
+struct ListingOutcome {
+  enum class Kind : std::uint8_t {
+    kListed,    // `record` lists the copy.
+    kWritten,   // `record` is the one after a write, whether or not its comparison held.
+    kObsolete,  // The result is acknowledged, or the match has gone on without the copy.
+    kUnknown,   // Ask again after `retry_delay`.
+  };
+
+  Kind kind = Kind::kUnknown;
+  StoredConfig record;
+  Duration retry_delay{};
+};
+
+// Lists the copy with `summary` in the record, which it reads unless `known_record` is given, and
+// restores if it is missing.
+void list_copy(WorkerContext& context, const ArchiveSummary& summary,
+               const std::optional<StoredConfig>& known_record,
+               const Callback<ListingOutcome>& callback);
+
+void unlist_copies(WorkerContext& context, const std::string& match_id, const StoredConfig& record,
+                   const std::vector<std::string>& nodes, const Callback<ListingOutcome>& callback);
+
+}  // namespace tickwire

@@ -1,0 +1,47 @@
+// Finds out which other machines have a finished match's copy, and gives it to more.
+#pragma once
+
+#include <memory>
+
+#include "node/archive/archive_calls.h"
+#include "node/control/worker_directory.h"
+
+namespace tickwire {
+
+// Must be owned by a shared_ptr.
+class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
+ public:
+  using Continuation = std::function<void()>;
+
+  // `position` is that of this node's copy, which `required_count` other machines should have.
+  CopySurvey(WorkerContext& context, WorkerDirectory& directory, std::string match_id,
+             LogPosition position, std::size_t required_count);
+
+  void probe_holders(const std::vector<ArchiveCopy>& listed_copies, const Continuation& finish);
+  // Sends the copy to other machines until there are enough, or none is left to ask.
+  void offer_copy(const Continuation& finish);
+
+  [[nodiscard]] bool has_enough_copies() const;
+  // Of distinct other machines, and at least as new.
+  [[nodiscard]] const std::vector<ArchiveCopy>& get_confirmed_copies() const {
+    return confirmed_copies_;
+  }
+  // Listed, but silent or without their copy.
+  [[nodiscard]] const std::vector<std::string>& get_failed_nodes() const { return failed_nodes_; }
+
+ private:
+  void offer_to_next(WorkerDirectory::Sample candidates, const Continuation& finish);
+  [[nodiscard]] bool has_copy_on(const std::string& machine) const;
+
+  WorkerContext& context_;
+  WorkerDirectory& directory_;
+  std::string match_id_;
+  LogPosition position_;
+  std::size_t required_count_;
+  std::vector<ArchiveCopy> confirmed_copies_;
+  std::vector<std::string> failed_nodes_;
+  std::size_t pending_call_count_ = 0;
+  bool has_tried_other_builds_ = false;
+};
+
+}  // namespace tickwire
