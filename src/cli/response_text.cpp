@@ -104,10 +104,14 @@ std::string format_body(const EventPage& page) {
 }
 
 std::string format_body(const MatchResult& result) {
-  return format_table({{"phase", format_phase(result.phase, result.end_reason)},
-                       {"last tick", std::to_string(result.last_tick)},
-                       {"saved tick", std::to_string(result.saved_tick)},
-                       {"result", escape_text(result.result)}});
+  Rows rows{{"phase", format_phase(result.phase, result.end_reason)},
+            {"last tick", std::to_string(result.last_tick)},
+            {"saved tick", std::to_string(result.saved_tick)},
+            {"result", escape_text(result.result)}};
+  for (const std::string& node : result.missing_nodes) {
+    rows.push_back({"no copy from", escape_text(node)});
+  }
+  return format_table(rows);
 }
 
 }  // namespace

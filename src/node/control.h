@@ -164,6 +164,9 @@ struct MatchResult {
   Tick last_tick = 0;
   // Below `last_tick` only after an abort. Clients may or may not have received later events.
   Tick saved_tick = 0;
+  // After an abort: replicas' nodes whose disks may hold further saved events. Not in messages,
+  // because the node that answers the backend derives it from the match's record.
+  std::vector<std::string> missing_nodes;
   TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick)
 };
 

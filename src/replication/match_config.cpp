@@ -21,6 +21,10 @@ constexpr std::array<std::string_view, 3> kPhaseNames{"running", "ended", "abort
 // Ids use all 64 bits, so they are stored as hexadecimal strings.
 std::string format_id(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
+Json format_time(WallTime time) {
+  return std::max(time, WallTime()).time_since_epoch() / std::chrono::milliseconds(1);
+}
+
 Json format_worker(const WorkerEndpoint& worker) {
   return {{"worker_id", format_id(worker.id)},
           {"peer_address", to_string(worker.peer_address)},
@@ -67,6 +71,11 @@ std::uint64_t parse_counter(const Json& object, const char* name,
     throw_invalid_field(object, name);
   }
   return value.get<std::uint64_t>();
+}
+
+WallTime parse_time(const Json& object, const char* name) {
+  constexpr auto kMaxMilliseconds = Duration::max() / std::chrono::milliseconds(1);
+  return WallTime(std::chrono::milliseconds(parse_counter(object, name, kMaxMilliseconds)));
 }
 
 Address parse_address_field(const Json& object, const char* name) {
@@ -118,9 +127,10 @@ MatchConfig parse_record(const Json& record) {
   config.attempt_id = parse_id(record, "attempt_id");
   config.phase = parse_phase(record);
   record.at("end_reason").get_to(config.end_reason);
-  constexpr auto kMaxMilliseconds = Duration::max() / std::chrono::milliseconds(1);
-  config.end_time =
-      WallTime(std::chrono::milliseconds(parse_counter(record, "end_time_ms", kMaxMilliseconds)));
+  config.end_time = parse_time(record, "end_time_ms");
+  if (record.contains("acknowledgement_time_ms")) {
+    config.acknowledgement_time = parse_time(record, "acknowledgement_time_ms");
+  }
   record.at("is_result_acknowledged").get_to(config.is_result_acknowledged);
   for (const Json& copy : record.value("archive_copies", Json::array_t())) {
     config.archive_copies.push_back(
@@ -183,8 +193,6 @@ std::string format_match_config(const MatchConfig& config) {
   for (const ReplicaEndpoint& standby : config.standbys) {
     standbys.push_back(format_endpoint(standby));
   }
-  const auto end_time =
-      std::chrono::floor<std::chrono::milliseconds>(std::max(config.end_time, WallTime()));
   const Json record{{"version", kFormatVersion},
                     {"build", config.build},
                     {"spec_hash", format_id(config.spec_hash)},
@@ -196,8 +204,9 @@ std::string format_match_config(const MatchConfig& config) {
                     {"attempt_id", format_id(config.attempt_id)},
                     {"phase", to_string(config.phase)},
                     {"end_reason", config.end_reason.substr(0, kMaxEndReasonBytes)},
-                    {"end_time_ms", end_time.time_since_epoch().count()},
+                    {"end_time_ms", format_time(config.end_time)},
                     {"is_result_acknowledged", config.is_result_acknowledged},
+                    {"acknowledgement_time_ms", format_time(config.acknowledgement_time)},
                     {"archive_copies", format_archive_copies(config.archive_copies)}};
   // An end reason may quote a game's exception, which need not be UTF-8.
   return record.dump(-1, ' ', false, Json::error_handler_t::replace);

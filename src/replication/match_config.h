@@ -54,6 +54,7 @@ struct MatchConfig {
   WallTime end_time;
   bool is_result_acknowledged = false;  // The backend has allowed the deletion of the copies.
   std::vector<ArchiveCopy> archive_copies;
+  WallTime acknowledgement_time;  // Only in the store, not in messages.
 
   // Returns the standby with `id`, or nullptr.
   [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;

@@ -165,6 +165,7 @@ inline void map_fields(JsonMapper& mapper, MatchResult& result) {
   mapper.map_bytes("result", result.result);
   mapper.map_required("last_tick", result.last_tick);
   mapper.map("saved_tick", result.saved_tick);
+  mapper.map("missing_nodes", result.missing_nodes);
 }
 
 }  // namespace tickwire

@@ -169,6 +169,20 @@ TEST_F(ArchiveTest, AbortedMatchIsServedFromTheLongestCopy) {
   expect_complete_archive();
 }
 
+TEST_F(ArchiveTest, AbortedResultNamesTheNodesThatAreStillDown) {
+  play_match();
+  restart_cluster_after_power_loss();
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  primary.kill();
+  cluster->run_for(20s);
+  const int node_index = find_uninvolved_node(match);
+  EXPECT_THAT(call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes,
+              testing::ElementsAre(match.primary.worker.node));
+  primary.restart();
+  cluster->run_for(1s);
+  EXPECT_THAT(call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes, IsEmpty());
+}
+
 TEST_F(ArchiveTest, SurvivesTheDestructionOfOneHolderAfterAnother) {
   play_match();
   end_match();

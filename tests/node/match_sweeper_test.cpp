@@ -49,7 +49,7 @@ TEST_F(MatchSweeperTest, AbortsSilentMembersOnlyAfterTenSeconds) {
   EXPECT_EQ(read_phase(), MatchPhase::kAborted);
 }
 
-TEST_F(MatchSweeperTest, KeepsTheRecordUntilItIsAcknowledgedAndADayOld) {
+TEST_F(MatchSweeperTest, KeepsTheRecordUntilADayAfterItsAcknowledgement) {
   call<AppliedTick>(EndMatchRequest{"m"});
   cluster->run_for(1s);
   set_wall_clock_offset(25h);
@@ -61,7 +61,12 @@ TEST_F(MatchSweeperTest, KeepsTheRecordUntilItIsAcknowledgedAndADayOld) {
   cluster->run_for(10s);
   EXPECT_EQ(read_record().size(), 1U);
 
-  set_wall_clock_offset(25h);
+  // A holder that went down just before the acknowledgement must still find the record.
+  set_wall_clock_offset(23h + 23h);
+  cluster->run_for(10s);
+  EXPECT_EQ(read_record().size(), 1U);
+
+  set_wall_clock_offset(23h + 25h);
   cluster->run_for(10s);
   EXPECT_TRUE(read_record().empty());
 }

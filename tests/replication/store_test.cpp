@@ -28,7 +28,8 @@ MatchConfig make_config() {
           .phase = MatchPhase::kAborted,
           .end_reason = "\"quoted\"\n",
           .end_time = WallTime(1234ms),
-          .is_result_acknowledged = true};
+          .is_result_acknowledged = true,
+          .acknowledgement_time = WallTime(5678ms)};
 }
 
 Status parse_with_replacement(std::string_view pattern, std::string_view replacement) {
@@ -39,6 +40,10 @@ Status parse_with_replacement(std::string_view pattern, std::string_view replace
 
 TEST(MatchConfigTest, RecordKeepsEveryField) {
   EXPECT_EQ(*parse_match_config(format_match_config(make_config())), make_config());
+}
+
+TEST(MatchConfigTest, RecordWithoutAnAcknowledgementTimeIsValid) {
+  EXPECT_TRUE(parse_with_replacement("\"acknowledgement_time_ms\":5678,", "").is_ok());
 }
 
 TEST(MatchConfigTest, EndReasonOfAnyBytesAndLengthGivesAReadableRecord) {

@@ -12,12 +12,17 @@ constexpr Duration kReadTimeout = 500ms;
 // waits for the copies of all of them. The wall clock only bounds a delay here.
 constexpr Duration kAbortedCopyWait = 3s;
 
-bool has_copies_of_all_members(const MatchConfig& config) {
-  return std::ranges::all_of(get_members(config), [&](const ReplicaEndpoint& member) {
-    return std::ranges::any_of(config.archive_copies, [&](const ArchiveCopy& copy) {
-      return copy.worker.node == member.worker.node;
-    });
-  });
+// Returns the nodes of the last members that have not listed a copy.
+std::vector<std::string> list_missing_nodes(const MatchConfig& config) {
+  std::vector<std::string> nodes;
+  for (const ReplicaEndpoint& member : get_members(config)) {
+    if (std::ranges::none_of(config.archive_copies, [&](const ArchiveCopy& copy) {
+          return copy.worker.node == member.worker.node;
+        })) {
+      nodes.push_back(member.worker.node);
+    }
+  }
+  return nodes;
 }
 
 // Returns the listed copies that may answer.
@@ -29,7 +34,7 @@ std::vector<ArchiveCopy> select_copies(const MatchConfig& config, WallTime now) 
   const LogPosition newest = std::ranges::max(copies, {}, &ArchiveCopy::position).position;
   const bool is_complete = config.phase == MatchPhase::kEnded
                                ? newest.tick >= config.min_tick
-                               : has_copies_of_all_members(config) ||
+                               : list_missing_nodes(config).empty() ||
                                      std::chrono::abs(now - config.end_time) >= kAbortedCopyWait;
   std::erase_if(copies,
                 [&](const ArchiveCopy& copy) { return !is_complete || copy.position != newest; });
@@ -44,6 +49,7 @@ void acknowledge_result(WorkerContext& context, const std::string& match_id,
   }
   MatchConfig config = stored.config;
   config.is_result_acknowledged = true;
+  config.acknowledgement_time = context.io.get_wall_time();
   config.archive_copies.clear();
   const std::string record = format_match_config(config);
   context.store.submit(
@@ -72,6 +78,8 @@ void complete_response(const MatchConfig& config, ControlResponse& response) {
     result->end_reason = config.end_reason;
     if (config.phase == MatchPhase::kEnded) {
       result->saved_tick = result->last_tick;
+    } else {
+      result->missing_nodes = list_missing_nodes(config);
     }
   }
 }

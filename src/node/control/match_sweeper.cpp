@@ -105,7 +105,9 @@ void MatchSweeper::sweep_record(const StoreEntry& entry) {
   if (config->phase == MatchPhase::kRunning) {
     check_match(entry.key.substr(kMatchKeyPrefix.size()), {*std::move(config), entry.revision});
   } else if (config->is_result_acknowledged &&
-             context_.io.get_wall_time() > config->end_time + context_.options.record_retention) {
+             context_.io.get_wall_time() >
+                 std::max(config->end_time, config->acknowledgement_time) +
+                     context_.options.record_retention) {
     context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
                            .key = entry.key,
                            .expected_revision = entry.revision,
