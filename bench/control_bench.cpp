@@ -1,21 +1,30 @@
 // Creates 200 small arena matches per second on a local cluster of at least 3 nodes. Prints the
 // latency of a creation, and what an idle node costs. journal/node-scale.md has the results.
 //
-//   control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches]
+//   control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches | --waves]
 //
-// With --end-matches, each match is ended a second after its creation.
+// With --end-matches, each match is ended a second after its creation. With --waves, etcd has
+// three members; after the creations one of three zones fails, and then all matches end at once.
+// journal/store-congestion.md has those results.
+#include <csignal>
+#include <fstream>
 #include <latch>
 #include <thread>
 
 #include "common/histogram.h"
+#include "runtime/etcd_gateway.h"
 #include "runtime/json_mapping.h"
 #include "runtime/local_cluster.h"
+#include "runtime/system.h"
 
 namespace tickwire {
 namespace {
 
 constexpr int kCreationsPerSecond = 200;
 constexpr Duration kIdleTime = 3s;
+constexpr std::size_t kZoneCount = 3;
+constexpr Duration kZoneLossTime = 8s;
+constexpr Duration kEndWaveTime = 8s;
 
 Json measure_idle_cost(const LocalCluster& cluster) {
   const ProcessUsage nodes = cluster.get_node_usage();
@@ -68,15 +77,85 @@ Json measure_creations(const LocalCluster& cluster, int match_count, bool ends_m
           {"errors", errors}};
 }
 
-void run_benchmark(const std::string& executable, std::size_t node_count, int match_count,
-                   bool ends_matches) {
+// Returns the distribution of the times from `start_time` to the nodes' log lines of `event`.
+Json summarize_event_times(const LocalCluster& cluster, std::string_view event,
+                           TimePoint start_time) {
+  Histogram times_ms;
+  for (const LocalNode& node : cluster.get_nodes()) {
+    std::ifstream log(node.log_file);
+    for (std::string line; std::getline(log, line);) {
+      const Json fields = Json::parse(line, nullptr, false);
+      if (fields.is_object() && fields.value("event", "") == event) {
+        const TimePoint time(from_seconds(fields.value("monotonic_time_s", 0.0)));
+        if (time >= start_time) {
+          times_ms.record(to_milliseconds(time - start_time));
+        }
+      }
+    }
+  }
+  return {{"count", times_ms.get_count()},
+          {"p50_ms", times_ms.get_percentile(0.5)},
+          {"max_ms", times_ms.get_max()}};
+}
+
+// Stops the nodes of the first zone. Unlike SIGKILL, SIGSTOP does not wait for each process.
+Json measure_zone_loss(LocalCluster& cluster) {
+  const Duration etcd_cpu_time = cluster.get_etcd_usage().cpu_time;
   const TimePoint start_time = read_monotonic_clock();
-  const auto cluster =
-      *LocalCluster::start({.executable = executable, .node_count = node_count, .zone_count = 3});
+  for (std::size_t index = 0; index < cluster.get_nodes().size(); index += kZoneCount) {
+    cluster.signal_node(index, SIGSTOP);
+  }
+  std::this_thread::sleep_until(start_time + kZoneLossTime);
+  for (std::size_t index = 0; index < cluster.get_nodes().size(); index += kZoneCount) {
+    cluster.signal_node(index, SIGKILL);
+  }
+  return {{"takeovers", summarize_event_times(cluster, "primary_changed", start_time)},
+          {"complete_sets", summarize_event_times(cluster, "standby_set_complete", start_time)},
+          {"etcd_cpu_s", to_seconds(cluster.get_etcd_usage().cpu_time - etcd_cpu_time)}};
+}
+
+// A read of etcd every 20 ms shows how long a takeover would have waited.
+Json measure_end_wave(const LocalCluster& cluster, int match_count) {
+  const Duration etcd_cpu_time = cluster.get_etcd_usage().cpu_time;
+  const TimePoint start_time = read_monotonic_clock();
+  ApiClient api(cluster.get_api_client_options());
+  for (std::size_t index = 0, node_index = 0; std::cmp_less(index, match_count); ++index) {
+    do {
+      node_index = (node_index + 1) % cluster.get_nodes().size();
+    } while (!cluster.is_node_running(node_index));
+    api.submit(cluster.get_nodes()[node_index].api_url, EndMatchRequest{std::to_string(index)},
+               [](const ControlResponse&) {});
+  }
+  Duration max_read_time{};
+  HttpClient http;
+  HttpCall read = encode_etcd_request({.key = "probe"}, "/");
+  read.url = cluster.get_etcd_endpoints().front() + read.url;
+  for (TimePoint now; (now = read_monotonic_clock()) < start_time + kEndWaveTime;) {
+    http.call(read);
+    max_read_time = std::max(max_read_time, read_monotonic_clock() - now);
+    std::this_thread::sleep_until(now + 20ms);
+  }
+  return {{"ends", summarize_event_times(cluster, "match_ended", start_time)},
+          {"max_etcd_read_ms", to_milliseconds(max_read_time)},
+          {"etcd_cpu_s", to_seconds(cluster.get_etcd_usage().cpu_time - etcd_cpu_time)}};
+}
+
+void run_benchmark(const std::string& executable, std::size_t node_count, int match_count,
+                   std::string_view option) {
+  const bool has_waves = option == "--waves";
+  const TimePoint start_time = read_monotonic_clock();
+  const auto cluster = *LocalCluster::start({.executable = executable,
+                                             .node_count = node_count,
+                                             .zone_count = kZoneCount,
+                                             .etcd_member_count = has_waves ? 3U : 1U});
   Json result{{"node_count", node_count},
               {"start_s", to_seconds(read_monotonic_clock() - start_time)}};
   result["idle"] = measure_idle_cost(*cluster);
-  result["create"] = measure_creations(*cluster, match_count, ends_matches);
+  result["create"] = measure_creations(*cluster, match_count, option == "--end-matches");
+  if (has_waves) {
+    result["zone_loss"] = measure_zone_loss(*cluster);
+    result["end_wave"] = measure_end_wave(*cluster, match_count);
+  }
   fmt::print("{}\n", format_json(result));
 }
 
@@ -84,10 +163,12 @@ void run_benchmark(const std::string& executable, std::size_t node_count, int ma
 }  // namespace tickwire
 
 int main(int argc, char** argv) {
-  const bool ends_matches = argc == 5 && std::string_view(argv[4]) == "--end-matches";
-  if (argc != (ends_matches ? 5 : 4) || std::atoi(argv[2]) < 3 || std::atoi(argv[3]) < 1) {
-    fmt::print(stderr, "usage: control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches]\n");
+  const std::string_view option = argc == 5 ? argv[4] : "";
+  const bool has_option = option == "--end-matches" || option == "--waves";
+  if (argc != (has_option ? 5 : 4) || std::atoi(argv[2]) < 3 || std::atoi(argv[3]) < 1) {
+    fmt::print(stderr,
+               "usage: control_bench PATH_OF_TICKWIRE NODES MATCHES [--end-matches | --waves]\n");
     return 2;
   }
-  tickwire::run_benchmark(argv[1], std::atoi(argv[2]), std::atoi(argv[3]), ends_matches);
+  tickwire::run_benchmark(argv[1], std::atoi(argv[2]), std::atoi(argv[3]), option);
 }
