@@ -20,8 +20,6 @@ inline void prefetch_bytes(const void* address, std::size_t size) {
   if (size != 0) {
     __builtin_prefetch(bytes + size - 1);
   }
-  // Without a side effect, GCC removes the calls to a function that only prefetches.
-  asm volatile("");
 }
 
 template <class Object>
