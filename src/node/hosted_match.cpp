@@ -24,11 +24,13 @@ NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
 }  // namespace
 
 HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
-                         ArchiveKeeper& keeper, MatchSpec spec)
+                         ArchiveKeeper& keeper, MatchSpec spec,
+                         std::function<double()> get_worker_load)
     : context_(context),
       gateway_(gateway),
       directory_(directory),
       keeper_(keeper),
+      get_worker_load_(std::move(get_worker_load)),
       id_(context.io.get_entropy().draw_id()),
       spec_(std::move(spec)),
       replica_({.match_id = spec_.match_id,
@@ -403,7 +405,9 @@ bool HostedMatch::is_active() const {
 }
 
 std::size_t HostedMatch::count_sessions() const {
-  return runner_ && is_primary() ? runner_->get_sessions().get_session_count() : 0;
+  return runner_ && (is_primary() || replica_.is_candidate())
+             ? runner_->get_sessions().get_session_count()
+             : 0;
 }
 
 TimePoint HostedMatch::get_tick_time(Tick tick) const {

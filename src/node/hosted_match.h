@@ -31,9 +31,10 @@ struct TaskWork {
 
 class HostedMatch final : private ReplicaHost {
  public:
-  // An empty replica that waits for its seed.
+  // An empty replica that waits for its seed. `get_worker_load` serves
+  // ReplicaHost::get_takeover_load.
   HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
-              ArchiveKeeper& keeper, MatchSpec spec);
+              ArchiveKeeper& keeper, MatchSpec spec, std::function<double()> get_worker_load);
 
   // Makes this the first primary. `choose_start_time` staggers the match when it has been created,
   // and `callback` then gets the outcome.
@@ -52,8 +53,7 @@ class HostedMatch final : private ReplicaHost {
   void handle_worker_gone(WorkerId id);
   void handle_durable_records(std::uint64_t durable_record_count);
   void set_leaving(bool is_leaving);
-  // A handover prefers the less loaded standby, and must not choose a passive one.
-  void set_load(double load) { replica_.set_load(is_passive() ? load + 1 : load); }
+  void set_load(double load) { replica_.set_load(rank_load(load)); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_game_heavy(bool is_heavy) { is_game_heavy_ = is_heavy; }
   void send_crash_notice();
@@ -71,7 +71,7 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] bool is_passive() const {
     return passive_standby_ && passive_standby_->is_passive();
   }
-  // The sessions that this replica serves, which is 0 on a standby.
+  // The sessions that this replica serves, or is about to serve as a candidate.
   [[nodiscard]] std::size_t count_sessions() const;
   [[nodiscard]] TimePoint get_tick_time(Tick tick) const;
   // The time since tick 0 was scheduled, or 0 until the match has been created.
@@ -88,8 +88,11 @@ class HostedMatch final : private ReplicaHost {
   void schedule_poll() override;
   void report_event(ReplicaEventKind kind, std::string_view detail) override;
   EntropySource& get_entropy() override { return context_.io.get_entropy(); }
+  double get_takeover_load() override { return rank_load(get_worker_load_()); }
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
 
+  // A handover or takeover prefers the less loaded standby, and must not choose a passive one.
+  [[nodiscard]] double rank_load(double load) const { return is_passive() ? load + 1 : load; }
   void start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint);
   void report_node_event(NodeEventKind kind, std::string detail);
 
@@ -112,6 +115,7 @@ class HostedMatch final : private ReplicaHost {
   ClientGateway& gateway_;
   WorkerDirectory& directory_;
   ArchiveKeeper& keeper_;
+  std::function<double()> get_worker_load_;
   MatchTask next_task_;
   ReplicaId id_;
   MatchSpec spec_;

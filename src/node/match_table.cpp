@@ -22,8 +22,10 @@ Demand get_demand(const ReplicaDescription& replica) {
 }
 
 std::size_t count_promised_seats(const HostedMatch& match) {
-  const bool is_new = match.is_primary() && match.get_age() < kSeatPromiseDuration;
-  return std::max(match.count_sessions(), is_new ? match.get_spec().player_capacity : 0);
+  const bool has_promised_seats = (match.is_primary() || match.get_replica().is_candidate()) &&
+                                  match.get_age() < kSeatPromiseDuration;
+  return std::max(match.count_sessions(),
+                  has_promised_seats ? match.get_spec().player_capacity : 0);
 }
 
 WorkPriority get_priority(const ReplicaDescription& replica) {
@@ -85,6 +87,17 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
   return compute_placement_score(
       replica, machine_traffic_,
       load_.get_promised_load() + load_.get_full_rate_load(promotions) / kMaxStandbyCount);
+}
+
+// Unlike the load of the last update, this includes the takeovers that have just been claimed.
+double MatchTable::get_takeover_load() const {
+  Demand demand;
+  for (const auto& match : matches_) {
+    if (match->is_active() && !match->is_passive()) {
+      demand.add_replica(match->get_spec().tick_rate, count_promised_seats(*match));
+    }
+  }
+  return load_.get_full_rate_load(demand);
 }
 
 // In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
@@ -154,7 +167,8 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   }
 
   HostedMatch& match = *matches_.emplace_back(
-      std::make_unique<HostedMatch>(context_, gateway_, directory_, keeper_, replica.spec));
+      std::make_unique<HostedMatch>(context_, gateway_, directory_, keeper_, replica.spec,
+                                    [this] { return get_takeover_load(); }));
   match.set_snapshot_rate_limit(snapshot_rate_limit_);
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + LoadController::kUpdateInterval);

@@ -1,5 +1,7 @@
 #include "replication/detection.h"
 
+#include <utility>
+
 namespace tickwire::replication {
 namespace {
 
@@ -10,7 +12,9 @@ constexpr int kStallTimeoutFactor = 3;
 }  // namespace
 
 void PauseDetector::observe(TimePoint deadline, TimePoint now) {
-  if (now - failure_timeout_ / 10 <= deadline) {
+  // A shorter interruption cannot explain a silence of a whole timeout.
+  const bool is_long = std::exchange(run_time_, now) <= now - failure_timeout_ / 2;
+  if (!is_long || now - failure_timeout_ / 10 <= deadline) {
     return;
   }
   if (deadline > grace_end_ + failure_timeout_) {

@@ -25,6 +25,7 @@ class PauseDetector {
 
  private:
   Duration failure_timeout_;
+  TimePoint run_time_ = TimePoint::min();
   TimePoint grace_end_ = TimePoint::min();
   int consecutive_grace_count_ = 0;
 };

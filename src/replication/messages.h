@@ -73,12 +73,23 @@ struct SeedAckMessage {
   TICKWIRE_FIELDS(index, is_loaded)
 };
 
+// A standby's part in the selection of the candidate.
+struct TakeoverBid {
+  enum class Decision : std::uint8_t { kUndecided, kDeclined, kClaimed };
+
+  Decision decision = Decision::kUndecided;
+  std::uint16_t load_permille = 0;  // Of its worker.
+
+  TICKWIRE_FIELDS(decision, load_permille)
+};
+
 // From a standby that has lost the primary, to the other standby.
 struct TakeoverQuery {
   bool is_seal = false;  // False: only asks whether the receiver has lost the primary too.
   LogOffset offset = 0;  // Where the sender's frames end.
+  TakeoverBid bid;
 
-  TICKWIRE_FIELDS(is_seal, offset)
+  TICKWIRE_FIELDS(is_seal, offset, bid)
 };
 
 struct TakeoverReply {
@@ -90,9 +101,10 @@ struct TakeoverReply {
   LogOffset offset = 0;
   ByteSpan slice;
   std::optional<ByteSpan> crash_notice;
+  TakeoverBid bid;
 
   TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, start_offset, last_position, offset,
-                  slice, crash_notice)
+                  slice, crash_notice, bid)
 };
 
 // Carries the envelope's configuration, and is never answered.

@@ -10,6 +10,7 @@ namespace {
 // The time that a live primary leaves a candidate to finish its takeover.
 constexpr Duration kReelectionDelay = 200ms;
 constexpr Duration kMaxSpareLag = 250ms;
+constexpr std::uint8_t kMinBusyLoadPercent = 20;
 
 bool is_on_same_machine(const ReplicaEndpoint& first, const ReplicaEndpoint& second) {
   return first.worker.machine == second.worker.machine;
@@ -35,6 +36,7 @@ void Reconfiguration::update(TimePoint now) {
   intended_standbys_.clear();
   if (is_steady()) {
     replacement_stagger_.reset();
+    repair_stagger_.reset();
     return;
   }
   update_spares(now);
@@ -87,10 +89,16 @@ void Reconfiguration::update_spares(TimePoint now) {
   const auto lacks_followers = [&](auto predicate) {
     return std::ranges::count_if(followers_, predicate) < state_.config.standby_count;
   };
-  // The match is fully protected while a standby is merely leaving or lagging.
-  if (!state_.is_diverged && lacks_followers(&Follower::is_fit) &&
-      (lacks_followers(&Follower::is_promotable) ||
-       replacement_stagger_.poll_delay_end(state_, now))) {
+  if (state_.is_diverged || !lacks_followers(&Follower::is_fit)) {
+    return;
+  }
+  // The match is fully protected while a standby is merely leaving or lagging. With one standby
+  // left it still plays, and busy workers must first serve the takeovers of the failed machine.
+  const bool is_repair = lacks_followers(&Follower::is_promotable);
+  const bool is_urgent = is_repair && (state_.load_percent < kMinBusyLoadPercent ||
+                                       std::ranges::none_of(followers_, &Follower::is_promotable));
+  if (is_urgent ||
+      (is_repair ? repair_stagger_ : replacement_stagger_).poll_delay_end(state_, now)) {
     followers_.search_spare(nullptr, now);
   }
 }

@@ -32,6 +32,7 @@ class Reconfiguration {
   ReplicaState& state_;
   FollowerSet& followers_;
   std::vector<ReplicaEndpoint> intended_standbys_;
+  Stagger repair_stagger_{30ms, 200ms};
   Stagger replacement_stagger_{100ms, 600ms};
 };
 

@@ -152,6 +152,11 @@ Tick Replica::get_saved_tick() const { return implementation_->get_state().saved
 
 ReplicaRole Replica::get_role() const { return implementation_->get_role(); }
 
+bool Replica::is_candidate() const {
+  const Standby* const standby = implementation_->get_standby();
+  return standby != nullptr && standby->is_candidate();
+}
+
 Term Replica::get_term() const { return get_config().term; }
 
 const MatchConfig& Replica::get_config() const { return implementation_->get_state().config; }

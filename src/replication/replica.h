@@ -121,6 +121,8 @@ class Replica {
   [[nodiscard]] Tick get_saved_tick() const;
 
   [[nodiscard]] ReplicaRole get_role() const;
+  // True on a standby that is about to take over.
+  [[nodiscard]] bool is_candidate() const;
   // The term of get_config. It also rises when a primary re-elects itself.
   [[nodiscard]] Term get_term() const;
   // The newest committed configuration that this replica knows, and its revision: 0 if it knows

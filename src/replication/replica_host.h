@@ -67,6 +67,10 @@ class ReplicaHost {
   // into the Replica, the host must then read its state again.
   virtual void schedule_poll() = 0;
 
+  // Returns the worker's load as it will be once its candidates (Replica::is_candidate) lead. Of
+  // two standbys with equal logs, the one with the lower value takes over.
+  virtual double get_takeover_load() = 0;
+
   virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;
   virtual EntropySource& get_entropy() = 0;
   virtual WallTime get_wall_time() = 0;

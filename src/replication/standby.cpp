@@ -8,6 +8,7 @@ namespace {
 // A standby that does not simulate stops answering at this size, and is removed as silent.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kSparePollInterval = 200ms;
+constexpr int kSilencePollCount = 5;  // Per failure timeout.
 
 }  // namespace
 
@@ -26,9 +27,12 @@ void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   if (is_newly_listed) {
     seeder_.reset();
   }
-  if (is_newly_listed || config.term != previous.term) {
-    primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
+  // A spare can receive the crash notice of the primary before it learns that it is listed.
+  if (config.term != previous.term) {
     state_.crash_notice.reset();
+  }
+  if (config.term != previous.term || (is_newly_listed && !state_.crash_notice)) {
+    primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
   }
 }
 
@@ -134,13 +138,17 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
                       .start_offset = log.get_start().offset,
                       .last_position = log.get_last_position(),
                       .offset = query.offset,
-                      .crash_notice = state_.crash_notice};
+                      .crash_notice = state_.crash_notice,
+                      .bid = {.load_permille = state_.get_takeover_load_permille()}};
+  if (takeover_) {
+    reply.bid.decision = takeover_->get_decision();
+  }
   if (query.is_seal) {
     reply.slice = log.get_slice(query.offset, kMaxSliceBytes);
   }
   state_.send(sender, reply, kAnyRevision);
   if (takeover_) {
-    takeover_->handle_query(sender.id, now);
+    takeover_->handle_query(sender.id, query, now);
   }
 }
 
@@ -176,6 +184,7 @@ bool Standby::has_lost_primary(TimePoint now) const {
 }
 
 void Standby::update(TimePoint now) {
+  update_time_ = now;
   if (seeder_) {
     // A proposal that lists this spare may have committed, or the seeder may have dropped it.
     if (now >= get_next_deadline()) {
@@ -193,6 +202,13 @@ void Standby::update(TimePoint now) {
     }
   } else {
     takeover_.reset();
+    // A takeover starts with a read of the key, whose latency this hides.
+    const Duration timeout = state_.options.failure_timeout;
+    if (now - primary_.get_message_time() > timeout / 2 &&
+        now >= state_.pause_detector.get_grace_end() &&
+        state_.config.standbys.front().id == state_.get_id()) {
+      state_.store.refresh(timeout / 2, now);
+    }
   }
 }
 
@@ -200,7 +216,13 @@ TimePoint Standby::get_next_deadline() const {
   if (seeder_) {
     return std::max(get_suspicion_time(), spare_poll_time_);
   }
-  return takeover_ ? takeover_->get_next_deadline() : get_suspicion_time();
+  if (takeover_) {
+    return takeover_->get_next_deadline();
+  }
+  // Running during a silence shows the pause detector that this replica could have heard a message.
+  const Duration interval = state_.options.failure_timeout / kSilencePollCount;
+  return std::min(get_suspicion_time(),
+                  std::max(primary_.get_message_time() + interval, update_time_) + interval);
 }
 
 bool Standby::is_abandoned(TimePoint now) const {

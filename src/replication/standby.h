@@ -34,6 +34,7 @@ class Standby {
 
   // Requires that this replica's takeover has won.
   void append_fetched_frames() { takeover_->append_fetched_frames(); }
+  [[nodiscard]] bool is_candidate() const { return takeover_ && takeover_->is_candidate(); }
   // Returns the seeder while this replica is a spare, which no known revision has listed.
   [[nodiscard]] const Seeder* get_seeder() const { return seeder_ ? &*seeder_ : nullptr; }
   // True if this is a spare whose seeder has been silent for too long.
@@ -54,6 +55,7 @@ class Standby {
   ScheduleTracker schedule_;
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick heard_replicated_tick_ = 0;                 // It may be past the end of this log.
+  TimePoint update_time_;
   TimePoint spare_poll_time_ = TimePoint::min();
 };
 

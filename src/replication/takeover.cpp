@@ -11,7 +11,7 @@ constexpr Duration kMinQueryInterval = 5ms;
 constexpr Duration kMaxQueryInterval = 50ms;
 constexpr Duration kStorePollInterval = 200ms;
 constexpr Duration kMaxStoreSilence = 1s;
-// The time that the standby with the longer log leaves to the one with the shorter log.
+// The time that a standby leaves to the preferred one.
 constexpr Duration kPreferenceDelay = 100ms;
 // The time in which a candidate tries to give a second replica the longest log.
 constexpr Duration kSpareTimeout = 300ms;
@@ -19,7 +19,12 @@ constexpr Duration kSpareTimeout = 300ms;
 }  // namespace
 
 Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
-    : state_(state), spares_(spares), start_time_(now), query_time_(now), observation_start_(now) {
+    : state_(state),
+      spares_(spares),
+      selection_(state.config.standbys.front().id == state.get_id()),
+      start_time_(now),
+      query_time_(now),
+      observation_start_(now) {
   for (const ReplicaEndpoint& standby : state_.config.standbys) {
     if (standby.id != state_.get_id()) {
       peer_ = Peer{.endpoint = standby, .message_time = now};
@@ -29,7 +34,7 @@ Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
 
 void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   const bool needs_first_read =
-      !state_.is_sealed() && !state_.store.has_answered_since(start_time_);
+      !state_.is_sealed() && !state_.store.has_answered_since(get_oldest_read_time());
   state_.store.refresh(needs_first_read ? -1ns : kStorePollInterval, now);
   if (!state_.store.has_answered_since(now - kMaxStoreSilence) ||
       now < state_.pause_detector.get_grace_end()) {
@@ -38,6 +43,7 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   if (!fetched_frames_ && can_seal(now)) {
     start_sealing(now);
   }
+  update_selection(now);
   if (now >= query_time_) {
     send_queries(now);
   }
@@ -51,8 +57,14 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   }
 }
 
+// The first standby starts its read during the second half of the failure timeout.
+TimePoint Takeover::get_oldest_read_time() const {
+  return start_time_ - state_.options.failure_timeout / 2;
+}
+
 bool Takeover::can_seal(TimePoint now) const {
-  const TimePoint oldest_answer_time = std::max(start_time_, now - 2 * kStorePollInterval);
+  const TimePoint oldest_answer_time =
+      std::max(get_oldest_read_time(), now - 2 * kStorePollInterval);
   return state_.is_sealed() || (state_.store.has_answered_since(oldest_answer_time) &&
                                 (!peer_ || peer_->has_lost_primary));
 }
@@ -65,11 +77,26 @@ void Takeover::start_sealing(TimePoint now) {
                            "the standbys have lost the primary");
 }
 
+void Takeover::update_selection(TimePoint now) {
+  if (peer_ && has_sealed_all() && peer_->log->last_position.tick == state_.log.get_last_tick() &&
+      can_lead() && selection_.update_decision(state_.get_takeover_load_permille()) &&
+      selection_.get_decision() == TakeoverBid::Decision::kDeclined) {
+    query_time_ = now;
+  }
+}
+
+bool Takeover::is_candidate() const {
+  const MatchConfig* const proposal = state_.store.get_proposal();
+  return selection_.get_decision() == TakeoverBid::Decision::kClaimed ||
+         (proposal != nullptr && proposal->primary.id == state_.get_id());
+}
+
 void Takeover::send_queries(TimePoint now) {
   query_time_ = now + std::clamp((now - start_time_) / 16, kMinQueryInterval, kMaxQueryInterval);
   if (peer_) {
     const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
-                              .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0};
+                              .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
+                              .bid = {get_decision(), state_.get_takeover_load_permille()}};
     state_.send(peer_->endpoint, query, 0);
   }
   // This finds out if the primary has restarted or knows a later revision, and tells a new primary
@@ -77,10 +104,11 @@ void Takeover::send_queries(TimePoint now) {
   state_.send(state_.config.primary, TakeoverQuery{}, 0);
 }
 
-void Takeover::handle_query(ReplicaId sender, TimePoint now) {
+void Takeover::handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now) {
   if (peer_ && sender == peer_->endpoint.id) {
     peer_->message_time = now;
     peer_->has_lost_primary = true;
+    selection_.handle_peer_bid(query.bid);
   }
 }
 
@@ -90,6 +118,7 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
   }
   peer_->message_time = now;
   peer_->has_lost_primary = reply.has_lost_primary;
+  selection_.handle_peer_bid(reply.bid);
   if (!reply.is_sealed || !fetched_frames_) {
     return;
   }
@@ -139,7 +168,7 @@ bool Takeover::is_peer_preferred() const {
   }
   const Tick own_tick = state_.log.get_last_tick();
   const Tick peer_tick = peer_->log->last_position.tick;
-  return peer_tick == own_tick ? state_.config.standbys.front().id == peer_->endpoint.id
+  return peer_tick == own_tick ? selection_.get_decision() != TakeoverBid::Decision::kClaimed
                                : peer_tick < own_tick;
 }
 

@@ -1,6 +1,7 @@
 // How a standby that has lost the primary replaces it, or aborts a match that cannot be recovered.
 #pragma once
 
+#include "replication/candidate_selection.h"
 #include "replication/follower_set.h"
 
 namespace tickwire::replication {
@@ -20,9 +21,13 @@ class Takeover {
   [[nodiscard]] TimePoint get_next_deadline() const { return query_time_; }
 
   // Both require a message of this revision. A query shows that its sender has lost the primary.
-  void handle_query(ReplicaId sender, TimePoint now);
+  void handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now);
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_replica_gone(ReplicaId id);
+
+  [[nodiscard]] TakeoverBid::Decision get_decision() const { return selection_.get_decision(); }
+  // True if this replica has claimed the match or has proposed itself.
+  [[nodiscard]] bool is_candidate() const;
 
   // Requires that this replica's proposal has won.
   void append_fetched_frames();
@@ -43,8 +48,10 @@ class Takeover {
     std::optional<SealedLog> log;
   };
 
+  [[nodiscard]] TimePoint get_oldest_read_time() const;
   [[nodiscard]] bool can_seal(TimePoint now) const;
   void start_sealing(TimePoint now);
+  void update_selection(TimePoint now);
   void send_queries(TimePoint now);
   void propose_if_ready(TimePoint now);
   [[nodiscard]] const Follower* prepare_spare(TimePoint now);
@@ -60,6 +67,7 @@ class Takeover {
   ReplicaState& state_;
   FollowerSet& spares_;
   std::optional<Peer> peer_;
+  CandidateSelection selection_;
   TimePoint start_time_;
   TimePoint query_time_;
   // Since this time, this replica has run and has reached the store without interruption.

@@ -151,6 +151,17 @@ TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
   EXPECT_FALSE(new_nodes.contains(SimulatedNode::make_name(5)));
 }
 
+TEST_F(PlacementTest, MatchesOfAFailedMachineSpreadEvenly) {
+  start_cluster({.cluster = {.node_count = 5}});
+  create_concurrently(48, 64);
+  cluster->run_for(1s);
+  cluster->get_node(0).kill();
+  cluster->run_for(1s);
+  for (int index = 1; index < 5; ++index) {
+    EXPECT_NEAR(cluster->get_node(index).get_worker_stats().primary_count, 12, 1);
+  }
+}
+
 TEST_F(PlacementTest, BurstOnAColdClusterDoesNotOvershootWithAHeavyGame) {
   // Each match takes 12% of each of the three workers.
   start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 2ms});

@@ -7,6 +7,18 @@ namespace {
 using enum ReplicaEventKind;
 
 // Pitfall: a stopped standby stalls the primary, or makes its buffer grow.
+TEST(ReconfigurationTest, BusyPrimaryDelaysOnlyTheReplacementOfOneOfTwoStandbys) {
+  for (const int standby_count : {1, 2}) {
+    RunningMatch match({.standby_count = standby_count});
+    match.get_primary().replica.set_load(0.5);
+    match.kill_machine(match.get_standby_machine(0));
+    ASSERT_TRUE(match.wait_for_event(ReplicaEventKind::kStandbyRemoved, 150ms));
+    match.run_for(20ms);
+    EXPECT_EQ(match.config.standbys.size(), 1);
+    EXPECT_TRUE(match.wait_until_steady(standby_count == 1 ? 0ms : 250ms));
+  }
+}
+
 TEST(ReconfigurationTest, StoppedStandbyIsReplacedWithoutAGapAndDiscardsItselfWhenItResumes) {
   RunningMatch match;
   const int machine = match.get_standby_machine(0);

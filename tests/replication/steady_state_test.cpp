@@ -198,7 +198,7 @@ TEST(StreamingTest, MalformedMessagesAreRefused) {
   for (std::size_t size = 0; size < captured.size(); ++size) {
     EXPECT_FALSE(standby.handle_message({}, ByteSpan(captured).first(size), match.now));
   }
-  captured.at(0) = std::byte{2};  // The protocol version.
+  captured.at(0) = std::byte{1};  // The protocol version.
   EXPECT_FALSE(standby.handle_message({}, captured, match.now));
 }
 

@@ -29,6 +29,47 @@ TEST(TakeoverTest, FirstStandbyLeadsSoonAfterTheTimeoutAndKeepsTheSchedule) {
   EXPECT_EQ(match.count_events(kStandbySetComplete), 1);
 }
 
+TEST(TakeoverTest, KeyIsReadBeforeTheTimeoutEnds) {
+  RunningMatch match;
+  match.run_for(5ms);
+  match.kill_machine(0);
+  match.store_request_count = 0;
+  match.run_for(90ms);
+  EXPECT_EQ(match.store_request_count, 1);
+  EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
+  EXPECT_TRUE(match.wait_for_event(kTakeoverStarted, 8ms));
+}
+
+TEST(TakeoverTest, LessLoadedStandbyLeadsWithoutADelay) {
+  for (const std::size_t index : {0, 1}) {
+    RunningMatch match;
+    match.run_for(5ms);
+    const ReplicaId expected_primary = match.config.standbys[index].id;
+    match.machines[match.get_standby_machine(1 - index)].load = 0.05;
+    match.kill_machine(0);
+    match.run_for(150ms);
+    EXPECT_EQ(match.config.primary.id, expected_primary);
+    EXPECT_LT(match.max_release_gap, 125ms);
+  }
+}
+
+TEST(TakeoverTest, FirstStandbyLeadsWithoutADelayIfBothDecline) {
+  RunningMatch match;
+  match.run_for(5ms);
+  const ReplicaId first_standby = match.config.standbys[0].id;
+  // Each message makes the other worker the more loaded one, as simultaneous takeovers can.
+  double load = 0;
+  match.message_hook = [&](const ReplicaCluster::Host&, const ReplicaEndpoint& destination,
+                           Bytes&) {
+    match.machines[RunningMatch::get_machine(destination)].load = load += 0.01;
+    return true;
+  };
+  match.kill_machine(0);
+  match.run_for(150ms);
+  EXPECT_EQ(match.config.primary.id, first_standby);
+  EXPECT_LT(match.max_release_gap, 125ms);
+}
+
 // Pitfall: clients have seen ticks that the promoted standby had not received.
 TEST(TakeoverTest, ShorterLogLeadsWithTheFramesOfTheLongerOne) {
   RunningMatch match({.large_frame_probability = 1});
@@ -151,6 +192,30 @@ TEST(TakeoverTest, CrashNoticeSkipsTheTimeoutAndReachesTheSuccessorThroughEither
   match.get_primary().replica.send_crash_notice({});
   match.kill_machine(match.get_primary_machine());
   EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 30ms));
+}
+
+TEST(TakeoverTest, CrashNoticeReachesASpareThatDoesNotKnowThatItIsListed) {
+  RunningMatch match({.standby_count = 1});
+  const ReplicaId old_standby = match.config.standbys[0].id;
+  match.kill_machine(match.get_standby_machine(0));
+  ASSERT_TRUE(match.run_until([&] { return match.config.standbys[0].id != old_standby; }, 1s));
+  ASSERT_NE(match.get_standby(0).replica.get_config().standbys, match.config.standbys);
+  match.get_primary().replica.send_crash_notice(to_byte_span("player 7"));
+  match.kill_machine(0);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  EXPECT_TRUE(match.get_primary().replica.take_crash_notice());
+}
+
+TEST(DetectionTest, StandbysThatAreSlightlyLateDoNotExtendTheTimeout) {
+  RunningMatch match;
+  match.run_for(5ms);
+  match.kill_machine(0);
+  match.run_for(85ms);
+  match.pause_machine(match.get_standby_machine(0), 25ms);
+  match.pause_machine(match.get_standby_machine(1), 25ms);
+  match.run_for(150ms);
+  EXPECT_EQ(match.config.term, 2);
+  EXPECT_LT(match.max_release_gap, 140ms);
 }
 
 TEST(DetectionTest, StandbyThatAloneLosesThePrimaryIsReplacedWithoutAnySeal) {

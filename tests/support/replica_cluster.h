@@ -41,6 +41,7 @@ struct TestMachine {
   TimePoint resume_time;               // It is paused until then.
   Duration extra_delay{};              // Of what it sends.
   Duration fsync_time = 1ms;
+  double load = 0;
 };
 
 class ReplicaCluster {
@@ -85,6 +86,7 @@ class ReplicaCluster {
     }
     void handle_hints(ByteSpan /*hints*/, Tick tick) override { hint_tick = tick; }
     void schedule_poll() override {}
+    double get_takeover_load() override { return cluster.machines[machine].load; }
     void report_event(ReplicaEventKind kind, std::string_view detail) override {
       cluster.event_log_ += fmt::format("{:.3f} s, machine {}, event {}: {}\n",
                                         to_seconds(cluster.now - TimePoint(1h)), machine,

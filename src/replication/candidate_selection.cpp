@@ -1,0 +1,30 @@
+#include "replication/candidate_selection.h"
+
+#include <utility>
+
+namespace tickwire::replication {
+
+using enum TakeoverBid::Decision;
+
+void CandidateSelection::handle_peer_bid(const TakeoverBid& bid) {
+  // Messages may be reordered, and a decision is never withdrawn.
+  if (!peer_bid_ || bid.decision >= peer_bid_->decision) {
+    peer_bid_ = bid;
+  }
+}
+
+bool CandidateSelection::update_decision(std::uint16_t load_permille) {
+  if (!peer_bid_) {
+    return false;
+  }
+  const bool has_peer_declined = peer_bid_->decision == kDeclined;
+  TakeoverBid::Decision decision = decision_;
+  if (decision == kUndecided && (is_first_standby_ || has_peer_declined)) {
+    decision = load_permille <= peer_bid_->load_permille ? kClaimed : kDeclined;
+  } else if (is_first_standby_ && has_peer_declined) {
+    decision = kClaimed;
+  }
+  return std::exchange(decision_, decision) != decision;
+}
+
+}  // namespace tickwire::replication

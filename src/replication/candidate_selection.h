@@ -1,0 +1,28 @@
+// Decides which of two sealed standbys with equal logs proposes first. It affects only liveness.
+#pragma once
+
+#include "replication/messages.h"
+
+namespace tickwire::replication {
+
+// The first standby claims the match unless the second reports a lower load. The second then claims
+// it unless its load has risen past the first's, and otherwise the first claims it after all.
+// A claim counts towards its worker's load at once, and each standby decides with its own current
+// load, so the simultaneous takeovers of a failed machine spread over the workers.
+class CandidateSelection {
+ public:
+  explicit CandidateSelection(bool is_first_standby) : is_first_standby_(is_first_standby) {}
+
+  void handle_peer_bid(const TakeoverBid& bid);
+  // Returns true if this standby's decision has changed, which its peer must then be told.
+  bool update_decision(std::uint16_t load_permille);
+
+  [[nodiscard]] TakeoverBid::Decision get_decision() const { return decision_; }
+
+ private:
+  bool is_first_standby_;
+  TakeoverBid::Decision decision_ = TakeoverBid::Decision::kUndecided;
+  std::optional<TakeoverBid> peer_bid_;
+};
+
+}  // namespace tickwire::replication
