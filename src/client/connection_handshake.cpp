@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kPrimaryRetryInterval = 40ms;
 // A request costs a replica a key derivation, and a standby's answer is rarely needed.
 constexpr Duration kStandbyRetryInterval = 250ms;
-constexpr std::size_t kMaxCandidateCount = 4 * kMaxReplicaCount;
+// A referral costs a read of etcd, and an ordinary join or failover needs none.
+constexpr Duration kFallbackDelay = 1s;
+constexpr std::size_t kMaxCandidateCount = 4 * kMaxReplicaCount + kMaxTokenAddressCount;
 
 }  // namespace
 
@@ -23,7 +25,7 @@ ConnectionHandshake::ConnectionHandshake(ConnectToken token, const ConnectReques
       timeout_time_(now + timeout) {
   check(!token_.addresses.empty(), "a connect token requires an address");
   likely_primary_ = token_.addresses.front();
-  add_candidates(token_.addresses, now);
+  add_token_candidates(now);
 }
 
 void ConnectionHandshake::start_search(std::span<const Address> addresses, TimePoint now) {
@@ -31,7 +33,7 @@ void ConnectionHandshake::start_search(std::span<const Address> addresses, TimeP
   timeout_time_ = kNever;
   likely_primary_ = {};
   add_candidates(addresses, now);
-  add_candidates(token_.addresses, now);
+  add_token_candidates(now);
 }
 
 DatagramFault ConnectionHandshake::handle_datagram(const Address& source, ByteSpan datagram,
@@ -133,6 +135,12 @@ void ConnectionHandshake::record_refusal(Candidate& candidate, DisconnectReason 
   }
 }
 
+void ConnectionHandshake::add_token_candidates(TimePoint now) {
+  const std::size_t count = std::min(token_.addresses.size(), kFirstFallbackAddressIndex);
+  add_candidates(std::span(token_.addresses).first(count), now);
+  fallback_time_ = count < token_.addresses.size() ? now + kFallbackDelay : kNever;
+}
+
 void ConnectionHandshake::add_candidates(std::span<const Address> addresses, TimePoint now) {
   for (const Address& address : addresses) {
     add_candidate(address, now);
@@ -150,6 +158,10 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
   if (is_active() && now >= timeout_time_) {
     failure_ = timeout_reason_;
     return;
+  }
+  if (is_active() && now >= fallback_time_) {
+    fallback_time_ = kNever;
+    add_candidates(token_.addresses, now);
   }
   for (Candidate& candidate : candidates_) {
     if (candidate.next_send_time > now) {
@@ -172,8 +184,8 @@ TimePoint ConnectionHandshake::get_next_deadline() const {
   if (!is_active()) {
     return kNever;
   }
-  return std::min(timeout_time_,
-                  std::ranges::min(candidates_, {}, &Candidate::next_send_time).next_send_time);
+  return std::min({timeout_time_, fallback_time_,
+                   std::ranges::min(candidates_, {}, &Candidate::next_send_time).next_send_time});
 }
 
 }  // namespace tickwire

@@ -48,6 +48,7 @@ class ConnectionHandshake {
   DatagramFault handle_rejection(Candidate& candidate, ByteSpan datagram);
   DatagramFault handle_reply(Candidate& candidate, ByteSpan datagram, TimePoint now);
   void record_refusal(Candidate& candidate, DisconnectReason reason);
+  void add_token_candidates(TimePoint now);
   void add_candidates(std::span<const Address> addresses, TimePoint now);
   void add_candidate(const Address& address, TimePoint now);
 
@@ -55,6 +56,7 @@ class ConnectionHandshake {
   ConnectRequest request_;
   Aead cipher_;
   TimePoint timeout_time_;
+  TimePoint fallback_time_ = kNever;
   std::vector<Candidate> candidates_;
   Address likely_primary_;
   std::optional<ConnectReply> admitting_reply_;

@@ -19,7 +19,7 @@ class Worker::Implementation final : private PeerReceiver {
         matches(context, directory, keeper, machine_traffic),
         sweeper(context, registration, directory, matches),
         router(context, directory, matches, sweeper) {
-    serve_primary_requests(context, matches);
+    serve_primary_requests(context, directory, matches);
     matches.get_gateway().set_match_locator(std::bind_front(&RequestRouter::locate_match, &router));
   }
 

@@ -18,6 +18,9 @@ using TokenId = std::array<std::byte, 16>;  // Random, and not secret.
 
 inline constexpr std::size_t kMaxSealedTokenBytes = 640;
 inline constexpr std::size_t kMaxTokenAddressCount = 8;
+// A token's addresses from this index on are of workers without a replica. They refer a client to
+// the match if the machines of all replicas that it knows have failed.
+inline constexpr std::size_t kFirstFallbackAddressIndex = 3;
 // How far the wall clocks of the issuing node and the checking node may differ.
 inline constexpr Duration kTokenClockTolerance = 30s;
 
@@ -39,7 +42,7 @@ struct TokenClaims {
 
 // What the client reads from a token's text.
 struct ConnectToken {
-  std::vector<Address> addresses;  // The replicas' client addresses, the primary's first.
+  std::vector<Address> addresses;  // Client addresses, the primary's first. May have repeats.
   std::uint64_t schema_hash = 0;   // Lets the client report a mismatch without a round trip.
   Secret session_secret{};
   Bytes sealed;  // For open_connect_token. At most kMaxSealedTokenBytes.

@@ -218,5 +218,26 @@ TEST_F(FailoverTest, StalledMatchSeedsASpareWithoutWaitingForAListOfWorkers) {
   EXPECT_TRUE(cluster->run_until([&] { return count_events(kReconfigurationStarted) > 0; }, 200ms));
 }
 
+TEST_F(FailoverTest, ClientsFindAMatchAfterEveryMachineThatTheyKnewHasFailed) {
+  SimulatedClient& player = start_playing();
+  const std::string token = call<IssuedToken>(IssueTokenRequest{kMatchId, "late"}).token;
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.blocks_client_output = true});
+  }
+  for (const ReplicaEndpoint& member :
+       {match.standbys.at(0), match.standbys.at(1), match.primary}) {
+    get_node(member).start_drain();
+    ASSERT_TRUE(cluster->run_until([&] { return !get_node(member).is_running(); }, 4s));
+  }
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({});
+  }
+  const Client& late =
+      players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token).get_client();
+  EXPECT_TRUE(cluster->run_until([&] { return late.has_view(); }, 1500ms));
+  cluster->run_for(2s);
+  expect_uninterrupted_play(player);
+}
+
 }  // namespace
 }  // namespace tickwire::test

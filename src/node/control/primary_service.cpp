@@ -1,5 +1,7 @@
 #include "node/control/primary_service.h"
 
+#include <set>
+
 #include "common/overloaded.h"
 #include "node/event_page.h"
 #include "transport/connect_token.h"
@@ -21,8 +23,29 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
                         .report_time = now}};
 }
 
+// Returns the members' addresses, and those of other machines from kFirstFallbackAddressIndex on.
+std::vector<Address> list_token_addresses(const MatchConfig& config,
+                                          const WorkerDirectory& directory) {
+  constexpr std::size_t kFallbackAddressCount = 3;
+  std::vector<Address> addresses;
+  std::set<std::string> machines;
+  for (const ReplicaEndpoint& member : get_members(config)) {
+    addresses.push_back(member.worker.client_address);
+    machines.insert(member.worker.machine);
+  }
+  for (const WorkerEndpoint& worker : directory.list_cached_workers(config.build)) {
+    if (addresses.size() < kFirstFallbackAddressIndex + kFallbackAddressCount &&
+        machines.insert(worker.machine).second) {
+      addresses.resize(std::max(addresses.size(), kFirstFallbackAddressIndex),
+                       config.primary.worker.client_address);
+      addresses.push_back(worker.client_address);
+    }
+  }
+  return addresses;
+}
+
 ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig& config,
-                            WorkerContext& context) {
+                            const WorkerDirectory& directory, WorkerContext& context) {
   const WallTime now = context.io.get_wall_time();
   const TokenClaims claims{.match_id = request.match_id,
                            .player_id = request.player_id,
@@ -32,12 +55,9 @@ ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig&
                            .schema_hash = context.schema_hash,
                            .issue_time = now,
                            .expiry_time = now + request.lifetime};
-  std::vector<Address> addresses;
-  for (const ReplicaEndpoint& member : get_members(config)) {
-    addresses.push_back(member.worker.client_address);
-  }
   Result<std::string> token =
-      issue_connect_token(*context.options.keyring, claims, addresses, context.io.get_entropy());
+      issue_connect_token(*context.options.keyring, claims, list_token_addresses(config, directory),
+                          context.io.get_entropy());
   if (!token.is_ok()) {
     return {token.get_status()};
   }
@@ -55,7 +75,8 @@ EventPage read_events(const ReadEventsRequest& request, const EventLog& log, Tic
 }
 
 void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
-                   WorkerContext& context, const Callback<ServeRequest::Response>& respond) {
+                   const WorkerDirectory& directory, WorkerContext& context,
+                   const Callback<ServeRequest::Response>& respond) {
   const Replica& replica = match.get_replica();
   const auto enqueue = [&](const auto& queued) {
     runner.get_backend_queue().add_request(queued, respond);
@@ -66,7 +87,7 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
             respond(ControlResponse{.body = get_match_status(match, runner, context.get_now())});
           },
           [&](const IssueTokenRequest& token) {
-            respond(issue_token(token, replica.get_config(), context));
+            respond(issue_token(token, replica.get_config(), directory, context));
           },
           [&](const ReadEventsRequest& events) {
             respond(ControlResponse{.body = read_events(events, runner.get_match().get_event_log(),
@@ -92,10 +113,11 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
 
 }  // namespace
 
-void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
+void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
+                            MatchTable& matches) {
   context.rpc.serve<ServeRequest>(
-      [&context, &matches](const ServeRequest& call,
-                           const Callback<ServeRequest::Response>& respond) {
+      [&context, &directory, &matches](const ServeRequest& call,
+                                       const Callback<ServeRequest::Response>& respond) {
         HostedMatch* const match = matches.find_match(get_match_id(call.request));
         MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
         // After its last frame a match is about to be recorded as ended, and the caller will see
@@ -105,7 +127,7 @@ void serve_primary_requests(WorkerContext& context, MatchTable& matches) {
         } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
           respond(ControlResponse{std::move(status)});
         } else {
-          serve_request(call.request, *match, *runner, context, respond);
+          serve_request(call.request, *match, *runner, directory, context, respond);
         }
       });
 }

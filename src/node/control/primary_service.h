@@ -15,6 +15,7 @@ struct ServeRequest {
   TICKWIRE_FIELDS(request)
 };
 
-void serve_primary_requests(WorkerContext& context, MatchTable& matches);
+void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
+                            MatchTable& matches);
 
 }  // namespace tickwire

@@ -128,12 +128,22 @@ void WorkerDirectory::finish_refresh(const std::string& build, bool is_answered)
   }
 }
 
-void WorkerDirectory::deliver_sample(BuildSample& sample, Callback<Sample> callback) {
-  ++sample.use_count;
+WorkerDirectory::Sample WorkerDirectory::list_endpoints(const BuildSample& sample) {
   Sample endpoints;
   for (const SampledWorker& worker : sample.workers) {
     endpoints.push_back(worker.endpoint);
   }
+  return endpoints;
+}
+
+WorkerDirectory::Sample WorkerDirectory::list_cached_workers(const std::string& build) const {
+  const auto sample = samples_.find(build);
+  return sample == samples_.end() ? Sample() : list_endpoints(sample->second);
+}
+
+void WorkerDirectory::deliver_sample(BuildSample& sample, Callback<Sample> callback) {
+  ++sample.use_count;
+  Sample endpoints = list_endpoints(sample);
   shuffle_workers(endpoints, context_.io.get_entropy());
   context_.scheduler.run_after(
       0s, [endpoints = std::move(endpoints), callback = std::move(callback)]() mutable {

@@ -33,6 +33,8 @@ class WorkerDirectory {
   // a small cluster. Some may be dead. While the store is unavailable the last sample is reused.
   void get_sample(const std::string& build, SampleAge age, Callback<Sample> callback,
                   StorePriority priority = StorePriority::kInteractive);
+  // Returns the last sample of `build`, which may be old or empty.
+  [[nodiscard]] Sample list_cached_workers(const std::string& build) const;
   // Calls `callback` with some workers of builds other than this worker's.
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
@@ -60,6 +62,7 @@ class WorkerDirectory {
   void list_workers(const std::string& build, std::uint64_t position, const std::string& end_key,
                     std::vector<SampledWorker> workers);
   void finish_refresh(const std::string& build, bool is_answered);
+  static Sample list_endpoints(const BuildSample& sample);
   void deliver_sample(BuildSample& sample, Callback<Sample> callback);
   void delete_records(const SampledWorker& worker);
 
