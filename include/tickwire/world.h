@@ -88,14 +88,17 @@ class World {
     return id.index < generations_.size() && generations_[id.index] == id.generation &&
            alive_.test(id.index);
   }
-  [[nodiscard]] TypeId get_type(ObjectId id) const { return layout_->block_types[id.index / 64]; }
+  [[nodiscard]] TypeId get_type(ObjectId id) const {
+    check_index("object index", id.index, generations_.size());
+    return layout_->block_types[id.index / 64];
+  }
   [[nodiscard]] std::size_t count_objects(TypeId type) const;
 
   // Calls `visit(ObjectId)` for each object of `type` in index order. `visit` may despawn the
   // object that it was given.
   template <class Visitor>
   void for_each(TypeId type, Visitor visit) const {
-    const TypeRange& range = layout_->ranges[type.index];
+    const TypeRange& range = get_range(type);
     for (std::size_t base = range.first_index; base < range.first_index + range.stride;
          base += 64) {
       for (std::uint64_t bits = alive_.get_words()[base / 64]; bits != 0; bits &= bits - 1) {
@@ -132,8 +135,14 @@ class World {
   void mark_teleported(ObjectId id);
 
   // In a client's view, only the entry of that client is set.
-  [[nodiscard]] const Viewer& get_viewer(PlayerIndex viewer) const { return viewers_[viewer]; }
-  void set_viewer(PlayerIndex viewer, Viewer value) { viewers_[viewer] = value; }
+  [[nodiscard]] const Viewer& get_viewer(PlayerIndex viewer) const {
+    check_index("viewer", viewer, viewers_.size());
+    return viewers_[viewer];
+  }
+  void set_viewer(PlayerIndex viewer, Viewer value) {
+    check_index("viewer", viewer, viewers_.size());
+    viewers_[viewer] = value;
+  }
 
   // Bulk access: the stored values of one column, by slot. Writes to free slots are discarded at
   // the end of the tick.
@@ -144,6 +153,7 @@ class World {
     return std::span(words_).subspan(locate_column(column), get_range(column.type).stride);
   }
   [[nodiscard]] const TypeRange& get_range(TypeId type) const {
+    check_index("type index", type.index, layout_->ranges.size());
     return layout_->ranges[type.index];
   }
   [[nodiscard]] std::size_t get_slot(ObjectId id) const {
@@ -166,13 +176,19 @@ class World {
     return range.first_word + column.index * range.stride;
   }
   [[nodiscard]] std::size_t locate_word(ObjectId id, Column column) const {
-    const TypeRange& range = get_range(column.type);
+    const TypeRange& range = layout_->ranges[column.type.index];
     const std::size_t slot = id.index - range.first_index;
     if (slot >= range.stride || id.is_null()) [[unlikely]] {
       fail_field_access(id, column);
     }
-    return locate_column(column) + slot;
+    return range.first_word + column.index * range.stride + slot;
   }
+  static void check_index(const char* name, std::size_t index, std::size_t count) {
+    if (index >= count) [[unlikely]] {
+      fail_index(name, index, count);
+    }
+  }
+  [[noreturn]] static void fail_index(const char* name, std::size_t index, std::size_t count);
   [[noreturn]] void fail_field_access(ObjectId id, Column column) const;
 
   std::shared_ptr<const WorldLayout> layout_;

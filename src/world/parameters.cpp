@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <stdexcept>
 
 #include "common/error.h"
 #include "common/overloaded.h"
@@ -47,8 +48,8 @@ template <class Value>
 const Value& get_value(const ParameterValues& values, std::string_view name) {
   const auto entry = values.find(name);
   if (entry == values.end() || !std::holds_alternative<Value>(entry->second)) {
-    fail_check(fmt::format("parameter \"{}\" is not declared with the requested type", name),
-               std::source_location::current());
+    throw std::logic_error(
+        fmt::format("parameter \"{}\" is not declared with the requested type", name));
   }
   return std::get<Value>(entry->second);
 }

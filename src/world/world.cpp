@@ -20,9 +20,6 @@ constexpr std::string_view kNullIdMessage =
     "null until set_viewer assigns one";
 
 const TypeInfo& get_type_info(const World& world, ObjectId id) {
-  if (id.index >= world.get_layout().index_count) {
-    throw std::logic_error(fmt::format("the object index {} is out of range", id.index));
-  }
   return world.get_schema().get_type(world.get_type(id));
 }
 
@@ -188,6 +185,10 @@ void World::mark_teleported(ObjectId id) {
   const IntField field =
       get_required_field(*this, id, &TypeInfo::teleport_field, "mark_teleported", "can_teleport");
   set(id, field, static_cast<std::uint8_t>(get(id, field)) + 1);
+}
+
+void World::fail_index(const char* name, std::size_t index, std::size_t count) {
+  throw std::logic_error(fmt::format("the {} ({}) must be less than {}", name, index, count));
 }
 
 void World::fail_field_access(ObjectId id, Column column) const {

@@ -196,5 +196,26 @@ TEST_F(BackendRequestsTest, ListingsPageThroughEveryEntryOnce) {
   }
 }
 
+class MisusingGame : public TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void handle_backend_command(TickContext& context, std::string_view /*command*/) override {
+    context.get_world().set_viewer(kNoPlayer, {});
+  }
+};
+
+TEST_F(ClusterTest, MisuseOfTheWorldEndsOnlyItsMatchWithTheReason) {
+  game = make_test_game<MisusingGame>();
+  start_cluster({.cluster = {.node_count = 3}});
+  create_match("healthy");
+  create_match("broken");
+  EXPECT_FALSE(get_error(SendCommandRequest{"broken", "misuse"}).is_ok());
+  cluster->run_for(1s);
+  EXPECT_THAT(call<MatchStatus>(GetMatchRequest{"broken"}).summary.end_reason,
+              testing::HasSubstr("the viewer (65535)"));
+  EXPECT_TRUE(call<MatchStatus>(GetMatchRequest{"healthy"}).progress.has_value());
+}
+
 }  // namespace
 }  // namespace tickwire::test

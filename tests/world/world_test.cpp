@@ -48,6 +48,10 @@ TEST_F(WorldTest, InvalidAccessThrowsWithTheTypeAndTheField) {
               throws_message("set_group: the ObjectId is null"));
   EXPECT_THAT([&] { world.set_owner(flag_id, 0); },
               throws_message(R"(type "flag": set_owner requires TypeOptions::has_owner)"));
+  EXPECT_THAT([&] { world.set_viewer(kNoPlayer, {}); }, throws_message("the viewer (65535)"));
+  EXPECT_THAT([&] { return world.get_viewer(kNoPlayer); }, throws_message("the viewer (65535)"));
+  EXPECT_THAT([&] { world.spawn(TypeId{200}); }, throws_message("the type index (200)"));
+  EXPECT_THAT([&] { return world.get_type({60000, 1}); }, throws_message("object index (60000)"));
 }
 
 TEST_F(WorldTest, GenerationWrapsWithoutBecomingNull) {
