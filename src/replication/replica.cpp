@@ -103,6 +103,7 @@ void Replica::set_durable_tick(Tick tick, TimePoint now) {
 void Replica::set_diverged(std::string_view detail, TimePoint now) {
   ReplicaState& state = implementation_->get_state();
   if (!std::exchange(state.is_diverged, true)) {
+    state.divergence_detail = detail;
     state.host.report_event(ReplicaEventKind::kStandbyDiverged, detail);
     implementation_->report_and_update(now);
   }

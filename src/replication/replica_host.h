@@ -26,6 +26,9 @@ enum class ReplicaEventKind : std::uint8_t {
 // Starts the detail of a kReconfigurationStarted event for a proposal, as opposed to a seeding.
 inline constexpr std::string_view kProposalDetailPrefix = "proposing";
 
+// Starts the discard reason of a replica that has diverged, which its journal records.
+inline constexpr std::string_view kDivergenceReasonPrefix = "diverged: ";
+
 struct StandbyRequest {
   // The new replica must be on another machine than these, and in another zone where possible.
   std::vector<WorkerEndpoint> retained_workers;

@@ -67,6 +67,7 @@ class ReplicaState {
   std::uint64_t schedule_version = 0;
 
   bool is_diverged = false;
+  std::string divergence_detail;
   bool is_leaving = false;
   bool is_probed_by_clients = false;
   std::uint8_t load_percent = 0;

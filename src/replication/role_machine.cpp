@@ -322,7 +322,10 @@ void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
 void RoleMachine::discard(Status reason, TimePoint now) {
   followers_.clear(now);
   role_.emplace<Discarded>();
-  discard_reason_ = std::move(reason);
+  discard_reason_ = state_.is_diverged
+                        ? make_error(StatusCode::kDataLoss, "{}{}", kDivergenceReasonPrefix,
+                                     state_.divergence_detail)
+                        : std::move(reason);
 }
 
 }  // namespace tickwire::replication

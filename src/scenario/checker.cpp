@@ -115,6 +115,7 @@ struct Checker::State {
 
     const MatchJournal journal(*find_newest_log(surviving_logs), logs);
     check_log_agreement(journal, copies, result);
+    check_divergence(copies, result);
     JournalReplay replay(game, journal);
     SessionTracker sessions;
     if (const Status status = replay_match(

@@ -4,6 +4,7 @@
 
 #include "scenario/fault_schedule.h"
 #include "scenario/run_checks.h"
+#include "tickwire/connection_status.h"
 
 namespace tickwire {
 namespace {
@@ -56,15 +57,16 @@ class Director::Implementation {
   [[nodiscard]] bool is_finished() const { return is_finished_; }
 
   void handle_node_event(int node_index, const NodeEvent& event) {
-    if (event.kind == NodeEventKind::kSnapshotRateChanged) {
-      track_rate_limit(node_index, event);
-    }
+    track_overload(node_index, event);
     matches_.handle_node_event(node_index, event);
     schedule_.handle_node_event(node_index, event);
   }
 
   void handle_node_exit(int node_index) { schedule_.handle_node_exit(node_index); }
-  void handle_node_restart(int node_index) { state_.faults.handle_node_restart(node_index); }
+  void handle_node_restart(int node_index) {
+    lowest_rate_worker_counts_.erase(node_index);
+    state_.faults.handle_node_restart(node_index);
+  }
 
   void handle_player_notice(const PlayerNotice& notice) {
     roster_.handle_notice(notice);
@@ -91,13 +93,14 @@ class Director::Implementation {
   }
 
  private:
-  void track_rate_limit(int node_index, const NodeEvent& event) {
-    std::vector<TimeInterval>& intervals = state_.lowest_rate_intervals[node_index];
-    const auto open = std::ranges::find(intervals, kNever, &TimeInterval::end);
-    if (is_lowest_rate(event)) {
-      intervals.push_back({event.time, kNever});
-    } else if (open != intervals.end()) {
-      open->end = event.time;
+  void track_overload(int node_index, const NodeEvent& event) {
+    int& worker_count = lowest_rate_worker_counts_[node_index];
+    if (event.kind == NodeEventKind::kSnapshotRateChanged) {
+      worker_count = std::max(worker_count + (is_lowest_rate(event) ? 1 : -1), 0);
+    } else if (event.kind == NodeEventKind::kMatchRefused ||
+               (event.kind == NodeEventKind::kJoinRefused &&
+                event.detail == to_string(DisconnectReason::kOverloaded))) {
+      state_.node_refusals.push_back({event.match_id, event.time, worker_count > 0});
     }
   }
 
@@ -198,6 +201,8 @@ class Director::Implementation {
   PlayerRoster roster_;
   MatchTracker matches_;
   FaultSchedule schedule_;
+  // By node: its workers that limit their clients to 20 snapshots per second.
+  std::map<int, int> lowest_rate_worker_counts_;
   bool is_finished_ = false;
 };
 

@@ -1,10 +1,12 @@
 #include "scenario/external_runner.h"
 
 #include <atomic>
+#include <charconv>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "common/error.h"
+#include "common/parallel.h"
 #include "runtime/child_process.h"
 #include "scenario/run_schedule.h"
 #include "transport/aead.h"
@@ -95,6 +97,22 @@ Result<ExternalNodes> probe_nodes(const ExternalRunOptions& options) {
   return nodes;
 }
 
+// Returns each node's count of `standby_diverged` events, or nullopt if it does not answer.
+std::vector<std::optional<std::uint64_t>> read_divergence_counts(const ExternalNodes& nodes,
+                                                                 const ApiClientOptions& options) {
+  constexpr std::string_view kSeries = R"(tickwire_events_total{kind="standby_diverged"} )";
+  std::vector<std::optional<std::uint64_t>> counts(nodes.api_urls.size());
+  ApiClient api(options);
+  run_in_parallel(counts.size(), kProbeThreadCount, [&](std::size_t index) {
+    const std::string text = api.call_node(nodes.api_urls[index], "GET", "/metrics").body;
+    if (const std::size_t offset = text.find(kSeries); offset != std::string::npos) {
+      std::from_chars(text.data() + offset + kSeries.size(), text.data() + text.size(),
+                      counts[index].emplace());
+    }
+  });
+  return counts;
+}
+
 Scenario adapt_scenario(Scenario scenario, const ExternalNodes& nodes,
                         const ExternalRunOptions& options) {
   scenario.cluster.node_count = static_cast<int>(nodes.names.size());
@@ -163,10 +181,18 @@ Result<RunRecord> run_scenario_on_external_cluster(const Scenario& scenario,
       .players = {.has_external_faults = true}};
 
   ExternalHost host(adapted, application, *nodes, options.api);
+  const auto initial_counts = read_divergence_counts(*nodes, options.api);
   Result<RunRecord> record =
       host.play_scenario(director, bots, options.observer, read_monotonic_clock());
-  if (record.is_ok()) {
-    record->director.path_round_trip_ms.record(to_milliseconds(nodes->round_trip_time));
+  TICKWIRE_RETURN_IF_ERROR(record);
+  record->director.path_round_trip_ms.record(to_milliseconds(nodes->round_trip_time));
+  const auto final_counts = read_divergence_counts(*nodes, options.api);
+  for (std::size_t index = 0; index < final_counts.size(); ++index) {
+    if (final_counts[index] > initial_counts[index].value_or(0)) {
+      record->director.failures.push_back(
+          fmt::format(R"(standbys diverged on node "{}" during the run; its log has the details)",
+                      nodes->names[index]));
+    }
   }
   return record;
 }

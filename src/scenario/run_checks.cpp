@@ -186,12 +186,15 @@ bool was_token_refused_for_clock_jump(const RunState& state, const Incident& inc
                              has_clock_jump);
 }
 
-bool had_lowest_rate(const RunState& state, const TimeInterval& interval) {
-  const TimeInterval extended = extend_start(interval, kRecoveryTime).extend_end(kObservationDelay);
-  return state.scenario.match.tick_rate == kMinTickRate ||
-         std::ranges::any_of(state.lowest_rate_intervals, [&](const auto& entry) {
-           return extended.overlaps_any(entry.second);
-         });
+// True if nodes reported refusals for the incident's match, and each had lowered its rate first.
+bool had_refusing_nodes_lowest_rate(const RunState& state, const Incident& incident) {
+  const TimeInterval interval =
+      extend_start(incident.interval, kSessionTimeout).extend_end(kObservationDelay);
+  auto refusals =
+      state.node_refusals | std::views::filter([&](const NodeRefusal& refusal) {
+        return refusal.match_id == incident.match->id && interval.contains(refusal.time);
+      });
+  return !refusals.empty() && std::ranges::all_of(refusals, &NodeRefusal::had_lowest_rate);
 }
 
 // A later fault of the primary has its own deadline.
@@ -207,7 +210,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
   const int replica_count = state.scenario.cluster.standby_count + 1;
   switch (incident.kind) {
     case Incident::Kind::kOverloadRefusal:
-      return state.options.is_cluster_external || had_lowest_rate(state, interval) ||
+      return state.options.is_cluster_external || had_refusing_nodes_lowest_rate(state, incident) ||
              !was_cluster_up(state, interval, replica_count);
     case Incident::Kind::kOtherRefusal:
     case Incident::Kind::kUnanswered:
@@ -239,7 +242,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
 
 std::string_view describe_check(Incident::Kind kind) {
   constexpr auto kDescriptions = std::to_array<std::string_view>(
-      {"refusals for overload while no node had lowered its snapshot rate to 20/s",
+      {"refusals for overload by a node that had not lowered its snapshot rate to 20/s",
        "refusals for a reason other than overload", "clients with a working link were disconnected",
        "clients with a working link did not resume in time",
        "seconds with fewer than 20 snapshots on a link that carries them",

@@ -86,6 +86,13 @@ struct Incident {
   std::string description;
 };
 
+// A node's own report that it has refused a replica or a join because of its load.
+struct NodeRefusal {
+  std::string match_id;
+  TimePoint time;
+  bool had_lowest_rate = false;
+};
+
 struct RunState {
   RunState(const Scenario& run_scenario, ScenarioHost& run_host, TimePoint run_start_time,
            DirectorOptions run_options)
@@ -128,8 +135,7 @@ struct RunState {
   std::deque<TrackedMatch> matches;
   std::deque<TrackedClient> clients;  // By ClientIndex.
   std::vector<Incident> incidents;
-  // When a worker of the node limited its clients to 20 snapshots per second.
-  std::map<int, std::vector<TimeInterval>> lowest_rate_intervals;
+  std::vector<NodeRefusal> node_refusals;
   DirectorRecord record;
 };
 

@@ -13,6 +13,7 @@
 #include "scenario/external_runner.h"
 #include "scenario/history_check.h"
 #include "scenario/process_runner.h"
+#include "support/test_game.h"
 
 namespace tickwire {
 namespace {
@@ -157,6 +158,26 @@ TEST_F(ScenarioRunTest, ShardsOfBotsSurviveAnExternalKillAndMergeIntoOneCheck) {
   expect_safe_failover(merged.record, *merged.check_result);
   EXPECT_EQ(merged.record.players.matches.size(), 2);
   EXPECT_GT(to_seconds(merged.record.players.by_link.at("default").excluded_time), 1);
+}
+
+TEST_F(ScenarioRunTest, BotsReportDivergedStandbysOfAnExternalCluster) {
+  Application test_application{test::make_test_game(), test::create_test_bot};
+  const Scenario scenario = *parse_scenario("warmup_s = 0\nduration_s = 1\nmatch.player_count = 1",
+                                            "small.toml", test_application.game.parameters);
+  setenv("TEST_SERVER_DIVERGES", "1", 1);  // NOLINT(concurrency-mt-unsafe)
+  const std::unique_ptr<LocalCluster> cluster =
+      *LocalCluster::start({.executable = TICKWIRE_BINARY_DIRECTORY "/test_server_1",
+                            .node_arguments = {kFailureTimeoutArgument}});
+  unsetenv("TEST_SERVER_DIVERGES");  // NOLINT(concurrency-mt-unsafe)
+  ExternalRunOptions options;
+  options.api = cluster->get_api_client_options();
+  options.bind_address = Address::from_ipv4(0x7f000001, 0);
+  for (const LocalNode& node : cluster->get_nodes()) {
+    options.api_urls.push_back(node.api_url);
+  }
+  EXPECT_THAT(
+      run_scenario_on_external_cluster(scenario, test_application, options)->director.failures,
+      testing::Contains(HasSubstr("standbys diverged on node")));
 }
 
 TEST_F(ScenarioRunTest, ExitStatusTellsBadInputFromAFailedCheck) {

@@ -348,18 +348,21 @@ TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {
   }
 }
 
-TEST_F(DirectorTest, RefusalFailsUnlessTheRateWasLoweredToTwenty) {
-  for (const int rate : {30, 20}) {
+TEST_F(DirectorTest, RefusalFailsUnlessTheRefusingNodeLoweredItsRateToTwenty) {
+  for (const auto& [rate, refusing_node] : {std::pair(30, 0), {20, 0}, {20, 1}}) {
     now = kStartTime;
     creation_status = {};
     start_run(kKillPrimary, {"fault.action=join_storm"});
     run_until(1s);
     report_event(0, NodeEventKind::kSnapshotRateChanged, fmt::format("{} snapshots/s", rate));
+    director->handle_node_event(
+        refusing_node, {.kind = NodeEventKind::kMatchRefused, .time = now, .match_id = "match-1"},
+        now);
     creation_status = {StatusCode::kResourceExhausted, "overloaded"};
     const DirectorRecord record = finish_run();
 
     EXPECT_THAT(record.matches_refused, ElementsAre(Pair("resource_exhausted", 1)));
-    EXPECT_EQ(record.failures.size(), rate == 20 ? 0 : 1);
+    EXPECT_EQ(record.failures.size(), rate == 20 && refusing_node == 0 ? 0 : 1);
   }
 }
 

@@ -70,5 +70,33 @@ TEST(AlwaysOnChecksTest, StandbyThatDivergesAfterItsSeedFails) {
               Contains(HasSubstr("standbys diverged")));
 }
 
+// The second instance, which is the first standby, spawns a ball that the others lack.
+class GameWithOneFaultyInstance : public test::TestGame {
+ public:
+  static inline int instance_count = 0;
+
+  using TestGame::TestGame;
+
+  void step(TickContext& context) override {
+    TestGame::step(context);
+    if (is_faulty_) {
+      context.get_world().spawn(test::get_test_schema().ball);
+    }
+  }
+
+ private:
+  bool is_faulty_ = ++instance_count == 2;
+};
+
+TEST(AlwaysOnChecksTest, JournalsAloneShowADivergedStandby) {
+  const Application application{.game = test::make_test_game<GameWithOneFaultyInstance>(),
+                                .create_bot = test::create_test_bot};
+  GameWithOneFaultyInstance::instance_count = 0;
+  const Scenario scenario = *parse_scenario("duration_s = 1\nmatch.player_count = 2", "checks.toml",
+                                            application.game.parameters);
+  EXPECT_THAT(simulate_scenario(scenario, application, {}).check_result.failures,
+              testing::ElementsAre(HasSubstr("diverged: tick")));
+}
+
 }  // namespace
 }  // namespace tickwire

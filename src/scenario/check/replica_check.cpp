@@ -6,6 +6,7 @@
 
 #include "common/time.h"
 #include "journal/memory_file_system.h"
+#include "replication/replica_host.h"
 
 namespace tickwire {
 namespace {
@@ -73,6 +74,16 @@ void check_log_agreement(const MatchJournal& journal, std::span<const SourcedLog
                            version.term, version.state_hash, expected.term, expected.state_hash));
         break;
       }
+    }
+  }
+}
+
+void check_divergence(std::span<const SourcedLog> logs, CheckResult& result) {
+  for (const auto& [log, source] : logs) {
+    if (log->close && log->close->reason.starts_with(kDivergenceReasonPrefix)) {
+      result.failures.push_back(
+          fmt::format(R"(the replica on "{}" {})", source->machine, log->close->reason));
+      return;  // Its replacements usually diverge too.
     }
   }
 }

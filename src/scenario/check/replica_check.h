@@ -21,4 +21,7 @@ void check_event_copies(const MatchHistory& history, const MatchJournal& journal
                         const EventLog& events, std::span<const SourcedLog> logs,
                         std::size_t missing_disk_count, CheckResult& result);
 
+// Fails if a replica was discarded because it could not reproduce a frame.
+void check_divergence(std::span<const SourcedLog> logs, CheckResult& result);
+
 }  // namespace tickwire

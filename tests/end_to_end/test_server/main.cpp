@@ -1,9 +1,34 @@
 // The command line for the small test game. It is built twice, as two builds of that game.
+#include <unistd.h>
+
+#include <cstdlib>
+
 #include "support/test_game.h"
 #include "tickwire/server.h"
 
+namespace {
+
+// Each process computes another state.
+class DivergingGame : public tickwire::test::TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void step(tickwire::TickContext& context) override {
+    TestGame::step(context);
+    tickwire::World& world = context.get_world();
+    const auto& schema = tickwire::test::get_test_schema();
+    world.for_each(schema.scoreboard,
+                   [&](tickwire::ObjectId id) { world.set(id, schema.total_hit_count, getpid()); });
+  }
+};
+
+}  // namespace
+
 int main(int argc, char** argv) {
-  tickwire::GameDefinition game = tickwire::test::make_test_game();
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread exists yet.
+  tickwire::GameDefinition game = std::getenv("TEST_SERVER_DIVERGES") != nullptr
+                                      ? tickwire::test::make_test_game<DivergingGame>()
+                                      : tickwire::test::make_test_game();
   game.build = TEST_SERVER_BUILD;
   return tickwire::run_command_line({game, tickwire::test::create_test_bot}, argc, argv);
 }
