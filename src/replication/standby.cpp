@@ -23,16 +23,14 @@ void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   const MatchConfig& config = state_.config;
   takeover_.reset();
   spares_.clear(now);
-  const bool is_newly_listed = seeder_ && config.has_member(state_.get_id());
-  if (is_newly_listed) {
-    seeder_.reset();
-  }
-  // A spare can receive the crash notice of the primary before it learns that it is listed.
-  if (config.term != previous.term) {
+  // What a spare has heard from its seeder, such as silence or a crash notice, still applies.
+  const ReplicaId monitored_id = seeder_ ? seeder_->endpoint.id : previous.primary.id;
+  if (config.primary.id != monitored_id || (!seeder_ && config.term != previous.term)) {
+    primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
     state_.crash_notice.reset();
   }
-  if (config.term != previous.term || (is_newly_listed && !state_.crash_notice)) {
-    primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
+  if (config.has_member(state_.get_id())) {
+    seeder_.reset();
   }
 }
 

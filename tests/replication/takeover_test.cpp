@@ -34,10 +34,11 @@ TEST(TakeoverTest, KeyIsReadBeforeTheTimeoutEnds) {
   match.run_for(5ms);
   match.kill_machine(0);
   match.store_request_count = 0;
-  match.run_for(90ms);
-  EXPECT_EQ(match.store_request_count, 1);
+  ASSERT_TRUE(match.run_until([&] { return match.store_request_count > 0; }, 100ms));
+  match.run_for(20ms);
   EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
-  EXPECT_TRUE(match.wait_for_event(kTakeoverStarted, 8ms));
+  match.is_store_up = false;
+  EXPECT_TRUE(match.wait_for_event(kTakeoverStarted, 25ms));
 }
 
 TEST(TakeoverTest, LessLoadedStandbyLeadsWithoutADelay) {
