@@ -153,8 +153,12 @@ TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
 
 TEST_F(PlacementTest, MatchesOfAFailedMachineSpreadEvenly) {
   start_cluster({.cluster = {.node_count = 5}});
-  create_concurrently(48, 64);
-  cluster->run_for(1s);
+  for (int index = 0; index < 48; ++index) {
+    MatchSpec spec = make_test_spec("match-" + std::to_string(index));
+    spec.player_capacity = 64;
+    call<MatchStatus>(CreateMatchRequest{spec});
+    cluster->run_for(100ms);
+  }
   cluster->get_node(0).kill();
   cluster->run_for(1s);
   for (int index = 1; index < 5; ++index) {
