@@ -75,18 +75,21 @@ TEST(VariableLinkTest, LongerPathAfterAStallIsNotMistakenForABacklog) {
   EXPECT_GE(measure_downlink(cluster, client.address, 1s).snapshot_count, 29);
 }
 
+// With loss, the baseline is stale after each drop. The large snapshot that follows must not block
+// the next ones, and the low rate during the drop must not suspend the minimum.
 TEST(VariableLinkTest, ShortDropInCapacityLeavesTwentySnapshotsInEverySecond) {
-  for (const double loss_percent : {0, 10}) {
-    SessionCluster cluster(make_spec(3000), 1);
-    SessionClient& client =
-        cluster.join_client("alice", make_variable_link({{600, 60}, {2400, 3}}, loss_percent));
-    cluster.run_for(6s);
-    std::vector<std::size_t> counts(60);
+  for (const auto& [drop_interval_ms, loss_percent] : {std::pair{80U, 0}, {80U, 10}, {40U, 10}}) {
+    SessionCluster cluster(make_spec(7000), 1);
+    SessionClient& client = cluster.join_client(
+        "alice", make_variable_link({{800, drop_interval_ms}, {2200, 1}}, loss_percent));
+    cluster.run_for(3s);
+    std::vector<std::size_t> counts(100);
     for (std::size_t& count : counts) {
       count = measure_downlink(cluster, client.address, 100ms).snapshot_count;
     }
     for (auto start = counts.begin(); start + 10 <= counts.end(); ++start) {
-      EXPECT_GE(std::reduce(start, start + 10), 20) << "loss_percent " << loss_percent;
+      ASSERT_GE(std::reduce(start, start + 10), 20)
+          << "drop_interval_ms " << drop_interval_ms << ", loss_percent " << loss_percent;
     }
   }
 }
