@@ -25,19 +25,25 @@ HWY_INLINE void add_nonzero_slots(const std::int32_t* values, std::uint32_t valu
   }
 }
 
+#if HWY_TARGET == HWY_AVX3_DL
+HWY_INLINE hn::Vec512<std::uint16_t> widen_half(__m512i bytes, bool is_upper) {
+  const hn::Full256<std::uint8_t> tag;
+  const hn::Vec512<std::uint8_t> vector{bytes};
+  return hn::PromoteTo(hn::Full512<std::uint16_t>(),
+                       is_upper ? hn::UpperHalf(tag, vector) : hn::LowerHalf(tag, vector));
+}
+#endif
+
 // Appends `first_index + n` for each set bit `n` of `word`.
 HWY_INLINE std::uint16_t* append_word_bits(std::uint64_t word, std::size_t first_index,
                                            std::uint16_t* output) {
 #if HWY_TARGET == HWY_AVX3_DL
-  const hn::Full256<std::uint8_t> half_tag;
   const hn::Full512<std::uint16_t> tag;
-  const hn::Vec512<std::uint8_t> positions{
-      _mm512_maskz_compress_epi8(word, _mm512_load_si512(kByteIndices.data()))};
+  const __m512i positions =
+      _mm512_maskz_compress_epi8(word, _mm512_load_si512(kByteIndices.data()));
   const auto first = hn::Set(tag, static_cast<std::uint16_t>(first_index));
-  hn::StoreU(hn::PromoteTo(tag, hn::LowerHalf(half_tag, positions)) + first, tag, output);
-  if (HWY_UNLIKELY(std::popcount(word) > 32)) {
-    hn::StoreU(hn::PromoteTo(tag, hn::UpperHalf(half_tag, positions)) + first, tag, output + 32);
-  }
+  hn::StoreU(widen_half(positions, false) + first, tag, output);
+  hn::StoreU(widen_half(positions, true) + first, tag, output + 32);
   return output + std::popcount(word);
 #else
   const hn::CappedTag<std::uint16_t, 8> tag;

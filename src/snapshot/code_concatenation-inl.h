@@ -93,13 +93,29 @@ struct TailStacks {
 
 HWY_INLINE void scatter_heads(const OpenPieces& first, const OpenPieces& second, LaneMask has_tail,
                               const std::uint16_t* slots, PackedRecords::Head* heads) {
-  alignas(64) std::array<Word, 4 * kRowAlignment> words;
-  hn::StoreInterleaved4(first.get_low_half(second.is_used()), first.get_high_half(),
-                        second.get_low_half(has_tail), second.get_high_half(), UnsignedTag(),
-                        words.data());
-  for (std::size_t lane = 0; lane < hn::Lanes(UnsignedTag()); ++lane) {
-    std::memcpy(&heads[slots[lane]], &words[4 * lane], sizeof *heads);
+  const std::array halves{first.get_low_half(second.is_used()), first.get_high_half(),
+                          second.get_low_half(has_tail), second.get_high_half()};
+#if HWY_TARGET == HWY_SCALAR
+  std::memcpy(&heads[*slots], halves.data(), sizeof *heads);
+#else
+  // Transposes within each block of four lanes. Block `n` of vector `m` is then row `4n + m`.
+  const UnsignedTag tag;
+  const hn::Repartition<Piece, UnsignedTag> piece_tag;
+  const std::array pieces{hn::BitCast(piece_tag, hn::InterleaveLower(tag, halves[0], halves[1])),
+                          hn::BitCast(piece_tag, hn::InterleaveLower(tag, halves[2], halves[3])),
+                          hn::BitCast(piece_tag, hn::InterleaveUpper(tag, halves[0], halves[1])),
+                          hn::BitCast(piece_tag, hn::InterleaveUpper(tag, halves[2], halves[3]))};
+  alignas(64) std::array<std::array<Piece, kRowAlignment / 2>, 4> vectors;
+  for (std::size_t index = 0; index < 4; index += 2) {
+    hn::Store(hn::InterleaveLower(piece_tag, pieces[index], pieces[index + 1]), piece_tag,
+              vectors[index].data());
+    hn::Store(hn::InterleaveUpper(piece_tag, pieces[index], pieces[index + 1]), piece_tag,
+              vectors[index + 1].data());
   }
+  for (std::size_t lane = 0; lane < hn::Lanes(tag); ++lane) {
+    std::memcpy(&heads[slots[lane]], &vectors[lane % 4][lane / 4 * 2], sizeof *heads);
+  }
+#endif
 }
 
 template <std::size_t MaxColumnCount>
@@ -113,16 +129,18 @@ HWY_INLINE void concatenate_codes(const CodeMatrix codes, const RecordBatch& bat
     OpenPieces first;
     OpenPieces second;
     LaneMask has_tail = hn::FirstN(tag, 0);
-    // A cheaper loop runs for as long as every row fits one piece.
-    std::size_t column = codes.column_count;
-    for (; column > 0; --column) {
-      const UnsignedVector lengths = codes.load_lengths(column - 1, row);
-      if (is_any(is_greater(first.length + lengths, max_length))) {
-        break;
-      }
-      first.prepend_codes(codes.load_codes(column - 1, row), lengths);
+    UnsignedVector total_length = broadcast(0);
+    for (std::size_t column = 0; column < codes.column_count; ++column) {
+      total_length = total_length + codes.load_lengths(column, row);
     }
-    while (column-- > 0) {
+    if (!is_any(is_greater(total_length, max_length))) {
+      for (std::size_t column = codes.column_count; column-- > 0;) {
+        first.prepend_codes(codes.load_codes(column, row), codes.load_lengths(column, row));
+      }
+      scatter_heads(first, second, has_tail, batch.slots + row, heads);
+      continue;
+    }
+    for (std::size_t column = codes.column_count; column-- > 0;) {
       const UnsignedVector lengths = codes.load_lengths(column, row);
       const LaneMask is_full = is_greater(first.length + lengths, max_length);
       if (const LaneMask is_pushed = hn::And(is_full, second.is_used());

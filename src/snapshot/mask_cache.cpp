@@ -13,15 +13,44 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// Lists the objects of `previous` that are neither visible nor replaced.
-std::span<const std::uint16_t> list_departed(ConstMaskSpan previous, ConstMaskSpan visible,
-                                             ConstMaskSpan replaced, std::uint16_t* output) {
+// Appends the objects of `previous` that are neither visible nor replaced.
+void append_departed(ConstMaskSpan previous, const std::uint64_t* visible,
+                     const std::uint64_t* replaced, const World& world, std::uint32_t previous_tick,
+                     std::vector<Departure>& departures) {
   MaskBuffer departed;
   for (std::size_t block = 0; block < previous.size(); ++block) {
     departed[block] = previous[block] & ~visible[block] & ~replaced[block];
   }
-  std::fill_n(departed.begin() + previous.size(), kMaskPadding, 0);
-  return list_rare_bits(std::span(departed).first(previous.size()), output);
+  for_each_rare_bit(std::span(departed).first(previous.size()), [&](std::size_t index) {
+    departures.push_back({previous_tick, world.get_id(index)});
+  });
+}
+
+// Appends the live objects of `log` that left a view after the baseline, and that the client cannot
+// find in either view. Removes the entries that no later baseline precedes.
+void select_departures(const ClientView& view, const std::uint64_t* replaced, const World& world,
+                       std::vector<Departure>& log, std::vector<ObjectId>& selected) {
+  MaskBuffer unknown;
+  const std::uint64_t* alive = world.get_alive_mask().get_words().data();
+  for (std::size_t block = 0; block < view.visible.size(); ++block) {
+    unknown[block] =
+        (~view.baseline[block] | replaced[block]) & ~view.visible[block] & alive[block];
+  }
+  const auto tick = static_cast<std::uint32_t>(world.get_tick());
+  const std::size_t retained_age = view.retained_age;
+  Departure* end = log.data();
+  for (const Departure& departure : log) {
+    const std::size_t age = tick - departure.last_seen_tick;
+    const std::size_t index = departure.id.index;
+    if (HWY_UNLIKELY((unknown[index / 64] >> (index % 64) &
+                      static_cast<std::size_t>(age < view.age)) != 0) &&
+        world.contains(departure.id)) {
+      selected.push_back(departure.id);
+    }
+    *end = departure;
+    end += static_cast<std::size_t>(age < retained_age);
+  }
+  log.resize(static_cast<std::size_t>(end - log.data()));
 }
 
 void compute_kept(ConstMaskSpan stored_baseline, const std::uint64_t* visible,
@@ -40,13 +69,13 @@ HWY_AFTER_NAMESPACE();
 namespace tickwire {
 namespace {
 
-HWY_EXPORT(list_departed);
+HWY_EXPORT(append_departed);
+HWY_EXPORT(select_departures);
 HWY_EXPORT(compute_kept);
 
-constexpr std::size_t kMinEntryCount = 32;
-constexpr std::size_t kMinDepartureCapacity = 256;
-
-static_assert(std::has_single_bit(kMaxBaselineAge), "it is the greatest length of a ring");
+constexpr std::size_t kRecentTickCount = 32;
+constexpr std::size_t kViewersPerGroup = 16;
+constexpr std::size_t kMinDepartureCapacity = 128;
 
 }  // namespace
 
@@ -54,6 +83,7 @@ MaskCache::MaskCache(const TickHistory& history)
     : history_(history),
       block_count_(history.get_plan().block_count),
       logs_(history.get_plan().layout->viewer_capacity),
+      recent_(logs_.size() / kViewersPerGroup + 1),
       selection_(*history.get_plan().layout) {}
 
 void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_count) {
@@ -66,15 +96,14 @@ void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_c
   for (ClientView& view : views) {
     select_view_objects(world, history_.get_rule(), view.viewer, selection_);
     std::ranges::copy(selection_.get_words(), view.visible.begin());
-    ViewerLog& log = logs_[view.viewer];
-    if (log.entry_count == 0) {
-      grow_ring(log);
-      log.departures.reserve(kMinDepartureCapacity);
+    const ViewerLog& log = logs_[view.viewer];
+    if (log.newest_tick == kNoTick) {
+      add_viewer(view.viewer);
     }
     for (const Tick used_tick : {tick - view.age, log.newest_tick, tick}) {
-      prefetch_elements(locate_entry(log, used_tick));
+      prefetch_elements(locate_recent_entry(view.viewer, used_tick));
     }
-    prefetch_elements(log.departures);
+    prefetch_bytes(log.departures.data(), 4 * kCacheLineBytes);
     if (record_age < record_count) {
       history_.get_log().prefetch_record(record_age++);
     }
@@ -86,96 +115,82 @@ void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_c
 
 void MaskCache::update_view(ClientView& view, ChangeWindow& window,
                             std::vector<ObjectId>& departures) {
-  const Tick tick = history_.get_newest_world().get_tick();
-  const Tick baseline = tick - view.age;
-  const Tick oldest_needed_tick = tick - view.retained_age;
-  const ConstMaskSpan replaced = window.get_replaced(view.age);
-  ViewerLog& log = logs_[view.viewer];
-  log_departures(log, view.visible, window);
+  const World& world = history_.get_newest_world();
+  const Tick baseline = world.get_tick() - view.age;
+  const std::uint64_t* replaced = window.get_replaced(view.age).data();
+  log_departures(view, window);
   if (view.age == 0) {
     std::ranges::fill(view.baseline, 0);
     std::ranges::fill(view.kept, 0);
   } else {
-    if (find_mask(log, baseline).empty()) {
+    ConstMaskSpan mask = find_mask(view.viewer, baseline);
+    if (mask.empty()) {
       select_view_objects(rewind_to(baseline), history_.get_rule(), view.viewer, selection_);
-      store_mask(log, baseline, selection_.get_words(), oldest_needed_tick);
+      mask = selection_.get_words();
+      store_old_mask(view.viewer, baseline, mask);
     }
     HWY_DYNAMIC_DISPATCH(compute_kept)
-    (find_mask(log, baseline), view.visible.data(), replaced.data(), view.baseline.data(),
-     view.kept.data());
+    (mask, view.visible.data(), replaced, view.baseline.data(), view.kept.data());
   }
-  list_departures(log, view, replaced, departures);
-  store_mask(log, tick, view.visible, oldest_needed_tick);
-  log.newest_tick = tick;
+  HWY_DYNAMIC_DISPATCH(select_departures)
+  (view, replaced, world, logs_[view.viewer].departures, departures);
+  store_newest_mask(view);
 }
 
-ConstMaskSpan MaskCache::find_mask(ViewerLog& log, Tick tick) const {
-  const ConstMaskSpan entry = locate_entry(log, tick);
+void MaskCache::add_viewer(PlayerIndex viewer) {
+  logs_[viewer].departures.reserve(kMinDepartureCapacity);
+  recent_[viewer / kViewersPerGroup].resize(
+      kRecentTickCount * kViewersPerGroup * (block_count_ + 1), kNoTick);
+}
+
+MaskSpan MaskCache::locate_recent_entry(PlayerIndex viewer, Tick tick) {
+  return get_entry(recent_[viewer / kViewersPerGroup],
+                   tick % kRecentTickCount * kViewersPerGroup + viewer % kViewersPerGroup);
+}
+
+ConstMaskSpan MaskCache::find_mask(PlayerIndex viewer, Tick tick) {
+  ConstMaskSpan entry = locate_recent_entry(viewer, tick);
+  if (entry.front() != tick && !logs_[viewer].old_entries.empty()) {
+    entry = get_entry(logs_[viewer].old_entries, tick % kMaxBaselineAge);
+  }
   return entry.front() == tick ? entry.subspan(1) : ConstMaskSpan();
 }
 
-// In the longest ring, the newest tick replaces the oldest baseline, which has been read by then.
-void MaskCache::store_mask(ViewerLog& log, Tick tick, ConstMaskSpan mask, Tick oldest_needed_tick) {
-  const auto is_needed = [&](Tick stored_tick) {
-    return stored_tick != kNoTick && stored_tick != tick && stored_tick >= oldest_needed_tick;
-  };
-  while (log.entry_count < kMaxBaselineAge && is_needed(locate_entry(log, tick).front())) {
-    grow_ring(log);
+// After a promotion the recent entry is usually free, and the viewer then needs no ring of its own.
+void MaskCache::store_old_mask(PlayerIndex viewer, Tick tick, ConstMaskSpan mask) {
+  MaskSpan entry = locate_recent_entry(viewer, tick);
+  if (entry.front() != kNoTick) {
+    std::vector<std::uint64_t>& entries = logs_[viewer].old_entries;
+    entries.resize(kMaxBaselineAge * (block_count_ + 1), kNoTick);
+    entry = get_entry(entries, tick % kMaxBaselineAge);
   }
-  const MaskSpan entry = locate_entry(log, tick);
   entry.front() = tick;
   std::ranges::copy(mask, entry.begin() + 1);
 }
 
-void MaskCache::grow_ring(ViewerLog& log) const {
-  const std::size_t entry_size = block_count_ + 1;
-  log.entry_count = std::max(kMinEntryCount, 2 * log.entry_count);
-  const std::vector old_ring =
-      std::exchange(log.ring, std::vector(log.entry_count * entry_size, kNoTick));
-  for (std::size_t offset = 0; offset < old_ring.size(); offset += entry_size) {
-    if (old_ring[offset] != kNoTick) {
-      std::copy_n(&old_ring[offset], entry_size, locate_entry(log, old_ring[offset]).begin());
-    }
+void MaskCache::store_newest_mask(const ClientView& view) {
+  const Tick tick = history_.get_newest_world().get_tick();
+  const MaskSpan entry = locate_recent_entry(view.viewer, tick);
+  if (const Tick old_tick = entry.front();
+      old_tick < tick && tick - old_tick <= view.retained_age) {
+    store_old_mask(view.viewer, old_tick, entry.subspan(1));
   }
+  entry.front() = logs_[view.viewer].newest_tick = tick;
+  std::ranges::copy(view.visible, entry.begin() + 1);
 }
 
-// Compares `visible` with the viewer's previous view.
-void MaskCache::log_departures(ViewerLog& log, ConstMaskSpan visible, ChangeWindow& window) {
+// Compares the view with the viewer's previous one.
+void MaskCache::log_departures(const ClientView& view, ChangeWindow& window) {
   const World& world = history_.get_newest_world();
-  if (!history_.has_baseline(log.newest_tick)) {
-    log.departures.resize(log.newest_tick == world.get_tick() ? log.departures.size() : 0);
-    return;
-  }
-  const std::size_t age = world.get_tick() - log.newest_tick;
-  window.scan_ticks(age);
-  IndexBuffer indices;
-  for (const std::size_t index : HWY_DYNAMIC_DISPATCH(list_departed)(
-           find_mask(log, log.newest_tick), visible, window.get_replaced(age), indices.data())) {
-    log.departures.push_back({static_cast<std::uint32_t>(log.newest_tick), world.get_id(index)});
-  }
-}
-
-// Also discards the departures that no later baseline precedes.
-void MaskCache::list_departures(ViewerLog& log, const ClientView& view, ConstMaskSpan replaced,
-                                std::vector<ObjectId>& departures) const {
-  const World& world = history_.get_newest_world();
-  const auto tick = static_cast<std::uint32_t>(world.get_tick());
-  log.departures.erase(log.departures.begin(),
-                       std::ranges::find_if(log.departures, [&](const Departure& departure) {
-                         return tick - departure.last_seen_tick < view.retained_age;
-                       }));
-  const std::uint64_t* visible = view.visible.data();
-  const std::uint64_t* baseline = view.baseline.data();
-  const std::uint64_t* alive = world.get_alive_mask().get_words().data();
-  for (const Departure& departure : log.departures) {
-    const std::size_t index = departure.id.index;
-    const std::size_t block = index / 64;
-    const std::uint64_t unknown =
-        (~baseline[block] | replaced[block]) & ~visible[block] & alive[block];
-    if ((unknown >> (index % 64) & 1) != 0 && tick - departure.last_seen_tick < view.age &&
-        world.contains(departure.id)) [[unlikely]] {
-      departures.push_back(departure.id);
-    }
+  ViewerLog& log = logs_[view.viewer];
+  if (history_.has_baseline(log.newest_tick)) {
+    const std::size_t age = world.get_tick() - log.newest_tick;
+    window.scan_ticks(age);
+    HWY_DYNAMIC_DISPATCH(append_departed)
+    (find_mask(view.viewer, log.newest_tick), view.visible.data(), window.get_replaced(age).data(),
+     world, static_cast<std::uint32_t>(log.newest_tick), log.departures);
+  } else if (log.newest_tick != world.get_tick()) {
+    log.departures.clear();
   }
 }
 

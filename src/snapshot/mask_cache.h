@@ -6,6 +6,12 @@
 
 namespace tickwire {
 
+// A live object that was in one view of a viewer and not in the next.
+struct Departure {
+  std::uint32_t last_seen_tick;  // Modulo 2^32.
+  ObjectId id;
+};
+
 class MaskCache {
  public:
   explicit MaskCache(const TickHistory& history);
@@ -22,37 +28,33 @@ class MaskCache {
  private:
   static constexpr Tick kNoTick = ~Tick{0};
 
-  // A live object that was in one view of a viewer and not in the next.
-  struct Departure {
-    std::uint32_t last_seen_tick;  // Modulo 2^32.
-    ObjectId id;
-  };
-
   struct ViewerLog {
-    // Each entry is a tick and its mask. The ring grows when the viewer's baseline is older than it
-    // is long.
-    std::vector<std::uint64_t> ring;
-    std::size_t entry_count = 0;  // A power of two.
     Tick newest_tick = kNoTick;
     std::vector<Departure> departures;  // The oldest first.
+    // The entries that had to leave `recent_` while a baseline could still need them, as a ring of
+    // kMaxBaselineAge. It is empty until then.
+    std::vector<std::uint64_t> old_entries;
   };
 
-  [[nodiscard]] MaskSpan locate_entry(ViewerLog& log, Tick tick) const {
-    return std::span(log.ring).subspan((tick & (log.entry_count - 1)) * (block_count_ + 1),
-                                       block_count_ + 1);
+  void add_viewer(PlayerIndex viewer);
+  // An entry is a tick and then its mask.
+  [[nodiscard]] MaskSpan get_entry(MaskSpan entries, std::size_t position) const {
+    return entries.subspan(position * (block_count_ + 1), block_count_ + 1);
   }
+  [[nodiscard]] MaskSpan locate_recent_entry(PlayerIndex viewer, Tick tick);
   // Returns an empty mask if `tick` is not stored.
-  [[nodiscard]] ConstMaskSpan find_mask(ViewerLog& log, Tick tick) const;
-  void store_mask(ViewerLog& log, Tick tick, ConstMaskSpan mask, Tick oldest_needed_tick);
-  void grow_ring(ViewerLog& log) const;
-  void log_departures(ViewerLog& log, ConstMaskSpan visible, ChangeWindow& window);
-  void list_departures(ViewerLog& log, const ClientView& view, ConstMaskSpan replaced,
-                       std::vector<ObjectId>& departures) const;
+  [[nodiscard]] ConstMaskSpan find_mask(PlayerIndex viewer, Tick tick);
+  void store_old_mask(PlayerIndex viewer, Tick tick, ConstMaskSpan mask);
+  void store_newest_mask(const ClientView& view);
+  void log_departures(const ClientView& view, ChangeWindow& window);
   const World& rewind_to(Tick tick);
 
   const TickHistory& history_;
   std::size_t block_count_;
   std::vector<ViewerLog> logs_;
+  // For each group of viewers that has been served: a ring of ticks, each with an entry per viewer.
+  // This order keeps the accesses of a tick on few pages.
+  std::vector<std::vector<std::uint64_t>> recent_;
   ObjectMask selection_;
   std::optional<World> rewound_;
 };

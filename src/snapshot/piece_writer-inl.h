@@ -43,20 +43,32 @@ HWY_INLINE Piece* append_short_codes(UnsignedVector codes, UnsignedVector length
 using PieceTag = hn::Full512<Piece>;
 using PieceVector = hn::Vec<PieceTag>;
 
-template <int Count>
-HWY_INLINE PieceVector shift_lanes_up(PieceVector vector) {
-  return {_mm512_maskz_alignr_epi64(0xff, vector.raw, _mm512_setzero_si512(), 8 - Count)};
+// A step is a long chain of dependent instructions, so each is applied to several vectors in turn.
+inline constexpr std::size_t kGroupSize = 4;
+using PieceGroup = std::array<PieceVector, kGroupSize>;
+
+template <int Distance, std::size_t Size>
+HWY_INLINE void add_lower_lanes(std::array<PieceVector, Size>& group) {
+  for (PieceVector& vector : group) {
+    vector = vector + PieceVector{_mm512_maskz_alignr_epi64(0xff, vector.raw,
+                                                            _mm512_setzero_si512(), 8 - Distance)};
+  }
 }
 
-// Returns the running sums of `values` from `total` on, and adds all of them to `total`.
-HWY_INLINE PieceVector accumulate_lanes(PieceVector values, PieceVector& total) {
-  values = values + shift_lanes_up<1>(values);
-  values = values + shift_lanes_up<2>(values);
-  values = values + shift_lanes_up<4>(values);
-  const PieceVector sums = values + total;
-  total =
-      total + hn::TableLookupLanes(values, hn::IndicesFromVec(PieceTag(), hn::Set(PieceTag(), 7)));
-  return sums;
+// Returns the running sums of `group` from `total` on, and adds all of its lanes to `total`.
+template <std::size_t Size>
+HWY_INLINE std::array<PieceVector, Size> accumulate_lanes(std::array<PieceVector, Size> group,
+                                                          PieceVector& total) {
+  const auto last_lane = hn::IndicesFromVec(PieceTag(), hn::Set(PieceTag(), 7));
+  add_lower_lanes<1>(group);
+  add_lower_lanes<2>(group);
+  add_lower_lanes<4>(group);
+  for (PieceVector& vector : group) {
+    const PieceVector sum = hn::TableLookupLanes(vector, last_lane);
+    vector = vector + total;
+    total = total + sum;
+  }
+  return group;
 }
 
 // Each piece is shifted to its position in an output word, and may overflow into the next. The
@@ -66,21 +78,36 @@ HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, Bi
   const PieceTag tag;
   const std::size_t first_bit = cursor.count_bits_from(output);
   output += first_bit / 8;
-  hn::StoreU(hn::Zero(tag), tag, pieces.data() + pieces.size());
+  for (std::size_t index = 0; index < kGroupSize; ++index) {
+    hn::StoreU(hn::Zero(tag), tag, pieces.data() + pieces.size() + 8 * index);
+  }
   PieceVector bit_count = hn::Set(tag, first_bit % 8);
   PieceVector total = hn::Set(tag, std::to_integer<Piece>(*output) & make_low_mask(first_bit % 8));
   Piece* sums_end = pieces.data();
-  for (std::size_t index = 0; index < pieces.size(); index += 8) {
-    const PieceVector vector = hn::LoadU(tag, &pieces[index]);
-    const PieceVector lengths = vector & hn::Set(tag, kPieceContinuedBit - 1);
-    const PieceVector contents = hn::ShiftRight<kPieceContentShift>(vector);
-    const PieceVector shifts = (accumulate_lanes(lengths, bit_count) - lengths) & hn::Set(tag, 63);
-    const PieceVector free_bits = hn::Set(tag, 64) - shifts;
-    const PieceVector overflow{_mm512_maskz_srlv_epi64(0xff, contents.raw, free_bits.raw)};
-    const PieceVector sums = accumulate_lanes((contents << shifts) + overflow, total) - overflow;
-    const __mmask8 completes_word = _mm512_cmpge_epu64_mask(lengths.raw, free_bits.raw);
-    _mm512_storeu_si512(sums_end, _mm512_maskz_compress_epi64(completes_word, sums.raw));
-    sums_end += std::popcount(unsigned{completes_word});
+  for (const Piece* next = pieces.data(); next < pieces.data() + pieces.size();
+       next += 8 * kGroupSize) {
+    PieceGroup lengths;
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      lengths[index] = hn::LoadU(tag, next + 8 * index) & hn::Set(tag, kPieceContinuedBit - 1);
+    }
+    PieceGroup parts = accumulate_lanes(lengths, bit_count);
+    PieceGroup overflows;
+    std::array<__mmask8, kGroupSize> completes_word;
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      const PieceVector contents =
+          hn::ShiftRight<kPieceContentShift>(hn::LoadU(tag, next + 8 * index));
+      const PieceVector shifts = (parts[index] - lengths[index]) & hn::Set(tag, 63);
+      const PieceVector free_bits = hn::Set(tag, 64) - shifts;
+      overflows[index] = {_mm512_maskz_srlv_epi64(0xff, contents.raw, free_bits.raw)};
+      parts[index] = (contents << shifts) + overflows[index];
+      completes_word[index] = _mm512_cmpge_epu64_mask(lengths[index].raw, free_bits.raw);
+    }
+    parts = accumulate_lanes(parts, total);
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      const PieceVector sums = parts[index] - overflows[index];
+      _mm512_storeu_si512(sums_end, _mm512_maskz_compress_epi64(completes_word[index], sums.raw));
+      sums_end += std::popcount(unsigned{completes_word[index]});
+    }
   }
   *sums_end++ = hn::GetLane(total);
   __m512i previous = _mm512_setzero_si512();
@@ -98,7 +125,7 @@ HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, Bi
 
 #else
 
-// Writes `pieces` at `cursor`, which started at `output`. May overwrite the pieces, 16 words after
+// Writes `pieces` at `cursor`, which started at `output`. May overwrite the pieces, 48 words after
 // them, and 64 bytes after the result.
 HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, BitCursor cursor) {
   std::uint64_t bit_count = cursor.count_bits_from(output);

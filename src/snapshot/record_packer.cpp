@@ -183,11 +183,29 @@ HWY_INLINE void store_escapes(UnsignedVector symbols, LaneMask is_escaped, const
   }
 }
 
-// Adds the codes of one value. If `flags` is not null, only the rows whose flag is 1 have a code.
+// Returns the greatest symbol of each lane.
 template <bool HasSlope>
-void encode_value(const ValueSource& source, const ValueCode& code, const std::int32_t* flags,
-                  CodeColumns& columns) {
-  const SymbolReader<HasSlope> reader(source, code.predictor);
+UnsignedVector store_symbols(const ValueSource& source, const Predictor& predictor,
+                             std::size_t row_count, std::int32_t* HWY_RESTRICT symbols) {
+  const SymbolReader<HasSlope> reader(source, predictor);
+  UnsignedVector greatest = broadcast(0);
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector vector = reader.read_symbols(row);
+    greatest = hn::Max(greatest, vector);
+    store_words(vector, symbols + row);
+  }
+  return greatest;
+}
+
+// Adds the codes of one value. If `flags` is not null, only the rows whose flag is 1 have a code.
+// Separate loops keep the chains of dependent instructions short enough to overlap.
+HWY_INLINE void encode_value(const ValueSource& source, const ValueCode& code,
+                             const std::int32_t* flags, std::int32_t* symbols,
+                             CodeColumns& columns) {
+  const std::size_t row_count = columns.get_row_count();
+  const UnsignedVector greatest =
+      code.predictor.slope != 0 ? store_symbols<true>(source, code.predictor, row_count, symbols)
+                                : store_symbols<false>(source, code.predictor, row_count, symbols);
   const ShapeTables& shape = get_shape_tables(code.shape);
   const ClassTable prefixes(shape.prefixes);
   const ClassTable prefix_lengths(shape.prefix_lengths);
@@ -195,14 +213,11 @@ void encode_value(const ValueSource& source, const ValueCode& code, const std::i
   const UnsignedVector zero_offset = broadcast(shape.zero_offset);
   const UnsignedVector scale = broadcast(code.scale);
   const UnsignedVector limit = broadcast((shape.scaled_limit << code.scale) + shape.zero_offset);
-  const std::size_t row_count = columns.get_row_count();
+  const bool has_escapes = is_any(hn::Min(greatest, limit) == limit);
   std::int32_t* codes = columns.add_column();
   std::int32_t* lengths = codes + row_count;
-  std::int32_t* high_codes = nullptr;
   for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
-    const UnsignedVector symbols = reader.read_symbols(row);
-    const UnsignedVector clamped = hn::Min(symbols, limit);
-    const UnsignedVector offsets = clamped - zero_offset;
+    const UnsignedVector offsets = hn::Min(load_words(symbols + row), limit) - zero_offset;
     const UnsignedVector classes =
         classify(hn::BitCast(IntTag(), shift_right_signed(offsets, scale)));
     const UnsignedVector prefix_length = prefix_lengths.look_up(classes);
@@ -210,8 +225,12 @@ void encode_value(const ValueSource& source, const ValueCode& code, const std::i
     const UnsignedVector offset = hn::AndNot(broadcast(~Word{0}) << offset_length, offsets);
     store_words(prefixes.look_up(classes) | (offset << prefix_length), codes + row);
     store_words(prefix_length + offset_length, lengths + row);
-    if (const LaneMask is_escaped = clamped == limit; HWY_UNLIKELY(is_any(is_escaped))) {
-      store_escapes(symbols, is_escaped, shape, row, codes, high_codes, columns);
+  }
+  std::int32_t* high_codes = nullptr;
+  for (std::size_t row = 0; has_escapes && row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector vector = load_words(symbols + row);
+    if (const LaneMask is_escaped = hn::Min(vector, limit) == limit; is_any(is_escaped)) {
+      store_escapes(vector, is_escaped, shape, row, codes, high_codes, columns);
     }
   }
   for (std::size_t row = 0; flags != nullptr && row < row_count; row += hn::Lanes(UnsignedTag())) {
@@ -245,7 +264,7 @@ bool find_nonzero_symbols(const ValueSource& source, const Predictor& predictor,
 std::optional<std::size_t> pack_batch(const RecordBatch& batch, const RecordTable& table,
                                       std::int32_t* scratch, PackedRecords& records) {
   const std::size_t row_count = batch.get_padded_row_count();
-  CodeColumns columns(scratch, row_count);
+  CodeColumns columns(scratch + row_count, row_count);
   std::int32_t* rare_flags = nullptr;
   bool has_rare_symbols = false;
   for (std::size_t index = 0; index < table.codes.size(); ++index) {
@@ -271,10 +290,8 @@ std::optional<std::size_t> pack_batch(const RecordBatch& batch, const RecordTabl
   for (std::size_t index = 0; index < table.codes.size(); ++index) {
     const ValueCode& code = table.codes[index];
     if (code.usage == Usage::kFrequent || (code.usage == Usage::kRare && has_rare_symbols)) {
-      (code.predictor.slope != 0
-           ? encode_value<true>
-           : encode_value<false>)(batch.sources[index], code,
-                                  code.usage == Usage::kRare ? rare_flags : nullptr, columns);
+      encode_value(batch.sources[index], code, code.usage == Usage::kRare ? rare_flags : nullptr,
+                   scratch, columns);
     }
   }
   concatenate_codes<kMaxCodeColumnCount>(columns.get_matrix(), batch, records);

@@ -6,68 +6,13 @@
 #define TICKWIRE_SNAPSHOT_SUBSET_WRITER_INL_H
 #endif
 
-#include "snapshot/bit_list-inl.h"
+#include "snapshot/member_list-inl.h"
 #include "snapshot/payload_format.h"
 #include "snapshot/payload_writer.h"
 #include "snapshot/piece_writer-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
-
-struct SubsetSizes {
-  std::size_t set_size = 0;
-  std::size_t member_count = 0;
-};
-
-// Stores the number of each bit of `members`, and its rank: the number of bits of `set` below it.
-HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
-                                    std::uint16_t* HWY_RESTRICT indices,
-                                    std::uint16_t* HWY_RESTRICT ranks) {
-  SubsetSizes sizes;
-#if HWY_TARGET == HWY_AVX3_DL
-  for (std::size_t block = 0; block < set.size(); ++block) {
-    const std::uint64_t bits = members[block];
-    append_word_bits(bits, block * 64, indices + sizes.member_count);
-    append_word_bits(_pext_u64(bits, set[block]), sizes.set_size, ranks + sizes.member_count);
-    sizes.set_size += static_cast<std::size_t>(std::popcount(set[block]));
-    sizes.member_count += static_cast<std::size_t>(std::popcount(bits));
-  }
-#else
-  // After the blocks that have members are listed, one loop visits all members.
-  struct OccupiedBlock {
-    std::uint64_t members;
-    std::uint64_t set;
-    std::size_t first_index;
-    std::size_t end_rank;
-  };
-  std::array<OccupiedBlock, kMaxBlockCount + 1> blocks;
-  std::size_t offset = 0;  // In bytes, which saves a multiplication per step.
-  const auto get_block = [&]() -> OccupiedBlock& {
-    return *reinterpret_cast<OccupiedBlock*>(reinterpret_cast<char*>(blocks.data()) + offset);
-  };
-  for (std::size_t block = 0; block < set.size(); ++block) {
-    const std::uint64_t bits = members[block];
-    sizes.set_size += static_cast<std::size_t>(std::popcount(set[block]));
-    sizes.member_count += static_cast<std::size_t>(std::popcount(bits));
-    get_block() = {bits, set[block], block * 64, sizes.set_size};
-    offset += bits != 0 ? sizeof(OccupiedBlock) : 0;
-  }
-  get_block().members = 0;
-  const OccupiedBlock* block = blocks.data();
-  std::uint64_t bits = block->members;
-  for (std::size_t row = 0; row < sizes.member_count; ++row) {
-    const auto position = static_cast<std::size_t>(std::countr_zero(bits));
-    indices[row] = static_cast<std::uint16_t>(block->first_index + position);
-    ranks[row] = static_cast<std::uint16_t>(
-        block->end_rank - static_cast<std::size_t>(std::popcount(block->set >> (position % 64))));
-    bits &= bits - 1;
-    const std::uint64_t is_last = 0 - std::uint64_t{bits == 0};
-    bits |= block[1].members & is_last;
-    block -= static_cast<std::ptrdiff_t>(is_last);
-  }
-#endif
-  return sizes;
-}
 
 // Appends the Rice code of each gap, whatever its length. `ranks[-1]` precedes the first gap.
 inline HWY_NOINLINE Piece* append_long_gaps(const std::uint16_t* ranks, std::size_t count,

@@ -1,0 +1,165 @@
+// Lists the members of a sparse subset with their ranks in the enclosing set, without a branch per
+// member or word. Compiled once per instruction set.
+#if defined(TICKWIRE_SNAPSHOT_MEMBER_LIST_INL_H) == defined(HWY_TARGET_TOGGLE)
+#ifdef TICKWIRE_SNAPSHOT_MEMBER_LIST_INL_H
+#undef TICKWIRE_SNAPSHOT_MEMBER_LIST_INL_H
+#else
+#define TICKWIRE_SNAPSHOT_MEMBER_LIST_INL_H
+#endif
+
+#include "snapshot/bit_list-inl.h"
+#include "snapshot/piece_writer-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+
+struct SubsetSizes {
+  std::size_t set_size = 0;
+  std::size_t member_count = 0;
+};
+
+#if HWY_TARGET == HWY_AVX3_DL
+
+using ListTag = hn::Full512<std::uint16_t>;
+using ListVector = hn::Vec<ListTag>;
+
+// The bytes of a subset's mask that are not zero, and what locates each of them.
+struct OccupiedBytes {
+  template <class Value>
+  using Array = std::array<Value, kMaxBlockCount * 8 + 64>;
+
+  Array<std::uint8_t> members;
+  Array<std::uint8_t> set;
+  Array<std::uint16_t> first_indices;
+  Array<std::uint16_t> first_ranks;
+};
+
+HWY_INLINE ListVector select_lanes(__m512i table, ListVector positions) {
+  return {_mm512_permutexvar_epi16(positions.raw, table)};
+}
+
+// Returns their number, and stores the size of the set.
+HWY_INLINE std::size_t list_occupied_bytes(ConstMaskSpan set, const std::uint64_t* members,
+                                           OccupiedBytes& bytes, std::size_t& set_size) {
+  const ListTag tag;
+  PieceVector total = hn::Zero(PieceTag());
+  std::size_t count = 0;
+  for (std::size_t block = 0; block < set.size(); block += 8) {
+    const auto is_block = hn::FirstN(PieceTag(), std::min<std::size_t>(set.size() - block, 8));
+    const __m512i member_bytes = hn::MaskedLoad(is_block, PieceTag(), members + block).raw;
+    const PieceVector set_words = hn::MaskedLoad(is_block, PieceTag(), set.data() + block);
+    const PieceVector sizes = hn::PopulationCount(set_words);
+    const PieceVector word_ranks = accumulate_lanes<1>({sizes}, total)[0] - sizes;
+    // Each byte of the product is the number of bits in the lower bytes of its word.
+    const __m512i byte_ranks = _mm512_mullo_epi64(_mm512_popcnt_epi8(set_words.raw),
+                                                  _mm512_set1_epi64(0x0101010101010100));
+    const __mmask64 is_occupied = _mm512_test_epi8_mask(member_bytes, member_bytes);
+    _mm512_storeu_si512(&bytes.members[count],
+                        _mm512_maskz_compress_epi8(is_occupied, member_bytes));
+    _mm512_storeu_si512(&bytes.set[count], _mm512_maskz_compress_epi8(is_occupied, set_words.raw));
+    const __m512i offsets =
+        _mm512_maskz_compress_epi8(is_occupied, _mm512_load_si512(kByteIndices.data()));
+    const __m512i ranks = _mm512_maskz_compress_epi8(is_occupied, byte_ranks);
+    for (const bool is_upper : {false, true}) {
+      const ListVector wide_offsets = widen_half(offsets, is_upper);
+      const std::size_t row = count + (is_upper ? 32 : 0);
+      hn::StoreU(
+          hn::ShiftLeft<3>(wide_offsets) + hn::Set(tag, static_cast<std::uint16_t>(block * 64)),
+          tag, &bytes.first_indices[row]);
+      hn::StoreU(select_lanes(word_ranks.raw, hn::ShiftLeft<2>(hn::ShiftRight<3>(wide_offsets))) +
+                     widen_half(ranks, is_upper),
+                 tag, &bytes.first_ranks[row]);
+    }
+    count += static_cast<std::size_t>(std::popcount(is_occupied));
+  }
+  std::fill_n(&bytes.members[count], 8, 0);
+  set_size = hn::GetLane(total);
+  return count;
+}
+
+// A step over eight occupied bytes lists several times as many bits as a step over a word.
+HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
+                                    std::uint16_t* indices, std::uint16_t* ranks) {
+  const ListTag tag;
+  SubsetSizes sizes;
+  OccupiedBytes bytes;
+  const std::size_t byte_count = list_occupied_bytes(set, members, bytes, sizes.set_size);
+  for (std::size_t first = 0; first < byte_count; first += 8) {
+    std::uint64_t bits;
+    std::int64_t set_bits;
+    std::memcpy(&bits, &bytes.members[first], sizeof bits);
+    std::memcpy(&set_bits, &bytes.set[first], sizeof set_bits);
+    const __m512i positions =
+        _mm512_maskz_compress_epi8(bits, _mm512_load_si512(kByteIndices.data()));
+    const auto store_half = [&](bool is_upper) HWY_ATTR {
+      const std::size_t row = sizes.member_count + (is_upper ? 32 : 0);
+      const ListVector wide_positions = widen_half(positions, is_upper);
+      const ListVector byte = hn::ShiftRight<3>(wide_positions);
+      const ListVector bit = wide_positions & hn::Set(tag, 7);
+      const ListVector lower_bits =
+          hn::AndNot(hn::Set(tag, UINT16_MAX) << bit,
+                     select_lanes(widen_half(_mm512_set1_epi64(set_bits), false).raw, byte));
+      hn::StoreU(select_lanes(hn::LoadDup128(tag, &bytes.first_indices[first]).raw, byte) + bit,
+                 tag, indices + row);
+      hn::StoreU(select_lanes(hn::LoadDup128(tag, &bytes.first_ranks[first]).raw, byte) +
+                     hn::PopulationCount(lower_bits),
+                 tag, ranks + row);
+    };
+    store_half(false);
+    if (HWY_UNLIKELY(std::popcount(bits) > 32)) {
+      store_half(true);
+    }
+    sizes.member_count += static_cast<std::size_t>(std::popcount(bits));
+  }
+  return sizes;
+}
+
+#else
+
+// Stores the number of each bit of `members`, and its rank: the number of bits of `set` below it.
+// Both lists need room for kListPadding more entries.
+HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
+                                    std::uint16_t* HWY_RESTRICT indices,
+                                    std::uint16_t* HWY_RESTRICT ranks) {
+  SubsetSizes sizes;
+  // After the blocks that have members are listed, one loop visits all members.
+  struct OccupiedBlock {
+    std::uint64_t members;
+    std::uint64_t set;
+    std::size_t first_index;
+    std::size_t end_rank;
+  };
+  std::array<OccupiedBlock, kMaxBlockCount + 1> blocks;
+  std::size_t offset = 0;  // In bytes, which saves a multiplication per step.
+  const auto get_block = [&]() -> OccupiedBlock& {
+    return *reinterpret_cast<OccupiedBlock*>(reinterpret_cast<char*>(blocks.data()) + offset);
+  };
+  for (std::size_t block = 0; block < set.size(); ++block) {
+    const std::uint64_t bits = members[block];
+    sizes.set_size += static_cast<std::size_t>(std::popcount(set[block]));
+    sizes.member_count += static_cast<std::size_t>(std::popcount(bits));
+    get_block() = {bits, set[block], block * 64, sizes.set_size};
+    offset += bits != 0 ? sizeof(OccupiedBlock) : 0;
+  }
+  get_block().members = 0;
+  const OccupiedBlock* block = blocks.data();
+  std::uint64_t bits = block->members;
+  for (std::size_t row = 0; row < sizes.member_count; ++row) {
+    const auto position = static_cast<std::size_t>(std::countr_zero(bits));
+    indices[row] = static_cast<std::uint16_t>(block->first_index + position);
+    ranks[row] = static_cast<std::uint16_t>(
+        block->end_rank - static_cast<std::size_t>(std::popcount(block->set >> (position % 64))));
+    bits &= bits - 1;
+    const std::uint64_t is_last = 0 - std::uint64_t{bits == 0};
+    bits |= block[1].members & is_last;
+    block -= static_cast<std::ptrdiff_t>(is_last);
+  }
+  return sizes;
+}
+
+#endif
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
