@@ -135,8 +135,10 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
       records.encode_updates(
           {view, std::ranges::upper_bound(view, views.end(), view->age, {}, &ClientView::age)});
     }
-    const ByteSpan payload = write_payload(
-        {plan, world, window, state_->tables.get_codebook(), records, *view}, workspace.payload);
+    const ByteSpan payload =
+        write_payload({plan, world, window, state_->tables.get_codebook(), records, *view,
+                       view == views.begin() ? nullptr : &view[-1]},
+                      workspace.payload);
     SnapshotRequest& request = requests[view->request_index];
     request.offset = output.size();
     request.size = payload.size();

@@ -77,14 +77,16 @@ BitCursor write_header(const PayloadRequest& request, BitCursor cursor) {
   return cursor;
 }
 
-HWY_NOINLINE Piece* append_removals(const PayloadRequest& request, PayloadScratch& scratch,
-                                    Piece* output) {
-  const ConstMaskSpan baseline = request.view.baseline;
-  const ConstMaskSpan kept = request.view.kept;
-  const ConstMaskSpan removed = compute_mask(kept.size(), scratch.members, [=](std::size_t block) {
-    return baseline[block] ^ kept[block];
-  });
-  const Indices indices = append_subset(baseline, removed, false, scratch, output);
+Subset list_removals(const ClientView& view, PayloadScratch& scratch, SubsetLister& lister) {
+  const ConstMaskSpan baseline = view.baseline;
+  const ConstMaskSpan kept = view.kept;
+  const auto get_word = [=](std::size_t block) { return baseline[block] ^ kept[block]; };
+  return lister.list_subset(baseline, compute_mask(kept.size(), scratch.members, get_word), false);
+}
+
+HWY_NOINLINE Piece* append_removals(const PayloadRequest& request, const Subset& subset,
+                                    PayloadScratch& scratch, Piece* output) {
+  const Indices indices = subset.get_members();
   // An object has despawned if its index was freed after the baseline.
   const std::uint8_t* spawn_ages = request.window.get_spawn_ages().data();
   auto* ages = reinterpret_cast<std::uint8_t*>(scratch.other_indices.data());
@@ -92,6 +94,7 @@ HWY_NOINLINE Piece* append_removals(const PayloadRequest& request, PayloadScratc
   for (std::size_t row = 0; row < indices.size(); ++row) {
     ages[row] = spawn_ages[indices[row]];
   }
+  output = append_subset(subset, output);
   const hn::CappedTag<std::uint8_t, 32> tag;
   const auto max_age = hn::Set(tag, static_cast<std::uint8_t>(request.view.age - 1));
   for (std::size_t row = 0; row < indices.size(); row += hn::Lanes(tag)) {
@@ -103,8 +106,11 @@ HWY_NOINLINE Piece* append_removals(const PayloadRequest& request, PayloadScratc
   return output;
 }
 
-HWY_NOINLINE Piece* append_updates(const PayloadRequest& request, UpdateClass update_class,
-                                   PayloadScratch& scratch, Piece* output) {
+// By type. Those that have no update in any view are not set.
+using TypeSubsets = std::array<Subset, kMaxTypeCount>;
+
+void list_updates(const PayloadRequest& request, UpdateClass update_class, PayloadScratch& scratch,
+                  SubsetLister& lister, TypeSubsets& subsets) {
   const std::uint64_t* kept = request.view.kept.data();
   const SharedRecords::UpdateSet& update_set = request.records.get_updated(update_class);
   const std::uint64_t* updated = update_set.objects.data();
@@ -118,14 +124,25 @@ HWY_NOINLINE Piece* append_updates(const PayloadRequest& request, UpdateClass up
     return kept[block] & updated[block];
   });
   for (const TypePlan& type : request.plan.types) {
-    if (!update_set.types[type.id.index]) {
+    if (update_set.types[type.id.index]) {
+      subsets[type.id.index] =
+          lister.list_subset(get_blocks(set, type.range), get_blocks(members, type.range),
+                             update_set.dense_types[type.id.index]);
+    }
+  }
+}
+
+HWY_NOINLINE Piece* append_updates(const PayloadRequest& request, UpdateClass update_class,
+                                   const TypeSubsets& subsets, Piece* output) {
+  const SharedRecords& records = request.records;
+  for (const TypePlan& type : request.plan.types) {
+    if (!records.get_updated(update_class).types[type.id.index]) {
       *output++ = make_piece(0, 1);
       continue;
     }
-    const Indices slots =
-        append_subset(get_blocks(set, type.range), get_blocks(members, type.range),
-                      update_set.dense_types[type.id.index], scratch, output);
-    output = append_records(request.records.get_updates(), type.range.first_index, slots, output);
+    const Subset& subset = subsets[type.id.index];
+    output = append_records(records.get_updates(), type.range.first_index, subset.get_members(),
+                            append_subset(subset, output));
   }
   return output;
 }
@@ -148,24 +165,29 @@ HWY_INLINE Piece* append_addition_flags(std::span<const std::int32_t> kinds, std
   return output;
 }
 
-HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, PayloadScratch& scratch,
-                                     Piece* output) {
-  const ConstMaskSpan kept = request.view.kept;
-  const ConstMaskSpan visible = request.view.visible;
-  const SharedRecords& records = request.records;
+Subset list_additions(const ClientView& view, PayloadScratch& scratch, SubsetLister& lister) {
+  const ConstMaskSpan kept = view.kept;
+  const ConstMaskSpan visible = view.visible;
   const ConstMaskSpan vacant =
       compute_mask(kept.size(), scratch.set, [=](std::size_t block) { return ~kept[block]; });
   const ConstMaskSpan added = compute_mask(kept.size(), scratch.members, [=](std::size_t block) {
     return visible[block] ^ kept[block];
   });
-  const Indices indices = append_subset(vacant, added, request.view.age == 0, scratch, output);
+  return lister.list_subset(vacant, added, view.age == 0);
+}
+
+HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, const Subset& subset,
+                                     PayloadScratch& scratch, Piece* output) {
+  const ConstMaskSpan kept = request.view.kept;
+  const SharedRecords& records = request.records;
+  const Indices indices = subset.get_members();
   const std::size_t age = request.view.age;
   if (age == 0) {
-    return append_records(records.get_absolutes(), 0, indices, output);
+    return append_records(records.get_absolutes(), 0, indices, append_subset(subset, output));
   }
   // The indices are split in place: those with a spawn record stay, and the others move.
   const SharedRecords::Addition* additions = records.get_additions().data();
-  std::uint16_t* spawn_indices = scratch.indices.data();
+  std::uint16_t* spawn_indices = subset.members;
   std::uint16_t* absolute_indices = scratch.other_indices.data();
   std::int32_t* kinds = scratch.addition_kinds.data();
   std::size_t spawn_count = 0;
@@ -181,9 +203,32 @@ HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, PayloadScrat
     spawn_count += is_anchored;
     absolute_count += is_anchored ^ 1;
   }
-  output = append_addition_flags({kinds, indices.size()}, age, output);
+  output = append_addition_flags({kinds, indices.size()}, age, append_subset(subset, output));
   output = append_records(records.get_spawns(), 0, {spawn_indices, spawn_count}, output);
   return append_records(records.get_absolutes(), 0, {absolute_indices, absolute_count}, output);
+}
+
+// Appends the removals, updates and additions.
+Piece* append_objects(const PayloadRequest& request, PayloadScratch& scratch, Piece* output) {
+  SubsetLister lister(scratch);
+  const Subset additions = list_additions(request.view, scratch, lister);
+  if (request.view.age != 0) {
+    const Subset removals = list_removals(request.view, scratch, lister);
+    const bool has_outliers = request.records.get_updated(UpdateClass::kOutlier).types.any();
+    TypeSubsets outliers;
+    TypeSubsets updates;
+    if (has_outliers) {
+      list_updates(request, UpdateClass::kOutlier, scratch, lister, outliers);
+    }
+    list_updates(request, UpdateClass::kOrdinary, scratch, lister, updates);
+    output = append_removals(request, removals, scratch, output);
+    *output++ = make_piece(has_outliers ? 1 : 0, 1);
+    if (has_outliers) {
+      output = append_updates(request, UpdateClass::kOutlier, outliers, output);
+    }
+    output = append_updates(request, UpdateClass::kOrdinary, updates, output);
+  }
+  return append_additions(request, additions, scratch, output);
 }
 
 BitCursor write_departures(const PayloadRequest& request, BitCursor cursor) {
@@ -212,24 +257,33 @@ Indices list_private_candidates(const PayloadRequest& request, PayloadScratch& s
                         scratch.indices.data());
 }
 
+// True if the two payloads differ only in their checksums up to the end of the additions, as is
+// usual where every object is relevant.
+bool have_equal_objects(const PayloadRequest& request, const ClientView& other) {
+  const ClientView& view = request.view;
+  const auto is_viewer_changed = [&](PlayerIndex viewer) {
+    return request.world.get_viewer(viewer) != request.window.get_baseline_viewer(viewer);
+  };
+  return view.age == other.age && view.age != 0 &&
+         std::ranges::equal(view.visible, other.visible) &&
+         std::ranges::equal(view.baseline, other.baseline) && !is_viewer_changed(view.viewer) &&
+         !is_viewer_changed(other.viewer);
+}
+
 }  // namespace
 
-std::size_t assemble_payload(const PayloadRequest& request, PayloadScratch& scratch, Piece* pieces,
-                             std::byte* output) {
-  const bool has_baseline = request.view.age != 0;
-  Piece* end = pieces;
-  if (has_baseline) {
-    end = append_removals(request, scratch, end);
-    const bool has_outliers = request.records.get_updated(UpdateClass::kOutlier).types.any();
-    *end++ = make_piece(has_outliers ? 1 : 0, 1);
-    if (has_outliers) {
-      end = append_updates(request, UpdateClass::kOutlier, scratch, end);
-    }
-    end = append_updates(request, UpdateClass::kOrdinary, scratch, end);
+std::size_t assemble_payload(const PayloadRequest& request, bool holds_previous,
+                             PayloadScratch& scratch, Piece* pieces, std::byte* output) {
+  if (holds_previous && have_equal_objects(request, *request.previous_view)) {
+    static_assert(kChecksumBits == 8 * sizeof request.view.checksum);
+    std::memcpy(output, &request.view.checksum, sizeof request.view.checksum);
+  } else {
+    Piece* end = append_objects(request, scratch, pieces);
+    scratch.objects_end =
+        write_pieces({pieces, end}, output, write_header(request, BitCursor(output)));
   }
-  end = append_additions(request, scratch, end);
-  BitCursor cursor = write_pieces({pieces, end}, output, write_header(request, BitCursor(output)));
-  if (has_baseline) {
+  BitCursor cursor = scratch.objects_end;
+  if (request.view.age != 0) {
     cursor = write_departures(request, cursor);
   }
   if (request.plan.has_private_columns) {
@@ -255,19 +309,23 @@ ByteSpan write_payload(const PayloadRequest& request, PayloadScratch& scratch) {
   constexpr std::size_t kMaxPrivateValueBytes = 8;
   const CodecPlan& plan = request.plan;
   const std::size_t index_count = plan.layout->index_count;
-  grow_to(scratch.indices, index_count + kListPadding);
-  grow_to(scratch.ranks, index_count + 2 * kListPadding);
+  // An index can be both removed and added. The ranks of each subset follow one more entry.
+  grow_to(scratch.indices, 2 * index_count + kListPadding);
+  grow_to(scratch.ranks, 2 * index_count + 2 * kMaxTypeCount + 2 + kListPadding);
   grow_to(scratch.other_indices, index_count + kListPadding);
   grow_to(scratch.addition_kinds, index_count + kListPadding);
   const std::size_t piece_count =
       index_count * (kMaxIndexPieceCount + request.records.get_max_piece_count()) +
       2 * plan.types.size() + kListPadding;
-  std::byte* bytes = scratch.bytes.reserve(
+  const std::size_t max_size =
       kMaxFixedBytes + request.codebook.get_max_size() + piece_count * sizeof(Piece) +
       (index_count + request.view.departures.size()) * kMaxListedIndexBytes +
-      plan.private_word_count * kMaxPrivateValueBytes);
+      plan.private_word_count * kMaxPrivateValueBytes;
+  const bool holds_previous =
+      request.previous_view != nullptr && max_size <= scratch.bytes.get_size();
+  std::byte* bytes = scratch.bytes.reserve(max_size);
   return {bytes, HWY_DYNAMIC_DISPATCH(assemble_payload)(
-                     request, scratch, scratch.pieces.reserve(piece_count), bytes)};
+                     request, holds_previous, scratch, scratch.pieces.reserve(piece_count), bytes)};
 }
 
 }  // namespace tickwire

@@ -17,6 +17,7 @@ struct PayloadScratch {
   AlignedVector<std::int32_t> addition_kinds;
   UninitializedBuffer<Piece> pieces;
   UninitializedBuffer<std::byte> bytes;
+  BitCursor objects_end{nullptr};  // After the additions of the payload in `bytes`.
 };
 
 struct PayloadRequest {
@@ -26,6 +27,7 @@ struct PayloadRequest {
   const CodebookSender& codebook;
   const SharedRecords& records;  // Prepared for `view.age`.
   const ClientView& view;
+  const ClientView* previous_view;  // That of the previous payload of this tick, or null.
 
   [[nodiscard]] Viewer get_baseline_viewer() const {
     return view.age == 0 ? Viewer{} : window.get_baseline_viewer(view.viewer);

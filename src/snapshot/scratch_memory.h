@@ -29,11 +29,13 @@ void grow_to(Vector& vector, std::size_t min_size) {
 template <class Value>
 class UninitializedBuffer {
  public:
+  [[nodiscard]] std::size_t get_size() const { return size_; }
+
   // Discards the content if the buffer has to grow.
   Value* reserve(std::size_t size) {
     if (size > size_) [[unlikely]] {
-      values_ = std::make_unique_for_overwrite<Value[]>(size);
-      size_ = size;
+      size_ = size + size / 8;
+      values_ = std::make_unique_for_overwrite<Value[]>(size_);
     }
     return values_.get();
   }

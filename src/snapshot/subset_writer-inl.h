@@ -53,37 +53,64 @@ HWY_INLINE Piece* append_gaps(const std::uint16_t* ranks, std::size_t count, uns
   return output;
 }
 
-// Appends the subset `members` of `set` at `output`, and returns the numbers of its bits, which are
-// in `scratch.indices`. `is_dense` is a guess that it is most of the set.
-HWY_INLINE std::span<const std::uint16_t> append_subset(ConstMaskSpan set, ConstMaskSpan members,
-                                                        bool is_dense, PayloadScratch& scratch,
-                                                        Piece*& output) {
-  std::uint16_t* indices = scratch.indices.data();
-  std::uint16_t* ranks = scratch.ranks.data() + kListPadding;
-  const SubsetSizes sizes = is_dense
-                                ? SubsetSizes{count_bits(set), list_bits(members, indices).size()}
-                                : list_members(set, members.data(), indices, ranks);
-  if (sizes.member_count == 0) {
-    *output++ = make_piece(0, 1);
-    return {};
+struct Subset {
+  std::uint16_t* members;  // The numbers of their bits.
+  std::size_t member_count;
+  std::size_t set_size;
+  std::uint16_t* ranks;  // Of the members, or of the others if the subset is inverted.
+
+  [[nodiscard]] std::span<const std::uint16_t> get_members() const {
+    return {members, member_count};
   }
-  const bool is_inverted = 2 * sizes.member_count > sizes.set_size;
-  const std::size_t listed_count =
-      is_inverted ? sizes.set_size - sizes.member_count : sizes.member_count;
-  const Piece size = make_golomb_piece(listed_count, kSubsetSizeOrder);
-  *output++ = make_piece((size >> kPieceContentShift) * 4 + (is_inverted ? 3 : 1),
-                         get_piece_length(size) + 2);
-  if (listed_count != 0) {
-    if (is_inverted || is_dense) {
+  [[nodiscard]] bool is_inverted() const { return 2 * member_count > set_size; }
+  [[nodiscard]] std::size_t count_listed() const {
+    return is_inverted() ? set_size - member_count : member_count;
+  }
+};
+
+// Lists subsets one after the other in the scratch memory. A list is read faster some time after it
+// was written, so all subsets of a payload are listed before the first is appended.
+class SubsetLister {
+ public:
+  explicit SubsetLister(PayloadScratch& scratch)
+      : scratch_(scratch), indices_(scratch.indices.data()), ranks_(scratch.ranks.data()) {}
+
+  // `is_dense` is a guess that `members` is most of `set`.
+  HWY_NOINLINE Subset list_subset(ConstMaskSpan set, ConstMaskSpan members, bool is_dense) {
+    *ranks_++ = UINT16_MAX;
+    const SubsetSizes sizes =
+        is_dense ? SubsetSizes{count_bits(set), list_bits(members, indices_).size()}
+                 : list_members(set, members.data(), indices_, ranks_);
+    const Subset subset{indices_, sizes.member_count, sizes.set_size, ranks_};
+    if ((is_dense || subset.is_inverted()) && subset.count_listed() != 0) {
       for (std::size_t block = 0; block < set.size(); ++block) {
-        scratch.listed[block] = members[block] ^ (is_inverted ? set[block] : 0);
+        scratch_.listed[block] = members[block] ^ (subset.is_inverted() ? set[block] : 0);
       }
-      list_members(set, scratch.listed.data(), scratch.other_indices.data(), ranks);
+      list_members(set, scratch_.listed.data(), scratch_.other_indices.data(), ranks_);
     }
-    ranks[-1] = UINT16_MAX;
-    output = append_gaps(ranks, listed_count, get_gap_bits(sizes.set_size, listed_count), output);
+    indices_ += sizes.member_count;
+    ranks_ += subset.count_listed();
+    return subset;
   }
-  return {indices, sizes.member_count};
+
+ private:
+  PayloadScratch& scratch_;
+  std::uint16_t* indices_;
+  std::uint16_t* ranks_;
+};
+
+HWY_INLINE Piece* append_subset(const Subset& subset, Piece* output) {
+  if (subset.member_count == 0) {
+    *output = make_piece(0, 1);
+    return output + 1;
+  }
+  const std::size_t count = subset.count_listed();
+  const Piece size = make_golomb_piece(count, kSubsetSizeOrder);
+  *output++ = make_piece((size >> kPieceContentShift) * 4 + (subset.is_inverted() ? 3 : 1),
+                         get_piece_length(size) + 2);
+  return count == 0
+             ? output
+             : append_gaps(subset.ranks, count, get_gap_bits(subset.set_size, count), output);
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
