@@ -37,7 +37,7 @@ MeterSettings create_meter_settings(const PlayerContext& context, TimePoint matc
   return {.clock = {match_start_time, context.scenario.match.tick_rate},
           .base_delay = base_delay,
           .run_start_time = context.start_time,
-          .measured_interval = get_measured_interval(context.scenario, context.start_time),
+          .measured_interval = context.measured_interval,
           .timeline_step = get_timeline_step(context.scenario)};
 }
 
@@ -135,7 +135,7 @@ void BotPlayer::run_frame(TimePoint now) {
   next_frame_time_ += frame_time * (lateness / frame_time + 1);
   if (lateness >= frame_time) {
     // The datagram of the skipped frame leaves that late, although its send will be on time.
-    context_.record.bot_send_delay_ms.record(to_milliseconds(lateness));
+    record_send_delay(lateness, now);
   }
 
   prefetch_state();
@@ -164,8 +164,15 @@ void BotPlayer::run_frame(TimePoint now) {
 void BotPlayer::send_due_datagrams(TimePoint now) {
   while (const std::optional<LinkDatagram> datagram = link_.poll_uplink(now)) {
     socket_->send_datagram(datagram->address, datagram->bytes);
-    context_.record.bot_send_delay_ms.record(to_milliseconds(now - datagram->delivery_time));
+    record_send_delay(now - datagram->delivery_time, now);
     monitor_.record_uplink_exit();
+  }
+}
+
+// Like the figures that it qualifies, it leaves out the warm-up.
+void BotPlayer::record_send_delay(Duration delay, TimePoint now) {
+  if (context_.measured_interval.contains(now)) {
+    context_.record.bot_send_delay_ms.record(to_milliseconds(delay));
   }
 }
 
@@ -191,7 +198,7 @@ void BotPlayer::stop(TimePoint now) {
   PlayedMatch& match = context_.record.matches[match_id_];
   match.history.match_id = match_id_;
   match.start_time = match_start_time_;
-  match.measured_interval = get_measured_interval(context_.scenario, context_.start_time);
+  match.measured_interval = context_.measured_interval;
   match.history.clients.push_back(std::move(history_));
   match.client_timings.push_back({link_section_.name, base_delay_, meter_.get_exclusions()});
 }

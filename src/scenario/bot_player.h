@@ -6,6 +6,7 @@
 
 #include "scenario/client_meter.h"
 #include "scenario/player_group.h"
+#include "scenario/run_schedule.h"
 #include "tickwire/client.h"
 
 namespace tickwire {
@@ -18,6 +19,7 @@ struct PlayerContext {
   PlayerOptions options;
   MatchParameters parameters;
   TimePoint start_time;
+  TimeInterval measured_interval = get_measured_interval(scenario, start_time);
   PlayerRecord record{};
   std::shared_ptr<ClientWorkspace> workspace = std::make_shared<ClientWorkspace>();
 };
@@ -48,6 +50,7 @@ class BotPlayer final : private ClientListener {
   Status open_socket();
   void prefetch_state() const;
   void read_socket();
+  void record_send_delay(Duration delay, TimePoint now);
   void submit_inputs();
   void queue_datagrams();
   void deliver_events();

@@ -49,7 +49,7 @@ class PlayerGroupTest : public testing::Test, private PlayerHost {
   test::PlayerNetwork network{cluster};
   TimePoint now = cluster.now;
   std::vector<TimePoint> read_times;
-  Scenario scenario;
+  Scenario scenario{.warmup_s = 0};
   Application application{cluster.game, [](const MatchParameters&, std::uint64_t) {
                             return std::make_unique<IdleBot>();
                           }};
