@@ -131,10 +131,10 @@ void record_old_object(const CodecPlan& plan, const WorldArrays& previous, std::
   const bool was_alive = test_bit(previous.alive, index);
   draft[kOldIdentities].push_back(std::bit_cast<std::uint64_t>(
       OldIdentity{static_cast<std::uint32_t>(index), previous.generations[index], was_alive}));
-  if (!was_alive) {
+  const TypePlan& type = plan.get_type_at(index);
+  if (!was_alive || type.columns.empty()) {
     return;
   }
-  const TypePlan& type = plan.get_type_at(index);
   const std::size_t column_count = type.columns.size();
   const std::size_t stride = type.range.stride;
   const std::int32_t* values =
