@@ -22,6 +22,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [When to send events](event-lane.md)
 - [The input buffer](input-buffer.md)
 - [Prediction and interpolation](prediction-and-interpolation.md)
+- [The cost of a client, and of a bot](client-cpu.md)
 - [Cipher and keys](cipher-and-keys.md)
 
 ## Replication and storage
