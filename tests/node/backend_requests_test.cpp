@@ -103,6 +103,18 @@ TEST_F(BackendRequestsTest, TokenRequestWaitsForTheNextPrimary) {
   EXPECT_TRUE(join_match({"m", "late"}, node_index).get_client().has_view());
 }
 
+TEST_F(BackendRequestsTest, RequestFindsANewPrimaryWhileTheStoreIsSilent) {
+  const MatchSummary match = create_match("m");
+  const int node_index = find_uninvolved_node(match);
+  call<MatchStatus>(GetMatchRequest{"m"}, node_index);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(500ms);
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  const TimePoint start_time = cluster->get_time();
+  call<IssuedToken>(IssueTokenRequest{"m", "player"}, node_index);
+  EXPECT_LT(cluster->get_time() - start_time, 600ms);
+}
+
 TEST_F(BackendRequestsTest, PlayersJoinThroughAStoreOutage) {
   create_match("m");
   cluster->get_store().set_member_state(0, StoreMemberState::kKilled);

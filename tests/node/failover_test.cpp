@@ -239,5 +239,18 @@ TEST_F(FailoverTest, ClientsFindAMatchAfterEveryMachineThatTheyKnewHasFailed) {
   expect_uninterrupted_play(player);
 }
 
+TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    events.clear();
+    start_cluster(
+        {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.etcd_timeout_percent = 15}});
+    MatchSpec spec = make_test_spec(kMatchId);
+    spec.standby_count = 1;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    get_node(match.primary).kill();
+    EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) > 0; }, 1s)) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace tickwire::test

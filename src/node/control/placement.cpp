@@ -60,11 +60,13 @@ class Placement : public std::enable_shared_from_this<Placement> {
   void request_sample(SampleAge age) {
     sample_age_ = age;
     last_round_ = round_ + kRoundsPerSample;
-    directory_.get_sample(replica_.spec.build, age,
-                          [self = shared_from_this()](WorkerDirectory::Sample sample) {
-                            self->select_workers(std::move(sample));
-                            self->start_round();
-                          });
+    directory_.get_sample(
+        replica_.spec.build, age,
+        [self = shared_from_this()](WorkerDirectory::Sample sample) {
+          self->select_workers(std::move(sample));
+          self->start_round();
+        },
+        constraints_.is_urgent ? StorePriority::kFailover : StorePriority::kInteractive);
   }
 
   void select_workers(WorkerDirectory::Sample sample) {

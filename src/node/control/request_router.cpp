@@ -14,6 +14,8 @@ constexpr Duration kRequestTimeout = 4500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 400ms;
 constexpr Duration kQueryTimeout = 200ms;
+// A request for a known match does not wait out an election of the store.
+constexpr Duration kCachedRouteDelay = 100ms;
 constexpr Duration kCommandTimeout = 2s;
 // After this long without a primary, the status of a match is given from its record alone.
 constexpr Duration kProgressTimeout = 500ms;
@@ -90,8 +92,21 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
              cached->phase == MatchPhase::kRunning) {
     call_replica(operation, cached->primary.worker);
   } else {
-    configs_.read_config(match_id, [this, operation](const Result<StoredConfig>& stored) {
-      route_request(operation, stored);
+    read_and_route(operation, cached != nullptr && cached->phase == MatchPhase::kRunning);
+  }
+}
+
+void RequestRouter::read_and_route(const OperationPointer& operation, bool has_cached_members) {
+  const auto route_once =
+      [this, operation, is_routed = std::make_shared<bool>()](const Result<StoredConfig>& stored) {
+        if (!std::exchange(*is_routed, true)) {
+          route_request(operation, stored);
+        }
+      };
+  configs_.read_config(get_match_id(operation->request), route_once);
+  if (has_cached_members) {
+    context_.scheduler.run_after(kCachedRouteDelay, [route_once] {
+      route_once(Status(StatusCode::kUnavailable, "the configuration store did not answer"));
     });
   }
 }
