@@ -16,6 +16,7 @@ constexpr Duration kMaxUnreplicatedTimeWhileProbed = 200ms;
 // A proposal stops the match until the store answers, so the store must have just answered a read.
 constexpr Duration kMaxStoreAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
+constexpr std::string_view kProbeReason = "most clients do not hear the primary";
 constexpr std::uint64_t kLoadSpreadPercent = 20;
 // From a standby's listing until distant clients have heard of it and have connected to it.
 constexpr Duration kClientHandshakeTime = 700ms;
@@ -52,6 +53,7 @@ std::string_view Handover::update_reason(TimePoint now) {
   if (is_releasing && !is_new && !state_.log.get_last_position().is_final &&
       std::ranges::any_of(followers_, is_probed)) {
     probed_since_ = probed_since_.value_or(now);
+    state_.probe_backoff.record_probe(now);
   } else {
     probed_since_.reset();
   }
@@ -72,8 +74,8 @@ std::string_view Handover::update_reason(TimePoint now) {
   if (state_.unsaved_events.is_overdue(now) && state_.unsynced_events.is_overdue(now)) {
     return "the primary's disk keeps events from being saved";
   }
-  if (probed_since_ && now - *probed_since_ >= kMinProbingTime) {
-    return "most clients do not hear the primary";
+  if (probed_since_ && now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime)) {
+    return kProbeReason;
   }
   return {};
 }
@@ -113,6 +115,9 @@ void Handover::start(std::string_view reason, TimePoint now) {
   if (!state_.store.has_answered_since(now - kMaxStoreAnswerAge)) {
     state_.store.refresh(kMaxStoreAnswerAge, now);
     return;
+  }
+  if (reason == kProbeReason) {
+    state_.probe_backoff.record_handover();
   }
   successor_id_ = successor->get_id();
   timeout_time_ = now + state_.options.failure_timeout;

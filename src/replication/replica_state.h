@@ -48,6 +48,7 @@ class ReplicaState {
   ReplicaHost& host;
   ConfigChannel store;
   PauseDetector pause_detector;
+  ProbeBackoff probe_backoff;
 
   MatchConfig config;
   Revision revision = 0;

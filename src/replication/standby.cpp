@@ -183,6 +183,9 @@ bool Standby::has_lost_primary(TimePoint now) const {
 
 void Standby::update(TimePoint now) {
   update_time_ = now;
+  if (state_.is_probed_by_clients) {
+    state_.probe_backoff.record_probe(now);
+  }
   if (seeder_) {
     // A proposal that lists this spare may have committed, or the seeder may have dropped it.
     if (now >= get_next_deadline()) {

@@ -321,5 +321,22 @@ TEST(HandoverTest, ProbesThatOutlastAPromotionByARoundTripCauseNoSecondHandover)
   EXPECT_EQ(match.config.term, 3);
 }
 
+TEST(HandoverTest, HandoversThatDoNotEndTheProbesBecomeRarerUntilTheProbesEnd) {
+  RunningMatch match;
+  const auto set_probed = [&](bool is_probed) {
+    for (const auto& [id, host] : match.hosts) {
+      host->replica.set_probed_by_clients(is_probed);
+    }
+  };
+  set_probed(true);
+  match.run_for(30s);
+  EXPECT_LT(match.config.term, 16);
+
+  set_probed(false);
+  match.run_for(3s);
+  set_probed(true);
+  EXPECT_TRUE(match.wait_for_event(ReplicaEventKind::kPrimaryChanged, 500ms));
+}
+
 }  // namespace
 }  // namespace tickwire::test
