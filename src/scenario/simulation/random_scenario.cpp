@@ -38,6 +38,7 @@ class ScenarioGenerator {
     }
     // Long enough to notice a client that does not resume within 2 s.
     scenario_.duration_s = round_number(time_s + choose<double>({{0.3, 2}, {2.2, 1}}));
+    draw_tick_cost();
     return std::move(scenario_);
   }
 
@@ -93,6 +94,20 @@ class ScenarioGenerator {
     link.options.loss_model = choose<LossModel>(
         {{LossModel::kUniform, 1}, {LossModel::kGilbert, 1}, {LossModel::kOutage, 2}});
     link.options.loss_percent = draw_or_zero(0.7, 10);
+  }
+
+  // A heavy game has passive standbys, and a busy worker defers events and fsyncs. Both stay within
+  // a worker's capacity, so faults that add load are not combined with them.
+  void draw_tick_cost() {
+    const auto adds_load = [](const Fault& fault) {
+      return fault.action == kCpuOverload || fault.action == kJoinStorm;
+    };
+    if (random_.draw_bool(0.85) || std::ranges::any_of(scenario_.faults, adds_load)) {
+      return;
+    }
+    const double load = random_.draw_bool(0.5) ? draw_number(0.05, 0.3) : draw_number(0.69, 0.72);
+    scenario_.match.extra_tick_cost_us =
+        std::round(1e6 * load / scenario_.match.tick_rate / scenario_.match.count);
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.
