@@ -150,7 +150,9 @@ class Director::Implementation {
   }
 
   [[nodiscard]] bool is_match_drained(const TrackedMatch& match) const {
+    // The verdict on an abort needs the match's last members.
     return match.state > MatchState::kRunning &&
+           (match.state != MatchState::kAborted || !match.is_status_requested) &&
            (have_all_clients_reached(match, ClientState::kGone) ||
             (match.state == MatchState::kAborted &&
              state_.get_now() > match.end_time + kAbortNoticeTimeout));
