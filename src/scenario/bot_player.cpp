@@ -4,6 +4,7 @@
 #include "common/overloaded.h"
 #include "common/prefetch.h"
 #include "match/fault_injection.h"
+#include "scenario/check/rate_check.h"
 #include "scenario/run_schedule.h"
 #include "transport/packet_type.h"
 
@@ -16,7 +17,6 @@ constexpr double kFrameTimeVariation = 0.05;
 constexpr Duration kMaxPlayingViewGap = 500ms;
 // The 10 s session timeout, less the interval at which an idle side sends.
 constexpr Duration kMinDisconnectingOutage = 9500ms;
-constexpr std::uint64_t kMinSnapshotRate = 20;
 // These two keep what waits in a socket far below the size of its buffer.
 constexpr Duration kMaxReadInterval = 50ms;
 constexpr std::size_t kMaxDeferredReadBytes = 16 << 10;
@@ -301,19 +301,15 @@ void BotPlayer::check_resumption() {
   });
 }
 
-// Rounding can take one snapshot from a second, but not from two consecutive seconds.
 void BotPlayer::check_snapshot_rate() {
   while (const std::optional<TrafficSecond> second = meter_.poll_measured_second()) {
     const double snapshot_bytes = static_cast<double>(second->downlink_byte_count) /
                                   std::max(static_cast<double>(second->snapshot_count), 1.0);
-    if (!monitor_.could_carry(second->interval, snapshot_bytes * kMinSnapshotRate)) {
+    if (!monitor_.could_carry(second->interval, snapshot_bytes * kMinSnapshotCountPerSecond)) {
       continue;
     }
-    const bool follows_short_second = previous_second_ &&
-                                      previous_second_->interval.end == second->interval.start &&
-                                      previous_second_->snapshot_count < kMinSnapshotRate;
-    if (second->snapshot_count < kMinSnapshotRate - (follows_short_second ? 0 : 1)) {
-      send_notice(PlayerNotice::Kind::kRateMissed, second->interval,
+    if (const std::optional<TimeInterval> miss = find_rate_miss(previous_second_, *second)) {
+      send_notice(PlayerNotice::Kind::kRateMissed, *miss,
                   fmt::format("was sent {} snapshots", second->snapshot_count));
     }
     previous_second_ = second;

@@ -142,6 +142,11 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
   for (TrackedMatch& match : state_.matches) {
     if (is_running(match) && match.primary_node && hit_nodes.contains(*match.primary_node)) {
       handle_primary_fault(match, fault.action, end_time);
+    } else if (is_running(match) && takes_replicas(fault.action) && !match.configurations.empty()) {
+      const std::vector<PlacedReplica>& replicas = match.configurations.back().replicas;
+      if (replicas.size() == 2 && hit_nodes.contains(replicas.back().node_index)) {
+        handle_only_standby_fault(match);
+      }
     }
   }
   if (names.size() > kMaxNamedNodeCount) {
@@ -165,6 +170,7 @@ std::string FaultSchedule::start_client_fault(const Fault& fault) {
     } else {
       client = roster_.restart_client(client);
     }
+    state_.clients[client].resume_deadline = resume_window.end;
     roster_.send_command(client, ExcludeInterval{resume_window});
     roster_.send_command(client, ExpectResume{resume_window});
   }
@@ -298,6 +304,19 @@ void FaultSchedule::handle_primary_fault(TrackedMatch& match, FaultAction action
   for (const ClientIndex client : match.clients) {
     if (state_.clients[client].state == TrackedClient::State::kPlaying) {
       roster_.send_command(client, ExpectResume{resume_window});
+    }
+  }
+}
+
+// The match stalls until it has another standby. That sets a new deadline, also for the clients
+// that have not yet resumed after a fault of their own.
+void FaultSchedule::handle_only_standby_fault(TrackedMatch& match) {
+  const TimePoint now = state_.get_now();
+  match.only_standby_fault_times.push_back(now);
+  for (const ClientIndex index : match.clients) {
+    const TrackedClient& client = state_.clients[index];
+    if (client.state == TrackedClient::State::kPlaying || now < client.resume_deadline) {
+      roster_.send_command(index, ExpectResume{{now, now + kPrimaryFaultTimeout}});
     }
   }
 }

@@ -197,11 +197,13 @@ bool had_refusing_nodes_lowest_rate(const RunState& state, const Incident& incid
   return !refusals.empty() && std::ranges::all_of(refusals, &NodeRefusal::had_lowest_rate);
 }
 
-// A later fault of the primary has its own deadline.
-bool has_later_primary_fault(const TrackedMatch& match, const TimeInterval& interval) {
-  return std::ranges::any_of(match.primary_fault_times, [&](TimePoint time) {
+// A later fault of the primary or of the only standby has its own deadline.
+bool has_later_fault(const TrackedMatch& match, const TimeInterval& interval) {
+  const auto is_later = [&](TimePoint time) {
     return interval.start < time && time < interval.end;
-  });
+  };
+  return std::ranges::any_of(match.primary_fault_times, is_later) ||
+         std::ranges::any_of(match.only_standby_fault_times, is_later);
 }
 
 bool is_excused(const RunState& state, const Incident& incident) {
@@ -226,7 +228,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
                                  TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
     case Incident::Kind::kResumeMissed:
       // The end is requested only once the clients have resumed and their inputs are acknowledged.
-      return match.end_request_time < interval.end || has_later_primary_fault(match, interval) ||
+      return match.end_request_time < interval.end || has_later_fault(match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
       return was_only_standby_hit(state, match, interval) ||

@@ -40,6 +40,7 @@ struct TrackedMatch {
   bool has_crashed_game = false;
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};
+  std::vector<TimePoint> only_standby_fault_times{};
   std::optional<TimePoint> replica_loss_time{};
   // Every member that a later observation names existed at this time.
   std::optional<TimePoint> last_proposal_time;
@@ -59,6 +60,7 @@ struct TrackedClient {
   State state = State::kAwaitingToken;
   std::vector<PlayerCommand> queued_commands{};  // Sent once the client has started.
   std::vector<TimeInterval> blackouts{};
+  TimePoint resume_deadline = TimePoint::min();  // After a rebind or restart.
   bool is_leaving = false;
   bool crashes_game = false;
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "common/overloaded.h"
+#include "scenario/check/rate_check.h"
 
 namespace tickwire {
 namespace {
@@ -321,6 +322,38 @@ TEST_F(DirectorTest, LowSnapshotRateFails) {
   send_notice({.kind = Kind::kRateMissed});
 
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("fewer than 20 snapshots")));
+}
+
+TEST_F(DirectorTest, TwoShortSecondsFailUnlessAFaultExplainsOne) {
+  const TrafficSecond first{.interval = {kStartTime + 2s, kStartTime + 3s}, .snapshot_count = 19};
+  const TrafficSecond second{.interval = {kStartTime + 3s, kStartTime + 4s}, .snapshot_count = 19};
+  EXPECT_FALSE(find_rate_miss(std::nullopt, second));
+  for (const std::string_view faults : {std::string_view(), kKillPrimary}) {
+    now = kStartTime;
+    start_run(faults, faults.empty() ? std::vector<std::string>{"cluster.standby_count=1"}
+                                     : std::vector<std::string>{
+                                           "cluster.standby_count=1", "fault.target=standby",
+                                           "fault.action=pause", "fault.duration_s=0.2"});
+    run_until(4s);
+    send_notice({.kind = Kind::kRateMissed,
+                 .interval = find_rate_miss(first, second).value_or(second.interval)});
+
+    EXPECT_EQ(finish_run().failures.size(), faults.empty() ? 1 : 0);
+  }
+}
+
+TEST_F(DirectorTest, FaultOfTheOnlyStandbyReplacesAnEarlierDeadlineWithItsOwn) {
+  for (const Duration window_start : {1s, 2s}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {"fault.target=standby", "cluster.standby_count=1"});
+    run_until(4s);
+    ASSERT_EQ(list_commands<ExpectResume>().size(), 4);
+    send_notice({.kind = Kind::kResumeMissed,
+                 .interval = {kStartTime + window_start, kStartTime + window_start + 2s}});
+
+    EXPECT_EQ(finish_run().failures.size(), window_start == 2s ? 1 : 0);
+  }
 }
 
 TEST_F(DirectorTest, LostStandbyExcusesALowRateOnlyIfItWasTheOnlyOne) {
