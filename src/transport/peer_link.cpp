@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <unordered_map>
 
 #include "common/time.h"
 #include "snapshot/fragments.h"
@@ -336,7 +337,7 @@ class PeerLink::Implementation {
 
   Peer self_;
   std::shared_ptr<const Keyring> keyring_;
-  std::map<WorkerId, PeerState> peers_;
+  std::unordered_map<WorkerId, PeerState> peers_;
   std::vector<PeerState*> peers_with_output_;
   std::map<WorkerId, std::uint64_t> retired_sequences_;
   std::deque<WorkerId> retirement_order_;

@@ -79,15 +79,16 @@ void MachineTraffic::send_reports() {
   reported_traffic_ = own_traffic_;
   const Report report = make_report();
   for (const auto& [key, sibling] : siblings_) {
-    context_.rpc.call(sibling.endpoint, report, {kReportTimeout},
-                      [this, key = key, id = sibling.endpoint.id](const Result<Report>& response) {
-                        if (response.is_ok()) {
-                          handle_report(*response);
-                        } else if (const auto entry = siblings_.find(key);
-                                   entry != siblings_.end() && entry->second.endpoint.id == id) {
-                          entry->second.traffic.reset();
-                        }
-                      });
+    context_.rpc.call(
+        sibling.endpoint, report, {kReportTimeout},
+        [this, sibling_key = key, id = sibling.endpoint.id](const Result<Report>& response) {
+          if (response.is_ok()) {
+            handle_report(*response);
+          } else if (const auto entry = siblings_.find(sibling_key);
+                     entry != siblings_.end() && entry->second.endpoint.id == id) {
+            entry->second.traffic.reset();
+          }
+        });
   }
 }
 

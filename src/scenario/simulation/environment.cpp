@@ -6,6 +6,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kLoopbackDelay = 20us;
+constexpr Duration kMaxBatchWindow = 500us;
 
 std::shared_ptr<const Keyring> generate_keyring(std::uint64_t seed) {
   SeededEntropy entropy(seed);
@@ -25,6 +26,11 @@ SimulationEnvironment::SimulationEnvironment(const GameDefinition& game_definiti
       keyring(generate_keyring(random.draw_bits())),
       peer_path{.delay = kLoopbackDelay + from_milliseconds(options.cluster.link_rtt_ms / 2),
                 .jitter = from_milliseconds(options.simulation.link_jitter_ms),
-                .loss_share = options.cluster.link_loss_percent / 100} {}
+                .loss_share = options.cluster.link_loss_percent / 100} {
+  if (options.batch_thread_count > 0) {
+    batch_runner.emplace(queue, std::min(peer_path.delay, kMaxBatchWindow),
+                         options.batch_thread_count);
+  }
+}
 
 }  // namespace tickwire

@@ -3,10 +3,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "node/node_event.h"
 #include "node/worker.h"
 #include "scenario/scenario.h"
+#include "scenario/simulation/batch_runner.h"
 #include "scenario/simulation/cpu_costs.h"
 #include "scenario/simulation/simulated_network.h"
 #include "scenario/simulation/simulated_store.h"
@@ -21,6 +23,10 @@ struct SimulatedClusterOptions {
   SimulationSection simulation{};
   Duration extra_tick_cost{};
   CpuCosts costs{};
+  // If not 0, this many threads run the workers, in windows of up to 0.5 ms. Datagrams between
+  // workers keep their times; other input and output may be late by a window. It is 0 for small
+  // clusters, where it gains nothing (journal/fleet-simulation.md).
+  std::size_t batch_thread_count = 0;
   Duration record_retention = WorkerOptions().record_retention;
 };
 
@@ -50,6 +56,7 @@ struct SimulationEnvironment {
   PathOptions peer_path;
   // Between a node and a player's link model: loopback, as in `scenario run`.
   PathOptions client_path{.delay = 10us};
+  std::optional<BatchRunner> batch_runner;
 };
 
 }  // namespace tickwire

@@ -19,7 +19,7 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
       process_(process),
       worker_index_(options.worker_index),
       entropy_(environment.random.draw_bits()),
-      timer_(environment.queue, [this] { run(); }),
+      timer_(environment.queue, [this] { wake(); }),
       client_socket_(environment.network, options.endpoint.client_address,
                      [this](TimePoint time) { timer_.schedule(get_client_poll_time(time)); }),
       peer_socket_(environment.network, options.endpoint.peer_address,
@@ -42,7 +42,7 @@ SimulatedWorker::~SimulatedWorker() {
 }
 
 void SimulatedWorker::post_message(Message message) {
-  messages_.push_back(std::move(message));
+  messages_.emplace_back(environment_.queue.get_time(), std::move(message));
   resume();
 }
 
@@ -54,28 +54,61 @@ void SimulatedWorker::submit_control_request(ControlRequest request, ControlCall
   });
 }
 
-void SimulatedWorker::run() {
+void SimulatedWorker::wake() {
   const TimePoint now = environment_.queue.get_time();
-  if (process_.conditions.is_paused || process_.has_crashed) {
-    return;
+  if (!environment_.batch_runner) {
+    timer_.schedule(run_step(now));
+  } else if (!batched_step_time_) {
+    batched_step_time_ = now;
+    BatchTask* const task = this;
+    environment_.batch_runner->add_task(std::shared_ptr<BatchTask>(self_, task));
+  }
+}
+
+void SimulatedWorker::run_until(TimePoint end_time) {
+  while (*batched_step_time_ <= end_time) {
+    batched_step_time_ = run_step(*batched_step_time_);
+  }
+}
+
+void SimulatedWorker::apply_effects() {
+  timer_.schedule(*std::exchange(batched_step_time_, std::nullopt));
+  for (const std::function<void()>& effect : effects_) {
+    effect();
+  }
+  effects_.clear();
+}
+
+template <class Effect>
+void SimulatedWorker::apply_effect(Effect effect) {
+  if (batched_step_time_) {
+    effects_.emplace_back(std::move(effect));
+  } else {
+    effect();
+  }
+}
+
+TimePoint SimulatedWorker::run_step(TimePoint now) {
+  if (process_.conditions.is_paused || has_crashed()) {
+    return kNever;
   }
   if (now < cpu_time_) {
-    timer_.schedule(cpu_time_);
-    return;
+    return cpu_time_;
   }
   const CpuCosts& costs = environment_.options.costs;
   cpu_time_ = now + costs.task + (now > cpu_time_ ? costs.wakeup : Duration{});
-  deliver_arrivals();
+  deliver_arrivals(now);
   worker_->run_next_task(get_local_time());
   send_datagrams();
   worker_->record_busy_time(cpu_time_ - now);
   if (worker_->is_stopped()) {
-    process_.request_exit();
+    apply_effect(process_.request_exit);
   }
-  const TimePoint deadline = std::min(
-      {process_.clock.to_global(worker_->get_next_deadline()), peer_socket_.get_next_arrival_time(),
-       get_client_poll_time(client_socket_.get_next_arrival_time())});
-  timer_.schedule(std::max(deadline, cpu_time_));
+  const TimePoint deadline = std::min({process_.clock.to_global(worker_->get_next_deadline()),
+                                       peer_socket_.get_next_arrival_time(),
+                                       get_client_poll_time(client_socket_.get_next_arrival_time()),
+                                       messages_.empty() ? kNever : messages_.front().first});
+  return std::max(deadline, cpu_time_);
 }
 
 // As in the runtime, client datagrams wake a worker at most once per interval.
@@ -83,8 +116,7 @@ TimePoint SimulatedWorker::get_client_poll_time(TimePoint arrival_time) const {
   return std::max(arrival_time, cpu_time_ + kClientPollInterval);
 }
 
-void SimulatedWorker::deliver_arrivals() {
-  const TimePoint now = environment_.queue.get_time();
+void SimulatedWorker::deliver_arrivals(TimePoint now) {
   const Duration receive_cost = environment_.options.costs.datagram_receive;
   while (peer_socket_.get_next_arrival_time() <= now) {
     SimulatedDatagram datagram = peer_socket_.take_datagram();
@@ -93,8 +125,8 @@ void SimulatedWorker::deliver_arrivals() {
       worker_->handle_peer_datagram(datagram.source, datagram.payload, get_local_time());
     }
   }
-  for (; !messages_.empty(); messages_.pop_front()) {
-    messages_.front()(*worker_, get_local_time());
+  for (; !messages_.empty() && messages_.front().first <= now; messages_.pop_front()) {
+    messages_.front().second(*worker_, get_local_time());
   }
   while (client_socket_.get_next_arrival_time() <= now) {
     SimulatedDatagram datagram = client_socket_.take_datagram();
@@ -123,9 +155,12 @@ void SimulatedWorker::send_from_sink(Sink& sink, const SimulatedSocket& socket,
         previous_destination != nullptr && *previous_destination == destination;
     previous_destination = &destination;
     cpu_time_ += costs.datagram_send + (continues_batch ? Duration{} : costs.send_batch);
-    if (!is_blocked && !process_.has_crashed) {
-      environment_.network.send_datagram(socket.get_address(), destination, std::move(payload),
-                                         cpu_time_, path);
+    if (!is_blocked && !has_crashed()) {
+      apply_effect([this, &socket, &path, address = destination, bytes = std::move(payload),
+                    time = cpu_time_]() mutable {
+        environment_.network.send_datagram(socket.get_address(), address, std::move(bytes), time,
+                                           path);
+      });
     }
   }
   sink.datagrams.clear();
@@ -134,11 +169,14 @@ void SimulatedWorker::send_from_sink(Sink& sink, const SimulatedSocket& socket,
 // Does what the runtime's signal handler does. The call then returns into the worker, whose
 // remaining output is discarded.
 void SimulatedWorker::handle_game_crash() {
-  if (!process_.has_crashed) {
+  if (!has_crashed()) {
     worker_->send_crash_notice();
     send_datagrams();
-    process_.has_crashed = true;
-    process_.request_exit();
+    has_game_crashed_ = true;
+    apply_effect([this] {
+      process_.has_crashed = true;
+      process_.request_exit();
+    });
   }
 }
 
@@ -160,74 +198,81 @@ void SimulatedWorker::submit_store_attempt(std::uint64_t attempt_id, StoreAttemp
   const auto respond_with_timeout = [&queue = environment_.queue, respond, timeout_time] {
     queue.post(timeout_time, [respond] { respond({}); });
   };
-  if (process_.conditions.blocks_cluster_output || process_.has_crashed) {
-    respond_with_timeout();
+  if (process_.conditions.blocks_cluster_output || has_crashed()) {
+    apply_effect(respond_with_timeout);
     return;
   }
-  environment_.store.submit_attempt(
-      std::move(attempt), cpu_time_,
-      [&conditions = process_.conditions, respond, respond_with_timeout](StoreResponse response) {
-        if (conditions.blocks_cluster_input) {
-          respond_with_timeout();
-        } else {
-          respond(std::move(response));
-        }
-      });
+  const auto handle_response = [&conditions = process_.conditions, respond,
+                                respond_with_timeout](StoreResponse response) {
+    if (conditions.blocks_cluster_input) {
+      respond_with_timeout();
+    } else {
+      respond(std::move(response));
+    }
+  };
+  apply_effect([this, attempt = std::move(attempt), handle_response, time = cpu_time_]() mutable {
+    environment_.store.submit_attempt(std::move(attempt), time, handle_response);
+  });
 }
 
 void SimulatedWorker::append_journal_record(ByteSpan record, bool /*is_urgent*/) {
-  if (!process_.has_crashed) {
-    process_.journal->append_record(worker_index_, record, cpu_time_);
+  if (!has_crashed()) {
+    apply_effect([this, bytes = Bytes(record.begin(), record.end()), time = cpu_time_] {
+      process_.journal->append_record(worker_index_, bytes, time);
+    });
   }
 }
 
 void SimulatedWorker::start_journal_commit() {
-  if (!process_.has_crashed) {
-    process_.journal->request_commit(cpu_time_);
+  if (!has_crashed()) {
+    apply_effect([this, time = cpu_time_] { process_.journal->request_commit(time); });
   }
 }
 
 void SimulatedWorker::submit_archive_task(std::uint64_t task_id, ArchiveTask task) {
-  if (process_.has_crashed) {
+  if (has_crashed()) {
     return;
   }
-  process_.journal->submit_archive_task(
-      [this, task_id, task = std::move(task)](ArchiveStore& store) {
-        task(store);
-        post_message([task_id](Worker& worker, TimePoint now) {
-          worker.handle_archive_completion(task_id, now);
-        });
-      },
-      cpu_time_);
+  const auto run_task = [this, task_id, task = std::move(task)](ArchiveStore& store) {
+    task(store);
+    post_message([task_id](Worker& worker, TimePoint now) {
+      worker.handle_archive_completion(task_id, now);
+    });
+  };
+  apply_effect([this, run_task, time = cpu_time_] {
+    process_.journal->submit_archive_task(run_task, time);
+  });
 }
 
 void SimulatedWorker::complete_control_request(std::uint64_t request_id, ControlResponse response) {
-  if (process_.has_crashed) {
+  if (has_crashed()) {
     return;
   }
   auto entry = control_callbacks_.extract(request_id);
   check(!entry.empty(), "the worker has answered a control request twice");
-  environment_.queue.post(cpu_time_ + kApiLatency,
-                          [callback = std::move(entry.mapped()), response = std::move(response)] {
-                            callback(response);
-                          });
+  post_callback(cpu_time_ + kApiLatency, [callback = std::move(entry.mapped()),
+                                          response = std::move(response)] { callback(response); });
 }
 
 void SimulatedWorker::report_event(const NodeEvent& event) {
-  if (process_.has_crashed || !environment_.observer.handle_event) {
+  if (has_crashed() || !environment_.observer.handle_event) {
     return;
   }
   NodeEvent converted = event;
   converted.time = process_.clock.to_global(event.time);
-  environment_.queue.post(
-      cpu_time_, [&observer = environment_.observer, node_index = process_.node_index, converted] {
-        observer.handle_event(node_index, converted);
-      });
+  post_callback(cpu_time_, [&observer = environment_.observer, node_index = process_.node_index,
+                            converted] { observer.handle_event(node_index, converted); });
+}
+
+void SimulatedWorker::post_callback(TimePoint time, EventQueue::Callback callback) {
+  apply_effect([this, time, callback = std::move(callback)]() mutable {
+    environment_.queue.post(time, std::move(callback));
+  });
 }
 
 void SimulatedWorker::record_tick_start_delay(Duration delay) {
   if (environment_.observer.record_tick_start_delay) {
-    environment_.observer.record_tick_start_delay(delay);
+    apply_effect([this, delay] { environment_.observer.record_tick_start_delay(delay); });
   }
 }
 

@@ -26,7 +26,7 @@ struct ProcessContext {
   std::function<void()> request_exit;
 };
 
-class SimulatedWorker final : private WorkerIo {
+class SimulatedWorker final : private WorkerIo, private BatchTask {
  public:
   // `options.endpoint` needs no id.
   SimulatedWorker(SimulationEnvironment& environment, ProcessContext& process,
@@ -67,9 +67,19 @@ class SimulatedWorker final : private WorkerIo {
   void record_tick_start_delay(Duration delay) override;
   void record_work(WorkKind kind, std::size_t count) override;
 
-  void run();
+  void run_until(TimePoint end_time) override;
+  void apply_effects() override;
+
+  void wake();
+  // Returns the time of the next step.
+  TimePoint run_step(TimePoint now);
+  // Runs `effect`, which may change what workers share, at once or after the batch.
+  template <class Effect>
+  void apply_effect(Effect effect);
+  void post_callback(TimePoint time, EventQueue::Callback callback);
+  [[nodiscard]] bool has_crashed() const { return has_game_crashed_ || process_.has_crashed; }
   [[nodiscard]] TimePoint get_client_poll_time(TimePoint arrival_time) const;
-  void deliver_arrivals();
+  void deliver_arrivals(TimePoint now);
   void send_datagrams();
   void send_from_sink(Sink& sink, const SimulatedSocket& socket, const PathOptions& path,
                       bool is_blocked);
@@ -85,12 +95,15 @@ class SimulatedWorker final : private WorkerIo {
   SimulatedSocket peer_socket_;
   Sink client_sink_;
   Sink peer_sink_;
-  std::deque<Message> messages_;
+  std::deque<std::pair<TimePoint, Message>> messages_;
   std::map<std::uint64_t, ControlCallback> control_callbacks_;
   std::uint64_t last_control_request_id_ = 0;
   // The simulation time up to which the worker is busy. It runs ahead of the event queue by the
   // cost of the current task.
   TimePoint cpu_time_;
+  std::optional<TimePoint> batched_step_time_;  // Set while this worker is part of a batch.
+  std::vector<std::function<void()>> effects_;
+  bool has_game_crashed_ = false;
   // Lets a callback that outlives the worker notice that it has.
   std::shared_ptr<SimulatedWorker*> self_ = std::make_shared<SimulatedWorker*>(this);
   std::unique_ptr<Worker> worker_;

@@ -19,11 +19,20 @@ constexpr Duration kDrainTimeout = 1h;
 // With two round trips between nodes, about the duration of a change of configuration.
 constexpr Duration kStoreWriteTime = 8ms;
 
+constexpr int kMinBatchedWorkerCount = 500;
+// The rest of a simulation has one thread, so more gain little.
+constexpr unsigned kMaxBatchThreadCount = 8;
+
 SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
-  return {.seed = scenario.seed,
-          .cluster = scenario.cluster,
-          .simulation = scenario.simulation,
-          .extra_tick_cost = from_milliseconds(scenario.match.extra_tick_cost_us / 1000)};
+  const bool is_large =
+      scenario.cluster.node_count * scenario.cluster.threads_per_node >= kMinBatchedWorkerCount;
+  return {
+      .seed = scenario.seed,
+      .cluster = scenario.cluster,
+      .simulation = scenario.simulation,
+      .extra_tick_cost = from_milliseconds(scenario.match.extra_tick_cost_us / 1000),
+      .batch_thread_count =
+          is_large ? std::clamp(std::thread::hardware_concurrency(), 1U, kMaxBatchThreadCount) : 0};
 }
 
 // Connects the director and the players to a simulated cluster.
