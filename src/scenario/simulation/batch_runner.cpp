@@ -1,30 +1,26 @@
 #include "scenario/simulation/batch_runner.h"
 
+#include <algorithm>
+#include <span>
 #include <utility>
 
 namespace tickwire {
 namespace {
 
-// Fewer tasks are done before another thread has woken up.
-constexpr std::size_t kMinParallelTaskCount = 32;
+constexpr std::size_t kTasksPerClaim = 16;
 
 }  // namespace
 
 BatchRunner::BatchRunner(EventQueue& queue, Duration window, std::size_t thread_count)
-    : queue_(queue), window_(window), barrier_(static_cast<std::ptrdiff_t>(thread_count)) {
+    : queue_(queue), window_(window) {
   while (threads_.size() + 1 < thread_count) {
-    threads_.emplace_back([this] {
-      for (barrier_.arrive_and_wait(); !is_stopping_; barrier_.arrive_and_wait()) {
-        run_unclaimed_tasks();
-        barrier_.arrive_and_wait();
+    threads_.emplace_back([this](const std::stop_token& stop) {
+      std::unique_lock lock(mutex_);
+      while (work_condition_.wait(lock, stop, [this] { return unclaimed_count_ > 0; })) {
+        run_unclaimed_tasks(lock);
       }
     });
   }
-}
-
-BatchRunner::~BatchRunner() {
-  is_stopping_ = true;
-  barrier_.arrive_and_wait();
 }
 
 void BatchRunner::add_task(std::weak_ptr<BatchTask> task) {
@@ -35,14 +31,14 @@ void BatchRunner::add_task(std::weak_ptr<BatchTask> task) {
 }
 
 void BatchRunner::run_batch() {
-  next_task_index_ = 0;
-  if (tasks_.size() < kMinParallelTaskCount) {
-    run_unclaimed_tasks();
-  } else {
-    barrier_.arrive_and_wait();
-    run_unclaimed_tasks();
-    barrier_.arrive_and_wait();
+  std::unique_lock lock(mutex_);
+  unclaimed_count_ = unfinished_count_ = tasks_.size();
+  if (tasks_.size() > kTasksPerClaim) {
+    work_condition_.notify_all();
   }
+  run_unclaimed_tasks(lock);
+  done_condition_.wait(lock, [this] { return unfinished_count_ == 0; });
+  lock.unlock();
   for (const std::weak_ptr<BatchTask>& weak_task : std::exchange(tasks_, {})) {
     if (const auto task = weak_task.lock()) {
       task->apply_effects();
@@ -50,12 +46,21 @@ void BatchRunner::run_batch() {
   }
 }
 
-void BatchRunner::run_unclaimed_tasks() {
-  for (std::size_t index = next_task_index_++; index < tasks_.size(); index = next_task_index_++) {
-    if (const auto task = tasks_[index].lock()) {
-      task->run_until(queue_.get_time());
+void BatchRunner::run_unclaimed_tasks(std::unique_lock<std::mutex>& lock) {
+  while (unclaimed_count_ > 0) {
+    const std::size_t count = std::min(unclaimed_count_, kTasksPerClaim);
+    unclaimed_count_ -= count;
+    const auto claimed_tasks = std::span(tasks_).subspan(unclaimed_count_, count);
+    lock.unlock();
+    for (const std::weak_ptr<BatchTask>& weak_task : claimed_tasks) {
+      if (const auto task = weak_task.lock()) {
+        task->run_until(queue_.get_time());
+      }
     }
+    lock.lock();
+    unfinished_count_ -= count;
   }
+  done_condition_.notify_one();
 }
 
 }  // namespace tickwire

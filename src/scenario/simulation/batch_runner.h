@@ -2,9 +2,9 @@
 // at least one window, so within a window they cannot affect each other.
 #pragma once
 
-#include <atomic>
-#include <barrier>
+#include <condition_variable>
 #include <memory>
+#include <mutex>
 #include <thread>
 
 #include "scenario/simulation/event_queue.h"
@@ -26,21 +26,23 @@ class BatchTask {
 class BatchRunner {
  public:
   BatchRunner(EventQueue& queue, Duration window, std::size_t thread_count);
-  ~BatchRunner();
 
   // Runs `task` within one window, unless it has expired by then.
   void add_task(std::weak_ptr<BatchTask> task);
 
  private:
   void run_batch();
-  void run_unclaimed_tasks();
+  void run_unclaimed_tasks(std::unique_lock<std::mutex>& lock);
 
   EventQueue& queue_;
   Duration window_;
   std::vector<std::weak_ptr<BatchTask>> tasks_;
-  std::atomic<std::size_t> next_task_index_ = 0;
-  bool is_stopping_ = false;
-  std::barrier<> barrier_;
+  // A batch waits only for threads that have claimed tasks, because the machine may be busy.
+  std::mutex mutex_;
+  std::condition_variable_any work_condition_;
+  std::condition_variable done_condition_;
+  std::size_t unclaimed_count_ = 0;
+  std::size_t unfinished_count_ = 0;
   std::vector<std::jthread> threads_;  // They outlive a batch, because the codec has thread state.
 };
 
