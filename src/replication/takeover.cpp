@@ -11,8 +11,12 @@ constexpr Duration kMinQueryInterval = 5ms;
 constexpr Duration kMaxQueryInterval = 50ms;
 constexpr Duration kStorePollInterval = 200ms;
 constexpr Duration kMaxStoreSilence = 1s;
-// The time that a standby leaves to the preferred one.
+// The time that a standby leaves to the preferred one. It is longer while that one answers, because
+// a slow store must not get two proposals per match.
 constexpr Duration kPreferenceDelay = 100ms;
+constexpr Duration kAnsweringPeerPreferenceDelay = 500ms;
+// For the same reason, the second standby leaves the reads to the first for this long.
+constexpr Duration kSingleReaderTime = 600ms;
 // The time in which a candidate tries to give a second replica the longest log.
 constexpr Duration kSpareTimeout = 300ms;
 
@@ -35,7 +39,9 @@ Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
 void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   const bool needs_first_read =
       !state_.is_sealed() && !state_.store.has_answered_since(get_oldest_read_time());
-  state_.store.refresh(needs_first_read ? -1ns : kStorePollInterval, now);
+  if (!is_peer_reading(now)) {
+    state_.store.refresh(needs_first_read ? -1ns : kStorePollInterval, now);
+  }
   if (!state_.store.has_answered_since(now - kMaxStoreSilence) ||
       now < state_.pause_detector.get_grace_end()) {
     observation_start_ = now;
@@ -55,6 +61,15 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   } else if (has_sealed_all()) {
     propose_if_ready(now);
   }
+}
+
+bool Takeover::is_peer_answering(TimePoint now) const {
+  return peer_ && !peer_->is_gone && now - peer_->message_time < kMaxQueryInterval;
+}
+
+bool Takeover::is_peer_reading(TimePoint now) const {
+  return is_peer_answering(now) && peer_->endpoint.id == state_.config.standbys.front().id &&
+         now - sealed_all_time_.value_or(start_time_) < kSingleReaderTime;
 }
 
 // The first standby starts its read during the second half of the failure timeout.
@@ -174,11 +189,13 @@ bool Takeover::is_peer_preferred() const {
 
 void Takeover::propose_if_ready(TimePoint now) {
   sealed_all_time_ = sealed_all_time_.value_or(now);
+  const Duration preference_delay =
+      is_peer_answering(now) ? kAnsweringPeerPreferenceDelay : kPreferenceDelay;
   const Tick longest_tick = get_longest_tick();
   // Simulating its whole log first shows that this replica has not diverged.
   if (!can_lead() || fetched_frames_->get_last_tick() < longest_tick ||
       state_.simulated_tick < state_.log.get_last_tick() ||
-      (is_peer_preferred() && now - *sealed_all_time_ < kPreferenceDelay)) {
+      (is_peer_preferred() && now - *sealed_all_time_ < preference_delay)) {
     return;
   }
   MatchConfig proposal = state_.config;

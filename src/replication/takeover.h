@@ -49,6 +49,8 @@ class Takeover {
   };
 
   [[nodiscard]] TimePoint get_oldest_read_time() const;
+  [[nodiscard]] bool is_peer_answering(TimePoint now) const;
+  [[nodiscard]] bool is_peer_reading(TimePoint now) const;
   [[nodiscard]] bool can_seal(TimePoint now) const;
   void start_sealing(TimePoint now);
   void update_selection(TimePoint now);

@@ -239,6 +239,15 @@ TEST(DetectionTest, FalseSuspicionDuringAStoreOutageDoesNotStopTheMatch) {
   EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
 }
 
+TEST(DetectionTest, TakeoverCostsOneReadAndOneWrite) {
+  RunningMatch match({.machine_count = 3});
+  match.store_request_count = 0;
+  match.kill_machine(0);
+  match.run_for(1s);
+  EXPECT_EQ(match.config.term, 2);
+  EXPECT_EQ(match.store_request_count, 2);
+}
+
 TEST(DetectionTest, ReplicasThatWerePausedTogetherAccuseNoOne) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});

@@ -95,14 +95,7 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
           },
           [&](const SendCommandRequest& command) { enqueue(command); },
           [&](const KickPlayerRequest& kick) { enqueue(kick); },
-          [&](const EndMatchRequest& end) {
-            if (runner.get_match().is_over() &&
-                replica.get_replicated_tick() == runner.get_tick()) {
-              respond(ControlResponse{.body = AppliedTick{runner.get_tick()}});
-            } else {
-              enqueue(end);
-            }
-          },
+          [&](const EndMatchRequest& end) { enqueue(end); },
           [&](const auto&) {
             respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
                                                R"(match "{}" is still running)",
@@ -121,8 +114,13 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
         HostedMatch* const match = matches.find_match(get_match_id(call.request));
         MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
         // After its last frame a match is about to be recorded as ended, and the caller will see
-        // that.
-        if (runner == nullptr || runner->get_match().is_over()) {
+        // that. After kUnavailable it asks this worker again, and spares the store.
+        const bool is_over = runner != nullptr && runner->get_match().is_over();
+        if (is_over && !is_command(call.request)) {
+          respond(ControlResponse{make_error(StatusCode::kUnavailable,
+                                             R"(the end of match "{}" is not recorded yet)",
+                                             get_match_id(call.request))});
+        } else if (runner == nullptr || is_over) {
           respond(std::nullopt);
         } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
           respond(ControlResponse{std::move(status)});

@@ -15,6 +15,12 @@ struct ServeRequest {
   TICKWIRE_FIELDS(request)
 };
 
+// True for a request that would have its effect again if it were sent twice.
+inline bool is_command(const ControlRequest& request) {
+  return std::holds_alternative<SendCommandRequest>(request) ||
+         std::holds_alternative<KickPlayerRequest>(request);
+}
+
 void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
                             MatchTable& matches);
 

@@ -19,6 +19,8 @@ constexpr Duration kCachedRouteDelay = 100ms;
 constexpr Duration kCommandTimeout = 2s;
 // After this long without a primary, the status of a match is given from its record alone.
 constexpr Duration kProgressTimeout = 500ms;
+// A primary that asks for a repeat may have been replaced without knowing it.
+constexpr std::size_t kAttemptsPerRead = 16;
 constexpr std::size_t kMaxOperationCount = 4096;
 
 // The build is left out, because a request that names none gets that of the node that receives it.
@@ -26,12 +28,6 @@ std::uint64_t hash_spec(MatchSpec spec) {
   spec.build.clear();
   const Bytes bytes = serialize(spec);
   return XXH3_64bits(bytes.data(), bytes.size());
-}
-
-// True for a request that would have its effect again if it were sent twice.
-bool is_command(const ControlRequest& request) {
-  return std::holds_alternative<SendCommandRequest>(request) ||
-         std::holds_alternative<KickPlayerRequest>(request);
 }
 
 }  // namespace
@@ -42,6 +38,8 @@ struct RequestRouter::Operation {
   TimePoint start_time;
   std::size_t attempt_count = 0;
   Status last_error{StatusCode::kUnavailable, "no node answered"};
+  std::optional<WorkerEndpoint>
+      busy_primary;  // It has answered the last attempt with kUnavailable.
   bool is_finished = false;
 };
 
@@ -77,6 +75,7 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
   const std::string& match_id = get_match_id(operation->request);
   const MatchConfig* const cached = configs_.find_config(match_id);
   const bool is_first_attempt = operation->attempt_count++ == 0;
+  const auto busy_primary = std::exchange(operation->busy_primary, std::nullopt);
   const auto finish_listing = [this, operation](ControlResponse response) {
     finish_or_retry(operation, std::move(response));
   };
@@ -88,6 +87,8 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
     configs_.read_config(match_id, [this, operation](const Result<StoredConfig>& existing) {
       create_match(operation, existing);
     });
+  } else if (busy_primary && operation->attempt_count % kAttemptsPerRead != 0) {
+    call_replica(operation, *busy_primary);
   } else if (is_first_attempt && cached != nullptr && !is_command(operation->request) &&
              cached->phase == MatchPhase::kRunning) {
     call_replica(operation, cached->primary.worker);
@@ -227,10 +228,11 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
   context_.rpc.call(
       worker, ServeRequest{operation->request},
       {is_repeatable ? kQueryTimeout : kCommandTimeout, is_repeatable},
-      [this, operation, is_repeatable](Result<ServeRequest::Response> response) {
+      [this, operation, worker, is_repeatable](Result<ServeRequest::Response> response) {
         if (response.is_ok() && response->has_value()) {
           ControlResponse& answer = **response;
           if (is_repeatable && answer.status.get_code() == StatusCode::kUnavailable) {
+            operation->busy_primary = worker;
             retry(operation, answer.status);
           } else {
             finish(operation, std::move(answer));

@@ -1,0 +1,38 @@
+// scenarios/fleet.toml at a fraction of its size. The store is slower by the same factor, so its
+// queue is as long as that of the whole fleet.
+#include <gmock/gmock.h>
+
+#include "arena/bot.h"
+#include "arena/game.h"
+#include "scenario/report.h"
+#include "scenario/simulation/simulation.h"
+
+namespace tickwire {
+namespace {
+
+#ifdef NDEBUG
+constexpr int kScaleFactor = 50;
+#else
+constexpr int kScaleFactor = 100;  // The sanitizer presets.
+#endif
+
+TEST(FleetModelTest, EveryClientResumesAfterTheLossOfAZoneAndEveryMatchEnds) {
+  const Application application{arena::make_game_definition(), arena::create_bot};
+  Scenario scenario = *read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/scenarios/fleet.toml",
+                                          application.game.parameters, {});
+  scenario.cluster.node_count /= kScaleFactor;
+  scenario.match.count /= kScaleFactor;
+  scenario.simulation.etcd_request_rate /= kScaleFactor;
+  scenario.bounds.clear();
+
+  const SimulationResult result = simulate_scenario(scenario, application);
+  const Report report =
+      build_report(scenario, RunMode::kSimulated, result.record, result.check_result);
+  EXPECT_THAT(report.at("failures").get<std::vector<std::string>>(), testing::IsEmpty());
+  EXPECT_THAT(result.record.director.matches_refused, testing::IsEmpty());
+  EXPECT_THAT(result.record.director.matches_aborted, testing::IsEmpty());
+  EXPECT_GE(result.record.director.primary_change_count, 500 / kScaleFactor);
+}
+
+}  // namespace
+}  // namespace tickwire
