@@ -8,7 +8,7 @@ namespace {
 // A fit takes tens of microseconds, so this bounds its effect on a tick.
 constexpr int kMaxFitsPerTick = 2;
 constexpr std::uint32_t kMinFitInterval = 64;
-constexpr std::uint32_t kMaxFitInterval = 1024;
+constexpr std::uint32_t kMaxFitInterval = 512;
 // A fit that saves more than this share is repeated soon, because the game may be changing.
 constexpr double kLargeGainShare = 0.1;
 

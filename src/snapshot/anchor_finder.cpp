@@ -53,15 +53,18 @@ void AnchorFinder::find_anchors(const ChangeWindow& window, std::size_t age, Mas
       prefetch_elements(std::span(choices_).subspan(block * 64, 64));
     }
   }
+  const std::span spawn_ages = window.get_spawn_ages();
   std::optional<Avatars> avatars;
   for_each_bit(anchored, [&](std::size_t index) {
     Choice& choice = choices_[index];
     if (const std::uint16_t generation = world_.get_id(index).generation;
         choice.generation != generation) {
-      choice = {generation, select_avatar(index, window.get_spawn_ages()[index], avatars)};
+      choice = {generation, select_avatar(index, spawn_ages[index], avatars)};
     }
     anchor_indices[index] = choice.avatar.index;
-    if (!world_.contains(choice.avatar) || test_bit(replaced, choice.avatar.index)) {
+    if (!world_.contains(choice.avatar) ||
+        spawn_ages[choice.avatar.index] <=
+            std::max<std::size_t>(spawn_ages[index], kTypicalAnchoredAge - 1)) {
       anchored[index / 64] ^= std::uint64_t{1} << (index % 64);
     }
   });

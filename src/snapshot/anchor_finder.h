@@ -5,15 +5,17 @@
 
 namespace tickwire {
 
-// Objects older than this get no anchor: their anchor has moved too far from its extrapolation.
-inline constexpr std::size_t kMaxAnchoredAge = 16;
+// An anchor strays from its extrapolation, so older objects gain nothing from one.
+inline constexpr std::size_t kMaxAnchoredAge = 64;
+// Most spawn records are of objects younger than this. Their table is fitted to those.
+inline constexpr std::size_t kTypicalAnchoredAge = 16;
 
 class AnchorFinder {
  public:
   explicit AnchorFinder(const TickHistory& history);
 
   // Overwrites `anchored` with the objects that spawned in the newest `age` ticks, which `window`
-  // has scanned, and that have an anchor. None of them is an anchor itself. Stores their anchors in
+  // has scanned, and that have an anchor. Stores their anchors in
   // `anchor_indices`, by object index.
   void find_anchors(const ChangeWindow& window, std::size_t age, MaskSpan anchored,
                     std::span<std::int32_t> anchor_indices);

@@ -83,15 +83,17 @@ void SharedRecords::start_tick(const TickHistory& history, ChangeWindow& window,
 }
 
 template <class Build>
-void SharedRecords::encode_slots(const TypePlan& type, ConstMaskSpan slots, std::size_t table_index,
+void SharedRecords::encode_slots(const TypePlan& type, ConstMaskSpan slots,
+                                 ConstMaskSpan sampled_slots, std::size_t table_index,
                                  PackedRecords& records, Build build) {
   if (is_empty(slots)) {
     return;
   }
   const RecordTable& table = tables_->get_table(table_index);
-  if (const std::size_t count = count_slots(slots); tables_->is_fit_due(table_index, count)) {
+  if (const std::size_t count = count_slots(sampled_slots);
+      count != 0 && tables_->is_fit_due(table_index, count)) {
     fitted_table_ = table;
-    const FitResult result = fit_table(build(slots, nullptr), fitted_table_);
+    const FitResult result = fit_table(build(sampled_slots, nullptr), fitted_table_);
     tables_->finish_fit(table_index, count, fitted_table_, result);
   }
   const MaskSpan selected = get_slots(selected_, type);
@@ -111,17 +113,23 @@ void SharedRecords::encode_additions(std::span<const ClientView> views,
   HWY_DYNAMIC_DISPATCH(unite_masks)(views, true, needed_.data());
   std::ranges::copy(history_->get_newest_world().get_alive_mask().get_words(), candidates_.begin());
   for (const TypePlan& type : plan_->types) {
-    encode_slots(type, get_slots(candidates_, type), locate_table(type, kAbsoluteTable), absolutes_,
+    const ConstMaskSpan alive = get_slots(candidates_, type);
+    encode_slots(type, alive, alive, locate_table(type, kAbsoluteTable), absolutes_,
                  [&](ConstMaskSpan slots, const RecordTable*) -> const RecordBatch& {
                    return builder_.build_absolutes(type, slots);
                  });
   }
-  const std::size_t age = std::min(kMaxAnchoredAge, history_->get_log().get_record_count());
+  const std::size_t typical_age =
+      std::min(kTypicalAnchoredAge, history_->get_log().get_record_count());
+  const std::size_t age = std::clamp(views.back().age, typical_age, kMaxAnchoredAge);
   window_->scan_ticks(age);
   const MaskSpan anchored = std::span(candidates_).first(block_count);
   anchor_finder.find_anchors(*window_, age, anchored, anchor_indices_);
+  std::ranges::transform(anchored, window_->get_replaced(typical_age), young_.begin(),
+                         std::bit_and());
   for (const TypePlan& type : plan_->types) {
-    encode_slots(type, get_slots(candidates_, type), locate_table(type, kSpawnTable), spawns_,
+    encode_slots(type, get_slots(candidates_, type), get_slots(young_, type),
+                 locate_table(type, kSpawnTable), spawns_,
                  [&](ConstMaskSpan slots, const RecordTable*) -> const RecordBatch& {
                    return builder_.build_spawns(type, slots, anchor_indices_.data());
                  });
@@ -167,7 +175,7 @@ void SharedRecords::encode_type_updates(const TypePlan& type) {
   const auto encode_class = [&](UpdateClass update_class, ConstMaskSpan class_slots) {
     const std::size_t index =
         locate_table(type, get_update_table(window_->get_age(), update_class));
-    encode_slots(type, class_slots, index, updates_,
+    encode_slots(type, class_slots, class_slots, index, updates_,
                  [&](ConstMaskSpan slots, const RecordTable* table) -> const RecordBatch& {
                    return builder_.build_updates(type, slots, tables_->get_table(index).timing,
                                                  table);

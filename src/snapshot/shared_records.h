@@ -17,7 +17,7 @@ class SharedRecords {
 
   // The arguments must stay valid until the next call.
   void start_tick(const TickHistory& history, ChangeWindow& window, AdaptiveTables& tables);
-  // Encodes the absolute and the spawn records of the objects that `views` add.
+  // Encodes the absolute and the spawn records of the objects that `views` add. Their ages ascend.
   void encode_additions(std::span<const ClientView> views, AnchorFinder& anchor_finder);
   // Encodes the update records for `views`, which have the same age. Ages must ascend in a tick.
   void encode_updates(std::span<const ClientView> views);
@@ -56,10 +56,11 @@ class SharedRecords {
   void mark_new_objects(std::size_t age);
   void encode_type_updates(const TypePlan& type);
   bool split_outliers(const TypePlan& type, std::size_t record_count);
-  // `build(slots, table)` returns a batch, with all regressors if `table` is null.
+  // `build(slots, table)` returns a batch, with all regressors if `table` is null. A fit uses
+  // `sampled_slots`.
   template <class Build>
-  void encode_slots(const TypePlan& type, ConstMaskSpan slots, std::size_t table_index,
-                    PackedRecords& records, Build build);
+  void encode_slots(const TypePlan& type, ConstMaskSpan slots, ConstMaskSpan sampled_slots,
+                    std::size_t table_index, PackedRecords& records, Build build);
   void fit_update_table(const TypePlan& type, ConstMaskSpan slots, std::size_t table_index);
 
   const TickHistory* history_ = nullptr;
@@ -79,6 +80,7 @@ class SharedRecords {
   MaskBuffer needed_{};    // The objects of which some view needs the current kind of record.
   MaskBuffer selected_{};  // The slots of the current batch.
   MaskBuffer candidates_{};
+  MaskBuffer young_{};  // The anchored objects that spawn tables are fitted to.
   UpdateSet updated_{};
   UpdateSet outliers_{};
 };

@@ -8,7 +8,7 @@
 namespace tickwire {
 namespace {
 
-constexpr std::size_t kMaxSampleCount = 128;
+constexpr std::size_t kMaxSampleCount = 256;
 constexpr std::size_t kMinSampleCountForPredictor = 16;
 constexpr int kImpossibleCost = std::numeric_limits<int>::max() / 128;
 // A rare value that is not zero makes the record spell out its other rare values too.
