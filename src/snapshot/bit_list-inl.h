@@ -25,6 +25,19 @@ HWY_INLINE void add_nonzero_slots(const std::int32_t* values, std::uint32_t valu
   }
 }
 
+using ByteListTag = hn::CappedTag<std::uint16_t, 8>;
+
+// Stores `first_index + n` for each set bit `n` of `byte`, and returns their number. Overwrites
+// eight entries.
+HWY_INLINE std::size_t store_byte_bits(std::size_t byte, hn::Vec<ByteListTag> first_index,
+                                       std::uint16_t* output) {
+  const ByteListTag tag;
+  for (std::size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
+    hn::StoreU(hn::Load(tag, &kBitPositions[byte][lane]) + first_index, tag, output + lane);
+  }
+  return static_cast<std::size_t>(std::popcount(byte));
+}
+
 #if HWY_TARGET == HWY_AVX3_DL
 HWY_INLINE hn::Vec512<std::uint16_t> widen_half(__m512i bytes, bool is_upper) {
   const hn::Full256<std::uint8_t> tag;
@@ -46,14 +59,10 @@ HWY_INLINE std::uint16_t* append_word_bits(std::uint64_t word, std::size_t first
   hn::StoreU(widen_half(positions, true) + first, tag, output + 32);
   return output + std::popcount(word);
 #else
-  const hn::CappedTag<std::uint16_t, 8> tag;
+  const ByteListTag tag;
   auto first = hn::Set(tag, static_cast<std::uint16_t>(first_index));
   for (std::size_t bit = 0; bit < 64; bit += 8, first = first + hn::Set(tag, 8)) {
-    const std::size_t byte = word >> bit & 0xff;
-    for (std::size_t lane = 0; lane < 8; lane += hn::Lanes(tag)) {
-      hn::StoreU(hn::Load(tag, &kBitPositions[byte][lane]) + first, tag, output + lane);
-    }
-    output += std::popcount(byte);
+    output += store_byte_bits(word >> bit & 0xff, first, output);
   }
   return output;
 #endif

@@ -116,43 +116,45 @@ HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* memb
 
 #else
 
+// Lists the offsets of the bytes of `mask` that are not zero.
+HWY_INLINE std::span<const std::uint16_t> list_occupied_bytes(std::span<const std::uint8_t> mask,
+                                                              std::uint16_t* offsets) {
+  const hn::CappedTag<std::uint8_t, 64> tag;
+  std::uint16_t* end = offsets;
+  for (std::size_t first = 0; first < mask.size(); first += 64) {
+    std::uint64_t is_zero = 0;
+    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
+      is_zero |= to_bits(tag, hn::LoadU(tag, mask.data() + first + lane) == hn::Zero(tag)) << lane;
+    }
+    const std::size_t count = std::min<std::size_t>(mask.size() - first, 64);
+    end = append_word_bits(~is_zero & ~std::uint64_t{0} >> (64 - count), first, end);
+  }
+  return {offsets, end};
+}
+
 // Stores the number of each bit of `members`, and its rank: the number of bits of `set` below it.
-// Both lists need room for kListPadding more entries.
+// Requires kMaskPadding readable words after `members`, and room for kListPadding more entries.
 HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
                                     std::uint16_t* HWY_RESTRICT indices,
                                     std::uint16_t* HWY_RESTRICT ranks) {
+  const std::span bytes(reinterpret_cast<const std::uint8_t*>(members), set.size_bytes());
+  std::array<std::uint16_t, kMaxBlockCount * 8 + kListPadding> storage;
+  const std::span offsets = list_occupied_bytes(bytes, storage.data());
   SubsetSizes sizes;
-  // After the blocks that have members are listed, one loop visits all members.
-  struct OccupiedBlock {
-    std::uint64_t members;
-    std::uint64_t set;
-    std::size_t first_index;
-    std::size_t end_rank;
-  };
-  std::array<OccupiedBlock, kMaxBlockCount + 1> blocks;
-  std::size_t offset = 0;  // In bytes, which saves a multiplication per step.
-  const auto get_block = [&]() -> OccupiedBlock& {
-    return *reinterpret_cast<OccupiedBlock*>(reinterpret_cast<char*>(blocks.data()) + offset);
-  };
+  std::array<std::uint32_t, kMaxBlockCount> end_ranks;
+#pragma GCC unroll 4
   for (std::size_t block = 0; block < set.size(); ++block) {
-    const std::uint64_t bits = members[block];
     sizes.set_size += static_cast<std::size_t>(std::popcount(set[block]));
-    sizes.member_count += static_cast<std::size_t>(std::popcount(bits));
-    get_block() = {bits, set[block], block * 64, sizes.set_size};
-    offset += bits != 0 ? sizeof(OccupiedBlock) : 0;
+    end_ranks[block] = static_cast<std::uint32_t>(sizes.set_size);
   }
-  get_block().members = 0;
-  const OccupiedBlock* block = blocks.data();
-  std::uint64_t bits = block->members;
+  for (const std::uint16_t& offset : offsets) {
+    const auto first_index = hn::ShiftLeft<3>(hn::Set(ByteListTag(), offset));
+    sizes.member_count += store_byte_bits(bytes[offset], first_index, indices + sizes.member_count);
+  }
   for (std::size_t row = 0; row < sizes.member_count; ++row) {
-    const auto position = static_cast<std::size_t>(std::countr_zero(bits));
-    indices[row] = static_cast<std::uint16_t>(block->first_index + position);
-    ranks[row] = static_cast<std::uint16_t>(
-        block->end_rank - static_cast<std::size_t>(std::popcount(block->set >> (position % 64))));
-    bits &= bits - 1;
-    const std::uint64_t is_last = 0 - std::uint64_t{bits == 0};
-    bits |= block[1].members & is_last;
-    block -= static_cast<std::ptrdiff_t>(is_last);
+    const std::size_t index = indices[row];
+    ranks[row] = static_cast<std::uint16_t>(end_ranks[index / 64] -
+                                            std::popcount(set[index / 64] >> (index % 64)));
   }
   return sizes;
 }

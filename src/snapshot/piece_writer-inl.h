@@ -16,7 +16,8 @@ namespace tickwire::HWY_NAMESPACE {
 // Two codes of this length fill a piece.
 inline constexpr unsigned kMaxShortCodeBits = kMaxBitsPerCall / 2;
 
-// Appends the codes of the first `count` lanes, or of all if there are fewer, two to a piece.
+// Appends the codes of the first `count` lanes, or of all if there are fewer, four or two to a
+// piece.
 HWY_INLINE Piece* append_short_codes(UnsignedVector codes, UnsignedVector lengths,
                                      std::size_t count, Piece* output) {
 #if HWY_TARGET == HWY_SCALAR
@@ -31,10 +32,18 @@ HWY_INLINE Piece* append_short_codes(UnsignedVector codes, UnsignedVector length
   const auto low_half = hn::Set(tag, UINT32_MAX);
   const auto first_lengths = length_pairs & low_half;
   const auto contents = (code_pairs & low_half) | (hn::ShiftRight<32>(code_pairs) << first_lengths);
-  hn::StoreU(hn::ShiftLeft<kPieceContentShift>(contents) + first_lengths +
-                 hn::ShiftRight<32>(length_pairs),
-             tag, output);
-  return output + (count + 1) / 2;
+  const auto pair_lengths = first_lengths + hn::ShiftRight<32>(length_pairs);
+  const auto quad_lengths = pair_lengths + hn::Shuffle01(pair_lengths);
+  if (HWY_UNLIKELY(is_any(
+          is_greater(hn::BitCast(UnsignedTag(), quad_lengths), broadcast(kMaxBitsPerCall))))) {
+    hn::StoreU(hn::ShiftLeft<kPieceContentShift>(contents) + pair_lengths, tag, output);
+    return output + (count + 1) / 2;
+  }
+  const auto quads =
+      hn::ShiftLeft<kPieceContentShift>(contents | (hn::Shuffle01(contents) << pair_lengths)) +
+      quad_lengths;
+  hn::StoreU(hn::ConcatEven(tag, quads, quads), tag, output);
+  return output + (count + 3) / 4;
 #endif
 }
 
