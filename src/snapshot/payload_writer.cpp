@@ -185,10 +185,9 @@ HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, const Subset
   if (age == 0) {
     return append_records(records.get_absolutes(), 0, indices, append_subset(subset, output));
   }
-  // The indices are split in place: those with a spawn record stay, and the others move.
   const SharedRecords::Addition* additions = records.get_additions().data();
-  std::uint16_t* spawn_indices = subset.members;
-  std::uint16_t* absolute_indices = scratch.other_indices.data();
+  std::uint16_t* spawn_indices = scratch.other_indices.data();
+  std::uint16_t* absolute_indices = spawn_indices + indices.size();
   std::int32_t* kinds = scratch.addition_kinds.data();
   std::size_t spawn_count = 0;
   std::size_t absolute_count = 0;
@@ -312,7 +311,7 @@ ByteSpan write_payload(const PayloadRequest& request, PayloadScratch& scratch) {
   // An index can be both removed and added. The ranks of each subset follow one more entry.
   grow_to(scratch.indices, 2 * index_count + kListPadding);
   grow_to(scratch.ranks, 2 * index_count + 2 * kMaxTypeCount + 2 + kListPadding);
-  grow_to(scratch.other_indices, index_count + kListPadding);
+  grow_to(scratch.other_indices, 2 * index_count + kListPadding);
   grow_to(scratch.addition_kinds, index_count + kListPadding);
   const std::size_t piece_count =
       index_count * (kMaxIndexPieceCount + request.records.get_max_piece_count()) +

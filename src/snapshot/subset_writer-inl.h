@@ -54,10 +54,10 @@ HWY_INLINE Piece* append_gaps(const std::uint16_t* ranks, std::size_t count, uns
 }
 
 struct Subset {
-  std::uint16_t* members;  // The numbers of their bits.
+  const std::uint16_t* members;  // The numbers of their bits.
   std::size_t member_count;
   std::size_t set_size;
-  std::uint16_t* ranks;  // Of the members, or of the others if the subset is inverted.
+  const std::uint16_t* ranks;  // Of the members, or of the others if the subset is inverted.
 
   [[nodiscard]] std::span<const std::uint16_t> get_members() const {
     return {members, member_count};
@@ -68,8 +68,7 @@ struct Subset {
   }
 };
 
-// Lists subsets one after the other in the scratch memory. A list is read faster some time after it
-// was written, so all subsets of a payload are listed before the first is appended.
+// Lists subsets one after the other in the scratch memory.
 class SubsetLister {
  public:
   explicit SubsetLister(PayloadScratch& scratch)
