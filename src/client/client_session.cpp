@@ -9,6 +9,8 @@ namespace {
 
 // Longer than the outages of a bursty link, and shorter than a failover.
 constexpr Duration kProbeDelay = 80ms;
+// Added to the round trip. An acknowledgement can meet an outage in each direction.
+constexpr Duration kAcknowledgementProbeDelay = 200ms;
 // From the start of probing until the client reports itself as stalled.
 constexpr Duration kStallDelay = 200ms;
 // Probes carry inputs for this long, so that a new primary has them without waiting a round trip.
@@ -57,11 +59,14 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
   if (!applied_input) {
     return DatagramFault::kMalformed;
   }
+  if (message.term > replicas_.get_term()) {
+    inputs_.restart_wait(now);
+  }
   replicas_.follow_term(*path, message.term);
   if (message.term < replicas_.get_term() || path != &replicas_.get_primary()) {
     return DatagramFault::kNone;
   }
-  inputs_.acknowledge(*applied_input);
+  inputs_.acknowledge(*applied_input, now);
   handle_primary_message(message, now);
   if (delivery.snapshot && message.tick > newest_tick_) {
     record_snapshot(message.tick, now);
@@ -126,7 +131,7 @@ void ClientSession::record_snapshot(Tick tick, TimePoint now) {
       8;
   newest_tick_ = tick;
   snapshot_time_ = now;
-  is_stalled_ = false;
+  is_stalled_ = now - get_probe_start_time() >= kStallDelay;
   clock_.record_arrival(tick, now);
 }
 
@@ -199,7 +204,15 @@ void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {
 }
 
 TimePoint ClientSession::get_probe_start_time() const {
-  return snapshot_time_ + snapshot_gap_ + kProbeDelay;
+  const TimePoint snapshot_deadline = snapshot_time_ + snapshot_gap_ + kProbeDelay;
+  const std::optional<TimePoint> wait_start_time = inputs_.get_wait_start_time();
+  if (!wait_start_time) {
+    return snapshot_deadline;
+  }
+  // A primary that does not receive this client's datagrams sends snapshots for another second.
+  const Duration round_trip_time = std::chrono::milliseconds(link_status_.round_trip_ms);
+  return std::min(snapshot_deadline,
+                  *wait_start_time + round_trip_time + kAcknowledgementProbeDelay);
 }
 
 Duration ClientSession::get_min_input_interval() const {

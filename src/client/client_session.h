@@ -46,7 +46,7 @@ class ClientSession {
   void send_with_inputs(ReplicaPath& path, ClientMessage message, DatagramSink& sink,
                         TimePoint now);
   void send_closing_messages(DatagramSink& sink, TimePoint now);
-  // Returns when the lack of a newer snapshot starts the probing of the standbys.
+  // Returns when the lack of snapshots or acknowledgements starts the probing of the standbys.
   [[nodiscard]] TimePoint get_probe_start_time() const;
   [[nodiscard]] Duration get_min_input_interval() const;
   [[nodiscard]] TimePoint get_send_time(const ReplicaPath& path) const;

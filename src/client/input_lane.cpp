@@ -41,6 +41,14 @@ Status InputLane::check_capacity() const {
   return {};
 }
 
+InputSequence InputLane::append_entry(InputEntry entry, TimePoint now) {
+  if (pending_.empty()) {
+    restart_wait(now);
+  }
+  pending_.push_back(std::move(entry));
+  return get_submitted();
+}
+
 Result<InputSequence> InputLane::submit_input(const Input& input, const ViewTime& view_time,
                                               TimePoint now) {
   TICKWIRE_RETURN_IF_ERROR(check_capacity());
@@ -55,14 +63,12 @@ Result<InputSequence> InputLane::submit_input(const Input& input, const ViewTime
     return make_error(StatusCode::kInvalidArgument, "view_time ({} to {}) must be below tick {}",
                       view_time.from_tick, view_time.to_tick, kMaxWireCounter);
   }
-  pending_.push_back({.input = input, .view_time = view_time});
-
   if (now - next_input_time_ > kMaxCatchUpTime) {
     next_input_time_ = now;
   }
   const double dilation = now - lead_time_ <= kLeadLifetime ? dilation_ : 0;
   next_input_time_ += from_seconds(to_seconds(tick_period_) * (1 + dilation));
-  return get_submitted();
+  return append_entry({.input = input, .view_time = view_time}, now);
 }
 
 Result<InputSequence> InputLane::submit_command(ByteSpan command, TimePoint now) {
@@ -78,8 +84,7 @@ Result<InputSequence> InputLane::submit_command(ByteSpan command, TimePoint now)
                       "commands are limited to {} per second, and to {} unacknowledged",
                       kMaxCommandsPerSecond, kMaxPendingCommandCount);
   }
-  pending_.push_back({.command = Bytes(command.begin(), command.end())});
-  return get_submitted();
+  return append_entry({.command = Bytes(command.begin(), command.end())}, now);
 }
 
 TimePoint InputLane::get_next_input_time() const {
@@ -91,11 +96,18 @@ std::optional<InputSequence> InputLane::expand_sequence(std::uint16_t truncated)
   return sequence <= get_submitted() ? std::optional(sequence) : std::nullopt;
 }
 
-void InputLane::acknowledge(InputSequence sequence) {
+void InputLane::acknowledge(InputSequence sequence, TimePoint now) {
   if (sequence > acknowledged_) {
     pending_.erase(pending_.begin(),
                    pending_.begin() + static_cast<std::ptrdiff_t>(sequence - acknowledged_));
     acknowledged_ = sequence;
+    wait_start_time_ = now;
+  }
+}
+
+void InputLane::restart_wait(TimePoint now) {
+  if (wait_start_time_) {
+    wait_start_time_ = now;
   }
 }
 

@@ -23,7 +23,9 @@ class InputLane {
   // Returns the sequence with these low bits, or nullopt if it has not been submitted.
   [[nodiscard]] std::optional<InputSequence> expand_sequence(std::uint16_t truncated) const;
   // Requires a result of `expand_sequence`.
-  void acknowledge(InputSequence sequence);
+  void acknowledge(InputSequence sequence, TimePoint now);
+  // Sets the result of `get_wait_start_time` to `now`, if it has one.
+  void restart_wait(TimePoint now);
   // Takes the server's measure of how much earlier than necessary the inputs arrive.
   void record_lead(Duration lead, TimePoint now);
 
@@ -39,14 +41,21 @@ class InputLane {
   [[nodiscard]] InputSequence get_acknowledged() const { return acknowledged_; }
   [[nodiscard]] InputSequence get_submitted() const { return acknowledged_ + pending_.size(); }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_.size(); }
+  // Returns since when pending entries have waited without any acknowledgement. Nullopt if none is
+  // pending, and before the first acknowledgement, when the round trip is not known yet.
+  [[nodiscard]] std::optional<TimePoint> get_wait_start_time() const {
+    return pending_.empty() ? std::nullopt : wait_start_time_;
+  }
 
  private:
+  InputSequence append_entry(InputEntry entry, TimePoint now);
   Status check_capacity() const;
 
   std::span<const InputFieldInfo> fields_;
   Duration tick_period_;
   InputSequence acknowledged_;
   std::vector<InputEntry> pending_;
+  std::optional<TimePoint> wait_start_time_;
   TimePoint next_input_time_;
   RateLimiter<kMaxCommandsPerSecond, kMaxPendingCommandCount> command_limiter_;
   double dilation_ = 0;  // The share by which the next input period is lengthened.

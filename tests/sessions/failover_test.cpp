@@ -195,6 +195,23 @@ TEST(FailoverTest, StandbysSeeThatClientsHaveLostThePrimary) {
   EXPECT_EQ(standby.get_probing_share(cluster.now), 0);
 }
 
+TEST(FailoverTest, ClientProbesWhileSnapshotsArriveButInputsAreNotAcknowledged) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice", make_clean_link(100));
+  cluster.run_for(2s);
+  const MatchSessions& standby = cluster.replicas[1].sessions;
+  client.drops_uplink = [&](const Address& server, ByteSpan /*datagram*/) {
+    return server == cluster.get_primary().get_address();
+  };
+  cluster.run_for(750ms);
+  EXPECT_LT(cluster.now - client.views.back().time, 200ms);
+  EXPECT_EQ(standby.get_probing_share(cluster.now), 1);
+  client.drops_uplink = nullptr;
+  cluster.run_for(800ms);
+  EXPECT_EQ(standby.get_probing_share(cluster.now), 0);
+  expect_complete_history(cluster, client);
+}
+
 TEST(FailoverTest, HandoverAndReturnKeepPacketNumbersUnique) {
   SessionCluster cluster;
   std::set<std::pair<ReplicaId, Bytes>> headers;
