@@ -2,6 +2,7 @@
 // fit, and refuses more work only when it would not fit at the lowest rate.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "common/time.h"
@@ -69,15 +70,19 @@ class LoadController {
   [[nodiscard]] double get_spare_capacity() const;
 
  private:
-  // The mean of recent samples, which tends to `prior_seconds` when they are few.
+  // The mean of recent samples, which tends to `prior_seconds` when they are few and short.
   struct UnitCost {
+    // Costly units are always few, so the prior's weight falls to 0 at this much measured time.
+    static constexpr double kConclusiveSeconds = 0.2;
+
     double prior_seconds = 0;
     double prior_weight = 0;
     double seconds = 0;
     double unit_count = 0;
 
     [[nodiscard]] double get_seconds() const {
-      return (seconds + prior_seconds * prior_weight) / (unit_count + prior_weight);
+      const double weight = prior_weight * std::max(1 - seconds / kConclusiveSeconds, 0.0);
+      return (seconds + prior_seconds * weight) / std::max(unit_count + weight, 1.0);
     }
   };
 

@@ -65,6 +65,20 @@ TEST_F(LoadControllerTest, IsBusyFromHighLoadUntilWellBelowIt) {
   EXPECT_FALSE(controller.is_busy());
 }
 
+TEST_F(LoadControllerTest, RefusesPlayersWhenFewCostlySnapshotsFillTheWorker) {
+  Demand demand;
+  demand.add_replica(60, 48);
+  for (int update = 0; update < 30; ++update) {
+    for (int tick = 0; tick < 6; ++tick) {
+      record(LoadController::Activity::kSnapshots, 1e-3, 16);
+    }
+    now += LoadController::kUpdateInterval;
+    controller.update(demand, demand, now);
+  }
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), 20);
+  EXPECT_FALSE(controller.admit_player(60, now));
+}
+
 TEST_F(LoadControllerTest, KeepsTheFullRateWhileTheWorkFits) {
   EXPECT_EQ(run_matches(15, 10s), 0);
   EXPECT_NEAR(controller.get_measured_load(), 15 * 0.0558, 0.01);
