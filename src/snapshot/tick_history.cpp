@@ -13,7 +13,7 @@ struct StepScratch {
   static std::span<const Value> copy_array(std::span<const Value> source,
                                            AlignedVector<Value>& storage) {
     grow_to(storage, source.size());
-    std::ranges::copy(source, storage.begin());
+    std::copy_n(source.data(), source.size(), storage.data());  // Unlike ranges::copy, a memmove.
     return std::span(storage).first(source.size());
   }
 

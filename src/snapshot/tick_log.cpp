@@ -16,7 +16,7 @@ void TickLog::append(const TickDraft& draft) {
   extent.offset = allocate(extent.get_size());
   std::uint64_t* destination = &ring_[extent.offset];
   for (const std::vector<std::uint64_t>& section : draft) {
-    destination = std::ranges::copy(section, destination).out;
+    destination = std::copy_n(section.data(), section.size(), destination);
   }
   newest_extent_ = (newest_extent_ + 1) % kMaxBaselineAge;
   extents_[newest_extent_] = extent;
