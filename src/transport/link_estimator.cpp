@@ -125,7 +125,7 @@ std::size_t LinkEstimator::count_bytes(const SentPacket& earlier, const SentPack
 }
 
 bool LinkEstimator::has_low_loss() const {
-  return long_term_loss_rate_ <= kMaxLowLossRate &&
+  return long_term_loss_rate_ <= kMaxLowLossRate && shard_loss_rate_ <= kOverflowLossRate &&
          previous_send_time_ - kBurstLossMemory > burst_loss_time_;
 }
 

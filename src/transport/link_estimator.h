@@ -10,6 +10,10 @@
 
 namespace tickwire {
 
+// Shard loss rates above which a link's queue is taken to overflow, and to hold only one datagram.
+inline constexpr double kOverflowLossRate = 0.15;
+inline constexpr double kSevereOverflowLossRate = 0.4;
+
 // What the link did during about 100 ms of the client's time.
 struct LinkSample {
   // The least delay above the link's base delay: jitter and reordering do not raise it.

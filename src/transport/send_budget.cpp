@@ -13,8 +13,8 @@ constexpr double kMaxRate = 12'500'000;
 constexpr double kReserveRate = 500'000;
 
 constexpr Duration kMinQueueThreshold = 10ms;
-constexpr double kOverflowLossRate = 0.15;
 constexpr double kOverrunFactor = 3;
+constexpr double kOverflowDecrease = 0.7;  // Per sample.
 // The share of the measured capacity at which the rate settles.
 constexpr double kCapacityShare = 0.95;
 // The growth per sample starts slowly near the capacity, and accelerates while no queue appears.
@@ -54,6 +54,10 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
       sample.send_rate > kOverrunFactor * std::max(sample.burst_rate, sample.delivery_rate);
   if (is_overrun && sample.burst_rate > 0) {
     rate_ = std::min(rate_, sample.burst_rate);
+  } else if (sample.burst_rate == 0 && estimator.get_shard_loss_rate() > kSevereOverflowLossRate &&
+             sample.delivery_rate < (1 - kOverflowLossRate) * sample.send_rate) {
+    // No two shards of a burst arrive, so only the loss shows that the rate is too high.
+    rate_ *= kOverflowDecrease;
   }
   estimator.set_has_room(!std::exchange(was_limited_, false));
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);

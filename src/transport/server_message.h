@@ -58,7 +58,7 @@ struct ShardHeader {
 
 inline constexpr std::size_t kMaxShardHeaderBytes = 8;
 inline constexpr std::size_t kMaxShardBytes = kMaxServerBodyBytes - kMaxShardHeaderBytes;
-// At least this many shards of a snapshot leave back to back.
+// At least this many shards of a snapshot leave back to back, unless the link loses most of them.
 inline constexpr std::size_t kMinBurstShardCount = 4;
 // What a datagram adds to its shard, with IPv4 and UDP headers.
 inline constexpr std::size_t kShardOverheadBytes = 28 + kMaxDatagramBytes - kMaxShardBytes;

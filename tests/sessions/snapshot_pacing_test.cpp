@@ -79,6 +79,22 @@ TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 100 + 90);
 }
 
+TEST(SnapshotPacingTest, ClientJoinsThroughAQueueOfOneDatagram) {
+  SessionCluster cluster(make_spec(kBallCount / 2), 1);
+  SessionClient& client =
+      cluster.add_client("alice", {.loss_percent = 0, .downlink_kbit_s = 600, .queue_ms = 30});
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 5s));
+  EXPECT_LE(measure_view_ages(cluster, client, 5s).get_percentile(0.5), 1000);
+}
+
+TEST(SnapshotPacingTest, RepeatsOfEventsLeaveRoomForSnapshotsOnAThinLink) {
+  SessionCluster cluster(make_spec(300, /*event_interval_ticks=*/1), 1);
+  SessionClient& client =
+      cluster.join_client("alice", {.rtt_ms = 200, .downlink_kbit_s = 160, .queue_ms = 300});
+  cluster.run_for(5s);
+  EXPECT_LE(measure_view_ages(cluster, client, 5s).get_percentile(0.5), 100 + 200);
+}
+
 TEST(SnapshotPacingTest, QueueDoesNotCreepOnAThinLinkWithoutLoss) {
   LinkOptions link = make_clean_link(200);
   link.downlink_kbit_s = measure_demand(200) * 0.8;

@@ -64,6 +64,16 @@ TEST(VariableLinkTest, LossWithinAChainCostsNoEventAndLittleTime) {
   expect_complete_history(cluster, client);
 }
 
+TEST(VariableLinkTest, ThinLinkWithAShortQueueRecoversFromEachStall) {
+  LinkOptions link = make_variable_link({{600, 0}, {4400, 35}}, 2);
+  link.queue_ms = 100;
+  SessionCluster cluster(make_spec(6000), 1);
+  SessionClient& client = cluster.add_client("alice", link);
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 5s));
+  cluster.run_for(5s);
+  EXPECT_LE(measure_view_ages(cluster, client, 10s).get_percentile(0.5), 1000);
+}
+
 TEST(VariableLinkTest, LongerPathAfterAStallIsNotMistakenForABacklog) {
   SessionCluster cluster(make_spec(500), 1);
   SessionClient& client = cluster.join_client("alice", make_stalling_link(0));

@@ -18,6 +18,10 @@ constexpr Duration kMaxRecoveryDuration = 250ms;
 constexpr double kMinRecoveryLossRate = 0.04;
 // A loss in a backlog shows only once that has drained. This gives two shards a parity shard.
 constexpr double kMinBacklogLossRate = 0.05;
+// Events are repeated between snapshots only within this share of the budget. On a thin link, the
+// repeats would otherwise leave no room for snapshots, and grow with the queue that they cause.
+constexpr double kMessageShare = 0.2;
+constexpr Duration kMaxMessageDebt = 250ms;
 
 }  // namespace
 
@@ -83,8 +87,13 @@ void ClientLink::send_message(const ServerMessage& message, TimePoint now) {
   Bytes& body = gateway_.scratch.message;
   body.clear();
   write_server_message(message, body);
-  record_send(cipher_.send(PacketType::kServerData, body, *address_, gateway_.io.get_client_sink()),
-              now);
+  const std::size_t size =
+      cipher_.send(PacketType::kServerData, body, *address_, gateway_.io.get_client_sink());
+  record_send(size, now);
+  const Duration duration = from_seconds(static_cast<double>(size + kIpv4OverheadBytes) /
+                                         (budget_.get_rate() * kMessageShare));
+  message_idle_time_ =
+      std::min(std::max(message_idle_time_, now) + duration, now + kMaxMessageDebt);
 }
 
 bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
@@ -112,7 +121,8 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
   if (!is_recovery) {
     mean_snapshot_bytes_ += (snapshot_bytes_ - mean_snapshot_bytes_) / 8;
   }
-  send_burst(payload, /*ignores_budget=*/!is_budgeted(now), now);
+  // A full snapshot is large enough to overflow a queue that has held every delta.
+  send_burst(payload, /*ignores_budget=*/!is_budgeted(now) && message.baseline_age != 0, now);
   if (has_unsent_shards()) {
     unsent_payload_ = payload;
   }
@@ -129,9 +139,11 @@ void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
 void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now) {
   DatagramSink& sink = gateway_.io.get_client_sink();
   Bytes& header = gateway_.scratch.shard_header;
+  const double loss_rate = estimator_.get_shard_loss_rate();
+  const Duration max_queue = loss_rate > kOverflowLossRate ? 0s : kMaxBurstQueue;
+  const std::size_t min_count = loss_rate > kSevereOverflowLossRate ? 1 : kMinBurstShardCount;
   for (std::size_t& index = transfer_.next_index; index < transfer_.shard_count; ++index) {
-    if (!ignores_budget && index >= kMinBurstShardCount &&
-        !budget_.check_credit(now + kMaxBurstQueue)) {
+    if (!ignores_budget && index >= min_count && !budget_.check_credit(now + max_queue)) {
       return;
     }
     header.clear();

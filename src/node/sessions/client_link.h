@@ -53,6 +53,8 @@ class ClientLink {
   [[nodiscard]] bool can_carry_rate(int snapshots_per_second) const {
     return mean_snapshot_bytes_ * snapshots_per_second <= budget_.get_mean_rate();
   }
+  // False while datagrams without a snapshot have taken their share of the budget.
+  [[nodiscard]] bool has_message_credit(TimePoint now) const { return message_idle_time_ <= now; }
   [[nodiscard]] bool can_carry_min_rate(bool is_recovery) const;
   [[nodiscard]] LinkStatus get_status() const;
 
@@ -77,6 +79,7 @@ class ClientLink {
   GatewayState& gateway_;
   std::optional<Address> address_;
   TimePoint send_time_;
+  TimePoint message_idle_time_;
   double snapshot_bytes_ = 0;       // Of the last one, as sent.
   double mean_snapshot_bytes_ = 0;  // Of deltas against recent baselines, as sent.
   Transfer transfer_;

@@ -279,19 +279,21 @@ void Session::start_event_round(const TickUpdate& update, bool must_send, TimePo
   } else {
     // A datagram of its own costs the worker nearly as much as a snapshot.
     repeats = context_.snapshot_rate_limit == context_.tick_rate && !estimator.is_silent(now) &&
-              !(is_prone_to_stalls && estimator.has_low_loss());
+              link_.has_message_credit(now) && !(is_prone_to_stalls && estimator.has_low_loss());
   }
   if (repeats) {
     events_.start_repeat_round(get_event_end());
   } else {
-    events_.start_first_round(get_event_end(), /*includes_sent=*/!is_prone_to_stalls);
+    events_.start_first_round(
+        get_event_end(), /*includes_sent=*/!is_prone_to_stalls && link_.has_message_credit(now));
   }
 }
 
 void Session::send_new_events(TimePoint now) {
   const LinkEstimator& estimator = link_.get_estimator();
   if (can_send() && !estimator.is_silent(now)) {
-    events_.start_first_round(get_event_end(), !estimator.is_prone_to_stalls(now));
+    events_.start_first_round(get_event_end(),
+                              !estimator.is_prone_to_stalls(now) && link_.has_message_credit(now));
     send_event_blocks(false, now);
   }
 }
@@ -299,7 +301,8 @@ void Session::send_new_events(TimePoint now) {
 void Session::repeat_events(TimePoint now) {
   constexpr double kMinLossRate = 0.02;
   const LinkEstimator& estimator = link_.get_estimator();
-  if (can_send() && estimator.get_loss_rate() >= kMinLossRate && !estimator.is_silent(now)) {
+  if (can_send() && estimator.get_loss_rate() >= kMinLossRate && link_.has_message_credit(now) &&
+      !estimator.is_silent(now)) {
     events_.start_repeat_round(get_event_end());
     send_event_blocks(false, now);
   }

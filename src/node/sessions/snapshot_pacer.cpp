@@ -151,7 +151,11 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
 
 void SnapshotPacer::record_send(Tick tick, const SnapshotPlan& plan, const ClientLink& link,
                                 TimePoint now) {
-  if (link.get_estimator().is_prone_to_stalls(now)) {
+  const LinkEstimator& estimator = link.get_estimator();
+  if (estimator.get_shard_loss_rate() > kOverflowLossRate) {
+    // The queue overflows. Small chained deltas would hide that their baseline never arrives.
+    chain_.clear();
+  } else if (estimator.is_prone_to_stalls(now)) {
     chain_.add_snapshot({tick, plan.baseline.value_or(0), link.get_last_shard_number()});
   }
 }
