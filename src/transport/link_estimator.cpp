@@ -9,18 +9,6 @@ constexpr Duration kSampleDuration = 100ms;
 // The silences after which a link gets less: one that loses datagrams, and one that stalls.
 constexpr Duration kOutageSilence = 200ms;
 constexpr Duration kStallSilence = 25ms;
-// More than reordering, jitter and a client's frame time add to one datagram's delay.
-constexpr Duration kMinStall = 75ms;
-constexpr Duration kMaxStallDrainTime = 2s;
-constexpr Duration kStallMemory = 10s;
-// For this long, a link with low loss is still expected to stall again.
-constexpr Duration kExtendedStallMemory = 60s;
-// A queue of this length also shows that overdue datagrams may be waiting instead of lost.
-constexpr Duration kLongQueueDelay = 50ms;
-constexpr double kMaxLowLossRate = 0.07;
-constexpr std::size_t kMaxLossSampleSize = 256;
-constexpr std::size_t kMinBurstLossCount = 3;
-constexpr Duration kBurstLossMemory = 20s;
 // What jitter and the interval between reports add to the round trip.
 constexpr Duration kBacklogThreshold = 20ms;
 // A link is interrupted if the client reports that nothing has arrived for the first duration, or
@@ -57,6 +45,7 @@ void LinkEstimator::record_send(PacketNumber number, std::size_t size, TimePoint
 std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
                                                        TimePoint receive_time) {
   shard_loss_rate_ = report.shard_loss_rate / 256.0;
+  stalls_.set_overflowing(shard_loss_rate_ > kOverflowLossRate);
   const Duration idle_time = report.idle_time * kIdleTimeUnit;
   const Duration reported_silence = std::min(idle_time, get_silence(receive_time));
   detect_interruption(reported_silence, receive_time);
@@ -104,8 +93,7 @@ void LinkEstimator::restart() {
 
 void LinkEstimator::rebase() {
   base_delay_ = sample_delay_;
-  delay_step_.reset();
-  long_queue_time_ = TimePoint::min();
+  stalls_.forget_delay();
 }
 
 TimePoint LinkEstimator::predict_idle_time(double rate, bool has_queue) const {
@@ -122,23 +110,6 @@ TimePoint LinkEstimator::predict_idle_time(double rate, bool has_queue) const {
 
 std::size_t LinkEstimator::count_bytes(const SentPacket& earlier, const SentPacket& later) {
   return static_cast<std::uint16_t>(later.byte_count - earlier.byte_count) * kByteUnit;
-}
-
-bool LinkEstimator::has_low_loss() const {
-  return long_term_loss_rate_ <= kMaxLowLossRate && shard_loss_rate_ <= kOverflowLossRate &&
-         previous_send_time_ - kBurstLossMemory > burst_loss_time_;
-}
-
-// A delay step counts before it is known to be a stall, because stalls come in series.
-bool LinkEstimator::has_stalled_recently(TimePoint now) const {
-  return now - kStallMemory < stall_time_ ||
-         (delay_step_ && now - delay_step_->time < kMaxStallDrainTime);
-}
-
-bool LinkEstimator::is_prone_to_stalls(TimePoint now) const {
-  return has_stalled_recently(now) ||
-         (has_low_loss() &&
-          (now - kExtendedStallMemory < stall_time_ || now - kStallMemory < long_queue_time_));
 }
 
 // Unlike the silence, this includes a queue that has stood long enough to raise the round trip.
@@ -195,7 +166,8 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
       report.burst_rate == 0
           ? 0s
           : from_seconds(static_cast<double>(byte_count) / (report.burst_rate * kBurstRateUnit));
-  detect_stall(std::min(delay_change, receive_gap - busy_time), previous_send_time_ + send_gap);
+  stalls_.record_delay(delay_, std::min(delay_change, receive_gap - busy_time), hold_time_,
+                       previous_send_time_ + send_gap);
   jitter_ += (std::min<Duration>(std::chrono::abs(delay_change), 30ms) - jitter_) / 32;
 
   interval_.duration += receive_gap;
@@ -207,26 +179,10 @@ void LinkEstimator::add_to_interval(const LinkReport& report, PacketNumber numbe
       static_cast<std::uint8_t>(report.received_count - previous_report_->received_count);
   interval_.sent_count += sent_count;
   interval_.received_count += received_count;
-  if (sent_count >= received_count + std::max(kMinBurstLossCount, received_count)) {
-    burst_loss_time_ = previous_send_time_;
-  }
+  stalls_.record_loss(sent_count, received_count, previous_send_time_);
   // A stall that drains between two reports shows no delay step, only a silence without a loss.
-  if (reported_silence_ > kLongQueueDelay && received_count >= sent_count) {
-    long_queue_time_ = previous_send_time_;
-  }
-}
-
-// A stall raises the delay in one step, while the client reports that nothing arrives; a client
-// that was not running sends no such reports. Unlike that of a longer path, its delay soon falls
-// again.
-void LinkEstimator::detect_stall(Duration extra_delay, TimePoint send_time) {
-  if (extra_delay > kMinStall && hold_time_ > kMinStall / 2) {
-    delay_step_ = {delay_, send_time};
-  } else if (delay_step_ && delay_ < delay_step_->delay - kMinStall / 2) {
-    if (send_time - delay_step_->time < kMaxStallDrainTime) {
-      stall_time_ = send_time;
-    }
-    delay_step_.reset();
+  if (received_count >= sent_count) {
+    stalls_.record_queue_delay(reported_silence_, previous_send_time_);
   }
 }
 
@@ -241,7 +197,7 @@ void LinkEstimator::update_base_delay() {
   }
   // Only a longer path, or a queue that overflows, keeps its delay level for this long.
   if (level_duration_ > kMaxLevelQueueDuration && sample_delay_ - base_delay_ > kBacklogThreshold &&
-      long_term_loss_rate_ <= kMaxLowLossRate) {
+      stalls_.has_low_mean_loss()) {
     rebase();
   }
 }
@@ -250,10 +206,6 @@ LinkSample LinkEstimator::finish_interval() {
   const double received_share =
       static_cast<double>(interval_.received_count) / static_cast<double>(interval_.sent_count);
   loss_rate_ = std::clamp(loss_rate_ + (1 - received_share - loss_rate_) / 16, 0.0, 1.0);
-  loss_sample_size_ = std::min(loss_sample_size_ + interval_.sent_count, kMaxLossSampleSize);
-  long_term_loss_rate_ += (1 - received_share - long_term_loss_rate_) *
-                          static_cast<double>(std::min(interval_.sent_count, loss_sample_size_)) /
-                          static_cast<double>(loss_sample_size_);
   update_base_delay();
   const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{
@@ -262,9 +214,7 @@ LinkSample LinkEstimator::finish_interval() {
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
       .burst_rate = previous_report_->burst_rate * kBurstRateUnit};
-  if (sample.queue_delay > kLongQueueDelay) {
-    long_queue_time_ = previous_send_time_;
-  }
+  stalls_.record_queue_delay(sample.queue_delay, previous_send_time_);
   interval_ = {};
   return sample;
 }

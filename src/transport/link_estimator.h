@@ -7,6 +7,7 @@
 #include "common/prefetch.h"
 #include "transport/client_message.h"
 #include "transport/packet_cipher.h"
+#include "transport/stall_detector.h"
 
 namespace tickwire {
 
@@ -60,16 +61,16 @@ class LinkEstimator {
   [[nodiscard]] Duration get_silence(TimePoint now) const;
   // Returns for how long the oldest datagram without a report has been in flight, or 0.
   [[nodiscard]] Duration get_flight_time(TimePoint now) const;
-  // True if the link has held datagrams back instead of losing them, as cellular links do, in the
-  // last 10 s.
-  [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
-  // True if an overdue datagram is more likely to be in a queue than lost.
-  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const;
+  // StallDetector describes the next three.
+  [[nodiscard]] bool has_stalled_recently(TimePoint now) const {
+    return stalls_.has_stalled_recently(now);
+  }
+  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const {
+    return stalls_.is_prone_to_stalls(now);
+  }
+  [[nodiscard]] bool has_low_loss() const { return stalls_.has_low_loss(); }
   // True if the link is prone to stalls, and datagrams are waiting in its queue.
   [[nodiscard]] bool is_backlogged(TimePoint now) const;
-  // True if so few datagrams are lost, and none in bursts, that a snapshot may depend on others in
-  // flight.
-  [[nodiscard]] bool has_low_loss() const;
   // True if the silence is long enough to send less. On most links that takes a while, because
   // short outages are common and the first snapshot after one must not wait.
   [[nodiscard]] bool is_silent(TimePoint now) const;
@@ -95,10 +96,6 @@ class LinkEstimator {
     std::size_t sent_count = 0;
     std::size_t received_count = 0;
   };
-  struct DelayStep {
-    Duration delay{};  // After the step.
-    TimePoint time;
-  };
   static constexpr std::size_t kSentPacketCount = kSentLogBytes / sizeof(SentPacket);
   static constexpr std::size_t kByteUnit = 16;
 
@@ -111,7 +108,6 @@ class LinkEstimator {
   void detect_interruption(Duration reported_silence, TimePoint receive_time);
   void update_round_trip_time(Duration sample);
   void add_to_interval(const LinkReport& report, PacketNumber number);
-  void detect_stall(Duration extra_delay, TimePoint send_time);
   void update_base_delay();
   LinkSample finish_interval();
 
@@ -123,10 +119,7 @@ class LinkEstimator {
   std::optional<LinkReport> previous_report_;
   SentPacket previous_sent_;
   TimePoint previous_send_time_;
-  std::optional<DelayStep> delay_step_;
-  TimePoint stall_time_ = TimePoint::min();
-  TimePoint long_queue_time_ = TimePoint::min();
-  TimePoint burst_loss_time_ = TimePoint::min();
+  StallDetector stalls_;
   // Both are of the last report of `newest_reported_`.
   Duration hold_time_{};
   Duration reported_silence_{};  // For which a datagram was overdue at the client.
@@ -143,9 +136,6 @@ class LinkEstimator {
   Duration base_round_trip_time_{};  // Without the downlink's queue.
   Duration jitter_{};
   double loss_rate_ = 0;
-  // Over the last `loss_sample_size_` datagrams, which starts with some that were never lost.
-  double long_term_loss_rate_ = 0;
-  std::size_t loss_sample_size_ = 32;
   double shard_loss_rate_ = 0;
   std::array<SentPacket, kSentPacketCount> sent_{};
 };

@@ -1,0 +1,78 @@
+#include "transport/stall_detector.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// More than reordering, jitter and a client's frame time add to one datagram's delay.
+constexpr Duration kMinStall = 75ms;
+constexpr Duration kMaxStallDrainTime = 2s;
+constexpr Duration kStallMemory = 10s;
+// For this long, a link with low loss is still expected to stall again.
+constexpr Duration kExtendedStallMemory = 60s;
+// A queue of this length also shows that overdue datagrams may be waiting instead of lost.
+constexpr Duration kLongQueueDelay = 50ms;
+constexpr double kMaxLowLossRate = 0.07;
+constexpr std::size_t kMaxLossSampleSize = 256;
+constexpr std::size_t kMinBurstLossCount = 3;
+constexpr Duration kBurstLossMemory = 20s;
+
+}  // namespace
+
+// A stall raises the delay in one step, while the client reports that nothing arrives; a client
+// that was not running sends no such reports. Unlike that of a longer path, its delay soon falls
+// again.
+void StallDetector::record_delay(Duration delay, Duration extra_delay, Duration hold_time,
+                                 TimePoint send_time) {
+  if (extra_delay > kMinStall && hold_time > kMinStall / 2) {
+    delay_step_ = {delay, send_time};
+  } else if (delay_step_ && delay < delay_step_->delay - kMinStall / 2) {
+    if (send_time - delay_step_->time < kMaxStallDrainTime) {
+      stall_time_ = send_time;
+    }
+    delay_step_.reset();
+  }
+}
+
+void StallDetector::record_loss(std::size_t sent_count, std::size_t received_count,
+                                TimePoint send_time) {
+  if (sent_count >= received_count + std::max(kMinBurstLossCount, received_count)) {
+    burst_loss_expiry_time_ = send_time + kBurstLossMemory;
+  } else if (send_time >= burst_loss_expiry_time_) {
+    burst_loss_expiry_time_ = TimePoint::min();
+  }
+  // A reordered datagram counts as lost, and then as received in excess.
+  const auto sent = static_cast<double>(sent_count);
+  const double lost_count = sent - static_cast<double>(received_count);
+  loss_sample_size_ = std::min(loss_sample_size_ + sent_count, kMaxLossSampleSize);
+  loss_rate_ += (lost_count - loss_rate_ * sent) /
+                static_cast<double>(std::max(loss_sample_size_, sent_count));
+}
+
+void StallDetector::record_queue_delay(Duration queue_delay, TimePoint send_time) {
+  if (queue_delay > kLongQueueDelay) {
+    long_queue_time_ = send_time;
+  }
+}
+
+void StallDetector::forget_delay() {
+  delay_step_.reset();
+  long_queue_time_ = TimePoint::min();
+}
+
+// A delay step counts before it is known to be a stall, because stalls come in series.
+bool StallDetector::has_stalled_recently(TimePoint now) const {
+  return now - kStallMemory < stall_time_ ||
+         (delay_step_ && now - delay_step_->time < kMaxStallDrainTime);
+}
+
+bool StallDetector::is_prone_to_stalls(TimePoint now) const {
+  return has_stalled_recently(now) ||
+         (has_low_loss() &&
+          (now - kExtendedStallMemory < stall_time_ || now - kStallMemory < long_queue_time_));
+}
+
+bool StallDetector::has_low_mean_loss() const { return loss_rate_ <= kMaxLowLossRate; }
+
+}  // namespace tickwire

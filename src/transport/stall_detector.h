@@ -1,0 +1,54 @@
+// Decides whether a link holds overdue datagrams in a queue, as cellular links do, or loses them.
+// journal/cellular-links.md has the measurements.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "common/time.h"
+
+namespace tickwire {
+
+// Each `send_time` is that of the datagram that the client has just reported.
+class StallDetector {
+ public:
+  // `delay` is the datagram's one-way delay plus any constant, and `extra_delay` is the part of its
+  // increase that the bytes before it do not explain. For `hold_time` before it arrived, the client
+  // has reported that nothing did.
+  void record_delay(Duration delay, Duration extra_delay, Duration hold_time, TimePoint send_time);
+  // Takes the datagrams between two reports.
+  void record_loss(std::size_t sent_count, std::size_t received_count, TimePoint send_time);
+  // Takes a time for which datagrams have waited and then arrived.
+  void record_queue_delay(Duration queue_delay, TimePoint send_time);
+  void set_overflowing(bool is_overflowing) { is_overflowing_ = is_overflowing; }
+  // Call when the latest delay has proved to be that of a longer path.
+  void forget_delay();
+
+  // True if the link has held datagrams back in the last 10 s.
+  [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
+  // True if an overdue datagram is more likely to be in a queue than lost.
+  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const;
+  // True if so few datagrams are lost, and none in bursts, that a snapshot may depend on others in
+  // flight.
+  [[nodiscard]] bool has_low_loss() const {
+    return has_low_mean_loss() && !is_overflowing_ && burst_loss_expiry_time_ == TimePoint::min();
+  }
+  [[nodiscard]] bool has_low_mean_loss() const;
+
+ private:
+  struct DelayStep {
+    Duration delay{};  // After the step.
+    TimePoint time;
+  };
+
+  std::optional<DelayStep> delay_step_;
+  TimePoint stall_time_ = TimePoint::min();
+  TimePoint long_queue_time_ = TimePoint::min();
+  TimePoint burst_loss_expiry_time_ = TimePoint::min();
+  // Over the last `loss_sample_size_` datagrams, which start as some that were not lost.
+  double loss_rate_ = 0;
+  std::size_t loss_sample_size_ = 32;
+  bool is_overflowing_ = false;
+};
+
+}  // namespace tickwire
