@@ -14,6 +14,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Snapshot design](snapshot-design.md)
 - [Snapshot bytes](snapshot-bytes.md)
 - [Encoder and decoder CPU](encoder-cpu.md)
+- [The encoder with cold caches](encoder-batches.md)
 
 ## Clients and links
 

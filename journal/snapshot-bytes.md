@@ -106,3 +106,18 @@ Updates with a large velocity residual now get their own subset and table where 
 
 The estimate was 4% and the gain is 2.5%: the second subset costs index bits. At 64 updates the players
 were split too, which lost bytes.
+
+## Spawn records for old baselines
+
+Only objects of the last 16 ticks had an anchor, so a client with an older baseline got absolute records
+for the rest. The window now follows the oldest baseline of the tick, up to 64, and the table is still
+fitted to the youngest 16 ticks, which avoids the dilution measured above. Mean bytes, 900 arena ticks:
+
+| Variant | Arena, ages 4-16 | 18-30 | 60 | Hard, 4-16 |
+| --- | --- | --- | --- | --- |
+| Before | 1,287 | 2,505 | 5,292 | 3,178 |
+| Anchors up to the oldest baseline (kept) | 1,287 | 2,406 | 4,951 | 3,178 |
+| That, and 256 samples per fit instead of 128 (kept) | 1,287 | 2,406 | 4,951 | 3,165 |
+| Anchors, and fits every 1,024 ticks instead of 512 | 1,295 | 2,426 | 4,995 | 3,177 |
+| Anchors, and three scales searched instead of four | 1,290 | 2,413 | 4,978 | 3,182 |
+| Anchors, and a minimum gain of 16 bits instead of 6 | 1,288 | 2,402 | 4,943 | 3,180 |
