@@ -4,13 +4,15 @@ namespace tickwire::test {
 namespace {
 
 TEST_F(ClusterTest, BatchedFleetFailsOverAlikeOnAnyNumberOfThreads) {
+  constexpr int kMatchCount = 128;
   std::vector<Bytes> histories;
   for (const std::size_t thread_count : {1, 3}) {
     events.clear();
     start_cluster(
         {.cluster = {.node_count = 64, .link_rtt_ms = 1}, .batch_thread_count = thread_count});
     std::vector<ControlRequest> requests;
-    for (int index = 0; index < 128; ++index) {
+    requests.reserve(kMatchCount);
+    for (int index = 0; index < kMatchCount; ++index) {
       requests.emplace_back(CreateMatchRequest{make_test_spec(std::to_string(index))});
     }
     call_concurrently(requests);
