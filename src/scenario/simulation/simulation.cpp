@@ -19,7 +19,8 @@ constexpr Duration kDrainTimeout = 1h;
 // With two round trips between nodes, about the duration of a change of configuration.
 constexpr Duration kStoreWriteTime = 8ms;
 
-constexpr int kMinBatchedWorkerCount = 500;
+// Threads halve the time for 4,000 workers, and gain nothing for 500.
+constexpr int kMinBatchedWorkerCount = 2000;
 // The rest of a simulation has one thread, so more gain little.
 constexpr unsigned kMaxBatchThreadCount = 8;
 
