@@ -8,6 +8,8 @@ namespace {
 
 // A standby's simulation yields to the ticks of primaries for this long.
 constexpr Duration kStandbySlack = 30ms;
+// A replica that is catching up delays the due tasks of other matches by at most this.
+constexpr Duration kMaxCatchUpLead = 10ms;
 constexpr Tick kProbeCheckIntervalTicks = 4;
 
 NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
@@ -302,6 +304,9 @@ void HostedMatch::select_next_task() {
   }
   const TimePoint batch_time = batch_.poll_simulation_time(
       has_unsimulated_frame() ? replica_.get_last_tick() - runner_->get_tick() : 0, now);
+  const auto limit_lead = [&](TimePoint time) {
+    return std::max(time, simulation_time_ - kMaxCatchUpLead);
+  };
   if (has_unsimulated_frame()) {
     const TimePoint tick_time = pipeline_->get_next_tick_time();
     // A deferred backlog must not hold up the ticks of other matches.
@@ -313,11 +318,11 @@ void HostedMatch::select_next_task() {
             std::max(passive_standby_->get_simulation_time(), is_standby ? batch_time : now);
         due_time < deadline) {
       next_task_ = {Kind::kSimulate, due_time,
-                    std::min(deadline, is_primary() ? tick_time : standby_time)};
+                    std::min(deadline, limit_lead(is_primary() ? tick_time : standby_time))};
     }
   } else if (pipeline_ && pipeline_->is_leading() && replica_.can_append_frame()) {
     if (const TimePoint tick_time = pipeline_->get_next_tick_time(); tick_time < deadline) {
-      next_task_ = {Kind::kTick, tick_time, tick_time};
+      next_task_ = {Kind::kTick, tick_time, limit_lead(tick_time)};
     }
   }
 }
@@ -327,10 +332,12 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   std::optional<TaskWork> work;
   switch (next_task_.kind) {
     case MatchTask::Kind::kTick:
+      simulation_time_ = context_.get_now();
       abort_on_error(pipeline_->run_tick());
       work = {Activity::kSimulation, 1};
       break;
     case MatchTask::Kind::kSimulate:
+      simulation_time_ = context_.get_now();
       simulate_next_frame();
       work = {Activity::kSimulation, 1};
       break;

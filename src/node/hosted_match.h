@@ -130,6 +130,7 @@ class HostedMatch final : private ReplicaHost {
   int snapshot_rate_limit_ = kMaxTickRate;
 
   Revision known_revision_ = 0;
+  TimePoint simulation_time_;  // When the last tick or frame started to run.
   bool is_game_heavy_ = false;
   bool has_failed_ = false;  // The match has diverged or thrown, and cannot be stepped again.
   bool is_closed_ = false;

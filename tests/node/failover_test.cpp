@@ -252,5 +252,22 @@ TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
   }
 }
 
+TEST_F(FailoverTest, MatchThatCatchesUpDoesNotStallTheOthersOfItsWorkers) {
+  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 2ms});
+  match = create_match(kMatchId);
+  cluster->run_for(500ms);
+  ASSERT_NE(create_match("other").primary.worker.node, match.primary.worker.node);
+  const Client& client = join_match({"other", "player"}).get_client();
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  get_node(match.primary).kill();
+  cluster->run_for(1500ms);
+  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  for (int count = 0; count < 100; ++count) {
+    const Tick tick = client.get_view().get_tick();
+    ASSERT_TRUE(cluster->run_until([&] { return client.get_view().get_tick() > tick; }, 40ms));
+  }
+  EXPECT_EQ(count_events(kPrimaryChanged), 1);
+}
+
 }  // namespace
 }  // namespace tickwire::test
