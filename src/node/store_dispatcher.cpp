@@ -82,6 +82,15 @@ void StoreDispatcher::submit(StoreRequest request, Callback callback) {
   }
 }
 
+bool StoreDispatcher::poll_availability(Duration max_age) {
+  const bool is_available = answer_time_ >= scheduler_.get_now() - max_age;
+  if (!is_available && !std::exchange(is_polling_availability_, true)) {
+    submit({.key = "availability", .priority = StorePriority::kFailover},
+           [this](const StoreResponse&, TimePoint) { is_polling_availability_ = false; });
+  }
+  return is_available;
+}
+
 void StoreDispatcher::start_waiting_calls(StorePriority priority) {
   Queue& queue = queues_.at(static_cast<std::size_t>(priority));
   for (; !queue.waiting_calls.empty(); queue.waiting_calls.pop_front()) {
@@ -180,6 +189,7 @@ void StoreDispatcher::handle_response(std::uint64_t attempt_id, const StoreRespo
 
 void StoreDispatcher::record_answer(const Attempt& attempt) {
   silence_start_.reset();
+  answer_time_ = scheduler_.get_now();
   if (attempt.send_time >= sample_send_time_) {
     sample_send_time_ = attempt.send_time;
     latency_ = std::min(scheduler_.get_now() - attempt.send_time, kMaxLatency);

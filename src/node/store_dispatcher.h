@@ -28,6 +28,7 @@ class StoreDispatcher final : public StoreClient {
   StoreDispatcher(WorkerIo& io, Scheduler& scheduler, const StoreOptions& options);
 
   void submit(StoreRequest request, Callback callback) override;
+  bool poll_availability(Duration max_age) override;
   void handle_response(std::uint64_t attempt_id, const StoreResponse& response);
 
  private:
@@ -79,7 +80,9 @@ class StoreDispatcher final : public StoreClient {
   TimePoint sample_send_time_ = TimePoint::min();
   Duration min_latency_ = Duration::max();
   std::optional<TimePoint> silence_start_;  // The first send after the last answer.
-  TimePoint activity_time_;                 // Of the last send or finished call.
+  TimePoint answer_time_ = TimePoint::min();
+  bool is_polling_availability_ = false;
+  TimePoint activity_time_;  // Of the last send or finished call.
 };
 
 }  // namespace tickwire

@@ -27,6 +27,7 @@ class ConfigChannel {
   // Reads the key unless a read was answered within `max_age`, or an urgent request is in
   // progress. The caller repeats the call for as long as it needs the answer.
   void refresh(Duration max_age, TimePoint now);
+  bool poll_availability(Duration max_age) { return store_.poll_availability(max_age); }
   // Requires that no proposal is pending.
   void propose(MatchConfig config, StorePriority priority, TimePoint now);
   // Records the newest known revision, which decides a pending proposal.

@@ -101,6 +101,12 @@ void Follower::update(bool is_awaited, TimePoint now) {
       now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
     is_silent_ = true;
   }
+  // The removal of a standby needs a recent answer of the store, whose latency this hides.
+  if (const Duration interval = state_->options.failure_timeout / 2;
+      unanswered_since_ && !is_silent_ &&
+      now - *unanswered_since_ > interval + smoothed_round_trip_) {
+    state_->store.poll_availability(interval);
+  }
   if (seed_sender_) {
     while (const std::optional<SeedChunkMessage> chunk = seed_sender_->poll_chunk(now)) {
       state_->send(endpoint_, *chunk, kAnyRevision);

@@ -51,6 +51,12 @@ void Reconfiguration::update(TimePoint now) {
   if (standbys.empty() || (standbys == state_.config.standbys && !is_reelection)) {
     return;
   }
+  // A pending removal makes the match depend on the other standby until the store answers, even if
+  // the removed one returns.
+  if (!is_reelection && standbys.size() < state_.config.standbys.size() &&
+      !state_.store.poll_availability(state_.options.failure_timeout)) {
+    return;
+  }
   const Tick min_tick = std::max(state_.config.min_tick, state_.replicated_tick);
   if (!has_holder(standbys, min_tick, now)) {
     if (!is_reelection) {

@@ -17,6 +17,9 @@ class StoreClient {
   // Calls `callback` once, within seconds, and never before `submit` has returned. A failure is
   // delayed, so the caller may repeat its request at once.
   virtual void submit(StoreRequest request, Callback callback) = 0;
+  // Returns whether the store has answered any request of this client within `max_age`. If not, it
+  // makes sure that one is in progress, which all callers share.
+  virtual bool poll_availability(Duration /*max_age*/) { return true; }
 };
 
 }  // namespace tickwire

@@ -269,5 +269,16 @@ TEST_F(FailoverTest, MatchThatCatchesUpDoesNotStallTheOthersOfItsWorkers) {
   EXPECT_EQ(count_events(kPrimaryChanged), 1);
 }
 
+TEST_F(FailoverTest, StandbyThatReturnsDuringAStoreOutageStillProtectsTheMatch) {
+  SimulatedClient& player = start_playing();
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  get_node(match.standbys.at(0)).set_conditions({.is_paused = true});
+  cluster->run_for(300ms);
+  get_node(match.standbys.at(0)).set_conditions({});
+  cluster->run_for(300ms);
+  get_node(match.standbys.at(1)).kill();
+  expect_uninterrupted_play(player);
+}
+
 }  // namespace
 }  // namespace tickwire::test
