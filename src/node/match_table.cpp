@@ -71,8 +71,12 @@ void MatchTable::set_hosting_policy(HostingPolicy policy) {
 bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
   const bool is_allowed = policy_ == HostingPolicy::kAll ||
                           (policy_ == HostingPolicy::kRunningMatchesOnly && !replica.is_new_match);
-  return is_allowed && replica.spec.build == context_.game.build &&
-         find_match(replica.spec.match_id) == nullptr;
+  const HostedMatch* const existing = find_match(replica.spec.match_id);
+  // The creation of a match that is already running has lost a race, and may not know it yet.
+  const bool is_free =
+      existing == nullptr ||
+      (!replica.is_new_match && existing->get_replica().get_role() == ReplicaRole::kCreating);
+  return is_allowed && replica.spec.build == context_.game.build && is_free;
 }
 
 // A standby costs little until it is promoted. Ranked by load alone, standbys would gather on the

@@ -63,6 +63,13 @@ TEST(SimulationTest, LossBetweenNodesLeavesEachSecondTwentySnapshotsAtTheLowestT
             std::vector<std::string>());
 }
 
+// A repeated create request leaves a second creator on the only worker that can take a spare.
+TEST(SimulationTest, LosingCreatorDoesNotKeepItsWorkerFromTakingAStandby) {
+  const Scenario scenario = generate_scenario(609334, make_arena().game.parameters);
+  EXPECT_THAT(simulate_scenario(scenario, make_arena()).record.director.failures,
+              testing::IsEmpty());
+}
+
 TEST(SweepTest, GeneratedScenariosAreValidAndCoverEveryFault) {
   std::set<FaultAction> actions;
   std::set<FaultTarget> targets;
