@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "transport/admission.h"
 
 namespace tickwire {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 // A longer stall moves the schedule instead of being caught up.
 constexpr Duration kMaxCatchUp = 2s;
 // A primary that is behind its schedule skips snapshots, but not for longer than this.
-constexpr Duration kMaxEncodeInterval = 40ms;
+constexpr Duration kMaxEncodeInterval = 25ms;
 constexpr Duration kMaxReplicationSilence = 500ms;
 
 }  // namespace
@@ -37,25 +38,28 @@ bool PrimaryPipeline::update_leadership() {
 
 Status PrimaryPipeline::run_tick() {
   const TimePoint now = context_.get_now();
-  if (const Duration delay = now - get_next_tick_time(); delay > kMaxCatchUp) {
-    replica_.set_start_time(replica_.get_start_time() + delay);
+  if (const Duration stall = now - get_next_tick_time(); stall > kMaxCatchUp) {
+    replica_.set_start_time(replica_.get_start_time() + stall);
     runner_.get_sessions().become_primary(term_, replica_.get_start_time(), now);
     context_.io.report_event(
         {NodeEventKind::kScheduleReset, now, runner_.get_match().get_spec().match_id, term_,
          runner_.get_tick(),
-         fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(delay))});
+         fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(stall))});
   }
-  context_.io.record_tick_start_delay(now - get_next_tick_time());
-  const Duration following_offset =
-      get_tick_offset(runner_.get_tick() + 2, runner_.get_match().get_spec().tick_rate);
+  const Duration delay = now - get_next_tick_time();
+  context_.io.record_tick_start_delay(delay);
+  const int tick_rate = runner_.get_match().get_spec().tick_rate;
+  const Duration following_offset = get_tick_offset(runner_.get_tick() + 2, tick_rate);
   const bool is_catching_up = replica_.get_start_time() + following_offset <= now;
   TICKWIRE_RETURN_IF_ERROR(runner_.produce_frame(term_, is_catching_up));
   const Frame& frame = runner_.get_frame();
   const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
   runner_.get_journal().append_frame(runner_.get_frame_bytes(), flags.has_events || flags.is_last);
   replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
-  is_encode_pending_ =
-      !is_catching_up || flags.is_last || now - last_encode_time_ >= kMaxEncodeInterval;
+  const bool is_snapshot_required =
+      tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
+  is_encode_pending_ = !is_catching_up || is_snapshot_required || flags.is_last ||
+                       now - last_encode_time_ >= kMaxEncodeInterval;
   return {};
 }
 

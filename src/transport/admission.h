@@ -12,6 +12,8 @@ namespace tickwire {
 inline constexpr Duration kSessionTimeout = 10s;
 // Neither overload nor the budget takes a client below this, if its link can carry it.
 inline constexpr int kMinSnapshotRate = 20;
+// At that tick rate every snapshot counts, so this many are still sent after a stall.
+inline constexpr std::size_t kMaxLateSnapshotCount = 4;
 // Inputs and commands that a client has submitted and the server has not acknowledged.
 inline constexpr std::size_t kMaxPendingInputCount = 128;
 // Commands among them. With the next limit, it keeps commands from delaying movement.

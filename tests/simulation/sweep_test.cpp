@@ -63,6 +63,32 @@ TEST(SimulationTest, LossBetweenNodesLeavesEachSecondTwentySnapshotsAtTheLowestT
             std::vector<std::string>());
 }
 
+TEST(SimulationTest, HandoversThroughASlowStoreKeepTheLowestSnapshotRate) {
+  const Scenario scenario{
+      .duration_s = 30,
+      .simulation = {.etcd_delay_ms = 150},
+      .match = {.player_count = 1, .tick_rate = kMinTickRate},
+      .parameters = generate_scenario(1, make_arena().game.parameters).parameters,
+      .links = {{.options = {.loss_percent = 0}}},
+      .faults = {
+          {.at_s = 0, .action = FaultAction::kDiskFull, .duration_s = 1.5, .repeat_every_s = 2}}};
+  const DirectorRecord record = simulate_scenario(scenario, make_arena()).record.director;
+  EXPECT_GE(record.primary_change_count, 10U);
+  EXPECT_THAT(record.failures, testing::IsEmpty());
+}
+
+TEST(SimulationTest, HeavyGameSendsTwentySnapshotsASecondWhileItCatchesUp) {
+  const Scenario scenario{
+      .duration_s = 6,
+      .simulation = {.failure_timeout_ms = 1500},
+      .match = {.player_count = 1, .extra_tick_cost_us = 12000},
+      .parameters = generate_scenario(1, make_arena().game.parameters).parameters,
+      .links = {{.options = {.loss_percent = 0}}},
+      .faults = {{.at_s = 0}}};
+  EXPECT_THAT(simulate_scenario(scenario, make_arena()).record.director.failures,
+              testing::IsEmpty());
+}
+
 // A repeated create request leaves a second creator on the only worker that can take a spare.
 TEST(SimulationTest, LosingCreatorDoesNotKeepItsWorkerFromTakingAStandby) {
   const Scenario scenario = generate_scenario(609334, make_arena().game.parameters);

@@ -87,10 +87,11 @@ bool UpdateQueue::release_ticks(TimePoint now) {
     return false;
   }
   // Of several ticks that are released together, only the newest is sent. At the lowest tick rate
-  // that would take the snapshot rate below its minimum, so the one before it is sent too.
-  if (count > 1 && context_.tick_rate <= kMinSnapshotRate) {
-    send_batches(count - 1, now);
-    count = 1;
+  // that would take the snapshot rate below its minimum, so a few before it are sent too.
+  while (count > 1 && context_.tick_rate <= kMinSnapshotRate) {
+    const std::size_t remaining_count = std::min(count, kMaxLateSnapshotCount) - 1;
+    send_batches(count - remaining_count, now);
+    count = remaining_count;
   }
   send_batches(count, now);
   return true;
