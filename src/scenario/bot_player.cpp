@@ -355,8 +355,11 @@ void BotPlayer::stop_with_notice(PlayerNotice::Kind kind, std::string reason) {
 
 void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interval,
                             std::string reason) {
-  context_.host.send_notice(
-      {.client = index_, .kind = kind, .interval = interval, .reason = std::move(reason)});
+  context_.host.send_notice({.client = index_,
+                             .kind = kind,
+                             .interval = interval,
+                             .reason = std::move(reason),
+                             .last_view_time = meter_.get_last_view_time()});
 }
 
 TimePoint BotPlayer::get_client_time() const {

@@ -67,6 +67,7 @@ struct PlayerNotice {
   TimeInterval interval;  // Of a miss, or the instant of any other notice.
   std::string reason{};
   bool was_link_down = false;  // kDisconnected: the link was down for the whole session timeout.
+  std::optional<TimePoint> last_view_time{};
 };
 
 }  // namespace tickwire

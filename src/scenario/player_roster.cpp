@@ -91,7 +91,8 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
     state_.incidents.push_back(
         {notice.kind == kRateMissed ? Incident::Kind::kRateMissed : Incident::Kind::kResumeMissed,
          client.match, notice.interval,
-         notice.reason.empty() ? player_id : player_id + " " + notice.reason});
+         notice.reason.empty() ? player_id : player_id + " " + notice.reason,
+         notice.last_view_time});
     return;
   }
   if (client.state == ClientState::kGone) {

@@ -197,13 +197,20 @@ bool had_refusing_nodes_lowest_rate(const RunState& state, const Incident& incid
   return !refusals.empty() && std::ranges::all_of(refusals, &NodeRefusal::had_lowest_rate);
 }
 
-// A later fault of the primary or of the only standby has its own deadline.
-bool has_later_fault(const TrackedMatch& match, const TimeInterval& interval) {
-  const auto is_later = [&](TimePoint time) {
-    return interval.start < time && time < interval.end;
+// A later fault of the primary has its own deadline. So has one of the only standby, if the client
+// was playing when it came, or had not had the time to resume.
+bool has_later_fault(const Incident& incident) {
+  const TimeInterval& interval = incident.interval;
+  const auto has_time_before = [&](const std::vector<TimePoint>& times, TimePoint end) {
+    return std::ranges::any_of(times,
+                               [&](TimePoint time) { return interval.start < time && time < end; });
   };
-  return std::ranges::any_of(match.primary_fault_times, is_later) ||
-         std::ranges::any_of(match.only_standby_fault_times, is_later);
+  const TimePoint play_end =
+      std::max(incident.last_view_time.value_or(interval.start), interval.start) +
+      kObservationDelay;
+  return has_time_before(incident.match->primary_fault_times, interval.end) ||
+         has_time_before(incident.match->only_standby_fault_times,
+                         std::min(play_end, interval.end));
 }
 
 bool is_excused(const RunState& state, const Incident& incident) {
@@ -228,7 +235,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
                                  TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
     case Incident::Kind::kResumeMissed:
       // The end is requested only once the clients have resumed and their inputs are acknowledged.
-      return match.end_request_time < interval.end || has_later_fault(match, interval) ||
+      return match.end_request_time < interval.end || has_later_fault(incident) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
       return was_only_standby_hit(state, match, interval) ||

@@ -86,6 +86,7 @@ struct Incident {
   const TrackedMatch* match = nullptr;
   TimeInterval interval;
   std::string description;
+  std::optional<TimePoint> last_view_time{};  // Of a client that did not resume.
 };
 
 // A node's own report that it has refused a replica or a join because of its load.

@@ -342,18 +342,21 @@ TEST_F(DirectorTest, TwoShortSecondsFailUnlessAFaultExplainsOne) {
   }
 }
 
-TEST_F(DirectorTest, FaultOfTheOnlyStandbyReplacesAnEarlierDeadlineWithItsOwn) {
-  for (const Duration window_start : {1s, 2s}) {
+TEST_F(DirectorTest, FaultOfTheOnlyStandbyReplacesTheDeadlineOfAClientThatHadResumed) {
+  const auto count_failures = [&](Duration window_start, Duration last_view_time) {
     now = kStartTime;
     commands.clear();
     start_run(kKillPrimary, {"fault.target=standby", "cluster.standby_count=1"});
     run_until(4s);
-    ASSERT_EQ(list_commands<ExpectResume>().size(), 4);
+    EXPECT_EQ(list_commands<ExpectResume>().size(), 4);
     send_notice({.kind = Kind::kResumeMissed,
-                 .interval = {kStartTime + window_start, kStartTime + window_start + 2s}});
-
-    EXPECT_EQ(finish_run().failures.size(), window_start == 2s ? 1 : 0);
-  }
+                 .interval = {kStartTime + window_start, kStartTime + window_start + 2s},
+                 .last_view_time = kStartTime + last_view_time});
+    return finish_run().failures.size();
+  };
+  EXPECT_EQ(count_failures(1s, 2s), 0);
+  EXPECT_EQ(count_failures(1s, 1s), 1);
+  EXPECT_EQ(count_failures(2s, 2s), 1);  // The standby's own deadline.
 }
 
 TEST_F(DirectorTest, LostStandbyExcusesALowRateOnlyIfItWasTheOnlyOne) {
