@@ -116,7 +116,12 @@ void Primary::check_for_successor(TimePoint now) {
     return followers_.is_listed(follower) && !follower.is_lost() &&
            !follower.get_progress().seal_time;
   };
-  if (state_.config.standby_count > 0 && std::ranges::none_of(followers_, is_following)) {
+  // The same urgent request decides a pending proposal that keeps ticks from being released.
+  const bool is_stalled_by_proposal = state_.store.get_proposal() != nullptr &&
+                                      state_.log.get_last_tick() - state_.replicated_tick >
+                                          state_.count_ticks(2 * state_.options.failure_timeout);
+  if (is_stalled_by_proposal ||
+      (state_.config.standby_count > 0 && std::ranges::none_of(followers_, is_following))) {
     state_.store.refresh(2 * state_.options.failure_timeout, now);
   }
 }
