@@ -8,6 +8,7 @@ namespace {
 // More than reordering, jitter and a client's frame time add to one datagram's delay.
 constexpr Duration kMinStall = 75ms;
 constexpr Duration kMaxStallDrainTime = 2s;
+constexpr Duration kMinStallSeparation = 500ms;
 constexpr Duration kStallMemory = 10s;
 // For this long, a link with low loss is still expected to stall again.
 constexpr Duration kExtendedStallMemory = 60s;
@@ -17,6 +18,9 @@ constexpr double kMaxLowLossRate = 0.07;
 constexpr std::size_t kMaxLossSampleSize = 256;
 constexpr std::size_t kMinBurstLossCount = 3;
 constexpr Duration kBurstLossMemory = 20s;
+// Of lost datagrams, the share that is lost in bursts: under 0.1 with 10% independent loss.
+constexpr double kMinOutageShare = 0.25;
+constexpr double kOutageShareDecay = 1 - 1.0 / 64;  // Per report of a loss.
 
 }  // namespace
 
@@ -29,7 +33,11 @@ void StallDetector::record_delay(Duration delay, Duration extra_delay, Duration 
     delay_step_ = {delay, send_time};
   } else if (delay_step_ && delay < delay_step_->delay - kMinStall / 2) {
     if (send_time - delay_step_->time < kMaxStallDrainTime) {
-      stall_time_ = send_time;
+      // The steps of one stall count once.
+      if (send_time - kMinStallSeparation > stall_times_.front()) {
+        std::shift_right(stall_times_.begin(), stall_times_.end(), 1);
+      }
+      stall_times_.front() = send_time;
     }
     delay_step_.reset();
   }
@@ -37,7 +45,8 @@ void StallDetector::record_delay(Duration delay, Duration extra_delay, Duration 
 
 void StallDetector::record_loss(std::size_t sent_count, std::size_t received_count,
                                 TimePoint send_time) {
-  if (sent_count >= received_count + std::max(kMinBurstLossCount, received_count)) {
+  const bool is_burst = sent_count >= received_count + std::max(kMinBurstLossCount, received_count);
+  if (is_burst) {
     burst_loss_expiry_time_ = send_time + kBurstLossMemory;
   } else if (send_time >= burst_loss_expiry_time_) {
     burst_loss_expiry_time_ = TimePoint::min();
@@ -45,6 +54,10 @@ void StallDetector::record_loss(std::size_t sent_count, std::size_t received_cou
   // A reordered datagram counts as lost, and then as received in excess.
   const auto sent = static_cast<double>(sent_count);
   const double lost_count = sent - static_cast<double>(received_count);
+  if (lost_count > 0) {
+    lost_count_ = lost_count_ * kOutageShareDecay + lost_count;
+    burst_lost_count_ = burst_lost_count_ * kOutageShareDecay + (is_burst ? lost_count : 0);
+  }
   loss_sample_size_ = std::min(loss_sample_size_ + sent_count, kMaxLossSampleSize);
   loss_rate_ += (lost_count - loss_rate_ * sent) /
                 static_cast<double>(std::max(loss_sample_size_, sent_count));
@@ -63,14 +76,24 @@ void StallDetector::forget_delay() {
 
 // A delay step counts before it is known to be a stall, because stalls come in series.
 bool StallDetector::has_stalled_recently(TimePoint now) const {
-  return now - kStallMemory < stall_time_ ||
+  // The rules for stalls make each outage last a round trip longer, so a link with outages must
+  // stall regularly.
+  if (has_outages()) {
+    return now - kStallMemory < stall_times_.front() &&
+           now - kExtendedStallMemory < stall_times_.back();
+  }
+  return now - kStallMemory < stall_times_.front() ||
          (delay_step_ && now - delay_step_->time < kMaxStallDrainTime);
 }
 
 bool StallDetector::is_prone_to_stalls(TimePoint now) const {
   return has_stalled_recently(now) ||
-         (has_low_loss() &&
-          (now - kExtendedStallMemory < stall_time_ || now - kStallMemory < long_queue_time_));
+         (has_low_loss() && (now - kExtendedStallMemory < stall_times_.front() ||
+                             now - kStallMemory < long_queue_time_));
+}
+
+bool StallDetector::has_outages() const {
+  return has_recent_burst_loss() && burst_lost_count_ > kMinOutageShare * lost_count_;
 }
 
 bool StallDetector::has_low_mean_loss() const { return loss_rate_ <= kMaxLowLossRate; }

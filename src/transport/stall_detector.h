@@ -2,6 +2,7 @@
 // journal/cellular-links.md has the measurements.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <optional>
 
@@ -24,14 +25,15 @@ class StallDetector {
   // Call when the latest delay has proved to be that of a longer path.
   void forget_delay();
 
-  // True if the link has held datagrams back in the last 10 s.
+  // True if the link has held datagrams back in the last 10 s. On a link with outages, that must be
+  // the third time in a minute.
   [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
   // True if an overdue datagram is more likely to be in a queue than lost.
   [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const;
   // True if so few datagrams are lost, and none in bursts, that a snapshot may depend on others in
   // flight.
   [[nodiscard]] bool has_low_loss() const {
-    return has_low_mean_loss() && !is_overflowing_ && burst_loss_expiry_time_ == TimePoint::min();
+    return has_low_mean_loss() && !is_overflowing_ && !has_recent_burst_loss();
   }
   [[nodiscard]] bool has_low_mean_loss() const;
 
@@ -41,13 +43,22 @@ class StallDetector {
     TimePoint time;
   };
 
+  [[nodiscard]] bool has_recent_burst_loss() const {
+    return burst_loss_expiry_time_ != TimePoint::min();
+  }
+  [[nodiscard]] bool has_outages() const;
+
   std::optional<DelayStep> delay_step_;
-  TimePoint stall_time_ = TimePoint::min();
+  // Newest first.
+  std::array<TimePoint, 3> stall_times_{TimePoint::min(), TimePoint::min(), TimePoint::min()};
   TimePoint long_queue_time_ = TimePoint::min();
   TimePoint burst_loss_expiry_time_ = TimePoint::min();
   // Over the last `loss_sample_size_` datagrams, which start as some that were not lost.
   double loss_rate_ = 0;
   std::size_t loss_sample_size_ = 32;
+  // Decaying sums.
+  double lost_count_ = 0;
+  double burst_lost_count_ = 0;
   bool is_overflowing_ = false;
 };
 

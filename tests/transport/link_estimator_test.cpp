@@ -105,6 +105,16 @@ TEST_F(LinkEstimatorTest, OutageIsNoStallAndEndsTheExpectationOfOne) {
   EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
 }
 
+TEST_F(LinkEstimatorTest, LinkWithOutagesMustStallThreeTimes) {
+  run_for(1s);
+  for (int stall_count = 1; stall_count <= 3; ++stall_count) {
+    run_with(loses_datagrams_, 50ms);
+    run_with(is_stalled_, 150ms);
+    run_for(1s);
+    EXPECT_EQ(estimator_.is_prone_to_stalls(now_), stall_count == 3) << stall_count;
+  }
+}
+
 TEST_F(LinkEstimatorTest, QueueThatGrowsSlowlyBecomesABacklog) {
   run_for(1s);
   for (; extra_delay_ < 100ms; extra_delay_ += 10ms) {
