@@ -6,7 +6,6 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxQueuedPayloadBytes = 512 * 1024;
-constexpr std::size_t kMaxEarlyBlockCount = 64;
 
 }  // namespace
 

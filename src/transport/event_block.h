@@ -9,6 +9,9 @@ namespace tickwire {
 
 // Bounds what one event adds to its payload, and what a block adds to its events.
 inline constexpr std::size_t kMaxEventOverheadBytes = 16;
+// How many blocks a client keeps while an earlier one is missing: more than a primary sends in a
+// round trip of 200 ms.
+inline constexpr std::size_t kMaxEarlyBlockCount = 256;
 
 // Appends one block. Its range starts at `first_sequence` and ends with its last event.
 class EventBlockWriter {

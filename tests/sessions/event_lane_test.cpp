@@ -102,6 +102,18 @@ TEST(EventLaneTest, HugeBacklogArrivesOnAThinLossyLink) {
   expect_complete_history(cluster, client);
 }
 
+TEST(EventLaneTest, BacklogBeyondTheReorderBufferDrainsOnTheDefaultLink) {
+  SessionCluster cluster(make_spec(20, 0));
+  SessionClient& client = cluster.join_client("alice", {.rtt_ms = 200});
+  for (int count = 0; count < 40; ++count) {
+    cluster.backend_commands = {make_event_storm_command(3000)};
+    cluster.run_for(20ms);
+  }
+  cluster.run_for(20s);
+  ASSERT_EQ(client.events.size(), 40 * 3000);
+  expect_complete_history(cluster, client);
+}
+
 TEST(EventLaneTest, EventAfterALongIdleTimeHasNormalDelay) {
   SessionCluster cluster(make_spec(0, 0), 1);
   cluster.step = 8ms;

@@ -18,7 +18,11 @@ void EventSender::acknowledge(EventSequence next_event) {
   if (std::exchange(is_assumed_, false) && next_event < acknowledged_) {
     acknowledged_ = oldest_event_ = std::max(next_event, first_event_);
   }
-  acknowledged_ = std::max(acknowledged_, std::min(next_event, log_.get_next_sequence()));
+  next_event = std::min(next_event, log_.get_next_sequence());
+  if (next_event > acknowledged_) {
+    acknowledged_ = next_event;
+    unanswered_block_count_ = early_block_count_ = 0;
+  }
   oldest_event_ = std::max(oldest_event_, acknowledged_);
 }
 
@@ -50,6 +54,10 @@ void EventSender::start_round(EventSequence first_sequence, EventSequence end) {
 
 void EventSender::start_repeat_round(EventSequence end) {
   is_repeat_round_ = true;
+  if (repeat_sequence_ == 0 || early_block_count_ >= kMaxEarlyBlockCount) {
+    repeat_sequence_ = 0;
+    early_block_count_ = 0;
+  }
   start_round(std::exchange(repeat_sequence_, 0), end);
 }
 
@@ -80,6 +88,8 @@ void EventSender::write_block(std::size_t max_size, Bytes& block) {
   }
   if (is_repeat_round_) {
     repeat_sequence_ = is_round_finished() ? 0 : block_sequence_;
+    ++unanswered_block_count_;
+    ++early_block_count_;
   }
 }
 

@@ -20,7 +20,8 @@ class EventSender {
   // Returns the tick of the oldest unacknowledged event of this client's audience, if there is one.
   std::optional<Tick> find_oldest_tick(EventSequence end);
 
-  // Starts a round over the unacknowledged events, or continues one that was left unfinished.
+  // Starts a round over the unacknowledged events, or continues one that was left unfinished,
+  // unless that is further past a missing block than the client can keep.
   void start_repeat_round(EventSequence end);
   // Starts a round over the events that were never sent. If `includes_sent`, it covers all that are
   // unacknowledged, provided that they share one block.
@@ -29,6 +30,8 @@ class EventSender {
   // `!is_round_finished()`, and a `max_size` that holds the largest event.
   void write_block(std::size_t max_size, Bytes& block);
   [[nodiscard]] bool is_round_finished() const { return next_event_ >= round_end_; }
+  // Returns how many blocks repeat rounds have written since the acknowledgement last advanced.
+  [[nodiscard]] std::size_t get_unanswered_block_count() const { return unanswered_block_count_; }
 
  private:
   // Returns the first event of the audience from `sequence` on, or `end`.
@@ -45,6 +48,8 @@ class EventSender {
   EventSequence oldest_event_;  // No event of the audience lies in [acknowledged_, oldest_event_).
   EventSequence sent_end_;      // Every event of the audience below it has been sent.
   EventSequence repeat_sequence_ = 0;  // Where an unfinished repeat round continues, or 0.
+  std::size_t unanswered_block_count_ = 0;
+  std::size_t early_block_count_ = 0;  // Those of them since a round began at `acknowledged_`.
   // The current round.
   EventSequence block_sequence_ = 0;
   EventSequence next_event_ = 0;

@@ -17,8 +17,9 @@ constexpr std::size_t kMaxInlineEventBytes = kMinFirstShardBytes - kMaxLongMessa
 // The share of the budget that a backlog of events may take in each tick.
 constexpr double kEventBudgetShare = 0.7;
 constexpr std::size_t kMaxEventDatagramCount = 16;
-// A client whose oldest event is this old is not reading them, and gets one datagram at a time.
-constexpr Duration kStuckBacklogAge = 3s;
+// A client that acknowledges none of this many blocks is not reading its events, and gets one
+// datagram at a time.
+constexpr std::size_t kMaxUnansweredBlockCount = 4 * kMaxEarlyBlockCount;
 static_assert(kMaxEventBlockBytes >= kMaxEventBytes + 2 * kMaxEventOverheadBytes);
 
 // Without the token's key, the keys are random: the session is unreachable and times out.
@@ -334,7 +335,7 @@ ByteSpan Session::send_event_blocks(bool keeps_small_block, TimePoint now) {
     if (count == kMaxEventDatagramCount ||
         (static_cast<double>(count) + 0.5) * kMaxDatagramBytes > budget_bytes ||
         link_.get_estimator().is_silent(now) ||
-        measure_event_backlog() > context_.count_ticks(kStuckBacklogAge)) {
+        events_.get_unanswered_block_count() > kMaxUnansweredBlockCount) {
       break;
     }
   }
