@@ -32,6 +32,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [One standby or two](standby-count.md)
 - [Does the second standby need to simulate?](passive-standby.md)
 - [The failure timeout](failure-detection.md)
+- [Which standby takes over, and the tail of the failover gap](takeover-balance.md)
 - [The state hash and checkpoints](state-hash-and-checkpoints.md)
 - [The journal's format](journal-format.md)
 - [The CPU time of an fsync](journal-sync.md)

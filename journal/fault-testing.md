@@ -93,10 +93,45 @@ is treated like any listed standby.
 ## The sweep again, at commit f8bf439
 
 Seeds 1 to 100,000 had 573,047 faults, 133,923 primary changes and no violation. Three seeds, which
-passed before the later changes of timing, miss a liveness check. They are not fixed.
+passed before the later changes of timing, miss a liveness check. The next section has their causes.
 
 | Seed | Miss | Conditions |
 | --- | --- | --- |
 | 80918 | One client got 18 snapshots in one second | One standby, 30 ticks/s, 13% loss and 27 ms between nodes |
 | 85435 | Play resumed after 2.6 s | The only remaining standby took over while two of the four other nodes were killed and one was cut off, with 13% of store requests timing out |
 | 91542 | A join was refused with `match_full` | One standby and rapid churn; the primary changed just after a player had left |
+
+## Liveness misses, and their causes
+
+These come from the three seeds above and from new seeds, on several commits. None was a violation. The
+sweep now also gives about one seed in seven a heavy game or workers at 70% load, which covers passive
+standbys and deferred events.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 80918 | Each loss between nodes delayed a release by a round trip, and merged ticks. | Frames are repeated every 6 ms for 10 s after a loss, at every tick rate. |
+| 85435 | Five listings of the workers timed out in a row, with a growing backoff. The first guess, the 300 ms rule for a spare, was wrong: a lone standby must wait. | A stalled match uses the cached workers, and retries after 100 ms. |
+| 91542 | A kick was refused with `not_found` because of a leave that was not replicated, and that the takeover undid. This was a wrong answer to the backend, which a check had excused. | The refusal waits for replication, and the excuse is gone. |
+| 207075 | A spare forgot a crash notice when it learned that it was listed, so the input crashed it too. | It keeps the notice. |
+| 234583, 257098 | Both machines that a client knew stayed down. | A token names three more machines, which the client asks after 1 s. |
+| 607199 | With the new store dispatcher, a lone standby's listing was repeated only after 400 ms. | It has the priority of a failover. |
+| 470692 | A token request waited out an etcd election. | After 100 ms it goes to the cached members. |
+| 609334 | A second creator of the match blocked the only free worker for 3 s. | Such a worker takes a standby. |
+| 714275 | A standby's backlog starved the primary of another match. | [A limit on its lead](takeover-balance.md#the-other-changes). |
+| 802467 | A heavy game sent 17 snapshots/s while it caught up. | It encodes every 25 ms, not 40. |
+| 815827 | At 20 ticks/s, a handover through a slow etcd skipped two snapshots. | At that rate the last four ticks of a stall are sent. |
+| 816071 | A removal was proposed during an etcd outage, so the match depended on its other standby, which then failed. | A removal needs an answer from etcd within the last 100 ms. One read serves a whole worker. |
+| 471542 | The run ended before etcd had named an aborted match's members. | The run waits for them. |
+
+### Two checks changed
+
+Both now accept runs that they failed before. A second reader compared them with the promises, and found
+that the first version of the second also excused a slow takeover; that was corrected.
+
+| Seeds | What the check did | What it does now |
+| --- | --- | --- |
+| 119878, 431023 | It failed a second with 19 snapshots, by rounding, after a second that the loss of the only standby had shortened. | Two short seconds are one miss, which a fault in either explains. Two without a fault still fail. |
+| 417679 | It failed a restarted client that had resumed, because its only standby and the etcd leader died before the end of its window. | That fault replaces the deadline of a client that was playing, or whose window had begun under 500 ms ago. It also sets a 2 s deadline for every client, which is a new check. |
+
+Three checks became stricter: an overload refusal needs the lowered rate on the node that refused, `bots`
+reads divergence from the nodes' metrics, and `check` reads it from the journals.
