@@ -35,15 +35,15 @@ more than the cache misses. That was the main wrong guess.
 
 ## Steps
 
-The first seven decisions were one change, because each depends on the batch. Its stages are therefore
+These decisions were one change, because each depends on the batch. Its stages are therefore
 given separately. Microseconds per match tick, under heavy contention.
 
 | Change | Stage | Before | After |
 | --- | --- | --- | --- |
-| The batch, with the inner loops below | Writing payloads, AVX-512 | 256 | 165 |
+| The batch, with the inner loops below | Writing payloads, AVX-512 | 234 | 156 |
 | | Symbols and packing, AVX-512 | 101 | 67 |
 | | Owner-only checksums | 12 | 1 |
-| | History | 24 | 17 |
+| | History | 20 | 17 |
 | Occupied bytes compressed with VBMI2, instead of a step per word | Removals and additions | 63 | 58 |
 | Four vectors interleaved, to overlap the prefix sums | Concatenation, AVX-512 | 44 | 39 |
 | Four gap codes per piece instead of two | Concatenation, AVX-512 / AVX2 | 28 / 35 | 24 / 30 |
