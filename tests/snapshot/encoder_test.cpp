@@ -32,7 +32,7 @@ struct ObservedRule : RelevanceRule {
 // A random world whose clients have fixed baseline ages.
 struct LoopbackMatch {
   LoopbackMatch(std::uint64_t seed, std::int32_t max_capacity, std::array<Tick, 4> ages,
-                std::shared_ptr<const RelevanceRule> other_rule = nullptr)
+                const std::shared_ptr<const RelevanceRule>& other_rule = nullptr)
       : source(seed, max_capacity),
         rule(std::make_shared<ObservedRule>(other_rule ? other_rule : source.get_rule())) {
     for (std::size_t viewer = 0; viewer < ages.size(); ++viewer) {
