@@ -20,6 +20,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 
 - [Client sessions across replicas](client-sessions.md)
 - [The send budget: no spiral, and no reaction to random loss](link-budget.md)
+- [Cellular and thin links: deltas against snapshots in flight](cellular-links.md)
 - [When to send events](event-lane.md)
 - [The input buffer](input-buffer.md)
 - [Prediction and interpolation](prediction-and-interpolation.md)

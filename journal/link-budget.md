@@ -58,6 +58,8 @@ within 10 ms of the floor ([latency](../docs/latency.md)).
 
 ## Links that stall: a miss
 
+[cellular-links.md](cellular-links.md) replaced these rules, and meets the target.
+
 An LTE link holds datagrams during a stall, so all that is sent into it must pass before a fresh view can.
 A link counts as one that stalls for 10 s after a delay step of 75 ms that soon falls again, that its own
 bytes do not explain, and during which the client kept reporting. It then gets 30 snapshots per second, and
