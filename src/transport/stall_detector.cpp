@@ -93,7 +93,9 @@ bool StallDetector::is_prone_to_stalls(TimePoint now) const {
 }
 
 bool StallDetector::has_outages() const {
-  return has_recent_burst_loss() && burst_lost_count_ > kMinOutageShare * lost_count_;
+  // One short burst can be chance.
+  return has_recent_burst_loss() &&
+         burst_lost_count_ > kMinOutageShare * lost_count_ + kMinBurstLossCount;
 }
 
 bool StallDetector::has_low_mean_loss() const { return loss_rate_ <= kMaxLowLossRate; }

@@ -105,6 +105,13 @@ TEST_F(LinkEstimatorTest, OutageIsNoStallAndEndsTheExpectationOfOne) {
   EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
 }
 
+TEST_F(LinkEstimatorTest, OneShortBurstOfLossDoesNotHideAStall) {
+  run_for(1s);
+  run_with(loses_datagrams_, 30ms);
+  run_with(is_stalled_, 150ms);
+  EXPECT_TRUE(estimator_.has_stalled_recently(now_));
+}
+
 TEST_F(LinkEstimatorTest, LinkWithOutagesMustStallThreeTimes) {
   run_for(1s);
   for (int stall_count = 1; stall_count <= 3; ++stall_count) {
