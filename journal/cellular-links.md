@@ -40,7 +40,7 @@ Each row adds to the rows above that were kept.
 | In a backlog: only new events, intervals by the time in flight, no rate budget; a first delay step counts at once | 162 | Yes |
 | In a backlog, each delta refers to the newest snapshot in flight | 147 | Yes |
 | The chain restarts from the acknowledged view once, in case it has lost a snapshot | 133 | Yes |
-| Between stalls, two interleaved chains | 129, and 11% fewer bytes | Yes |
+| Between stalls, two interleaved chains | 129, and 10% fewer bytes | Yes |
 | A long queue also marks a link with low loss as one that holds datagrams | 122 | Yes |
 | A snapshot that the minimum rate forces is always chained | 120; 324 to 176 on the variable trace | Yes |
 | A parity shard for two shards in a backlog | 116 | Yes |
@@ -52,8 +52,8 @@ Each row adds to the rows above that were kept.
 | A single chain, and no event repeats, while the mean queue exceeds 12 ms | 5 to 11 less, but 13 to 21 more on the Verizon trace | No |
 | No minimum rate at all | No gain | No |
 
-Wrong guesses: that the minimum rate itself was the cost (its large deltas were), and that a window of bytes in
-flight would beat one of time (140 against 135 ms). Parity across the snapshots of a chain was not built: without
+A wrong guess was that the minimum rate itself was the cost (its large deltas were). Intervals in proportion to the
+bytes in flight gave 128 against 133 ms for the time in flight, which needs no scale for each game. Parity across the snapshots of a chain was not built: without
 any loss, the excess is only 10 ms lower. Payloads that are 15% smaller gain 15 ms.
 
 A chained delta is as exact as any other. If its baseline was lost, the client drops it, and the server returns to
@@ -69,12 +69,13 @@ lag / excess in ms, and kbit/s.
 | AT&T | 77 / 192, 404 | 67 / 110, 322 | 52 / 66 |
 | Verizon | 40 / 172, 456 | 38 / 82, 392 | 31 / 15 |
 | 4 Mbit/s, with stalls | 52 / 37, 384 | 51 / 33, 303 | 41 / 15 |
-| 2 Mbit/s, very variable, without stalls | 114 / 1,565, 387 | 48 / 193, 282 | 34 / 84 |
-| 900 kbit/s, with stalls | 137 / 725, 326 | 73 / 124, 198 | 54 / 75 |
-| 350 kbit/s, with stalls | 331 / 1,598, 265 | 151 / 650, 181 | 99 / 250 |
+| 2 Mbit/s, very variable, without stalls | 114 / 1,565, 387 | 48 / 194, 282 | 34 / 84 |
+| 900 kbit/s, with stalls | 137 / 725, 326 | 74 / 132, 199 | 54 / 75 |
+| 350 kbit/s, with stalls | 331 / 1,598, 265 | 161 / 771, 185 | 99 / 250 |
 
-The last row's maximum rose from 3.9 to 5.5 s, and its event lag p99.9 from 1.4 to 1.9 s. In `sim`, the generated
-trace of `CellularScenarioTest` went from an excess of 902 to 59 ms, and the Verizon trace from 253 to 99 ms.
+The last row's maximum rose from 3.9 to 4.6 s, and its event lag p99.9 from 1.4 to 1.6 s. The last two rows still have 3 and 7
+of 28,800 client-seconds below 20 snapshots, against 14 and 6. In `sim`, the generated
+trace of `CellularScenarioTest` went from an excess of 902 to 59 ms with the first version, and the Verizon trace from 253 to 99 ms.
 
 ## What the first version broke
 
@@ -88,7 +89,7 @@ trace of `CellularScenarioTest` went from an excess of 902 to 59 ms, and the Ver
 
 The search for these found two spirals that the release had too:
 
-- **Event repeats.** At 77 events of 30 bytes per second on 400 kbit/s, the repeats between snapshots filled the link,
+- **Event repeats.** At 80 events of 30 bytes per second on 400 kbit/s, the repeats between snapshots filled the link,
   and grew with the queue: 2.2 snapshots/s and a mean lag of 1,427 ms. Limited to a fifth of the budget, they leave
   13 snapshots/s and 149 ms, at the same event lag. Two rules for full queues were tried first and changed nothing,
   because the late repeat after a slow fsync was not yet limited.
