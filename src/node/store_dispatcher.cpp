@@ -25,7 +25,7 @@ struct Policy {
 constexpr std::array<Policy, kStorePriorityCount> kPolicies{{{32, 10s, 0s, 2s, 1, 2s, 8s},
                                                              {16, 500ms, 1s, 10s, 3, 2s, 8s},
                                                              {8, 250ms, 3s, 1s, 2, 1s, 2s},
-                                                             {4, 150ms, 4s, 10s, 5, 2s, 8s},
+                                                             {4, 150ms, 2s, 10s, 5, 2s, 8s},
                                                              {4, 100ms, 8s, 10s, 8, 2s, 8s}}};
 
 // Several times etcd's usual latency. A failover's second attempt follows after this, because the
