@@ -104,7 +104,10 @@ void StoreDispatcher::start_waiting_calls(StorePriority priority) {
     }
     ++queue.started_count;
     call->is_started = true;
-    const Duration delay = get_queueing_delay();
+    // One stall of the store must not pause a request for which someone waits.
+    const Duration delay = get_queueing_delay(call->request.priority <= StorePriority::kInteractive
+                                                  ? std::min(get_latency(), earlier_latency_)
+                                                  : get_latency());
     const double pause_factor = 1 / compute_call_count(policy, delay) - 1;
     if (pause_factor <= 0) {
       start_call(call);
@@ -122,7 +125,7 @@ std::size_t StoreDispatcher::get_call_limit(StorePriority priority) const {
     return policy.max_call_count;
   }
   const Duration delay =
-      std::max(latency_ ? get_queueing_delay() : kUnknownQueueingDelay, get_silence());
+      std::max(latency_ ? get_queueing_delay(*latency_) : kUnknownQueueingDelay, get_silence());
   return std::max<std::size_t>(static_cast<std::size_t>(compute_call_count(policy, delay)), 1);
 }
 
@@ -191,6 +194,10 @@ void StoreDispatcher::record_answer(const Attempt& attempt) {
   silence_start_.reset();
   answer_time_ = scheduler_.get_now();
   if (attempt.send_time >= sample_send_time_) {
+    if (attempt.send_time >= sample_answer_time_) {
+      earlier_latency_ = get_latency();
+      sample_answer_time_ = scheduler_.get_now();
+    }
     sample_send_time_ = attempt.send_time;
     latency_ = std::min(scheduler_.get_now() - attempt.send_time, kMaxLatency);
     min_latency_ = std::min(min_latency_, *latency_);
@@ -247,8 +254,8 @@ void StoreDispatcher::finish_call(const CallPointer& call, const StoreResponse& 
   callback(response, scheduler_.get_now());
 }
 
-Duration StoreDispatcher::get_queueing_delay() const {
-  return get_latency() - std::min(get_latency(), min_latency_);
+Duration StoreDispatcher::get_queueing_delay(Duration latency) const {
+  return latency - std::min(latency, min_latency_);
 }
 
 Duration StoreDispatcher::get_silence() const {

@@ -63,7 +63,7 @@ class StoreDispatcher final : public StoreClient {
   [[nodiscard]] Duration get_resend_delay(const Call& call) const;
   [[nodiscard]] std::size_t get_call_limit(StorePriority priority) const;
   [[nodiscard]] Duration get_latency() const { return latency_.value_or(Duration()); }
-  [[nodiscard]] Duration get_queueing_delay() const;
+  [[nodiscard]] Duration get_queueing_delay(Duration latency) const;
   [[nodiscard]] Duration get_silence() const;
   Duration draw_duration(Duration min, Duration max);
 
@@ -78,6 +78,9 @@ class StoreDispatcher final : public StoreClient {
   // Of the answered attempt that was sent last, at `sample_send_time_`.
   std::optional<Duration> latency_;
   TimePoint sample_send_time_ = TimePoint::min();
+  // The latency before the first answer, at `sample_answer_time_`, of the latest round trip.
+  Duration earlier_latency_{};
+  TimePoint sample_answer_time_ = TimePoint::min();
   Duration min_latency_ = Duration::max();
   std::optional<TimePoint> silence_start_;  // The first send after the last answer.
   TimePoint answer_time_ = TimePoint::min();

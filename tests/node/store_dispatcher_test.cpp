@@ -149,6 +149,15 @@ TEST_F(StoreDispatcherTest, QueueingDelayDefersOnlyTheRequestsThatCanWait) {
   EXPECT_THAT(sent, SizeIs(4));
 }
 
+TEST_F(StoreDispatcherTest, BackendRequestIsPausedOnlyIfTheStoreStaysSlow) {
+  latencies.fill(5ms);
+  request_until_answered(kInteractive, 1s);
+  latencies.fill(900ms);
+  request_until_answered(kInteractive, 1s);
+  EXPECT_EQ(request_until_answered(kInteractive, 1s), 900ms);
+  EXPECT_GT(request_until_answered(kInteractive, 5s), 900ms);
+}
+
 TEST_F(StoreDispatcherTest, RequestsThatWaitDuringAnOutageFailWithoutBeingSent) {
   for (int index = 0; index < 1000; ++index) {
     submit(kInteractive);

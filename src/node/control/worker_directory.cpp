@@ -50,9 +50,8 @@ void WorkerDirectory::get_sample(const std::string& build, SampleAge age, Callba
   } else {
     sample.waiting_callbacks.push_back(std::move(callback));
   }
-  // A stalled match does not wait for a refresh that is repeated only slowly.
-  const bool overtakes_refresh =
-      priority == StorePriority::kFailover && sample.refresh_priority != priority;
+  // A caller does not wait for a less urgent refresh, which may be paused or repeated only slowly.
+  const bool overtakes_refresh = priority < sample.refresh_priority;
   sample.refresh_priority =
       sample.is_refreshing ? std::min(sample.refresh_priority, priority) : priority;
   if (!is_acceptable && (!sample.is_refreshing || overtakes_refresh)) {
