@@ -85,7 +85,7 @@ void StoreDispatcher::submit(StoreRequest request, Callback callback) {
 bool StoreDispatcher::poll_availability(Duration max_age) {
   const bool is_available = answer_time_ >= scheduler_.get_now() - max_age;
   if (!is_available && !std::exchange(is_polling_availability_, true)) {
-    submit({.key = "availability", .priority = StorePriority::kFailover},
+    submit({.key = "availability", .priority = StorePriority::kMembership},
            [this](const StoreResponse&, TimePoint) { is_polling_availability_ = false; });
   }
   return is_available;
@@ -143,7 +143,6 @@ void StoreDispatcher::send_attempt(const CallPointer& call, std::size_t member_i
   const TimePoint now = scheduler_.get_now();
   activity_time_ = now;
   silence_start_ = silence_start_.value_or(now);
-  call->member_index = member_index;
   ++call->attempt_count;
   attempts_.emplace(++last_attempt_id_, Attempt{call, member_index, now});
   io_.submit_store_attempt(
@@ -151,14 +150,20 @@ void StoreDispatcher::send_attempt(const CallPointer& call, std::size_t member_i
                          call->attempt_count == 1 ? kFirstAttemptTimeout : call->deadline - now});
 
   const Duration delay = get_resend_delay(*call);
-  scheduler_.run_after(draw_duration(delay * 3 / 4, delay),
-                       [this, call, attempt_count = call->attempt_count] {
-                         if (call->callback && call->attempt_count == attempt_count &&
-                             call->error_count < options_.member_count &&
-                             scheduler_.get_now() + kHedgeDelay < call->deadline) {
-                           send_attempt(call, (call->member_index + 1) % options_.member_count);
-                         }
-                       });
+  resend_after(call, draw_duration(delay * 3 / 4, delay),
+               (member_index + 1) % options_.member_count);
+}
+
+// Replaces an earlier plan.
+void StoreDispatcher::resend_after(const CallPointer& call, Duration delay,
+                                   std::size_t member_index) {
+  scheduler_.run_after(delay, [this, call, member_index, resend_id = ++call->resend_id] {
+    if (call->callback && call->resend_id == resend_id &&
+        call->error_count < options_.member_count &&
+        scheduler_.get_now() + kHedgeDelay < call->deadline) {
+      send_attempt(call, member_index);
+    }
+  });
 }
 
 // An election fails the reads that wait for it, so only a write depends on a later repeat.
@@ -216,7 +221,11 @@ void StoreDispatcher::handle_error(const Attempt& attempt) {
     return;
   }
   if (++call->error_count < options_.member_count) {
-    send_attempt(call, select_next_member(*call, attempt.member_index));
+    // An election fails the waiting reads of the whole fleet at once. The failovers go first.
+    const Duration age = now - attempt.send_time;
+    const bool is_urgent = call->request.priority == StorePriority::kFailover;
+    resend_after(call, is_urgent ? Duration() : draw_duration(age / 2, age),
+                 select_next_member(*call, attempt.member_index));
   } else if (call->error_count == options_.member_count) {
     // The delay paces a caller that repeats its request as soon as it fails.
     const Duration backoff = std::clamp(get_silence() / 8, kMinErrorBackoff, kMaxBackoff);

@@ -37,7 +37,7 @@ class StoreDispatcher final : public StoreClient {
     Callback callback;  // Empty once the call has finished.
     bool is_started = false;
     TimePoint deadline;
-    std::size_t member_index = 0;  // Of the latest attempt.
+    std::size_t resend_id = 0;  // Of the one repeat that is planned.
     std::size_t attempt_count = 0;
     std::size_t error_count = 0;
   };
@@ -55,6 +55,7 @@ class StoreDispatcher final : public StoreClient {
   void start_waiting_calls(StorePriority priority);
   void start_call(const CallPointer& call);
   void send_attempt(const CallPointer& call, std::size_t member_index);
+  void resend_after(const CallPointer& call, Duration delay, std::size_t member_index);
   void handle_error(const Attempt& attempt);
   void record_answer(const Attempt& attempt);
   void finish_call(const CallPointer& call, const StoreResponse& response);

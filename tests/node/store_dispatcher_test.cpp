@@ -97,7 +97,7 @@ TEST_F(StoreDispatcherTest, ErrorMovesToTheNextMemberAndFailsAfterAllOfThem) {
   latencies.fill(1ms);
   is_answering = false;
   submit(kInteractive);
-  run_for(4ms);
+  run_for(6ms);
   std::set<std::size_t> members;
   for (const SentAttempt& entry : sent) {
     members.insert(entry.attempt.member_index);
@@ -106,6 +106,18 @@ TEST_F(StoreDispatcherTest, ErrorMovesToTheNextMemberAndFailsAfterAllOfThem) {
   run_for(30ms);
   EXPECT_THAT(outcomes, ElementsAre(false));
   EXPECT_THAT(sent, SizeIs(3));
+}
+
+TEST_F(StoreDispatcherTest, AfterAnElectionOnlyAFailoverIsRepeatedAtOnce) {
+  submit(kMembership);
+  submit(kFailover);
+  run_for(400ms);
+  sent.resize(2);
+  dispatcher.handle_response(sent[0].id, {});
+  dispatcher.handle_response(sent[1].id, {});
+  run_for(150ms);
+  ASSERT_THAT(sent, SizeIs(3));
+  EXPECT_EQ(sent.back().attempt.request.priority, kFailover);
 }
 
 TEST_F(StoreDispatcherTest, LongOutageIsPolledAFewTimesPerSecond) {
