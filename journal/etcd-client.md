@@ -1,5 +1,7 @@
 # The etcd client: short timeouts, and a probe for silent members
 
+The repeats, timeouts and probes below have since been replaced: see [store-congestion.md](store-congestion.md).
+
 **Problem.** A takeover needs a read and a compare-and-swap in etcd, and the same machine failure may have taken etcd's
 leader. A request that meets a leader failure hangs for about 6 s, although the election ends within 1 s. A
 paused member accepts connections and says nothing. The promise is 2 s.

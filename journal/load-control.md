@@ -43,4 +43,4 @@ Printing the counts per node found the real cause in one run; the three guesses 
 
 The etcd client has since begun to merge equal requests, which the simulator does not model. What is
 missing is a limit on requests in flight per node, backoff of proposals, and priority for takeovers over
-replacements.
+replacements. [store-congestion.md](store-congestion.md) continues from here.

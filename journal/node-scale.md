@@ -45,3 +45,17 @@ confirmed. The deployment guide advises a spare core.
 
 One worker with 15 matches, sharing its core with the HTTP thread. Without scrapes, the mean tick start delay was 0.08 and 0.07 ms.
 With 19 scrapes per second it was 0.07 and 0.10 ms, and no tick was 5 ms late.
+
+## With placement by traffic and the store dispatcher
+
+The same machine, all 32 cores, `control_bench` at 200 creations per second. p99 in ms, of alternating runs:
+
+| Nodes, matches | Release 0.1.0 | After |
+| --- | --- | --- |
+| 40, 600, each ended after 1 s | 13 / 14 / 22 | 17 / 18 / 18 |
+| The same, in an earlier series that grew slower for both | 37 / 21 / 231 | 22 / 188 / 616 |
+| 400, 600, with up to 18% of CPU time stolen from the VM | 15 / 49 / 94 | 70 / 386 / 33 |
+| 400, 600, once a single stall no longer paused requests | not run | 19 / 19 / 21 |
+
+A creation makes fewer requests to etcd, but is no faster. 400 nodes are ready after 1.6 s, and an idle one takes
+23.8 MiB and 0.14% of a core.
