@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPrimaryRetryInterval = 40ms;
 // A request costs a replica a key derivation, and a standby's answer is rarely needed.
 constexpr Duration kStandbyRetryInterval = 250ms;
+// While the primary has never answered, a standby is likely to replace it.
+constexpr Duration kSuccessorRetryInterval = 80ms;
 // A referral costs a read of etcd, and an ordinary join or failover needs none.
 constexpr Duration kFallbackDelay = 1s;
 constexpr std::size_t kMaxCandidateCount = 4 * kMaxReplicaCount + kMaxTokenAddressCount;
@@ -163,12 +165,17 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
     fallback_time_ = kNever;
     add_candidates(token_.addresses, now);
   }
+  const auto primary = std::ranges::find(candidates_, likely_primary_, &Candidate::address);
+  const bool is_primary_silent = primary != candidates_.end() && !primary->cookie;
   for (Candidate& candidate : candidates_) {
     if (candidate.next_send_time > now) {
       continue;
     }
     const bool is_primary = candidate.address == likely_primary_;
-    candidate.next_send_time = now + (is_primary ? kPrimaryRetryInterval : kStandbyRetryInterval);
+    candidate.next_send_time =
+        now + (is_primary                              ? kPrimaryRetryInterval
+               : candidate.cookie && is_primary_silent ? kSuccessorRetryInterval
+                                                       : kStandbyRetryInterval);
     if (candidate.cookie) {
       ++request_.attempt;
       request_.cookie = *candidate.cookie;

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kStandbySlack = 30ms;
 // A replica that is catching up delays the due tasks of other matches by at most this.
 constexpr Duration kMaxCatchUpLead = 10ms;
-constexpr Tick kProbeCheckIntervalTicks = 4;
+constexpr int kProbeChecksPerSecond = 15;
 
 NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
   constexpr std::array kKinds{
@@ -376,7 +376,7 @@ void HostedMatch::abort_on_error(const Status& status) {
 
 void HostedMatch::simulate_next_frame() {
   if (report_progress(runner_->apply_frame(replica_.get_frame(runner_->get_tick() + 1))) &&
-      runner_->get_tick() % kProbeCheckIntervalTicks == 0) {
+      runner_->get_tick() % (spec_.tick_rate / kProbeChecksPerSecond) == 0) {
     replica_.set_probed_by_clients(runner_->get_sessions().get_probing_share(context_.get_now()) >
                                    0.5);
   }

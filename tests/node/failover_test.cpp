@@ -280,5 +280,14 @@ TEST_F(FailoverTest, StandbyThatReturnsDuringAStoreOutageStillProtectsTheMatch) 
   expect_uninterrupted_play(player);
 }
 
+TEST_F(FailoverTest, FirstPlayerJoinsAlthoughNoClientReachesThePrimary) {
+  start_cluster({.cluster = {.node_count = 3}});
+  match = create_match(kMatchId);
+  get_node(match.primary)
+      .set_conditions({.blocks_client_input = true, .blocks_client_output = true});
+  EXPECT_TRUE(join_match({kMatchId, "player"}).get_client().has_view());
+  EXPECT_EQ(count_events(kPrimaryChanged), 1);
+}
+
 }  // namespace
 }  // namespace tickwire::test

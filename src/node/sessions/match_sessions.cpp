@@ -8,7 +8,6 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kRecentTime = 300ms;
 constexpr Duration kLateEventRepeatDelay = 58ms;
 constexpr Duration kClosingInterval = 50ms;
 // No later snapshot makes up for the loss of a match's last, so it is sent this many more times.
@@ -30,21 +29,6 @@ class MatchSessions::Implementation {
         history(match.get_world().share_layout(), match.get_relevance_rule()),
         table(context, now) {
     history.finish_step(match.get_world());
-  }
-
-  template <class Predicate>
-  [[nodiscard]] double get_share(Predicate predicate) const {
-    std::size_t count = 0;
-    std::size_t matching_count = 0;
-    const auto sessions = table.get_sessions();
-    for (std::size_t player = 0; player < sessions.size(); ++player) {
-      if (sessions[player] && context.seats.get_seats()[player].state == SeatState::kConnected) {
-        ++count;
-        matching_count += predicate(*sessions[player]) ? 1 : 0;
-      }
-    }
-    return static_cast<double>(matching_count) /
-           static_cast<double>(std::max<std::size_t>(count, 1));
   }
 
   // Events that a slow fsync made miss their tick's snapshot have less time in which their repeats
@@ -219,9 +203,7 @@ bool MatchSessions::is_closed() const {
 }
 
 double MatchSessions::get_probing_share(TimePoint now) const {
-  return implementation_->get_share([&](const Session& session) {
-    return session.is_client_stalled() && now - session.get_receive_time() < kRecentTime;
-  });
+  return implementation_->table.get_probing_share(now);
 }
 
 std::size_t MatchSessions::get_session_count() const {

@@ -72,7 +72,7 @@ class MatchSessions {
   [[nodiscard]] bool is_closed() const;
 
   // Standby: returns the share of sessions whose clients have had no new tick for 300 ms and say so
-  // to this replica. Returns 0 for a match without sessions.
+  // to this replica. A client whose join the primary has not received counts as one of them.
   [[nodiscard]] double get_probing_share(TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;
 

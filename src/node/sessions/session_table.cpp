@@ -9,6 +9,8 @@ namespace {
 
 using Kind = SeatChange::Kind;
 
+// A client that probes a standby sends to it more often than this.
+constexpr Duration kRecentTime = 300ms;
 constexpr Duration kMaxEventBacklogAge = 30s;
 constexpr std::size_t kMaxEndedSessionCount = 2 * (kMaxPlayerCount + kMaxSpectatorCount);
 
@@ -69,6 +71,7 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
   const bool is_repeat = session != nullptr && session->get_identity() == request.identity;
   if (!context_.is_primary()) {
     // The primary decides. A standby only says where the replicas are.
+    record_waiting_join(request, now);
     send_reply(request, closed_reason_);
   }
   if (is_repeat) {
@@ -97,6 +100,40 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
                                       std::string(to_string(reason))});
   }
   send_reply(request, refusal.reason);
+}
+
+void SessionTable::record_waiting_join(const JoinRequest& request, TimePoint now) {
+  std::erase_if(waiting_joins_, [&](const WaitingJoin& join) {
+    return now - join.time >= kRecentTime || join.player_id == request.claims.player_id;
+  });
+  if (waiting_joins_.size() < kMaxPlayerCount && check_token(request) == DisconnectReason::kNone) {
+    waiting_joins_.push_back({request.claims.player_id, request.identity.token_id, now});
+  }
+}
+
+double SessionTable::get_probing_share(TimePoint now) const {
+  const auto is_connected = [&](std::size_t player) {
+    return player < sessions_.size() && sessions_[player] &&
+           context_.seats.get_seats()[player].state == SeatState::kConnected;
+  };
+  std::size_t count = 0;
+  std::size_t probing_count = 0;
+  for (std::size_t player = 0; player < sessions_.size(); ++player) {
+    if (is_connected(player)) {
+      const Session& session = *sessions_[player];
+      ++count;
+      probing_count +=
+          session.is_client_stalled() && now - session.get_receive_time() < kRecentTime ? 1 : 0;
+    }
+  }
+  for (const WaitingJoin& join : waiting_joins_) {
+    if (now - join.time < kRecentTime && !context_.seats.is_token_used(join.token_id)) {
+      const std::optional<PlayerIndex> player = context_.seats.find_player(join.player_id);
+      count += player && is_connected(*player) ? 0 : 1;
+      ++probing_count;
+    }
+  }
+  return static_cast<double>(probing_count) / static_cast<double>(std::max<std::size_t>(count, 1));
 }
 
 // A session that still exists here tells its client itself, after its remaining events.

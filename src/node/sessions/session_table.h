@@ -20,6 +20,7 @@ class SessionTable {
   void handle_join_request(JoinRequest request, TimePoint now);
   // See MatchSessions.
   void fill_frame(Frame& frame, TimePoint now);
+  [[nodiscard]] double get_probing_share(TimePoint now) const;
   // Call after every tick.
   void follow_seats(TimePoint now);
   void start_leading(TimePoint now);
@@ -41,6 +42,14 @@ class SessionTable {
     bool is_rejoin = false;
   };
 
+  // A client that asks this standby to join, which it does until it hears the primary.
+  struct WaitingJoin {
+    std::string player_id;
+    TokenId token_id;
+    TimePoint time;
+  };
+
+  void record_waiting_join(const JoinRequest& request, TimePoint now);
   void create_sessions(TimePoint now);
   // Returns why the session of `identity` is over, or kNone if it is not or that is unknown.
   [[nodiscard]] DisconnectReason find_end_reason(const SessionIdentity& identity) const;
@@ -55,6 +64,7 @@ class SessionTable {
   std::vector<std::unique_ptr<Session>> sessions_;
   std::vector<std::unique_ptr<Session>> ended_sessions_;
   std::vector<PendingJoin> pending_joins_;  // Until the next tick.
+  std::vector<WaitingJoin> waiting_joins_;
   // By PlayerIndex: the join tick of the seat's last session. None is ever created twice.
   std::vector<std::optional<Tick>> join_ticks_;
   std::uint64_t seat_change_count_ = 0;
