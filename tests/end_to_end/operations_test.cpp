@@ -66,7 +66,7 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) 
 }
 
 TEST_F(OperationsTest, NodeReturnsTheMemoryOfEndedMatches) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+#ifndef NDEBUG  // The sanitizer presets.
   GTEST_SKIP() << "the sanitizer replaces the allocator";
 #endif
   constexpr int kMatchCount = 60;
