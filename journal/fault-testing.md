@@ -121,7 +121,8 @@ standbys and deferred events.
 | 802467 | A heavy game sent 17 snapshots/s while it caught up. | It encodes every 25 ms, not 40. |
 | 815827 | At 20 ticks/s, a handover through a slow etcd skipped two snapshots. | At that rate the last four ticks of a stall are sent. |
 | 816071 | A removal was proposed during an etcd outage, so the match depended on its other standby, which then failed. | A removal needs an answer from etcd within the last 100 ms. One read serves a whole worker. |
-| 1207982 | Only connected clients probed the standbys, so a primary that no joining client reached never handed over. | Joins that only a standby hears count as probes. |
+| 1291302 | The unlisted spare of a dead primary filled the only free worker. | A second spare of the same match adds no load. |
+| 1207982, 1284443 | Only connected clients probed the standbys, so a primary that no joining client reached never handed over. | Joins that only a standby hears count as probes. That alone took 1.4 s; clients also repeat them every 80 ms while the primary is silent. |
 | 471542 | The run ended before etcd had named an aborted match's members. | The run waits for them. |
 
 ### Two checks changed

@@ -15,12 +15,6 @@ constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
 constexpr Duration kCalibrationPollInterval = 10ms;
 constexpr Duration kCalibrationTimeout = 1s;
 
-Demand get_demand(const ReplicaDescription& replica) {
-  Demand demand;
-  demand.add_replica(replica.spec.tick_rate, replica.is_primary ? replica.spec.player_capacity : 0);
-  return demand;
-}
-
 std::size_t count_promised_seats(const HostedMatch& match) {
   const bool has_promised_seats = (match.is_primary() || match.get_replica().is_candidate()) &&
                                   match.get_age() < kSeatPromiseDuration;
@@ -102,6 +96,20 @@ double MatchTable::get_takeover_load() const {
     }
   }
   return load_.get_full_rate_load(demand);
+}
+
+// A spare whose seeder has died counts as load until it is discarded. Only one spare of a match
+// will be listed, so another one adds nothing.
+Demand MatchTable::get_demand(const ReplicaDescription& replica) const {
+  const auto is_same_match = [&](const auto& match) {
+    return match->is_active() && match->get_spec().match_id == replica.spec.match_id;
+  };
+  Demand demand;
+  if (replica.is_new_match || std::ranges::none_of(matches_, is_same_match)) {
+    demand.add_replica(replica.spec.tick_rate,
+                       replica.is_primary ? replica.spec.player_capacity : 0);
+  }
+  return demand;
 }
 
 // In a burst, every worker is about to be asked for the standbys of the others' new primaries. If

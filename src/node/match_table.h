@@ -47,6 +47,7 @@ class MatchTable {
  private:
   [[nodiscard]] double get_placement_score(const ReplicaDescription& replica) const;
   [[nodiscard]] double get_takeover_load() const;
+  [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
   [[nodiscard]] Demand get_standby_reserve(const ReplicaDescription& replica) const;
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;

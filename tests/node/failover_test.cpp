@@ -289,5 +289,21 @@ TEST_F(FailoverTest, FirstPlayerJoinsAlthoughNoClientReachesThePrimary) {
   EXPECT_EQ(count_events(kPrimaryChanged), 1);
 }
 
+TEST_F(FailoverTest, SpareOfADeadPrimaryDoesNotFillTheWorkerThatItsSuccessorNeeds) {
+  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 10ms});
+  MatchSpec spec = make_test_spec(kMatchId);
+  spec.standby_count = 1;
+  match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  cluster->run_for(1s);
+  cluster->get_store().set_member_state(0, StoreMemberState::kKilled);
+  get_node(match.standbys.at(0)).set_conditions({.is_paused = true});
+  cluster->run_for(500ms);
+  get_node(match.primary).kill();
+  get_node(match.standbys.at(0)).set_conditions({});
+  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) > 0; }, 3s));
+  EXPECT_EQ(count_events(kMatchRefused), 0);
+}
+
 }  // namespace
 }  // namespace tickwire::test
