@@ -44,6 +44,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The cost of a match tick](tick-cost.md)
 - [Load control and placement](load-control.md)
 - [The worker loop: sendmmsg with GSO, and few wake-ups](worker-loop.md)
+- [Placement by the traffic of machines](placement-by-traffic.md)
+- [Congestion of the configuration store](store-congestion.md)
 - [The etcd client: short timeouts, and a probe for silent members](etcd-client.md)
 - [The HTTP server, and how faults reach a real node](http-server.md)
 - [Many nodes on one machine, and many workers in one node](node-scale.md)
@@ -53,6 +55,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 ## Testing and packaging
 
 - [The simulator and the sweep](simulator.md)
+- [The time and memory of the fleet simulation](fleet-simulation.md)
 - [The checker](checker.md)
 - [Fault testing](fault-testing.md)
 - [Faults on real machines](real-machine-faults.md)

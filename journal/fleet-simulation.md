@@ -1,0 +1,37 @@
+# The time and memory of the fleet simulation
+
+## Problem
+
+`scenarios/fleet.toml` took 36 minutes and 21 GB, too long to iterate on.
+
+## The profile
+
+It is flat. A tick of a one-player match costs about 200 to 400 us, because each of its events runs on
+a node whose state has left the caches. The largest entries were the event queue (8%), the look-up of
+peers in a `std::map` (10%, now a hash table) and page faults (5 to 10%). Nothing in a node grows with
+the fleet. Much of the 36 minutes was the collapse itself: matches that could not end kept running until
+the drain's timeout.
+
+## Steps
+
+One run each, on an AMD EPYC (Zen 5) VM with 32 cores and a load average of 15 to 60, so the times are
+rough. They leave out the time for which a run was suspended. All set
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, which by itself took a model of 200 nodes from 42 s to 32 s.
+
+| | Elapsed, min | CPU, min | Memory, GB | Failover gap p50 / max, ms |
+| --- | --- | --- | --- | --- |
+| No collapse, one thread | about 13 | 13.3 | 10.2 | 998 / 1,361 |
+| Eight threads, and cheaper takeovers | about 7 | 15.4 | 10.3 | 395 / 1,147 |
+| The same, with a read before each removal | about 9 | 21.0 | 10.7 | 595 / 1,148 |
+
+All three passed. The memory also fell through work on the codec and the client.
+
+**Threads.** A datagram between nodes takes 0.5 ms, so the workers can run in parallel for that long, and
+their effects are applied in order afterwards. The queue, the network, the disks and the bots stay on one
+thread, which bounds the gain. At 500 nodes the threads lost: 77 s against 68 s. They are therefore used
+from 2,000 workers on. The first version made all threads meet at a barrier, and on a busy machine it
+needed 264 s for 221 s of CPU time; now a batch waits only for the threads that have claimed work.
+
+**The real remedy was a model.** A twentieth of the fleet, with a store that is 20 times slower, takes
+20 s. Its counts of requests per second were within a few percent of a twentieth of the full run's, and its
+longest queue after the loss of the zone was 570 ms against 553 ms.
