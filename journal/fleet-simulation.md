@@ -33,5 +33,5 @@ from 2,000 workers on. The first version made all threads meet at a barrier, and
 needed 264 s for 221 s of CPU time; now a batch waits only for the threads that have claimed work.
 
 **The real remedy was a model.** A twentieth of the fleet, with a store that is 20 times slower, takes
-20 s. Its counts of requests per second were within a few percent of a twentieth of the full run's, and its
-longest queue after the loss of the zone was 570 ms against 553 ms.
+20 s. In the second of the zone loss it made 364 requests against 6,936 / 20 of the full run, and its
+longest queue was 570 ms against 553 ms.
