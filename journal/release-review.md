@@ -25,12 +25,28 @@ after 100 ms, long before a stall can be told from a slow tick, so no notice can
 A duplicate scan gave 107 pairs, nearly all lists of constants. The three real ones were found by reading:
 two file writers, two audience formatters and the shell function `wait_until`.
 
+## The changes since 0.1.0
+
+A second reading covered most changes to the node, replication, the transport, the client and the
+snapshot decoder. The encoder's vector kernels and the simulator were not read.
+
+- A record was deleted a day after its match's end, however late the acknowledgement came, and a backend
+  could not tell that an aborted match's machines were still down. The retention now starts at the
+  acknowledgement, and the result has `missing_nodes`.
+- A changed scenario check let a late fault of the only standby extend the deadline of a client that had
+  not resumed. That client now keeps its deadline.
+- Only the sanitizer presets showed two faults: a capture that Clang refuses, and a memory test that
+  looked for GCC's `__SANITIZE_ADDRESS__` under Clang.
+- An arena journal and history that 0.1.0 wrote still replay and pass `check`. Changing the arena's build
+  would have separated old nodes from new ones, but also ended that, so the changelog has a step instead.
+
 ## A new user's machine
 
 Both in a `debootstrap --variant=minbase` root of Debian 12.
 
 - With only `git` and `sudo`, as an ordinary user: no package was missing. `scripts/demo.sh` passed on 2
-  cores. It built the viewer and all benchmarks first, and now builds only the command.
+  cores. It built the viewer and all benchmarks first, and now builds only the command. Once built, the tests
+  of all three presets passed on 2 cores, and `scripts/test.sh release packaging viewer` took 7.5 minutes.
 - With only the two Debian packages and a compiler: the tutorial, the HTTP example, `bots`, `check`, `doctor`
   and the journal tools ran as documented.
 - Scenario files, node settings, key files and credentials were rewritten in 71 ways. CRLF, a byte order
