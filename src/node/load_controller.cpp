@@ -10,7 +10,8 @@ namespace {
 // work is admitted up to kNormalLoad at the lowest rate; the rest is slack for a failed neighbour.
 constexpr double kMaxLoad = 0.9;
 constexpr double kNormalLoad = 0.8;
-// A busy worker saves up to a quarter of its load, so the two thresholds are further apart than that.
+// A busy worker saves up to a quarter of its load, so the two thresholds are further apart than
+// that.
 constexpr double kBusyStartLoad = 0.7;
 constexpr double kBusyEndLoad = 0.47;
 constexpr Duration kRaiseDelay = 2s;
