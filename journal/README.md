@@ -50,6 +50,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The HTTP server, and how faults reach a real node](http-server.md)
 - [Many nodes on one machine, and many workers in one node](node-scale.md)
 - [From 12 to 50 machines](scale-runs.md)
+- [From 50 to 160 machines](largest-cluster.md)
 - [A soak with match turnover and faults](soak.md)
 
 ## Testing and packaging
