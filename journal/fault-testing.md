@@ -123,7 +123,7 @@ standbys and deferred events.
 | 816071 | A removal was proposed during an etcd outage, so the match depended on its other standby, which then failed. | A removal needs an answer from etcd within the last 100 ms. One read serves a whole worker. |
 | 1291302 | The unlisted spare of a dead primary filled the only free worker. | A second spare of the same match adds no load. |
 | 1207982, 1284443 | Only connected clients probed the standbys, so a primary that no joining client reached never handed over. | Joins that only a standby hears count as probes. That alone took 1.4 s; clients also repeat them every 80 ms while the primary is silent. |
-| 471542 | The run ended before etcd had named an aborted match's members. | The run waits for them. |
+| 471542, 2053559 | A match was rightly aborted after a power loss, but etcd named its members late or after the run, so the abort looked unexplained. | The run waits for them, and dates them at the abort. |
 
 ### Two checks changed
 

@@ -172,7 +172,7 @@ void MatchTracker::handle_status(TrackedMatch& match, const MatchStatus& status,
     state_.record.primary_change_count += status.summary.term - std::max<Term>(match.term, 1);
     match.term = status.summary.term;
   }
-  if (status.summary.phase == MatchPhase::kAborted) {
+  if (status.summary.phase == MatchPhase::kAborted || match.state == State::kAborted) {
     update_configuration(match, status.summary);
     mark_aborted(match, status.summary.end_reason);
   } else if (status.summary.phase == MatchPhase::kEnded) {
@@ -193,7 +193,8 @@ void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary&
   }
   handle_primary_change(match, summary.term, find_node(summary.primary));
 
-  ObservedConfiguration configuration{.time = state_.get_now()};
+  // An aborted match had these members at its abort, however late the store names them.
+  ObservedConfiguration configuration{.time = std::min(state_.get_now(), match.end_time)};
   // A proposal can commit after its proposer has died, and is then observed late.
   const TimePoint first_seen_time = match.last_proposal_time.value_or(configuration.time);
   const auto add_replica = [&](const ReplicaEndpoint& replica) {
