@@ -119,3 +119,11 @@ Of about 1,380 bytes per tick, 150 are not payload (computed from the model's co
 and UDP headers, 25 of tags, 11 of packet and shard headers, and 9 of the server message. Shorter headers, 12-byte tags
 and fewer repeats after 100 ms would together save about 2%, at a cost in format, security margin and event lag under
 long bursts. None was built.
+
+## A false queue at 20 ticks/s
+
+The fleet simulation's view lag p99.9 rose from 178 to about 245 ms. Its clients poll at 20 frames/s and
+get 20 ticks/s, so the delay that they report drifts by up to 50 ms, which passed for a long queue and
+started chains on a link with outages. With 200 such matches (simulated): 177 ms before chains, 220 ms
+with them, and 181 ms without the queue signal; removing either other signal changed nothing. The
+signal now discounts the part of a tick that exceeds 1/60 s, and is unchanged at 60 ticks/s and above.

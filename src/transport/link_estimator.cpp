@@ -34,6 +34,11 @@ Duration get_elapsed(std::uint16_t earlier, std::uint16_t later) {
 
 }  // namespace
 
+// A client that takes the time of arrival when it polls overstates the delay of even its newest
+// datagram by up to a tick. The stall detector's thresholds allow for that at 60 ticks/s.
+LinkEstimator::LinkEstimator(int tick_rate)
+    : polling_error_(std::max(get_tick_offset(1, tick_rate) - get_tick_offset(1, 60), 0ns)) {}
+
 void LinkEstimator::record_send(PacketNumber number, std::size_t size, TimePoint now) {
   newest_sent_ = number;
   sent_byte_count_ += size;
@@ -214,7 +219,7 @@ LinkSample LinkEstimator::finish_interval() {
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
       .burst_rate = previous_report_->burst_rate * kBurstRateUnit};
-  stalls_.record_queue_delay(sample.queue_delay, previous_send_time_);
+  stalls_.record_queue_delay(sample.queue_delay - polling_error_, previous_send_time_);
   interval_ = {};
   return sample;
 }

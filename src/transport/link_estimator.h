@@ -35,6 +35,8 @@ class LinkEstimator {
   // The size of the last member, of which each call touches only a few entries.
   static constexpr std::size_t kSentLogBytes = 2048;
 
+  explicit LinkEstimator(int tick_rate = 60);
+
   // Call for every packet number in turn. `size` includes the IP and UDP headers.
   void record_send(PacketNumber number, std::size_t size, TimePoint now);
   // Returns a sample if `report` completes one. Ignores a report of a datagram that was not sent.
@@ -133,6 +135,7 @@ class LinkEstimator {
   Duration level_duration_{};
   Duration base_delay_ = Duration::max();
   Duration round_trip_time_{};
+  Duration polling_error_;  // How much longer than at 60 ticks/s a datagram can lie unread.
   Duration base_round_trip_time_{};  // Without the downlink's queue.
   Duration jitter_{};
   double loss_rate_ = 0;

@@ -65,6 +65,19 @@ class LinkEstimatorTest : public testing::Test {
   std::deque<std::pair<LinkReport, TimePoint>> uplink_;
 };
 
+TEST_F(LinkEstimatorTest, DelayThatPollingExplainsAtALowTickRateIsNoQueue) {
+  for (const int tick_rate : {60, 20}) {
+    estimator_ = LinkEstimator(tick_rate);
+    extra_delay_ = 0ms;
+    run_for(10s);
+    extra_delay_ = 40ms;
+    run_for(50ms);
+    extra_delay_ = 70ms;
+    run_for(500ms);
+    EXPECT_EQ(estimator_.is_prone_to_stalls(now_), tick_rate == 60);
+  }
+}
+
 TEST_F(LinkEstimatorTest, FirstDelayStepCountsAsAStallAtOnceButOnlyBriefly) {
   run_for(1s);
   extra_delay_ = 100ms;

@@ -25,8 +25,11 @@ constexpr Duration kMaxMessageDebt = 250ms;
 
 }  // namespace
 
-ClientLink::ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica)
-    : gateway_(gateway), cipher_(keys, replica, PacketCipher::Side::kServer) {}
+ClientLink::ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica,
+                       int tick_rate)
+    : gateway_(gateway),
+      cipher_(keys, replica, PacketCipher::Side::kServer),
+      estimator_(tick_rate) {}
 
 OpenedPacket ClientLink::open(std::span<std::byte> datagram) {
   return cipher_.open(datagram, datagram.subspan(kClientHeaderBytes));

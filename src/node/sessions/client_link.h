@@ -9,7 +9,7 @@ namespace tickwire {
 
 class ClientLink {
  public:
-  ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica);
+  ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica, int tick_rate);
 
   // Decrypts in place, and changes no state.
   [[nodiscard]] OpenedPacket open(std::span<std::byte> datagram);

@@ -52,7 +52,8 @@ Session::Session(SessionContext& context, PlayerIndex player, TimePoint now)
       events_(context.event_log, player, context.seats.get_seat(player).first_event),
       pacer_(player, join_tick_),
       identity_(context.seats.get_seat(player).session),
-      link_(context.gateway, derive_keys(context.gateway, identity_), context.replica_id) {
+      link_(context.gateway, derive_keys(context.gateway, identity_), context.replica_id,
+            context.tick_rate) {
   context_.gateway.sessions[make_connection_id(identity_.token_id, context_.replica_id)] = this;
 }
 
