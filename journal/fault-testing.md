@@ -137,3 +137,27 @@ that the first version of the second also excused a slow takeover; that was corr
 
 Three checks became stricter: an overload refusal needs the lowered rate on the node that refused, `bots`
 reads divergence from the nodes' metrics, and `check` reads it from the journals.
+
+## The last sweeps
+
+Each range was new when it ran. None had a violation.
+
+| Seeds | Commit | Missed checks |
+| --- | --- | --- |
+| 1,500,001 to 1,650,000 | b00f5f7 | 0 |
+| 2,000,001 to 2,100,000 | 6822d2f | 1, which is fixed: 2053559 |
+| 3,000,001 to 3,100,000 | 3a9de63 | 0 |
+| 4,000,001 to 4,200,000 | 3a9de63 | 6 |
+
+The third had 573,005 faults and 136,488 primary changes, and checked 31,198,495 inputs, 11,776,758 events
+and 27,270,403 views. It passed, but the fourth shows that about 1 to 2 seeds in 100,000 still miss a
+check, so a range of that size often has one. These six are not fixed. Their causes are read from the
+traces, and were not confirmed by a change.
+
+| Seeds | Miss | Likely cause |
+| --- | --- | --- |
+| 4109805, 4119034 | A restarted client had no view after 1.5 s. | Its primary and the etcd leader had just died. A token needs a primary, so the election, the request and the join add up. |
+| 4179073 | 18 snapshots in a second, at 20 ticks/s | Lost etcd requests made a handover take 300 ms, and only four late ticks are sent. |
+| 4028699 | 18 snapshots in a second, at 20 ticks/s | The successor of a handover was briefly cut off from the clients. |
+| 4171652 | 14 snapshots in a second, at 20 ticks/s | A handover came before a new client had reached the successor. |
+| 4042439 | One crashing input took two nodes. | A primary crashed just after it was deposed, and only a primary's crash notice counts. |
