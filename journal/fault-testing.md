@@ -148,16 +148,18 @@ Each range was new when it ran. None had a violation.
 | 2,000,001 to 2,100,000 | 6822d2f | 1, which is fixed: 2053559 |
 | 3,000,001 to 3,100,000 | 3a9de63 | 0 |
 | 4,000,001 to 4,200,000 | 3a9de63 | 6 |
+| 5,000,001 to 5,100,000 | 8671bc2 | 2 |
 
 The third had 573,005 faults and 136,488 primary changes, and checked 31,198,495 inputs, 11,776,758 events
-and 27,270,403 views. It passed, but the fourth shows that about 1 to 2 seeds in 100,000 still miss a
-check, so a range of that size often has one. These six are not fixed. Their causes are read from the
+and 27,270,403 views. It passed, but the last two show that about 1 to 2 seeds in 100,000 still miss a
+check, so a range of that size often has one. These eight are not fixed. Their causes are read from the
 traces, and were not confirmed by a change.
 
 | Seeds | Miss | Likely cause |
 | --- | --- | --- |
-| 4109805, 4119034 | A restarted client had no view after 1.5 s. | Its primary and the etcd leader had just died. A token needs a primary, so the election, the request and the join add up. |
+| 4109805, 4119034, 5048925 | A restarted client had no view after 1.5 s. | Its primary and the etcd leader had just failed. A token needs a primary, so the election, the request and the join add up. |
 | 4179073 | 18 snapshots in a second, at 20 ticks/s | Lost etcd requests made a handover take 300 ms, and only four late ticks are sent. |
 | 4028699 | 18 snapshots in a second, at 20 ticks/s | The successor of a handover was briefly cut off from the clients. |
 | 4171652 | 14 snapshots in a second, at 20 ticks/s | A handover came before a new client had reached the successor. |
 | 4042439 | One crashing input took two nodes. | A primary crashed just after it was deposed, and only a primary's crash notice counts. |
+| 5026466 | An abort was called unexplained. | Both members had been killed. The takeover committed a second after it was proposed, and the check dates the new standby from the commit, after its node's kill. |
