@@ -3,71 +3,112 @@
 ## Problem
 
 Every scenario relies on one recorder and one checker, which were written with the server and could
-share its mistakes. A second pair was written from the [promises](../docs/promises.md), the
-[failure model](../docs/failure-model.md), the public headers and the HTTP API, without reading the
-first. It was a one-off program and is not in the repository.
+share its mistakes. So the [promises](../docs/promises.md), the [failure model](../docs/failure-model.md)
+and the API documents were checked twice by programs written from them and the public headers, without
+reading `src/scenario`. Both were one-off programs and are not in the repository. All figures are from
+real processes on an AMD EPYC (Zen 5) VM with 32 cores, mostly at a load average of 20 to 60.
 
-## Method
+## Round 1: kills, pauses and drains
 
-A small game folds each input and command into a count and a hash chain per player, which appear in
-views, events and the result. The checker recomputes the chains from what the clients sent, so the
-input check does not depend on the journals. The game also has about 500 moving objects, private
-state, an owner-only field, and events for all three audiences.
+A small game folded each input into a count and a hash chain per player. Three runs on loopback, with
+five nodes and 48 players, had 277 node faults, 418 primary changes, 1.4 million acknowledged inputs and
+119,000 saved events, and no violation. The longest gap between views was 1,022 ms, after the loss of a
+match's only standby. View lag, overload, partitions, etcd faults and power loss were not checked.
 
-Each run has three etcd members, five nodes and four matches of 12 players, all real processes on
-loopback. Each player is a `UdpClient` with the default 10% burst loss and a round trip of 40 to
-200 ms. A backend polls the event cursor and sends commands throughout.
+An earlier run had failed: for 41 of 48 players, the result counted fewer inputs than the server had
+acknowledged. `Game::handle_end_request` ran before the inputs and the `step` of the last tick.
+Scenarios could not show this, because they stop all inputs before they end a match. Since c4364d1 the
+call follows `step`. The replay of an older journal reports a hash mismatch at its last tick if the
+backend ended the match and that tick changed the result.
 
-One node at a time, chosen as a primary or a standby, gets one of: SIGKILL, SIGKILL and an empty data
-directory, SIGINT, SIGTERM (a drain), or SIGSTOP for 60 to 200 ms or for 0.5 to 3 s. It then restarts or
-continues. Before half of the faults, a client is killed and rejoins. One primary is killed right
-after the end requests. Finally all nodes are killed and restarted.
+## Round 2: method
 
-| promise | check | corruption of a recording that it detected |
+A new game has the same chains, a hash of the whole history in each view, and numbered events for all
+three audiences. It also computes, with its own relevance and visibility code, a digest of what each
+player must see, and stores it in an owner-only field. The client hashes all that it received. So a
+missing, stale or leaked field shows without any replay.
+
+Each of three etcd members, four or five nodes, and the `UdpClient`s has a network namespace behind a
+router that drops packets by rule. Each node has its own ext4 file system. A power loss kills the
+process and shuts that down without flushing. A preloaded library delays or fails fsyncs. Most links
+have 10% burst loss and round trips of 40 to 200 ms. A backend reads events and sends commands at random
+nodes throughout. Nearly every run ends with a power loss of all nodes, export, replay and a restart.
+
+| area | faults |
+| --- | --- |
+| Processes | Kill, power loss, restart with an empty or stale disk, SIGINT, drain, short and long pauses, a crashing input, an exception |
+| Partitions | A node from all, from its peers, from one peer, from etcd or from the clients, in both directions or one; flapping |
+| etcd | Its leader killed, paused or cut off together with a primary; outages with and without a failover |
+| Disks | Slow, stuck, failing, full; four destroyed one after another under finished matches |
+| Several at once | Two replicas paused or killed, the whole cluster's power, random overlapping faults |
+| Clients | Crash, rejoin, kick, a new address, 7 s offline, no polling, 400 kbit/s, 30% loss, 2 MB of events |
+| Variants | One standby; 20, 30 and 128 ticks/s; workers at 60 to 90% load; overload by a costly `RelevanceRule` |
+
+| promise | check | corruptions of a record that it detected |
 | --- | --- | --- |
-| Inputs apply once, in order | Every (count, chain) equals that of the sent inputs. The result's count covers every acknowledgement. | A changed input; a false acknowledgement |
-| Events arrive once, in order | A client's events equal the cursor's for its audience. The live cursor, the final cursor, `match export` and `Replay` agree. | A dropped event; a duplicated event |
-| A view is one real tick | Ticks increase. The content's hash agrees across clients and with `Replay`. Only its owner sees the owner-only field. | Two swapped views; a changed hash |
-| Play resumes within 2 s | No gap between views reaches 2 s. The first input after a primary's fault is acknowledged within 2 s. No client is disconnected. | 2.1 s of views removed |
-| Results stay readable | All nodes return the same result, before and after the restart. | not tested |
+| Inputs apply once, in order | Each chain in a view, event or result equals that of the sent inputs, and the result covers every acknowledgement. | A changed, lost, repeated or swapped input; a false acknowledgement |
+| Events arrive once, in order | A client's events equal the cursor's for its audience, without a gap. Live and final cursors and the export agree. | A lost, repeated, swapped or undone event; a short export |
+| A saved event is on two disks | After a power loss with slow fsyncs, two disks each export the last event that a client got. | An event on one disk |
+| A view is one real tick | Ticks increase, the digest matches, and the history hash agrees across clients and with `Replay`. Also for interpolation frames. | Swapped views; a mixed view; a fork |
+| View lag | p99.9 of at most 100 ms at 144 frames/s, without faults. | Views 100 ms late |
+| Play resumes within 2 s | No 2 s without a view or an acknowledgement, outside the failure model's waits. No unexplained disconnect or abort. | 2.05 s without either |
+| Overload | Nothing is refused above 20 snapshots/s, and a lossless client gets 20. | A refusal at the full rate |
+| HTTP API | A confirmed command applies once, at its tick. Creation is idempotent. Responses take at most 5 s. Results survive restarts. | A lost command; a changed result |
+| Stored data | Journals, archives and etcd records that release 0.1.0 wrote give the same list, export, replay and API answers. | not tested |
 
-A game that applied input 200 twice also failed, on real processes. View lag, overload (promise 5),
-partitions, etcd faults and power loss were not checked here.
+All 22 corruptions were detected. So were two faults in real processes: a game that applied input 200
+twice, and a library that turned synchronous writes into buffered ones. Not checked: TLS, key rotation,
+cordons, clock jumps, prediction, the C API, and nodes with several workers.
 
-## Results
+## Round 2: results
 
-Real, with the fix below, 150 s of faults per run. The runs had 6 cores of an AMD EPYC (Zen 5) VM,
-32 cores, whose load average was 35 to 60. The first two shared those cores. Gaps include the outages
-of the client's link.
+| | a5c3d3e to 10175f5, during the changes | b70a64d, after them |
+| --- | --- | --- |
+| Runs of up to a minute | 67 | 23 |
+| Faults | 874 | 270 |
+| Primary changes | 955 | 283 |
+| Acknowledged inputs and commands | 4,624,810 | 1,789,537 |
+| Saved events | 1,151,346 | 382,780 |
+| Events received by clients | 3,451,123 | 1,287,600 |
+| Views | 3,787,548 | 1,440,491 |
+| Matches checked after a power loss of the cluster | 120 | 36 |
+| Lost, repeated or wrong inputs, saved events or views | 0 | 0 |
+| View lag of 120 clients on the default link, p99.9 | 95.0 ms | 96.9 ms |
 
-| | two standbys | one standby | two standbys, faults in quick succession |
-| --- | --- | --- | --- |
-| Node faults | 75 | 75 | 127 |
-| Primary changes | 127 | 87 | 204 |
-| Client restarts | 40 | 43 | 66 |
-| Acknowledged inputs and commands | 473,766 | 470,415 | 476,487 |
-| Saved events | 39,471 | 39,338 | 40,279 |
-| Events received by clients | 347,056 | 343,809 | 353,249 |
-| Views | 374,328 | 370,134 | 393,420 |
-| Longest gap between views, ms | 338 | 1,022 | 582 |
-| Longest time from a primary's fault to a new acknowledgement, ms | 546 | 657 | 681 |
-| Violations | 0 | 0 | 0 |
+Data of release 0.1.0 opened whole in both columns. Under growing load, clients got 60, 40, 30 and then
+20.0 snapshots/s before the first refusal. At b70a64d, on the default link and with unloaded workers, the
+longest gap between views was 481 ms after a process fault, 819 ms with the loss of etcd's leader, and
+1,119 ms after a partition from the clients.
 
-The gap of 1,022 ms followed the loss of a match's only standby, whose replacement took 0.8 s. The
-failure model gives about 150 ms for that. CPU contention is the likely cause, but it was not isolated.
+### Faults that it found
 
-## The fault that it found
+| fault | cause | before | after | commit |
+| --- | --- | --- | --- | --- |
+| Inputs stall in a one-way partition from the clients | Clients probed the standbys only when snapshots stopped, 1 s later. | 2.1 s without an acknowledgement, 1.3 s without a view | under 2 s; 0.75 s without a view | 5201f05 |
+| A worker with 0.9 ms snapshots refuses no join | The prior of the snapshot cost outweighed its few samples. | 15 snapshots/s, 1 s of lag | 20.0/s, 65 ms, joins refused | 65a17d4 |
+| A burst of 2 MB of events never drains on the default link | A repeat round passed over the whole backlog, of which the client kept 64 blocks. | 8 of 10 clients disconnected | none; events up to 2.8 s late | f705d37 |
+| Thin links starve (since 8f4bf8e, never released) | Event repeats filled the link, and chains hid overflowing recovery snapshots. | 0 to 0.2 views/s at 400 kbit/s | 20 to 44 views/s | 705cf4a |
 
-The first run (50 s, 19 faults) failed: for 41 of 48 players, the result counted fewer inputs than
-the server had acknowledged. `Game::handle_end_request` ran before the inputs and the `step` of the
-last tick, so a result supplied there omitted that tick. The arena supplies its result there, so a
-kill in that tick would have been a saved event that the scores lacked. Scenarios could not show
-this, because they stop all inputs before they end a match.
+### Misses that remain
 
-Since c4364d1 the call follows `step`. The replay of an older journal reports a hash mismatch at its
-last tick if the backend ended the match and that tick changed the result.
+- **A saturated link after a primary change.** At 400 kbit/s with a 100 ms queue, a client had no view for
+  2.1, 2.4 and 2.7 s in three of four runs, mostly after a handover. It was about 4 s at a5c3d3e. The
+  cause was not isolated. Links of 600 kbit/s and more stayed within 2 s.
+- **A failover into a full cluster.** With all four workers at 90% load and refusing joins, a kill left one
+  with twice the work. Its slowest client got 7.5 snapshots/s with 2 s of lag. Nothing was lost.
+- **The 2 MB burst** exceeds this checker's own limit of 2 s from a view to its events, which no document
+  promises. Selective acknowledgements would shorten it.
 
-## Review of the run checks' exemptions
+### Where the checker was wrong
+
+It expected views for a session that had been replaced, a replay after all three of a match's disks had
+been destroyed, no refusal of a new spectator at 20 snapshots/s, and no undecodable snapshot, which a
+lost link of a chain now causes by design. It also expected an aborted match's events never to shrink.
+They did when the only disk with an unconfirmed tail was destroyed 4 s after the abort; every saved or
+delivered event remained. Each rule was narrowed to that case, except that undecodable snapshots are now
+only counted.
+
+## Review of the run checks' exemptions, in round 1
 
 Each exemption in `src/scenario/run_checks.cpp`, including those from
 [fault testing](fault-testing.md#the-long-sweep), was read against the failure model and the fault
