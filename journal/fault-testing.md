@@ -128,12 +128,13 @@ standbys and deferred events.
 ### Two checks changed
 
 Both now accept runs that they failed before. A second reader compared them with the promises, and found
-that the first version of the second also excused a slow takeover; that was corrected.
+that the first version of the second also excused a slow takeover. A third found that the corrected one
+still excused a client that had never resumed, if the standby failed within 500 ms. Both were corrected.
 
 | Seeds | What the check did | What it does now |
 | --- | --- | --- |
 | 119878, 431023 | It failed a second with 19 snapshots, by rounding, after a second that the loss of the only standby had shortened. | Two short seconds are one miss, which a fault in either explains. Two without a fault still fail. |
-| 417679 | It failed a restarted client that had resumed, because its only standby and the etcd leader died before the end of its window. | That fault replaces the deadline of a client that was playing, or whose window had begun under 500 ms ago. It also sets a 2 s deadline for every client, which is a new check. |
+| 417679 | It failed a restarted client that had resumed, because its only standby and the etcd leader died before the end of its window. | That fault replaces the deadline of a client that had resumed and was playing. It also sets a 2 s deadline for every client, which is a new check. |
 
 Three checks became stricter: an overload refusal needs the lowered rate on the node that refused, `bots`
 reads divergence from the nodes' metrics, and `check` reads it from the journals.

@@ -198,16 +198,16 @@ bool had_refusing_nodes_lowest_rate(const RunState& state, const Incident& incid
 }
 
 // A later fault of the primary has its own deadline. So has one of the only standby, if the client
-// was playing when it came, or had not had the time to resume.
+// had resumed and was playing when it came.
 bool has_later_fault(const Incident& incident) {
   const TimeInterval& interval = incident.interval;
   const auto has_time_before = [&](const std::vector<TimePoint>& times, TimePoint end) {
     return std::ranges::any_of(times,
                                [&](TimePoint time) { return interval.start < time && time < end; });
   };
-  const TimePoint play_end =
-      std::max(incident.last_view_time.value_or(interval.start), interval.start) +
-      kObservationDelay;
+  const TimePoint play_end = incident.last_view_time > interval.start
+                                 ? *incident.last_view_time + kObservationDelay
+                                 : interval.start;
   return has_time_before(incident.match->primary_fault_times, interval.end) ||
          has_time_before(incident.match->only_standby_fault_times,
                          std::min(play_end, interval.end));

@@ -356,7 +356,8 @@ TEST_F(DirectorTest, FaultOfTheOnlyStandbyReplacesTheDeadlineOfAClientThatHadRes
   };
   EXPECT_EQ(count_failures(1s, 2s), 0);
   EXPECT_EQ(count_failures(1s, 1s), 1);
-  EXPECT_EQ(count_failures(2s, 2s), 1);  // The standby's own deadline.
+  EXPECT_EQ(count_failures(1800ms, 1800ms), 1);  // It had not resumed.
+  EXPECT_EQ(count_failures(2s, 2s), 1);          // The standby's own deadline.
 }
 
 TEST_F(DirectorTest, LostStandbyExcusesALowRateOnlyIfItWasTheOnlyOne) {
