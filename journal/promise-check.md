@@ -89,11 +89,13 @@ longest gap between views was 481 ms after a process fault, 819 ms with the loss
 | A burst of 2 MB of events never drains on the default link | A repeat round passed over the whole backlog, of which the client kept 64 blocks. | 8 of 10 clients disconnected | none; events up to 2.8 s late | f705d37 |
 | Thin links starve (since 8f4bf8e, never released) | Event repeats filled the link, and chains hid overflowing recovery snapshots. | 0 to 0.2 views/s at 400 kbit/s | 20 to 44 views/s | 705cf4a |
 
+A saturated link also had no view for 2.1 to 2.7 s after a primary change, at 400 kbit/s in three of four
+runs. The new primary started from the initial budget of 2 Mbit/s and overflowed the queue until the
+baseline had expired. Standbys now learn the rates of slow links. With 32 such clients and a kill every 6 s,
+the longest gap of six simulated seeds was 1.3 to 2.9 s before, and is 0.9 to 1.8 s.
+
 ### Misses that remain
 
-- **A saturated link after a primary change.** At 400 kbit/s with a 100 ms queue, a client had no view for
-  2.1, 2.4 and 2.7 s in three of four runs, mostly after a handover. It was about 4 s at a5c3d3e. The
-  cause was not isolated. Links of 600 kbit/s and more stayed within 2 s.
 - **A failover into a full cluster.** With all four workers at 90% load and refusing joins, a kill left one
   with twice the work. Its slowest client got 7.5 snapshots/s with 2 s of lag. Nothing was lost.
 - **The 2 MB burst** exceeds this checker's own limit of 2 s from a view to its events, which no document
@@ -106,7 +108,9 @@ been destroyed, no refusal of a new spectator at 20 snapshots/s, and no undecoda
 lost link of a chain now causes by design. It also expected an aborted match's events never to shrink.
 They did when the only disk with an unconfirmed tail was destroyed 4 s after the abort; every saved or
 delivered event remained. Each rule was narrowed to that case, except that undecodable snapshots are now
-only counted.
+only counted. A second reader found three of the narrowed rules too wide, and they were tightened: a session
+must have ended as replaced or kicked, a refusal needs a sample of the rate, and events up to the highest
+saved tick that any read has reported must remain.
 
 ## Review of the run checks' exemptions, in round 1
 

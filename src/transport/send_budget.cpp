@@ -27,6 +27,11 @@ constexpr Duration kBurstTime = 16ms;
 
 }  // namespace
 
+void SendBudget::assume_rate(double rate) {
+  rate_ = mean_rate_ = std::clamp(rate, kMinRate, kInitialRate);
+  growth_ = kMinGrowth;
+}
+
 void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimator) {
   // The base delay may be that of a tiny datagram, and a full one takes longer on an idle link too.
   const Duration queue_delay = sample.queue_delay - from_seconds(kMaxDatagramBytes / rate_);

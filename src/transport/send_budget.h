@@ -11,6 +11,10 @@ namespace tickwire {
 // for a round trip.
 class SendBudget {
  public:
+  static constexpr double kInitialRate = 250'000;  // In bytes per second.
+
+  // Starts from a rate that another replica has measured, if that is below kInitialRate.
+  void assume_rate(double rate);
   // `sample` is the newest of `estimator`.
   void handle_sample(const LinkSample& sample, LinkEstimator& estimator);
 
@@ -38,7 +42,7 @@ class SendBudget {
   [[nodiscard]] bool is_path_longer(const LinkSample& sample) const;
   [[nodiscard]] bool is_on_plateau(const LinkSample& sample) const;
 
-  double rate_ = 250'000;
+  double rate_ = kInitialRate;
   double mean_rate_ = rate_;
   double long_term_rate_ = 0;
   double growth_ = 0.25;  // Per sample.

@@ -89,6 +89,16 @@ TEST(CellularScenarioTest, ViewLagStaysNearTheFloor) {
   expect_scenario_to_pass(std::move(scenario), kIsOptimized);
 }
 
+TEST(ThinLinkScenarioTest, NewPrimaryDoesNotFloodTheLink) {
+  Result<Scenario> scenario = read_scenario("failover");
+  ASSERT_TRUE(scenario.is_ok());
+  scenario->match.count = 1;
+  scenario->links.front().options.downlink_kbit_s = 400;
+  scenario->bounds = {{.key = "primary_change_count", .min = 1},
+                      {.key = "failover_gap_ms.p99", .max = 2000}};
+  expect_scenario_to_pass(std::move(scenario), true);
+}
+
 class FaultScenarioTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(FaultScenarioTest, PassesWithItsBounds) {

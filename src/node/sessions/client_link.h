@@ -48,6 +48,7 @@ class ClientLink {
   [[nodiscard]] const PacketCipher& get_cipher() const { return cipher_; }
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
   [[nodiscard]] SendBudget& get_budget() { return budget_; }
+  [[nodiscard]] const SendBudget& get_budget() const { return budget_; }
   // Returns the time that the last snapshot takes at the budget's rate.
   [[nodiscard]] Duration get_snapshot_duration() const;
   [[nodiscard]] bool can_carry_rate(int snapshots_per_second) const {

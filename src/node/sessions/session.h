@@ -38,6 +38,7 @@ class Session {
   // Call when the replica becomes the primary.
   void start_leading(TimePoint now);
   void assume_progress(std::optional<Tick> baseline, EventSequence next_event);
+  void assume_send_rate(double rate) { link_.get_budget().assume_rate(rate); }
 
   // The next six are for the primary, and a session that has not ended.
   void take_inputs(std::vector<FrameInput>& output);
@@ -64,6 +65,7 @@ class Session {
   [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
   [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }
   [[nodiscard]] std::optional<Tick> get_baseline() const { return pacer_.get_baseline(); }
+  [[nodiscard]] double get_send_rate() const { return link_.get_budget().get_mean_rate(); }
   [[nodiscard]] EventSequence get_acknowledged_event() const { return events_.get_acknowledged(); }
   // Returns how many ticks old the oldest unacknowledged saved event is, or 0.
   Tick measure_event_backlog();

@@ -1,14 +1,45 @@
 #include "node/sessions/session_hints.h"
 
 namespace tickwire {
+namespace {
 
-// The tick and the next event, and then for each seat the distance of its client from both. A
-// baseline distance of 0 means that there is none.
+constexpr double kRateUnit = 2000;  // Bytes per second.
+
+// Lists each link that the initial rate would flood, as its seat plus one and its rate, and then 0.
+void write_slow_links(const SessionTable& table, ByteWriter& writer) {
+  const auto sessions = table.get_sessions();
+  for (std::size_t player = 0; player < sessions.size(); ++player) {
+    if (sessions[player] && sessions[player]->get_send_rate() < SendBudget::kInitialRate) {
+      writer.write_varint(player + 1);
+      writer.write_varint(
+          static_cast<std::uint64_t>(sessions[player]->get_send_rate() / kRateUnit));
+    }
+  }
+  writer.write_varint(0);
+}
+
+void apply_slow_links(ByteReader& reader, const SessionTable& table, Tick tick) {
+  const auto sessions = table.get_sessions();
+  while (const std::uint64_t seat_number = reader.read_varint()) {
+    const double rate = static_cast<double>(reader.read_varint()) * kRateUnit;
+    Session* const session =
+        seat_number <= sessions.size() ? sessions[seat_number - 1].get() : nullptr;
+    if (reader.is_ok() && session != nullptr && session->get_join_tick() <= tick) {
+      session->assume_send_rate(rate);
+    }
+  }
+}
+
+}  // namespace
+
+// The tick and the next event, the slow links, and then for each seat the distance of its client
+// from that tick and event. A baseline distance of 0 means that there is none.
 void write_session_hints(const SessionContext& context, const SessionTable& table, Bytes& output) {
   const Tick tick = context.match.get_tick();
   const EventSequence next_event = context.event_log.get_next_sequence();
   ByteWriter writer(output);
   write_values(writer, tick, next_event);
+  write_slow_links(table, writer);
   for (const std::unique_ptr<Session>& session : table.get_sessions()) {
     const std::optional<Tick> baseline = session ? session->get_baseline() : std::nullopt;
     writer.write_varint(baseline && *baseline <= tick ? tick + 1 - *baseline : 0);
@@ -20,6 +51,7 @@ void apply_session_hints(ByteSpan hints, const SessionTable& table) {
   ByteReader reader(hints);
   const Tick tick = reader.read_varint();
   const EventSequence next_event = reader.read_varint();
+  apply_slow_links(reader, table, tick);
   for (const std::unique_ptr<Session>& session : table.get_sessions()) {
     const Tick baseline_distance = reader.read_varint();
     const EventSequence event_distance = reader.read_varint();
