@@ -1,7 +1,8 @@
 # The cost of a match tick
 
-The target is 1,000 us per match tick for all three replicas, which is 12 matches per core. The result
-is about 2,000 us and 5 matches per core. This entry has the profile, what was tried, and what is left.
+The target is 1,000 us per match tick for all three replicas, which is 12 matches per core. Release
+0.1.0 took about 2,000 us and held 5 matches per core; [the second round](#the-second-round) reached about
+1,500 us. This entry has the profiles, what was tried, and what is left.
 
 All figures are real, from `density.toml`, on otherwise idle 32-core AMD EPYC VMs unless marked.
 
@@ -71,8 +72,72 @@ bounds.
 - That `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` tests huge pages. Two alternating pairs gave 2,447 to 2,192
   and 2,128 to 2,495 us, which is noise.
 
+## The second round
+
+Profiles are from a Zen 5 VM, with `perf` on the nodes of `density.toml` at 24 to 32 matches on four cores.
+Its host is shared: an unchanged benchmark took 23 to 42 us within the hour, and `udp_send_bench` 270 to 394.
+A cache line takes 400 ns between two cores and 170 ns from memory. So each gain below is that of the
+stages that the change touches, from one profile before and one after, and is good to about 10%.
+
+| Stage, us per match tick | Before | After | Roofline |
+| --- | --- | --- | --- |
+| `sendmmsg`, the sender's part | 380 | 275 to 315 | 280 for both, with warm caches |
+| `sendmmsg`, loopback delivery to the bots' sockets | 338 | 240 to 255 | |
+| `recvmmsg` | 111 | 95 to 110 | 28 |
+| Snapshots and history | 562 | 275 to 356 in [quieter runs](encoder-batches.md) | about 60 |
+| Sessions and transport | 191 | 115 | |
+| The game, frames and rewind, three times | 168 | 125 | 78 |
+| Journal thread | 170 | 60 | |
+| Wake-ups and interrupts | 126 | 60 | |
+| Encrypt and decrypt | 88 | 35 to 43 | about 25 |
+| Copies and hashes | 66 | 41 | |
+| Replication, scheduling, etcd | 80 | 65 | |
+
+| Change | By itself, us per match tick | Outcome |
+| --- | --- | --- |
+| A busy worker sends events with the next tick | Sends 718 to 535; a tick then has 68.5 messages for 64 clients | Kept. Event lag p99 rises from 72 to 89 ms |
+| It spaces its fsyncs by 12 ms | Journal 170 to 69, interrupts 100 to 51 | Kept; [journal-sync.md](journal-sync.md) |
+| Both from a load of 0.5 | On real machines at ten matches, event lag p50 rose from 22 to 38 ms | Now from 0.7 |
+| Sessions, keys and input queues are prefetched in two steps | Sessions 151 to 83, cipher 87 to 42, transport 51 to 37 | Kept |
+| Shared frame and payload buffers, a flat session map, GRO between nodes | Copies 21 to 12, look-ups 16 to 4 | Kept |
+| Standbys simulate seven frames in a row | 792 to 769 over the stages concerned | Kept, for 2%. The first round's 9% was noise |
+| One encoder call per tick | See [encoder-batches.md](encoder-batches.md) | Kept |
+| Projectiles far from players are excluded without a branch | 31 to 21 | Kept |
+| Pinned nodes avoid the core of the disk's interrupts | 55 to 19, all on one node | Kept. It corrects the measurement, not the server |
+| Huge pages for the whole heap, through jemalloc | 1,700 against 1,674 in all | Dropped |
+| Link-time optimization | 1,766 against 1,776 | Dropped |
+| A passive second standby for light games | 1,746 against 1,753: the checkpoints cost what the simulation did | Dropped |
+| Clients send 30 datagrams a second | 1,746 against 1,671 | Dropped: 4%, for half a tick of input lag |
+| A spinning idle task, so that the core never halts | 1,755 against 1,624 | Dropped: the spinning is CPU time too |
+
+Not tried: one socket for all bots of a thread. The profile suggests about 120 us, but all of it is the
+receivers' work, so no real server would gain.
+
+### Against the earlier versions
+
+Alternately, with 20 matches, on an otherwise idle family 25 VM (AVX2).
+
+| | us per match tick | Snapshots/s | View lag p99.9, ms |
+| --- | --- | --- | --- |
+| `v0.1.0` | 2,477 / 2,664 / 2,647 | 56 / 51 / 58 | 108.2 / 118.9 / 105.9 |
+| 7f8ea47 | 1,902 / 1,626 / 1,765 | 60 / 60 / 60 | 100.4 / 98.3 / 98.3 |
+| a503374, on another VM | 2,148 / 1,908 / 2,189 | 60 / 60 / 60 | 98.7 / 98.7 / 98.9 |
+| 97a56ce, on that VM | 1,694 / 1,572 / 1,686 | 60 / 60 / 60 | 98.6 / 99.2 / 99.0 |
+
+With 36 matches, six of nine runs on those commits and b70a64d held 60 snapshots/s, and four of them
+100 ms. Two of the three others ran while the host took much time from the VM.
+
+### Wrong guesses
+
+- That cache misses were the common cause. Prefetching removed about 130 us, and huge pages and batched
+  standbys nearly nothing. The game and the encoder are bound by instructions and mispredicted branches.
+- That a replica takes 23 us, as `match_bench` said. Its replicas ran in lockstep and trained the branch
+  predictor for each other, though that explains only a few microseconds. A reading of 76 us was the profiler's
+  own cost at 20,000 samples a second.
+
 ## What is left
 
-The kernel and cipher take about 800 us here, so 1,000 us needs the rest to fall from 1,200 to 200. In
-order of size: the AVX2 path of the gather and the packing, which is far behind the AVX-512 one; batched
-standbys; an urgent fsync on two replicas instead of three; fewer bytes touched by the bots.
+The kernel, the journal thread and the cipher take about 800 us, of which 540 are one send to each client.
+So 1,000 us needs all else to fall from about 700 to 200, and that profile is flat: no function has over 3%
+of the total. The remaining large step is to bypass the kernel's UDP stack, with AF_XDP, which needs privileges
+and a device of its own.
