@@ -150,10 +150,11 @@ Each range was new when it ran. None had a violation.
 | 3,000,001 to 3,100,000 | 3a9de63 | 0 |
 | 4,000,001 to 4,200,000 | 3a9de63 | 6 |
 | 5,000,001 to 5,100,000 | 8671bc2 | 2 |
+| 7,000,001 to 7,100,000 | 88d6e29 | 2: 7044073 and 7095953, with a client restart, a fault of the primary and a drain of the etcd leader |
 
 The third had 573,005 faults and 136,488 primary changes, and checked 31,198,495 inputs, 11,776,758 events
-and 27,270,403 views. It passed, but the last two show that about 1 to 2 seeds in 100,000 still miss a
-check, so a range of that size often has one. These eight are not fixed. Their causes are read from the
+and 27,270,403 views. It passed, but the last three show that about 1 to 2 seeds in 100,000 still miss a
+check, so a range of that size often has one. The eight of the fourth and fifth range, like the last two, are not fixed. Their causes are read from the
 traces, and were not confirmed by a change.
 
 | Seeds | Miss | Likely cause |

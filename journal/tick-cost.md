@@ -124,8 +124,10 @@ Alternately, with 20 matches, on an otherwise idle family 25 VM (AVX2).
 | a503374, on another VM | 2,148 / 1,908 / 2,189 | 60 / 60 / 60 | 98.7 / 98.7 / 98.9 |
 | 97a56ce, on that VM | 1,694 / 1,572 / 1,686 | 60 / 60 / 60 | 98.6 / 99.2 / 99.0 |
 
-With 36 matches, six of nine runs on those commits and b70a64d held 60 snapshots/s, and four of them
-100 ms. Two of the three others ran while the host took much time from the VM.
+With 36 matches, six of nine runs on 97a56ce, 7f8ea47 and b70a64d held 60 snapshots/s, and four of them
+100 ms. With 32 matches on 88d6e29, only one of three did, at a mean load of 0.77. The likely cause, not
+confirmed: a worker steps down in the peak after the failover, and steps up again only below a projected 0.8,
+which the higher cost per snapshot at 40/s overstates. That threshold is the next thing to try.
 
 ### Wrong guesses
 
