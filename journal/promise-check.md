@@ -98,8 +98,11 @@ the longest gap of six simulated seeds was 1.3 to 2.9 s before, and is 0.9 to 1.
 
 - **A client lost during event storms.** With the tightened rules, 18 of 19 runs at 88d6e29 passed. In the other,
   bursts of events and a kill of the primary every 2 s left one client without a view, and it timed out. An
-  earlier run of that kind had a gap of 5.9 s. From reading the code, and not confirmed: the replica list goes
-  out only with a snapshot or a probe, and a link that is full of events gets neither.
+  earlier run of that kind had a gap of 5.9 s. The simulator reproduces it on six of six seeds: five nodes, eight
+  players at 600 kbit/s, an `event_storm` of 3,000 every 1.3 s, and a kill of the primary for 1 s every 2.2 s.
+  The replica list goes out only with a snapshot or a probe, and a link that is full of events gets neither.
+  But sending it beside the events still left five of the six failing, so that is not the whole cause, and the
+  change was not kept.
 - **A failover into a full cluster.** With all four workers at 90% load and refusing joins, a kill left one
   with twice the work. Its slowest client got 7.5 snapshots/s with 2 s of lag. Nothing was lost.
 - **The 2 MB burst** exceeds this checker's own limit of 2 s from a view to its events, which no document
