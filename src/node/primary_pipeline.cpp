@@ -97,10 +97,12 @@ TimePoint PrimaryPipeline::poll_release_time() {
   if (!is_release_pending_) {
     return kNever;
   }
+  if (gateway_.is_busy()) {
+    return context_.get_now();
+  }
   const bool has_unsaved_events = count_events_through(replica_.get_replicated_tick()) >
                                   count_events_through(replica_.get_saved_tick());
-  return gateway_.is_busy() ? context_.get_now()
-                            : event_hold_.get_release_time(has_unsaved_events, context_.get_now());
+  return event_hold_.get_release_time(has_unsaved_events, context_.get_now());
 }
 
 TimePoint PrimaryPipeline::get_next_tick_time() const {

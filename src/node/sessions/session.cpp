@@ -272,7 +272,6 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
 
 void Session::start_event_round(const TickUpdate& update, bool must_send, TimePoint now) {
   const LinkEstimator& estimator = link_.get_estimator();
-  const bool is_prone_to_stalls = estimator.is_prone_to_stalls(now);
   bool repeats = false;
   if (must_send) {
     // Repeats would only lengthen a backlog, unless a later snapshot has passed the oldest event.
@@ -281,21 +280,25 @@ void Session::start_event_round(const TickUpdate& update, bool must_send, TimePo
   } else {
     // A datagram of its own costs the worker nearly as much as a snapshot.
     repeats = context_.snapshot_rate_limit == context_.tick_rate && !estimator.is_silent(now) &&
-              link_.has_message_credit(now) && !(is_prone_to_stalls && estimator.has_low_loss());
+              link_.has_message_credit(now) &&
+              !(estimator.is_prone_to_stalls(now) && estimator.has_low_loss());
   }
   if (repeats) {
     events_.start_repeat_round(get_event_end());
   } else {
-    events_.start_first_round(
-        get_event_end(), /*includes_sent=*/!is_prone_to_stalls && link_.has_message_credit(now));
+    start_first_event_round(now);
   }
 }
 
+void Session::start_first_event_round(TimePoint now) {
+  const bool includes_sent =
+      !link_.get_estimator().is_prone_to_stalls(now) && link_.has_message_credit(now);
+  events_.start_first_round(get_event_end(), includes_sent);
+}
+
 void Session::send_new_events(TimePoint now) {
-  const LinkEstimator& estimator = link_.get_estimator();
-  if (can_send() && !estimator.is_silent(now)) {
-    events_.start_first_round(get_event_end(),
-                              !estimator.is_prone_to_stalls(now) && link_.has_message_credit(now));
+  if (can_send() && !link_.get_estimator().is_silent(now)) {
+    start_first_event_round(now);
     send_event_blocks(false, now);
   }
 }

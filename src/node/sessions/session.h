@@ -88,6 +88,7 @@ class Session {
   [[nodiscard]] EventSequence get_event_end() const;
   // Selects the events for a tick's datagrams. If `must_send`, the tick has a datagram anyway.
   void start_event_round(const TickUpdate& update, bool must_send, TimePoint now);
+  void start_first_event_round(TimePoint now);
   // Sends the blocks of the current round. If `keeps_small_block`, a last small one is returned for
   // the caller to send.
   ByteSpan send_event_blocks(bool keeps_small_block, TimePoint now);
