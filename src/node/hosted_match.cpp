@@ -68,7 +68,7 @@ void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint
   runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(match), checkpoint);
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
   pipeline_.emplace(context_, gateway_, replica_, *runner_);
-  passive_standby_.emplace(context_, replica_, id_, *runner_, [this](const Status& status) {
+  passive_standby_.emplace(context_, replica_, id_, batch_, *runner_, [this](const Status& status) {
     report_progress(status);
     replica_.set_probed_by_clients(false);  // The first standby watches for that.
     poll_replica();
@@ -415,10 +415,6 @@ std::size_t HostedMatch::count_sessions() const {
   return runner_ && (is_primary() || replica_.is_candidate())
              ? runner_->get_sessions().get_session_count()
              : 0;
-}
-
-TimePoint HostedMatch::get_tick_time(Tick tick) const {
-  return replica_.get_start_time() + get_tick_offset(tick, spec_.tick_rate);
 }
 
 Duration HostedMatch::get_age() const {

@@ -73,7 +73,6 @@ class HostedMatch final : private ReplicaHost {
   }
   // The sessions that this replica serves, or is about to serve as a candidate.
   [[nodiscard]] std::size_t count_sessions() const;
-  [[nodiscard]] TimePoint get_tick_time(Tick tick) const;
   // The time since tick 0 was scheduled, or 0 until the match has been created.
   [[nodiscard]] Duration get_age() const;
   [[nodiscard]] int get_snapshot_rate_limit() const { return snapshot_rate_limit_; }

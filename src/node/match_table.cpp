@@ -245,7 +245,8 @@ TimePoint MatchTable::choose_match_start_time(const HostedMatch& new_match) cons
   std::vector<TimePoint> tick_times;
   for (const auto& match : matches_) {
     if (match.get() != &new_match && match->get_replica().get_role() == ReplicaRole::kPrimary) {
-      tick_times.push_back(match->get_tick_time(match->get_replica().get_last_tick()));
+      const Replica& replica = match->get_replica();
+      tick_times.push_back(replica.get_tick_time(replica.get_last_tick()));
     }
   }
   if (tick_times.empty()) {

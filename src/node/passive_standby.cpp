@@ -12,7 +12,6 @@ constexpr Duration kFetchTimeout = 150ms;
 constexpr Duration kMinFetchInterval = 50ms;
 // After a failed fetch, the standby simulates for this long.
 constexpr Duration kSuspension = 30s;
-constexpr Tick kSilentTickCount = 2;
 constexpr std::size_t kMaxUpdateBytes = kMaxPeerMessageBytes - 1024;
 
 }  // namespace
@@ -28,25 +27,24 @@ Bytes answer_state_request(WorkerContext& context, const MatchRunner* runner,
 }
 
 PassiveStandby::PassiveStandby(WorkerContext& context, const Replica& replica, ReplicaId replica_id,
-                               MatchRunner& runner, UpdateHandler handle_update)
+                               const StandbyBatch& batch, MatchRunner& runner,
+                               UpdateHandler handle_update)
     : context_(context),
       replica_(replica),
       replica_id_(replica_id),
+      batch_(batch),
       runner_(runner),
       handle_update_(std::move(handle_update)) {}
 
 void PassiveStandby::poll(bool is_game_heavy) {
   const TimePoint now = context_.get_now();
-  if (std::exchange(last_tick_, replica_.get_last_tick()) != replica_.get_last_tick()) {
-    last_frame_time_ = now;
-  }
   // A takeover prefers the first standby, so that one always simulates.
   const auto is_second_standby = [&](const std::vector<ReplicaEndpoint>& standbys) {
     return standbys.size() == 2 && standbys.back().id == replica_id_;
   };
   is_passive_ = is_game_heavy && replica_.get_role() == ReplicaRole::kStandby &&
                 now >= suspension_end_time_ && is_second_standby(replica_.get_config().standbys);
-  has_backlog_ = (has_backlog_ || is_passive_) && runner_.get_tick() < last_tick_;
+  has_backlog_ = (has_backlog_ || is_passive_) && runner_.get_tick() < replica_.get_last_tick();
   if (is_passive_ && now >= next_fetch_time_ && get_lag() >= kFetchLag &&
       get_simulation_time() > now) {
     fetch_state();
@@ -57,12 +55,12 @@ TimePoint PassiveStandby::get_simulation_time() const {
   if (!is_passive_ || get_lag() > kMaxPassiveLag) {
     return context_.get_now();
   }
-  return last_frame_time_ +
-         get_tick_offset(kSilentTickCount, runner_.get_match().get_spec().tick_rate);
+  return batch_.get_silence_deadline();
 }
 
 Duration PassiveStandby::get_lag() const {
-  return get_tick_offset(last_tick_ - runner_.get_tick(), runner_.get_match().get_spec().tick_rate);
+  return get_tick_offset(replica_.get_last_tick() - runner_.get_tick(),
+                         runner_.get_match().get_spec().tick_rate);
 }
 
 void PassiveStandby::fetch_state() {

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "node/match_runner.h"
+#include "node/standby_batch.h"
 #include "replication/replica.h"
 
 namespace tickwire {
@@ -34,7 +35,7 @@ class PassiveStandby {
 
   // The references must outlive this object.
   PassiveStandby(WorkerContext& context, const Replica& replica, ReplicaId replica_id,
-                 MatchRunner& runner, UpdateHandler handle_update);
+                 const StandbyBatch& batch, MatchRunner& runner, UpdateHandler handle_update);
 
   // Call whenever the replica may have changed. Fetches the state when that is due.
   void poll(bool is_game_heavy);
@@ -54,12 +55,11 @@ class PassiveStandby {
   WorkerContext& context_;
   const Replica& replica_;
   ReplicaId replica_id_;
+  const StandbyBatch& batch_;
   MatchRunner& runner_;
   UpdateHandler handle_update_;
   bool is_passive_ = false;
   bool has_backlog_ = false;
-  Tick last_tick_ = 0;
-  TimePoint last_frame_time_;
   TimePoint next_fetch_time_ = TimePoint::min();  // kNever during a fetch.
   TimePoint suspension_end_time_ = TimePoint::min();
   // Lets a callback that outlives this object notice that it has.

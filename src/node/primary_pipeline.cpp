@@ -49,8 +49,7 @@ Status PrimaryPipeline::run_tick() {
   const Duration delay = now - get_next_tick_time();
   context_.io.record_tick_start_delay(delay);
   const int tick_rate = runner_.get_match().get_spec().tick_rate;
-  const Duration following_offset = get_tick_offset(runner_.get_tick() + 2, tick_rate);
-  const bool is_catching_up = replica_.get_start_time() + following_offset <= now;
+  const bool is_catching_up = replica_.get_tick_time(runner_.get_tick() + 2) <= now;
   TICKWIRE_RETURN_IF_ERROR(runner_.produce_frame(term_, is_catching_up));
   const Frame& frame = runner_.get_frame();
   const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
@@ -106,8 +105,7 @@ TimePoint PrimaryPipeline::poll_release_time() {
 }
 
 TimePoint PrimaryPipeline::get_next_tick_time() const {
-  return replica_.get_start_time() +
-         get_tick_offset(runner_.get_tick() + 1, runner_.get_match().get_spec().tick_rate);
+  return replica_.get_tick_time(runner_.get_tick() + 1);
 }
 
 EventSequence PrimaryPipeline::count_events_through(Tick tick) const {

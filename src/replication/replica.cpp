@@ -140,6 +140,10 @@ std::optional<Bytes> Replica::take_crash_notice() {
 
 TimePoint Replica::get_start_time() const { return implementation_->get_state().start_time; }
 
+TimePoint Replica::get_tick_time(Tick tick) const {
+  return get_start_time() + get_tick_offset(tick, implementation_->get_state().options.tick_rate);
+}
+
 void Replica::set_start_time(TimePoint start_time) {
   implementation_->require_primary();
   ReplicaState& state = implementation_->get_state();

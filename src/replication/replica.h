@@ -112,6 +112,8 @@ class Replica {
   // The scheduled time of tick 0 on this machine's clock. It starts as the time at which the match
   // was created. A standby follows its primary's, and keeps it when it is promoted.
   [[nodiscard]] TimePoint get_start_time() const;
+  // The scheduled time of `tick`.
+  [[nodiscard]] TimePoint get_tick_time(Tick tick) const;
   // Staggers or re-anchors the schedule. Requires kPrimary.
   void set_start_time(TimePoint start_time);
 
