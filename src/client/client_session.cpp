@@ -23,8 +23,6 @@ constexpr Duration kConfirmationInterval = 100ms;
 // Each such time of unacknowledged inputs adds a tick between datagrams, which are then large.
 constexpr Duration kBacklogStep = 400ms;
 constexpr std::size_t kMaxInputDatagramCount = 4;
-// Datagrams per second that a busy primary gets at least.
-constexpr int kBusySendRate = 30;
 constexpr int kClosingRoundCount = 3;
 constexpr Duration kClosingInterval = 50ms;
 
@@ -111,7 +109,6 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
   if (message.tick >= newest_message_tick_) {
     newest_message_tick_ = message.tick;
     inputs_.record_lead(std::chrono::milliseconds(message.input_lead_ms), now);
-    inputs_per_datagram_ = message.is_busy ? std::max(admission_.tick_rate / kBusySendRate, 1) : 1;
     link_status_ = message.link_status.value_or(link_status_);
     if (message.replicas) {
       replicas_.replace_list(*message.replicas, now);
@@ -225,10 +222,8 @@ Duration ClientSession::get_min_input_interval() const {
 
 TimePoint ClientSession::get_send_time(const ReplicaPath& path) const {
   if (&path == &replicas_.get_primary()) {
-    // Without enough new inputs, acknowledgements and repeats still leave.
-    const Duration interval = inputs_.get_submitted() >= sent_input_ + inputs_per_datagram_
-                                  ? 0s
-                                  : tick_period_ * inputs_per_datagram_ + tick_period_ / 2;
+    // Without a new input, acknowledgements and repeats still leave.
+    const Duration interval = inputs_.get_submitted() > sent_input_ ? 0s : tick_period_ * 3 / 2;
     return path.get_send_time(std::max(interval, get_min_input_interval()));
   }
   const TimePoint keep_alive_time = path.get_send_time(

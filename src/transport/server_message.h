@@ -26,7 +26,6 @@ struct ServerMessage {
   // How much earlier than necessary the client's inputs arrive.
   std::int8_t input_lead_ms = 0;
   Tick baseline_age = 0;  // 0 without a snapshot or without a baseline.
-  bool is_busy = false;   // Asks the client to send fewer datagrams.
 
   std::optional<LinkStatus> link_status;
   std::optional<ReplicaList> replicas;

@@ -221,8 +221,7 @@ ServerMessage Session::make_message() const {
   return {.term = context_.term,
           .tick = released_tick_,
           .applied_input = static_cast<std::uint16_t>(released_input_),
-          .input_lead_ms = static_cast<std::int8_t>(lead_ms),
-          .is_busy = context_.gateway.is_busy};
+          .input_lead_ms = static_cast<std::int8_t>(lead_ms)};
 }
 
 void Session::send_update(const TickUpdate& update, TimePoint now) {
