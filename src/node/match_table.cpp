@@ -80,6 +80,8 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
   for (const auto& match : matches_) {
     if (!replica.is_primary && match->is_active() && !match->is_primary()) {
       promotions.add_sessions(match->get_spec().tick_rate, match->get_spec().player_capacity);
+      // A passive standby simulates again when either of the other replicas fails.
+      promotions.replica_ticks += match->is_passive() ? match->get_spec().tick_rate : 0;
     }
   }
   return compute_placement_score(
