@@ -6,15 +6,24 @@
 namespace tickwire {
 namespace {
 
-// The rate falls above kMaxLoad, and rises only if the load would then be below kNormalLoad. New
-// work is admitted up to kNormalLoad at the lowest rate; the rest is slack for a failed neighbour.
+// The rate falls until the load is at most kMaxSustainedLoad, and rises as far as the load stays
+// below kMaxLoadAfterRaise (journal/rate-limit.md).
+constexpr double kMaxSustainedLoad = 0.97;
+constexpr double kMaxLoadAfterRaise = 0.955;
+// Above this projected load, the rate falls without waiting for a measurement to confirm it.
+constexpr double kMaxUnconfirmedLoad = 1.05;
+// New work is admitted up to kNormalLoad at the lowest rate, and promised work up to kMaxLoad.
 constexpr double kMaxLoad = 0.9;
 constexpr double kNormalLoad = 0.8;
 // A busy worker saves up to a quarter of its load, so the two thresholds are further apart than
 // that.
 constexpr double kBusyStartLoad = 0.7;
 constexpr double kBusyEndLoad = 0.47;
-constexpr Duration kRaiseDelay = 2s;
+constexpr Duration kRaiseDelay = 500ms;
+// Every refusal sets the lowest rate, and refusals come in series. So that the rate does not
+// oscillate, it stays there for this long, unless kRefusalReleaseHeadroom for new work appears.
+constexpr Duration kRefusalHoldDuration = 30s;
+constexpr double kRefusalReleaseHeadroom = 0.15;
 constexpr double kAveragingSeconds = 1;
 // A longer sample is a pause of the process, not work.
 constexpr Duration kMaxSample = 50ms;
@@ -36,8 +45,8 @@ void Demand::add_replica(int tick_rate, std::size_t session_count) {
 void Demand::add_sessions(int tick_rate, std::size_t session_count) {
   const auto count = static_cast<double>(session_count);
   session_ticks += count * tick_rate;
-  for (std::size_t index = 0; index < snapshots.size(); ++index) {
-    snapshots[index] += count * std::min(tick_rate, kSnapshotRateLimits[index]);
+  for (int limit = 0; limit <= kMaxSnapshotRateLimit; ++limit) {
+    snapshots[limit] += static_cast<float>(count) * static_cast<float>(std::min(tick_rate, limit));
   }
 }
 
@@ -70,8 +79,8 @@ void LoadController::update(const Demand& current, const Demand& promised, TimeP
   }
   const double decay = std::exp(-elapsed_seconds / kAveragingSeconds);
   if (elapsed_seconds > 0) {
-    measured_load_ =
-        std::lerp(std::min(to_seconds(busy_time_) / elapsed_seconds, 1.0), measured_load_, decay);
+    interval_loads_ = {std::min(to_seconds(busy_time_) / elapsed_seconds, 1.0), interval_loads_[0]};
+    measured_load_ = std::lerp(interval_loads_[0], measured_load_, decay);
   }
   for (UnitCost* cost : {&simulation_cost_, &snapshot_cost_, &message_cost_}) {
     cost->seconds *= decay;
@@ -86,36 +95,48 @@ void LoadController::update(const Demand& current, const Demand& promised, TimeP
   raise_rate_if_stable(now);
 }
 
-double LoadController::project_load(const Demand& demand, std::size_t rate_index) const {
+double LoadController::project_load(const Demand& demand, int rate_limit) const {
   return demand.replica_ticks * simulation_cost_.get_seconds() +
          count_messages(demand) * message_cost_.get_seconds() +
-         demand.snapshots[rate_index] * snapshot_cost_.get_seconds();
+         demand.snapshots[rate_limit] * snapshot_cost_.get_seconds();
 }
 
+int LoadController::find_rate_limit(double max_load) const {
+  int limit = kMaxSnapshotRateLimit;
+  while (limit > kMinSnapshotRate && project_load(current_, limit) > max_load) {
+    --limit;
+  }
+  return limit;
+}
+
+// A stall or a wave of seeds raises the mean costs for a second after it has ended, when a lower
+// rate no longer helps. So a small excess counts only while the worker is saturated.
 void LoadController::lower_rate_to_fit(TimePoint now) {
-  while (rate_index_ > 0 && project_load(current_, rate_index_) > kMaxLoad) {
-    --rate_index_;
+  const bool is_saturated = std::ranges::min(interval_loads_) > kMaxSustainedLoad;
+  if (rate_limit_ > find_rate_limit(is_saturated ? kMaxSustainedLoad : kMaxUnconfirmedLoad)) {
+    rate_limit_ = find_rate_limit(kMaxSustainedLoad);
     earliest_raise_time_ = now + kRaiseDelay;
   }
 }
 
+// A snapshot costs more at a lower rate, so one raise falls short, and the next ones converge.
 void LoadController::raise_rate_if_stable(TimePoint now) {
-  const auto fits_next_rate = [&] {
-    return rate_index_ + 1 < kSnapshotRateLimits.size() &&
-           project_load(promised_, rate_index_ + 1) < kNormalLoad;
-  };
-  if (!fits_next_rate()) {
+  const int limit = find_rate_limit(kMaxLoadAfterRaise);
+  const bool is_held =
+      now < refusal_hold_end_time_ &&
+      project_load(promised_, kMinSnapshotRate) + kRefusalReleaseHeadroom > kNormalLoad;
+  if (limit <= rate_limit_ || is_held) {
     earliest_raise_time_ = now + kRaiseDelay;
   } else if (now >= earliest_raise_time_) {
-    while (fits_next_rate()) {
-      ++rate_index_;
-    }
+    rate_limit_ = limit;
+    earliest_raise_time_ = now + kRaiseDelay;
   }
 }
 
 bool LoadController::has_capacity(const Demand& addition, WorkPriority priority,
                                   const Demand& reserve) const {
-  return project_load(promised_, 0) + project_load(addition, 0) + project_load(reserve, 0) <=
+  return project_load(promised_, kMinSnapshotRate) + project_load(addition, kMinSnapshotRate) +
+             project_load(reserve, kMinSnapshotRate) <=
          (priority == WorkPriority::kNewWork ? kNormalLoad : kMaxLoad);
 }
 
@@ -132,7 +153,7 @@ bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePo
 bool LoadController::admit_player(int tick_rate, TimePoint now) {
   Demand demand = current_;
   demand.add_sessions(tick_rate, 1);
-  if (project_load(demand, 0) > kMaxLoad) {
+  if (project_load(demand, kMinSnapshotRate) > kMaxLoad) {
     refuse(now);
     return false;
   }
@@ -142,7 +163,8 @@ bool LoadController::admit_player(int tick_rate, TimePoint now) {
 }
 
 void LoadController::refuse(TimePoint now) {
-  rate_index_ = 0;
+  rate_limit_ = kMinSnapshotRate;
+  refusal_hold_end_time_ = now + kRefusalHoldDuration;
   earliest_raise_time_ = now + kRaiseDelay;
 }
 
@@ -151,7 +173,7 @@ bool LoadController::is_calibrated() const {
 }
 
 double LoadController::get_full_rate_load(const Demand& demand) const {
-  return project_load(demand, kSnapshotRateLimits.size() - 1);
+  return project_load(demand, kMaxSnapshotRateLimit);
 }
 
 double LoadController::get_spare_capacity() const {

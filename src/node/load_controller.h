@@ -6,16 +6,18 @@
 #include <array>
 
 #include "common/time.h"
+#include "transport/admission.h"
 
 namespace tickwire {
 
-inline constexpr std::array kSnapshotRateLimits{20, 30, 40, 60, kMaxTickRate};
+// A worker's rate limit is any whole number of snapshots per second from kMinSnapshotRate to this.
+inline constexpr int kMaxSnapshotRateLimit = kMaxTickRate;
 
 // Work per second, independent of what it costs on this machine.
 struct Demand {
   double replica_ticks = 0;
-  double session_ticks = 0;                                    // Each receives one client datagram.
-  std::array<double, kSnapshotRateLimits.size()> snapshots{};  // Under each limit.
+  double session_ticks = 0;                                  // Each receives one client datagram.
+  std::array<float, kMaxSnapshotRateLimit + 1> snapshots{};  // Indexed by the rate limit.
 
   // `session_count` is 0 for a standby.
   void add_replica(int tick_rate, std::size_t session_count);
@@ -56,7 +58,7 @@ class LoadController {
 
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
-  [[nodiscard]] int get_snapshot_rate_limit() const { return kSnapshotRateLimits[rate_index_]; }
+  [[nodiscard]] int get_snapshot_rate_limit() const { return rate_limit_; }
   // True while the worker cannot afford work that only shortens the event lag.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   [[nodiscard]] Duration get_tick_cost() const {
@@ -86,7 +88,9 @@ class LoadController {
     }
   };
 
-  [[nodiscard]] double project_load(const Demand& demand, std::size_t rate_index) const;
+  [[nodiscard]] double project_load(const Demand& demand, int rate_limit) const;
+  // Returns the highest limit at which the current demand has at most `max_load`, or the minimum.
+  [[nodiscard]] int find_rate_limit(double max_load) const;
   void lower_rate_to_fit(TimePoint now);
   void raise_rate_if_stable(TimePoint now);
   void refuse(TimePoint now);
@@ -99,11 +103,13 @@ class LoadController {
   Duration activity_time_{};  // Since the last update.
   TimePoint last_update_time_;
   double measured_load_ = 0;
+  std::array<double, 2> interval_loads_{};  // Of the last update intervals, without averaging.
   bool is_busy_ = false;
   Demand current_;
   Demand promised_;
-  std::size_t rate_index_ = kSnapshotRateLimits.size() - 1;
+  int rate_limit_ = kMaxSnapshotRateLimit;
   TimePoint earliest_raise_time_;
+  TimePoint refusal_hold_end_time_ = TimePoint::min();
 };
 
 }  // namespace tickwire

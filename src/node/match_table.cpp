@@ -14,6 +14,8 @@ constexpr Duration kReferralPeriod = 1s;
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
 constexpr Duration kCalibrationPollInterval = 10ms;
 constexpr Duration kCalibrationTimeout = 1s;
+// A smaller change of the rate limit is an event only if it is to or from an end of the range.
+constexpr int kMinReportedRateChange = 10;
 
 std::size_t count_promised_seats(const HostedMatch& match) {
   const bool has_promised_seats = (match.is_primary() || match.get_replica().is_candidate()) &&
@@ -35,8 +37,7 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
       keeper_(keeper),
       machine_traffic_(machine_traffic),
       gateway_(context.game, context.options.keyring, context.io),
-      load_(context.get_now()),
-      snapshot_rate_limit_(load_.get_snapshot_rate_limit()) {
+      load_(context.get_now()) {
   gateway_.set_join_filter([this](bool is_spectator) { return admit_join(is_spectator); });
   context_.rpc.serve<ProbeLoadRequest>(
       [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
@@ -290,7 +291,7 @@ void MatchTable::update_load() {
   if (std::erase_if(matches_, [](const auto& match) { return match->is_done(); }) > 0) {
     vacated_time_ = context_.get_now() + kReferralPeriod;
   }
-  const bool is_idle = is_vacated() && snapshot_rate_limit_ == kSnapshotRateLimits.back() &&
+  const bool is_idle = is_vacated() && snapshot_rate_limit_ == kMaxSnapshotRateLimit &&
                        load_.get_measured_load() < 0.01 && load_.get_promised_load() == 0;
   next_load_update_time_ = is_idle ? kNever : context_.get_now() + LoadController::kUpdateInterval;
 }
@@ -303,11 +304,16 @@ void MatchTable::apply_snapshot_rate_limit() {
   for (const auto& match : matches_) {
     match->set_snapshot_rate_limit(snapshot_rate_limit_);
   }
-  context_.io.report_event(
-      {.kind = NodeEventKind::kSnapshotRateChanged,
-       .time = context_.get_now(),
-       .detail = fmt::format("{} snapshots/s at load {:.2f}", snapshot_rate_limit_,
-                             load_.get_measured_load())});
+  const auto [low, high] = std::minmax(reported_rate_limit_, snapshot_rate_limit_);
+  if (high - low >= kMinReportedRateChange || low == kMinSnapshotRate ||
+      high == kMaxSnapshotRateLimit) {
+    context_.io.report_event(
+        {.kind = NodeEventKind::kSnapshotRateChanged,
+         .time = context_.get_now(),
+         .detail = fmt::format("{} snapshots/s at load {:.2f}, was {}", snapshot_rate_limit_,
+                               load_.get_measured_load(), reported_rate_limit_)});
+    reported_rate_limit_ = snapshot_rate_limit_;
+  }
 }
 
 bool MatchTable::run_next_task() {

@@ -70,7 +70,8 @@ class MatchTable {
   LoadController load_;
   std::vector<std::unique_ptr<HostedMatch>> matches_;
   HostingPolicy policy_ = HostingPolicy::kAll;
-  int snapshot_rate_limit_;
+  int snapshot_rate_limit_ = kMaxSnapshotRateLimit;
+  int reported_rate_limit_ = kMaxSnapshotRateLimit;
   int max_tick_rate_ = kMinTickRate;  // Of the matches at the last load update.
   TimePoint next_load_update_time_ = kNever;
   TimePoint vacated_time_ = TimePoint::min();

@@ -19,7 +19,6 @@ Demand make_matches(int match_count) {
 class LoadControllerTest : public testing::Test {
  protected:
   static constexpr double kTickSeconds = 200e-6;
-  static constexpr double kSnapshotSeconds = 10e-6;
   static constexpr double kSessionTickSeconds = 1.4e-6;
 
   // Returns how often the rate limit changed.
@@ -33,7 +32,8 @@ class LoadControllerTest : public testing::Test {
       const int snapshot_count = 64 * std::min(rate, 60) / 60;
       for (int tick = 0; tick < tick_count; ++tick) {
         record(LoadController::Activity::kSimulation, kTickSeconds, 1);
-        record(LoadController::Activity::kSnapshots, kSnapshotSeconds, snapshot_count);
+        record(LoadController::Activity::kSnapshots, snapshot_seconds, snapshot_count);
+        record_fixed_cost(fixed_encode_cost);
       }
       controller.record_busy_time(
           from_seconds(demand.session_ticks * interval * kSessionTickSeconds));
@@ -50,6 +50,13 @@ class LoadControllerTest : public testing::Test {
     controller.record_busy_time(duration);
   }
 
+  void record_fixed_cost(Duration duration) {
+    controller.record_activity(LoadController::Activity::kSnapshots, duration, 0);
+    controller.record_busy_time(duration);
+  }
+
+  double snapshot_seconds = 10e-6;
+  Duration fixed_encode_cost{};  // Per tick, whatever the number of snapshots.
   TimePoint now;
   LoadController controller{now};
 };
@@ -80,24 +87,55 @@ TEST_F(LoadControllerTest, RefusesPlayersWhenFewCostlySnapshotsFillTheWorker) {
 }
 
 TEST_F(LoadControllerTest, KeepsTheFullRateWhileTheWorkFits) {
-  EXPECT_EQ(run_matches(15, 10s), 0);
-  EXPECT_NEAR(controller.get_measured_load(), 15 * 0.0558, 0.01);
-  EXPECT_NEAR(controller.get_promised_load(), 15 * 0.0558, 0.01);
+  EXPECT_EQ(run_matches(17, 10s), 0);
+  EXPECT_NEAR(controller.get_measured_load(), 17 * 0.0558, 0.01);
+  EXPECT_NEAR(controller.get_promised_load(), 17 * 0.0558, 0.01);
 }
 
 TEST_F(LoadControllerTest, LowersTheRateOnlyAsFarAsNeededAndDoesNotOscillate) {
-  run_matches(19, 3s);
-  EXPECT_EQ(controller.get_snapshot_rate_limit(), 40);
-  EXPECT_EQ(run_matches(19, 30s), 0);
-  run_matches(27, 3s);
+  for (const auto& [match_count, expected_rate] : {std::pair(18, 57), {19, 52}, {27, 28}}) {
+    run_matches(match_count, 5s);
+    EXPECT_NEAR(controller.get_snapshot_rate_limit(), expected_rate, 1);
+    EXPECT_EQ(run_matches(match_count, 30s), 0);
+    EXPECT_NEAR(controller.get_measured_load(), 0.955, 0.02);
+  }
+  run_matches(33, 3s);
   EXPECT_EQ(controller.get_snapshot_rate_limit(), 20);
 }
 
-TEST_F(LoadControllerTest, RestoresTheFullRateAfterTheLoadHasFallen) {
-  run_matches(27, 3s);
-  run_matches(10, 1s);
+TEST_F(LoadControllerTest, RestoresTheFullRateWithinASecondAfterTheLoadHasFallen) {
+  run_matches(33, 3s);
+  run_matches(16, 400ms);
   EXPECT_EQ(controller.get_snapshot_rate_limit(), 20);
-  run_matches(10, 2s);
+  run_matches(16, 600ms);
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), kMaxTickRate);
+}
+
+TEST_F(LoadControllerTest, RestoresTheFullRateThoughASnapshotCostsMoreAtALowerOne) {
+  snapshot_seconds = 6e-6;
+  fixed_encode_cost = 256us;
+  run_matches(25, 5s);
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), 20);
+  run_matches(16, 6s);
+  EXPECT_EQ(controller.get_snapshot_rate_limit(), kMaxTickRate);
+}
+
+TEST_F(LoadControllerTest, WorkThatHasEndedDoesNotLowerTheRate) {
+  run_matches(16, 5s);
+  record_fixed_cost(45ms);
+  record_fixed_cost(45ms);
+  EXPECT_EQ(run_matches(16, 5s), 0);
+}
+
+TEST_F(LoadControllerTest, KeepsTheLowestRateBetweenRefusals) {
+  run_matches(27, 5s);
+  ASSERT_FALSE(controller.admit(make_matches(1), WorkPriority::kNewWork, now));
+  EXPECT_EQ(run_matches(27, 25s), 0);
+  run_matches(27, 10s);
+  EXPECT_GT(controller.get_snapshot_rate_limit(), 20);
+
+  ASSERT_FALSE(controller.admit(make_matches(1), WorkPriority::kNewWork, now));
+  run_matches(16, 1s);
   EXPECT_EQ(controller.get_snapshot_rate_limit(), kMaxTickRate);
 }
 

@@ -392,6 +392,8 @@ TEST_F(DirectorTest, RefusalFailsUnlessTheRefusingNodeLoweredItsRateToTwenty) {
     start_run(kKillPrimary, {"fault.action=join_storm"});
     run_until(1s);
     report_event(0, NodeEventKind::kSnapshotRateChanged, fmt::format("{} snapshots/s", rate));
+    // Another worker of the node does not change the outcome.
+    report_event(0, NodeEventKind::kSnapshotRateChanged, "45 snapshots/s at load 0.95, was 128");
     director->handle_node_event(
         refusing_node, {.kind = NodeEventKind::kMatchRefused, .time = now, .match_id = "match-1"},
         now);
