@@ -137,6 +137,38 @@ which the higher cost per snapshot at 40/s overstates. That threshold is the nex
   predictor for each other, though that explains only a few microseconds. A reading of 76 us was the profiler's
   own cost at 20,000 samples a second.
 
+## The third round
+
+Old and new now run at the same time, as clusters of three nodes on separate cores of one Zen 5 VM, with
+six to eight matches per node. The workers are forced to be busy and to keep 60 snapshots/s. Both clusters then
+meet the same host, and pairs agree within about 3%, where consecutive runs differ by 20%.
+
+| Change | Without, us per match tick | With | Outcome |
+| --- | --- | --- | --- |
+| Profile-guided and link-time optimization, trained on `sim` of `peak` | 1,414 / 1,483 / 1,418 / 1,553 | 1,388 / 1,431 / 1,432 / 1,562 | Dropped: 1%, for two builds |
+| All code compiled for AVX2 and BMI2 | 1,498 / 1,538 / 1,536 / 1,553 | 1,570 / 1,512 / 1,559 / 1,567 | Dropped |
+| The same with Clang 19 | 1,498 / 1,538 / 1,536 | 1,392 / 1,565 / 1,601 | Dropped |
+| A busy worker asks its clients for 30 datagrams a second (e7660d1, removed in 595612d) | 1,481 / 1,481 | 1,473 / 1,430 | Dropped: 685 to 717 kbit/s, and input lag p50 25 to 34 ms, p99 72 to 98 |
+
+The guess behind the first three was that a flat profile of branchy code gains 10 to 20% from better code
+layout and selection. But no stage moved by more than the noise: the sessions wait for memory, and the encoder
+already has vector code for each instruction set. The guess behind the fourth was 90 us. Older baselines
+make each snapshot larger, which takes much of that back.
+
+A plain program that sends 64 x 2 datagrams with GSO and receives 64, with warm caches, took 449 + 38 us on
+the same VM. A saturated worker spent 480 + 95 us on those calls, replication included, so the kernel's part is
+within 20% of its roofline. The kernel runs with the Safe RET mitigation, which probably explains why its time
+is spread so evenly over a hundred functions.
+
+Considered and not built, with the gain that the profile allows:
+
+| Idea | At most, us | Why not |
+| --- | --- | --- |
+| A passive second standby for light games, with a state every 2 s | 40 | After a jump it has no history, so its promotion would send full snapshots |
+| Queue each match's datagrams until its tick, so that a session is loaded once | 25 | It moves 50 us onto the path from tick to snapshot |
+| One segment size per socket, in place of a control message per send | 15 | Parity needs equal shards, whose size varies |
+| Relevance on 8-bit coordinates, with an exact pass over the boundary | 14 | A second implementation of the rule, for 1% |
+
 ## What is left
 
 The kernel, the journal thread and the cipher take about 800 us, of which 540 are one send to each client.
