@@ -77,7 +77,18 @@ std::string_view Handover::update_reason(TimePoint now) {
   if (probed_since_ && now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime)) {
     return kProbeReason;
   }
-  return {};
+  return now < request_.deadline ? request_.reason : std::string_view();
+}
+
+std::vector<Successor> Handover::list_successors(TimePoint now) const {
+  std::vector<Successor> successors;
+  for (const Follower& follower : followers_) {
+    if (is_eligible(follower, now)) {
+      successors.push_back(
+          {follower.get_endpoint(), follower.get_progress().health.load_percent / 100.0});
+    }
+  }
+  return successors;
 }
 
 bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
@@ -93,7 +104,8 @@ Follower* Handover::select_successor(TimePoint now) {
   Follower* successor = nullptr;
   std::pair<bool, std::uint64_t> lowest_rank;
   for (Follower& follower : followers_) {
-    if (!is_eligible(follower, now)) {
+    if (!is_eligible(follower, now) ||
+        (is_requested_ && follower.get_id() != request_.successor_id)) {
       continue;
     }
     const std::pair rank(!is_probed(follower),
@@ -108,6 +120,7 @@ Follower* Handover::select_successor(TimePoint now) {
 }
 
 void Handover::start(std::string_view reason, TimePoint now) {
+  is_requested_ = reason == request_.reason;
   Follower* const successor = select_successor(now);
   if (successor == nullptr) {
     return;
@@ -143,8 +156,13 @@ void Handover::propose_when_caught_up(TimePoint now) {
   MatchConfig proposal = state_.config;
   ++proposal.term;
   proposal.primary = successor->get_endpoint();
-  std::erase(proposal.standbys, proposal.primary);
-  proposal.standbys.push_back(state_.options.endpoint);
+  if (is_requested_) {
+    // The other standby keeps its position, which decides whether it simulates a heavy game.
+    std::ranges::replace(proposal.standbys, proposal.primary, state_.options.endpoint);
+  } else {
+    std::erase(proposal.standbys, proposal.primary);
+    proposal.standbys.push_back(state_.options.endpoint);
+  }
   proposal.min_tick = last_tick;
   successor_id_ = 0;
   state_.propose(std::move(proposal), now);

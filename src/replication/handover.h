@@ -1,4 +1,4 @@
-// How a primary that is leaving or unfit makes a standby its successor.
+// How a primary that is leaving, unfit or asked to makes a standby its successor.
 #pragma once
 
 #include "replication/follower_set.h"
@@ -14,6 +14,8 @@ class Handover {
       : state_(state), followers_(followers), inherited_tick_(state.log.get_last_tick()) {}
 
   void update(TimePoint now);
+  void set_request(const HandoverRequest& request) { request_ = request; }
+  [[nodiscard]] std::vector<Successor> list_successors(TimePoint now) const;
 
   // True while this primary must not tick: it waits for its successor, or for the proposal.
   [[nodiscard]] bool is_active() const;
@@ -36,6 +38,8 @@ class Handover {
   TimePoint first_update_time_ = kNever;
   std::optional<TimePoint> probed_since_;
   ReplicaId successor_id_ = 0;  // Set while the successor catches up.
+  HandoverRequest request_{.deadline = TimePoint::min()};
+  bool is_requested_ = false;  // `request_` is the only reason for the handover.
   TimePoint timeout_time_;
   TimePoint next_attempt_time_ = TimePoint::min();
 };

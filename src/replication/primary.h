@@ -20,6 +20,7 @@ class Primary {
   [[nodiscard]] bool can_append_frame() const;
   void append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now);
   void request_abort(std::string reason);
+  Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_promotable_standby() const;
 
  private:

@@ -124,6 +124,19 @@ void Replica::set_leaving(bool is_leaving, TimePoint now) {
   }
 }
 
+void Replica::request_handover(const HandoverRequest& request, TimePoint now) {
+  if (Primary* const primary = implementation_->get_primary()) {
+    primary->get_handover().set_request(request);
+    implementation_->update(now);
+  }
+}
+
+std::vector<Successor> Replica::list_successors(TimePoint now) const {
+  Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? std::vector<Successor>()
+                            : primary->get_handover().list_successors(now);
+}
+
 void Replica::abort_match(std::string reason, TimePoint now) {
   implementation_->require_primary().request_abort(std::move(reason));
   implementation_->update(now);

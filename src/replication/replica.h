@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/time.h"
 #include "replication/match_config.h"
@@ -32,6 +33,18 @@ struct ReplicaOptions {
 struct FrameFlags {
   bool has_events = false;  // Its fsync is urgent, and standbys report it at once.
   bool is_last = false;     // The match ends once this frame is saved.
+};
+
+// A standby to which the primary could hand over now.
+struct Successor {
+  ReplicaEndpoint endpoint;
+  double load = 0;  // What it last passed to Replica::set_load.
+};
+
+struct HandoverRequest {
+  ReplicaId successor_id = 0;
+  std::string_view reason;  // A literal, for the event.
+  TimePoint deadline;       // The request lapses unless the handover has started by then.
 };
 
 // Frames, hints, seeds and crash notices are opaque bytes. Performs no I/O and reads no clock;
@@ -99,6 +112,10 @@ class Replica {
   // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other
   // worker takes one. Passing false withdraws the request.
   void set_leaving(bool is_leaving, TimePoint now);
+  // Has a fit primary exchange roles with one standby. Does nothing in another role.
+  void request_handover(const HandoverRequest& request, TimePoint now);
+  // Empty unless this is the primary.
+  [[nodiscard]] std::vector<Successor> list_successors(TimePoint now) const;
   // Stops ticking and proposes to abort the match. Requires kPrimary. Ends in kFinished, or in
   // another role if another replica has become primary first.
   void abort_match(std::string reason, TimePoint now);

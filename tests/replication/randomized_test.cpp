@@ -111,6 +111,9 @@ void inject_fault(ReplicaCluster& cluster, bool may_kill) {
   } else {
     inject_machine_fault(cluster, may_kill, duration);
   }
+  if (duration > 2s && !cluster.config.standbys.empty()) {
+    cluster.request_handover(cluster.config.standbys.back().id, duration);
+  }
 }
 
 // Faults at random times, and in the middle of takeovers, reconfigurations and handovers.

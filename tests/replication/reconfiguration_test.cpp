@@ -199,6 +199,31 @@ TEST(HandoverTest, LeavingPrimaryHandsOverWithinATickAndIsThenReplaced) {
   }
 }
 
+TEST(HandoverTest, RequestExchangesThePrimaryWithTheNamedStandby) {
+  for (const std::size_t index : {0, 1}) {
+    RunningMatch match;
+    MatchConfig expected = match.config;
+    std::swap(expected.primary, expected.standbys[index]);
+    match.request_handover(expected.primary.id, 1s);
+    match.run_for(2s);
+    EXPECT_TRUE(match.is_steady());
+    EXPECT_EQ(match.config.primary, expected.primary);
+    EXPECT_EQ(match.config.standbys, expected.standbys);
+    EXPECT_LT(match.max_release_gap, 33ms);
+  }
+}
+
+TEST(HandoverTest, RequestLapsesAtItsDeadline) {
+  RunningMatch match;
+  match.is_store_up = false;
+  match.run_for(100ms);
+  match.request_handover(match.config.standbys[0].id, 1s);
+  match.run_for(1s);
+  match.is_store_up = true;
+  EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 3s));
+  EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
+}
+
 TEST(HandoverTest, MovesOfOneDrainAreSpreadOverTime) {
   std::set<Tick> handover_ticks;
   std::set<std::size_t> seeding_ticks;

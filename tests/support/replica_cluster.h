@@ -195,6 +195,12 @@ class ReplicaCluster {
     }
   }
 
+  void request_handover(ReplicaId successor_id, Duration timeout) {
+    run_on_host(config.primary.id, 0s, [=, this](Host& target) {
+      target.replica.request_handover({successor_id, "a test", now + timeout}, now);
+    });
+  }
+
   Host* find_host(ReplicaId id) {
     const auto entry = hosts.find(id);
     return entry == hosts.end() ? nullptr : entry->second.get();
