@@ -110,6 +110,11 @@ void HostedMatch::set_leaving(bool is_leaving) {
   poll_replica();
 }
 
+void HostedMatch::request_handover(const HandoverRequest& request) {
+  replica_.request_handover(request, context_.get_now());
+  poll_replica();
+}
+
 void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
   snapshot_rate_limit_ = snapshots_per_second;
   if (runner_) {
@@ -412,9 +417,11 @@ bool HostedMatch::is_active() const {
 }
 
 std::size_t HostedMatch::count_sessions() const {
-  return runner_ && (is_primary() || replica_.is_candidate())
-             ? runner_->get_sessions().get_session_count()
-             : 0;
+  return is_primary() || replica_.is_candidate() ? count_replicated_sessions() : 0;
+}
+
+std::size_t HostedMatch::count_replicated_sessions() const {
+  return runner_ ? runner_->get_sessions().get_session_count() : 0;
 }
 
 Duration HostedMatch::get_age() const {

@@ -53,6 +53,7 @@ class HostedMatch final : private ReplicaHost {
   void handle_worker_gone(WorkerId id);
   void handle_durable_records(std::uint64_t durable_record_count);
   void set_leaving(bool is_leaving);
+  void request_handover(const HandoverRequest& request);
   void set_load(double load) { replica_.set_load(rank_load(load)); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_game_heavy(bool is_heavy) { is_game_heavy_ = is_heavy; }
@@ -73,6 +74,8 @@ class HostedMatch final : private ReplicaHost {
   }
   // The sessions that this replica serves, or is about to serve as a candidate.
   [[nodiscard]] std::size_t count_sessions() const;
+  // The match's sessions as this replica knows them, in any role.
+  [[nodiscard]] std::size_t count_replicated_sessions() const;
   // The time since tick 0 was scheduled, or 0 until the match has been created.
   [[nodiscard]] Duration get_age() const;
   [[nodiscard]] int get_snapshot_rate_limit() const { return snapshot_rate_limit_; }

@@ -6,10 +6,6 @@
 namespace tickwire {
 namespace {
 
-// The rate falls until the load is at most kMaxSustainedLoad, and rises as far as the load stays
-// below kMaxLoadAfterRaise (journal/rate-limit.md).
-constexpr double kMaxSustainedLoad = 0.97;
-constexpr double kMaxLoadAfterRaise = 0.955;
 // Above this projected load, the rate falls without waiting for a measurement to confirm it.
 constexpr double kMaxUnconfirmedLoad = 1.05;
 // New work is admitted up to kNormalLoad at the lowest rate, and promised work up to kMaxLoad.

@@ -13,6 +13,11 @@ namespace tickwire {
 // A worker's rate limit is any whole number of snapshots per second from kMinSnapshotRate to this.
 inline constexpr int kMaxSnapshotRateLimit = kMaxTickRate;
 
+// The rate falls until the load is at most kMaxSustainedLoad, and rises as far as the load stays
+// below kMaxLoadAfterRaise (journal/rate-limit.md).
+inline constexpr double kMaxSustainedLoad = 0.97;
+inline constexpr double kMaxLoadAfterRaise = 0.955;
+
 // Work per second, independent of what it costs on this machine.
 struct Demand {
   double replica_ticks = 0;
@@ -65,6 +70,7 @@ class LoadController {
     return from_seconds(simulation_cost_.get_seconds());
   }
   [[nodiscard]] double get_measured_load() const { return measured_load_; }
+  [[nodiscard]] double project_load(const Demand& demand, int rate_limit) const;
   [[nodiscard]] double get_full_rate_load(const Demand& demand) const;
   // The load at the full snapshot rate once all promised work has arrived.
   [[nodiscard]] double get_promised_load() const { return get_full_rate_load(promised_); }
@@ -88,7 +94,6 @@ class LoadController {
     }
   };
 
-  [[nodiscard]] double project_load(const Demand& demand, int rate_limit) const;
   // Returns the highest limit at which the current demand has at most `max_load`, or the minimum.
   [[nodiscard]] int find_rate_limit(double max_load) const;
   void lower_rate_to_fit(TimePoint now);

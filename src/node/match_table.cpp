@@ -7,8 +7,6 @@
 namespace tickwire {
 namespace {
 
-// For this long, the empty seats of a new match count as load.
-constexpr Duration kSeatPromiseDuration = 60s;
 constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
@@ -16,13 +14,6 @@ constexpr Duration kCalibrationPollInterval = 10ms;
 constexpr Duration kCalibrationTimeout = 1s;
 // A smaller change of the rate limit is an event only if it is to or from an end of the range.
 constexpr int kMinReportedRateChange = 10;
-
-std::size_t count_promised_seats(const HostedMatch& match) {
-  const bool has_promised_seats = (match.is_primary() || match.get_replica().is_candidate()) &&
-                                  match.get_age() < kSeatPromiseDuration;
-  return std::max(match.count_sessions(),
-                  has_promised_seats ? match.get_spec().player_capacity : 0);
-}
 
 WorkPriority get_priority(const ReplicaDescription& replica) {
   return replica.is_new_match ? WorkPriority::kNewWork : WorkPriority::kPromisedWork;
@@ -37,7 +28,8 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
       keeper_(keeper),
       machine_traffic_(machine_traffic),
       gateway_(context.game, context.options.keyring, context.io),
-      load_(context.get_now()) {
+      load_(context.get_now()),
+      balancer_(context, matches_, load_) {
   gateway_.set_join_filter([this](bool is_spectator) { return admit_join(is_spectator); });
   context_.rpc.serve<ProbeLoadRequest>(
       [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
@@ -57,6 +49,7 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
 
 void MatchTable::set_hosting_policy(HostingPolicy policy) {
   if (std::exchange(policy_, policy) != policy) {
+    balancer_.set_accepting(policy == HostingPolicy::kAll);
     for (const auto& match : matches_) {
       match->set_leaving(policy == HostingPolicy::kNone);
     }
@@ -92,13 +85,7 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
 
 // Unlike the load of the last update, this includes the takeovers that have just been claimed.
 double MatchTable::get_takeover_load() const {
-  Demand demand;
-  for (const auto& match : matches_) {
-    if (match->is_active() && !match->is_passive()) {
-      demand.add_replica(match->get_spec().tick_rate, count_promised_seats(*match));
-    }
-  }
-  return load_.get_full_rate_load(demand);
+  return load_.get_full_rate_load(sum_demand(matches_).promised);
 }
 
 // A spare whose seeder has died counts as load until it is discarded. Only one spare of a match
@@ -260,27 +247,16 @@ TimePoint MatchTable::choose_match_start_time(const HostedMatch& new_match) cons
 }
 
 void MatchTable::update_load() {
-  Demand current;
-  Demand promised;
   max_tick_rate_ = kMinTickRate;
   for (const auto& match : matches_) {
-    if (!match->is_active()) {
-      continue;
+    if (match->is_active()) {
+      match->set_game_heavy(load_.get_tick_cost() >= kPassiveStandbyTickCost);
+      max_tick_rate_ = std::max(max_tick_rate_, match->get_spec().tick_rate);
     }
-    match->set_game_heavy(load_.get_tick_cost() >= kPassiveStandbyTickCost);
-    const MatchSpec& spec = match->get_spec();
-    if (match->is_passive()) {
-      // Its updates cost about as much as one tick in ten.
-      const Demand updates{.replica_ticks = spec.tick_rate / 10.0};
-      current += updates;
-      promised += updates;
-      continue;
-    }
-    current.add_replica(spec.tick_rate, match->count_sessions());
-    promised.add_replica(spec.tick_rate, count_promised_seats(*match));
-    max_tick_rate_ = std::max(max_tick_rate_, spec.tick_rate);
   }
-  load_.update(current, promised, context_.get_now());
+  const WorkerDemand demand = sum_demand(matches_);
+  load_.update(demand.current, demand.promised, context_.get_now());
+  balancer_.update(demand.current);
   context_.commit_pacer.set_busy(load_.is_busy());
   gateway_.set_busy(load_.is_busy());
   for (const auto& match : matches_) {
@@ -363,11 +339,6 @@ bool MatchTable::is_tick_due(TimePoint now) const {
 
 bool MatchTable::is_vacated() const {
   return matches_.empty() && context_.get_now() >= vacated_time_;
-}
-
-HostedMatch* MatchTable::find_replica(ReplicaId id) const {
-  const auto match = std::ranges::find(matches_, id, &HostedMatch::get_id);
-  return match == matches_.end() ? nullptr : match->get();
 }
 
 HostedMatch* MatchTable::find_match(std::string_view match_id) const {

@@ -1,11 +1,8 @@
 // The replicas on one worker: admits them, runs their tasks in order, and applies the load limits.
 #pragma once
 
-#include <memory>
-#include <vector>
-
 #include "node/control/machine_traffic.h"
-#include "node/hosted_match.h"
+#include "node/load_balancer.h"
 
 namespace tickwire {
 
@@ -31,13 +28,13 @@ class MatchTable {
   // cost, which includes sending its output.
   void finish_task_measurement();
 
-  [[nodiscard]] const std::vector<std::unique_ptr<HostedMatch>>& get_matches() const {
-    return matches_;
-  }
+  [[nodiscard]] const HostedMatches& get_matches() const { return matches_; }
   // True if there has been no replica for a second, during which this worker has referred the
   // clients of its last matches to their new replicas.
   [[nodiscard]] bool is_vacated() const;
-  [[nodiscard]] HostedMatch* find_replica(ReplicaId id) const;
+  [[nodiscard]] HostedMatch* find_replica(ReplicaId id) const {
+    return tickwire::find_replica(matches_, id);
+  }
   // Returns the active replica of the match that is its primary or a listed standby, or null.
   [[nodiscard]] HostedMatch* find_match(std::string_view match_id) const;
   ClientGateway& get_gateway() { return gateway_; }
@@ -68,7 +65,8 @@ class MatchTable {
   MachineTraffic& machine_traffic_;
   ClientGateway gateway_;
   LoadController load_;
-  std::vector<std::unique_ptr<HostedMatch>> matches_;
+  HostedMatches matches_;
+  LoadBalancer balancer_;
   HostingPolicy policy_ = HostingPolicy::kAll;
   int snapshot_rate_limit_ = kMaxSnapshotRateLimit;
   int reported_rate_limit_ = kMaxSnapshotRateLimit;

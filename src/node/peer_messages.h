@@ -39,6 +39,7 @@ enum class RpcMethod : std::uint8_t {
   kFetchState,
   kReportTraffic,
   kIsListingCopies,
+  kOfferPrimary,
 };
 
 struct RpcRequestMessage {

@@ -1,0 +1,117 @@
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+// A snapshot takes 1 ms, so a player takes 6% of a worker at the full rate, and 2% at the lowest.
+class LoadBalancerTest : public ClusterTest {
+ protected:
+  void start_matches(const ClusterSection& layout, int match_count, std::size_t player_capacity,
+                     Duration extra_tick_cost = {}) {
+    start_cluster(
+        {.cluster = layout, .extra_tick_cost = extra_tick_cost, .costs = {.snapshot_encode = 1ms}});
+    for (int index = 0; index < match_count; ++index) {
+      MatchSpec spec = make_test_spec("match-" + std::to_string(index));
+      spec.player_capacity = player_capacity;
+      spec.standby_count = layout.standby_count;
+      matches.push_back(call<MatchStatus>(CreateMatchRequest{spec}).summary);
+      cluster->run_for(100ms);
+    }
+  }
+
+  // Adds `player_count` players at once to each match whose first primary was on one of the nodes.
+  void add_players(const std::vector<int>& node_indexes, int player_count) {
+    std::vector<std::string> tokens;
+    for (const MatchSummary& match : matches) {
+      const auto is_primary_node = [&](int index) {
+        return match.primary.worker.node == SimulatedNode::make_name(index);
+      };
+      for (int index = 0; index < player_count; ++index) {
+        if (std::ranges::any_of(node_indexes, is_primary_node)) {
+          const std::string player_id = std::to_string(players.size() + tokens.size());
+          tokens.push_back(call<IssuedToken>(IssueTokenRequest{match.match_id, player_id}).token);
+        }
+      }
+    }
+    for (const std::string& token : tokens) {
+      players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token);
+    }
+  }
+
+  WorkerStats get_stats(int node_index) { return cluster->get_node(node_index).get_worker_stats(); }
+
+  void expect_full_rate_everywhere() {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      EXPECT_EQ(get_stats(index).snapshot_rate_limit, kMaxTickRate) << index;
+    }
+  }
+
+  std::vector<MatchSummary> matches;
+};
+
+TEST_F(LoadBalancerTest, OverloadedWorkerHandsOverOnlyAsManyPrimariesAsNeeded) {
+  start_matches({.node_count = 4}, 20, 4);
+  ASSERT_EQ(get_stats(0).primary_count, 5U);
+  add_players({0}, 4);
+  cluster->run_for(5s);
+  expect_full_rate_everywhere();
+  EXPECT_EQ(get_stats(0).session_count, 3 * 4U);
+  cluster->run_for(15s);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 2);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+}
+
+TEST_F(LoadBalancerTest, EquallyOverloadedWorkersKeepTheirPrimaries) {
+  start_matches({.node_count = 3}, 15, 4);
+  add_players({0, 1, 2}, 4);
+  cluster->run_for(10s);
+  EXPECT_LT(get_stats(0).snapshot_rate_limit, 60);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
+TEST_F(LoadBalancerTest, MatchThatFillsAnyWorkerStays) {
+  start_matches({.node_count = 3}, 3, 20);
+  add_players({0}, 20);
+  cluster->run_for(10s);
+  EXPECT_LT(get_stats(0).snapshot_rate_limit, 60);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
+TEST_F(LoadBalancerTest, ManyOverloadedWorkersDoNotOverloadTheOnlyIdleOne) {
+  start_matches({.node_count = 6}, 24, 6);
+  for (const MatchSummary& match : matches) {
+    if (match.primary.worker.node == SimulatedNode::make_name(0)) {
+      call<AppliedTick>(EndMatchRequest{match.match_id});  // Its empty seats would count as load.
+    }
+  }
+  add_players({1, 2, 3, 4, 5}, 6);
+  EXPECT_FALSE(
+      cluster->run_until([&] { return get_stats(0).snapshot_rate_limit < kMaxTickRate; }, 8s));
+  EXPECT_EQ(get_stats(0).session_count, 2 * 6U);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 2);
+}
+
+TEST_F(LoadBalancerTest, CordonedWorkerTakesNoPrimary) {
+  start_matches({.node_count = 2, .standby_count = 1}, 10, 4);
+  cluster->get_node(1).post_to_workers(
+      [](Worker& worker, TimePoint now) { worker.start_cordon(now); });
+  add_players({0}, 4);
+  cluster->run_for(5s);
+  EXPECT_LT(get_stats(0).snapshot_rate_limit, 60);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
+TEST_F(LoadBalancerTest, PassiveStandbyOfAHeavyGameStaysPassive) {
+  start_matches({.node_count = 4}, 12, 5, 600us);
+  add_players({0}, 5);
+  cluster->run_for(5s);
+  expect_full_rate_everywhere();
+  EXPECT_GE(count_events(NodeEventKind::kPrimaryChanged), 1);
+  for (const MatchSummary& match : matches) {
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{match.match_id}).summary.standbys.back().id,
+              match.standbys.back().id);
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test
