@@ -19,14 +19,15 @@ struct Policy {
   int resend_delay_factor = 0;  // Multiplies StoreOptions::resend_delay.
   Duration min_timeout;
   Duration max_timeout;
+  Duration max_error_delay;  // Until the repeat of an attempt that has failed.
 };
 
 // By StorePriority.
-constexpr std::array<Policy, kStorePriorityCount> kPolicies{{{32, 10s, 0s, 2s, 1, 2s, 8s},
-                                                             {16, 500ms, 1s, 10s, 3, 2s, 8s},
-                                                             {8, 250ms, 3s, 1s, 2, 1s, 2s},
-                                                             {4, 150ms, 2s, 10s, 5, 2s, 8s},
-                                                             {4, 100ms, 8s, 10s, 8, 2s, 8s}}};
+constexpr std::array<Policy, kStorePriorityCount> kPolicies{{{32, 10s, 0s, 2s, 1, 2s, 8s, 0s},
+                                                             {16, 500ms, 1s, 10s, 3, 2s, 8s, 8s},
+                                                             {8, 250ms, 3s, 1s, 2, 1s, 2s, 100ms},
+                                                             {4, 150ms, 2s, 10s, 5, 2s, 8s, 8s},
+                                                             {4, 100ms, 8s, 10s, 8, 2s, 8s, 8s}}};
 
 // Several times etcd's usual latency. A failover's second attempt follows after this, because the
 // machine that has failed may also have hosted a member.
@@ -44,6 +45,11 @@ constexpr Duration kObservationLifetime = 2s;
 
 const Policy& get_policy(StorePriority priority) {
   return kPolicies.at(static_cast<std::size_t>(priority));
+}
+
+bool is_failover_write(const StoreRequest& request) {
+  return request.priority == StorePriority::kFailover &&
+         request.kind == StoreRequest::Kind::kCompareAndSwap;
 }
 
 double compute_call_count(const Policy& policy, Duration queueing_delay) {
@@ -152,6 +158,10 @@ void StoreDispatcher::send_attempt(const CallPointer& call, std::size_t member_i
   const Duration delay = get_resend_delay(*call);
   resend_after(call, draw_duration(delay * 3 / 4, delay),
                (member_index + 1) % options_.member_count);
+  // The end of an election fails the reads that wait for it, but leaves a write without an answer.
+  if (call->attempt_count > 1 && is_failover_write(call->request)) {
+    poll_availability(kHedgeDelay);
+  }
 }
 
 // Replaces an earlier plan.
@@ -166,7 +176,6 @@ void StoreDispatcher::resend_after(const CallPointer& call, Duration delay,
   });
 }
 
-// An election fails the reads that wait for it, so only a write depends on a later repeat.
 Duration StoreDispatcher::get_resend_delay(const Call& call) const {
   const bool is_failover = call.request.priority == StorePriority::kFailover;
   const bool is_outage = get_silence() >= kObservationLifetime;
@@ -217,19 +226,30 @@ void StoreDispatcher::handle_error(const Attempt& attempt) {
     preferred_member_index_ = (preferred_member_index_ + 1) % options_.member_count;
   }
   const TimePoint now = scheduler_.get_now();
+  if (call->request.kind == StoreRequest::Kind::kGet && now - attempt.send_time > kHedgeDelay) {
+    resend_failover_writes(attempt.member_index);
+  }
   if (!call->callback || now + kHedgeDelay >= call->deadline) {
     return;
   }
   if (++call->error_count < options_.member_count) {
     // An election fails the waiting reads of the whole fleet at once. The failovers go first.
-    const Duration age = now - attempt.send_time;
-    const bool is_urgent = call->request.priority == StorePriority::kFailover;
-    resend_after(call, is_urgent ? Duration() : draw_duration(age / 2, age),
+    const Duration delay =
+        std::min(now - attempt.send_time, get_policy(call->request.priority).max_error_delay);
+    resend_after(call, draw_duration(delay / 2, delay),
                  select_next_member(*call, attempt.member_index));
   } else if (call->error_count == options_.member_count) {
     // The delay paces a caller that repeats its request as soon as it fails.
     const Duration backoff = std::clamp(get_silence() / 8, kMinErrorBackoff, kMaxBackoff);
     fail_call_at(call, now + draw_duration(backoff / 2, backoff));
+  }
+}
+
+void StoreDispatcher::resend_failover_writes(std::size_t member_index) {
+  for (const auto& [id, attempt] : attempts_) {
+    if (is_failover_write(attempt.call->request)) {
+      resend_after(attempt.call, {}, member_index);
+    }
   }
 }
 

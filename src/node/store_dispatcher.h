@@ -57,6 +57,7 @@ class StoreDispatcher final : public StoreClient {
   void send_attempt(const CallPointer& call, std::size_t member_index);
   void resend_after(const CallPointer& call, Duration delay, std::size_t member_index);
   void handle_error(const Attempt& attempt);
+  void resend_failover_writes(std::size_t member_index);
   void record_answer(const Attempt& attempt);
   void finish_call(const CallPointer& call, const StoreResponse& response);
   void fail_call_at(const CallPointer& call, TimePoint time);

@@ -120,6 +120,31 @@ TEST_F(StoreDispatcherTest, AfterAnElectionOnlyAFailoverIsRepeatedAtOnce) {
   EXPECT_EQ(sent.back().attempt.request.priority, kFailover);
 }
 
+TEST_F(StoreDispatcherTest, BackendRequestIsRepeatedSoonAfterAnElection) {
+  submit(kInteractive);
+  run_for(290ms);
+  dispatcher.handle_response(sent.at(0).id, {});
+  latencies.fill(1ms);
+  run_for(102ms);
+  EXPECT_THAT(outcomes, ElementsAre(true));
+}
+
+TEST_F(StoreDispatcherTest, EndOfAnElectionRepeatsTheWriteOfAFailover) {
+  bool is_answered = false;
+  dispatcher.submit(
+      {.kind = StoreRequest::Kind::kCompareAndSwap, .priority = kFailover},
+      [&](const StoreResponse& response, TimePoint) { is_answered = response.is_answered; });
+  run_for(650ms);
+  latencies.fill(1ms);
+  for (const SentAttempt& entry : std::vector(sent)) {
+    if (entry.attempt.request.kind == StoreRequest::Kind::kGet) {
+      dispatcher.handle_response(entry.id, {});
+    }
+  }
+  run_for(2ms);
+  EXPECT_TRUE(is_answered);
+}
+
 TEST_F(StoreDispatcherTest, LongOutageIsPolledAFewTimesPerSecond) {
   request_until_answered(kFailover, 60s);
   EXPECT_THAT(sent.size(), testing::AllOf(testing::Gt(60U), testing::Lt(5 * 60U)));
