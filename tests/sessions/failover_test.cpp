@@ -105,6 +105,26 @@ TEST(FailoverTest, JoinSurvivesAFailoverThatLosesTheAdmission) {
   expect_complete_history(cluster, client);
 }
 
+TEST(FailoverTest, JoinThatWaitsAtAStandbyIsInItsFirstTick) {
+  SessionCluster cluster;
+  cluster.get_primary().is_running = false;
+  cluster.add_client("waiting");
+  cluster.fail_over(600ms);
+  cluster.clients.clear();  // No repeat of the request follows.
+  const Tick tick = cluster.get_match().get_tick();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_match().get_tick() > tick; }, 100ms));
+  EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 1U);
+}
+
+TEST(FailoverTest, JoinGoesToTheMostAdvancedReplicaOfAWorker) {
+  SessionCluster cluster;
+  cluster.run_for(100ms);
+  const std::unique_ptr<Match> other_match = *Match::create(cluster.game, cluster.spec);
+  const MatchSessions other_sessions(cluster.get_primary().gateway, *other_match, 99, cluster.now);
+  const SessionClient& client = cluster.add_client("player");
+  EXPECT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 1s));
+}
+
 TEST(FailoverTest, ClientIgnoresAnEarlierTerm) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice");

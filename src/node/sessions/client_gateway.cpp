@@ -36,10 +36,12 @@ bool check_connect_rate(GatewayState& state, const Address& source, TimePoint no
 }
 
 void route_join_request(GatewayState& state, JoinRequest request, TimePoint now) {
-  // A worker has two replicas of a match only while the older one is being discarded.
+  // A worker can also hold a stale replica, or the spare of a creator that will lose.
   const auto [first, last] = state.matches.equal_range(request.claims.match_id);
   if (first != last) {
-    std::prev(last)->second->handle_join_request(std::move(request), now);
+    const auto get_progress = [](const auto& entry) { return entry.second->get_progress(); };
+    std::ranges::max_element(first, last, {}, get_progress)
+        ->second->handle_join_request(std::move(request), now);
   } else {
     state.referrals.handle_request(std::move(request), now);
   }

@@ -96,14 +96,13 @@ MatchSessions::~MatchSessions() = default;
 void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint now) {
   check(term != 0, "a primary's term must be at least 1");
   Implementation& self = *implementation_;
-  if (!self.context.is_primary()) {
+  self.context.start_time = start_time;
+  if (std::exchange(self.context.term, term) == 0) {
     self.table.start_leading(now);
     apply_session_hints(self.hints, self.table);
     self.hints.clear();
     self.updates.emplace(self.context, self.table, self.history);
   }
-  self.context.term = term;
-  self.context.start_time = start_time;
 }
 
 void MatchSessions::become_standby() {

@@ -71,15 +71,18 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
   const bool is_repeat = session != nullptr && session->get_identity() == request.identity;
   if (!context_.is_primary()) {
     // The primary decides. A standby only says where the replicas are.
-    record_waiting_join(request, now);
     send_reply(request, closed_reason_);
   }
   if (is_repeat) {
     session->handle_join_request(std::move(request), now);
     return;
   }
+  if (!context_.is_primary()) {
+    record_waiting_join(std::move(request), now);
+    return;
+  }
   // A second token of a player whose join is pending waits for its next repeat.
-  if (!context_.is_primary() || std::ranges::any_of(pending_joins_, [&](const PendingJoin& join) {
+  if (std::ranges::any_of(pending_joins_, [&](const PendingJoin& join) {
         return join.request.claims.player_id == request.claims.player_id;
       })) {
     return;
@@ -102,13 +105,19 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
   send_reply(request, refusal.reason);
 }
 
-void SessionTable::record_waiting_join(const JoinRequest& request, TimePoint now) {
+void SessionTable::record_waiting_join(JoinRequest request, TimePoint now) {
   std::erase_if(waiting_joins_, [&](const WaitingJoin& join) {
-    return now - join.time >= kRecentTime || join.player_id == request.claims.player_id;
+    return now - join.time >= kRecentTime ||
+           join.request.claims.player_id == request.claims.player_id;
   });
   if (waiting_joins_.size() < kMaxPlayerCount && check_token(request) == DisconnectReason::kNone) {
-    waiting_joins_.push_back({request.claims.player_id, request.identity.token_id, now});
+    waiting_joins_.push_back({std::move(request), now});
   }
+}
+
+bool SessionTable::is_waiting(const WaitingJoin& join, TimePoint now) const {
+  return now - join.time < kRecentTime &&
+         !context_.seats.is_token_used(join.request.identity.token_id);
 }
 
 double SessionTable::get_probing_share(TimePoint now) const {
@@ -127,8 +136,8 @@ double SessionTable::get_probing_share(TimePoint now) const {
     }
   }
   for (const WaitingJoin& join : waiting_joins_) {
-    if (now - join.time < kRecentTime && !context_.seats.is_token_used(join.token_id)) {
-      const std::optional<PlayerIndex> player = context_.seats.find_player(join.player_id);
+    if (is_waiting(join, now)) {
+      const auto player = context_.seats.find_player(join.request.claims.player_id);
       count += player && is_connected(*player) ? 0 : 1;
       ++probing_count;
     }
@@ -324,6 +333,11 @@ void SessionTable::start_leading(TimePoint now) {
       if (session) {
         session->start_leading(now);
       }
+    }
+  }
+  for (WaitingJoin& join : std::exchange(waiting_joins_, {})) {
+    if (is_waiting(join, now)) {
+      handle_join_request(std::move(join.request), now);
     }
   }
 }

@@ -23,6 +23,7 @@ class SessionTable {
   [[nodiscard]] double get_probing_share(TimePoint now) const;
   // Call after every tick.
   void follow_seats(TimePoint now);
+  // Requires that the context is a primary's. Takes the joins that have waited for one.
   void start_leading(TimePoint now);
 
   // Refuses further joins with `reason`.
@@ -34,6 +35,10 @@ class SessionTable {
 
   // By PlayerIndex, up to the last seat that has had a session. Null where there is none.
   [[nodiscard]] std::span<const std::unique_ptr<Session>> get_sessions() const { return sessions_; }
+  // The term and the tick of the last simulated frame.
+  [[nodiscard]] std::pair<Term, Tick> get_progress() const {
+    return {context_.match.get_term(), context_.match.get_tick()};
+  }
   [[nodiscard]] bool has_ended_sessions() const { return !ended_sessions_.empty(); }
 
  private:
@@ -44,12 +49,12 @@ class SessionTable {
 
   // A client that asks this standby to join, which it does until it hears the primary.
   struct WaitingJoin {
-    std::string player_id;
-    TokenId token_id;
+    JoinRequest request;
     TimePoint time;
   };
 
-  void record_waiting_join(const JoinRequest& request, TimePoint now);
+  void record_waiting_join(JoinRequest request, TimePoint now);
+  [[nodiscard]] bool is_waiting(const WaitingJoin& join, TimePoint now) const;
   void create_sessions(TimePoint now);
   // Returns why the session of `identity` is over, or kNone if it is not or that is unknown.
   [[nodiscard]] DisconnectReason find_end_reason(const SessionIdentity& identity) const;
