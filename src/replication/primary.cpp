@@ -47,7 +47,7 @@ void Primary::record_listings(const MatchConfig& previous, TimePoint now) {
 
 void Primary::update(TimePoint now) {
   update_time_ = now;
-  advance_watermarks(state_, followers_, reconfiguration_.get_next_standbys());
+  advance_watermarks(state_, followers_, reconfiguration_.get_next_standbys(), now);
   propose_finish_if_due(now);
   if (!handover_.is_active()) {
     reconfiguration_.update(now);

@@ -175,6 +175,13 @@ bool Replica::is_candidate() const {
   return standby != nullptr && standby->is_candidate();
 }
 
+bool Replica::may_resume_match(Duration max_stall, TimePoint now) const {
+  const ReplicaState& state = implementation_->get_state();
+  const Standby* const standby = implementation_->get_standby();
+  return (standby != nullptr ? standby->is_taking_over() : get_role() == ReplicaRole::kPrimary) &&
+         !state.log.get_last_position().is_final && now - state.release_time <= max_stall;
+}
+
 Term Replica::get_term() const { return get_config().term; }
 
 const MatchConfig& Replica::get_config() const { return implementation_->get_state().config; }

@@ -142,6 +142,9 @@ class Replica {
   [[nodiscard]] ReplicaRole get_role() const;
   // True on a standby that is about to take over.
   [[nodiscard]] bool is_candidate() const;
+  // True on a primary, or a standby that has lost its primary, if the match has not run its last
+  // tick and has released one within `max_stall`.
+  [[nodiscard]] bool may_resume_match(Duration max_stall, TimePoint now) const;
   // The term of get_config. It also rises when a primary re-elects itself.
   [[nodiscard]] Term get_term() const;
   // The newest committed configuration that this replica knows, and its revision: 0 if it knows

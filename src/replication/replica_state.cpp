@@ -32,6 +32,7 @@ ReplicaState::ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_
       host(replica_host),
       store(get_match_key(options.match_id), store_client, std::move(store_listener)),
       pause_detector(options.failure_timeout),
+      release_time(now),
       start_time(now) {
   message_buffer_.reserve(kMaxDatagramBytes);  // For the crash notice, which must not allocate.
 }
@@ -67,6 +68,13 @@ void ReplicaState::seal(Term term) {
   if (term > sealed_term) {
     sealed_term = term;
     log.drop_incomplete_frames();  // A later primary may have another frame for that tick.
+  }
+}
+
+void ReplicaState::advance_replicated_tick(Tick tick, TimePoint now) {
+  if (tick > replicated_tick) {
+    replicated_tick = tick;
+    release_time = now;
   }
 }
 

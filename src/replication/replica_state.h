@@ -26,6 +26,8 @@ class ReplicaState {
   void propose_finish(MatchPhase phase, std::string reason, TimePoint now);
   // Refuses the frames of `term` and of all earlier terms from now on.
   void seal(Term term);
+  // Does nothing unless `tick` is past replicated_tick.
+  void advance_replicated_tick(Tick tick, TimePoint now);
   // Drops the frames that neither the host nor, by `trim_tick`, another replica needs.
   void trim_log();
 
@@ -58,6 +60,7 @@ class ReplicaState {
   Tick simulated_tick = 0;
   Tick durable_tick = 0;
   Tick replicated_tick = 0;
+  TimePoint release_time;  // When replicated_tick last advanced.
   Tick saved_tick = 0;
   Tick trim_tick = 0;
   Tick seed_tick = 0;

@@ -73,8 +73,7 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   primary_.record_message(stream.replicated_tick > heard_replicated_tick_ || is_complete || seeder_,
                           now);
   heard_replicated_tick_ = std::max(heard_replicated_tick_, stream.replicated_tick);
-  state_.replicated_tick =
-      std::max(state_.replicated_tick, std::min(stream.replicated_tick, last.tick));
+  state_.advance_replicated_tick(std::min(stream.replicated_tick, last.tick), now);
   state_.saved_tick =
       std::max(state_.saved_tick, std::min(stream.saved_tick, state_.replicated_tick));
   state_.trim_tick = std::max(state_.trim_tick, std::min(stream.trim_tick, last.tick));

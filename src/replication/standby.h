@@ -34,6 +34,7 @@ class Standby {
 
   // Requires that this replica's takeover has won.
   void append_fetched_frames() { takeover_->append_fetched_frames(); }
+  [[nodiscard]] bool is_taking_over() const { return takeover_.has_value(); }
   [[nodiscard]] bool is_candidate() const { return takeover_ && takeover_->is_candidate(); }
   // Returns the seeder while this replica is a spare, which no known revision has listed.
   [[nodiscard]] const Seeder* get_seeder() const { return seeder_ ? &*seeder_ : nullptr; }

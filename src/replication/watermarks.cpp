@@ -54,7 +54,7 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
 }  // namespace
 
 void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
-                        std::span<const ReplicaEndpoint> next_standbys) {
+                        std::span<const ReplicaEndpoint> next_standbys, TimePoint now) {
   Tick replicated_tick = state.log.get_last_tick();
   Tick durable_tick = state.durable_tick;
   if (state.config.standby_count > 0) {
@@ -65,7 +65,7 @@ void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
     replicated_tick =
         std::min(replicated_tick, get_highest_acknowledged_tick(followers, next_standbys));
   }
-  state.replicated_tick = std::max(state.replicated_tick, replicated_tick);
+  state.advance_replicated_tick(replicated_tick, now);
   state.saved_tick = std::max(state.saved_tick, std::min(state.replicated_tick, durable_tick));
   state.trim_tick = get_trim_tick(state, followers);
 }

@@ -11,7 +11,7 @@ namespace tickwire::replication {
 // listed standby has acknowledged it in this term and, unless `next_standbys` is empty, one of
 // those has too: they may become the listed ones at any moment.
 void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
-                        std::span<const ReplicaEndpoint> next_standbys);
+                        std::span<const ReplicaEndpoint> next_standbys, TimePoint now);
 
 // True if the primary must stop ticking until more of its log is replicated.
 [[nodiscard]] bool is_replication_window_full(const ReplicaState& state);

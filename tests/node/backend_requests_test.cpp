@@ -115,6 +115,39 @@ TEST_F(BackendRequestsTest, RequestFindsANewPrimaryWhileTheStoreIsSilent) {
   EXPECT_LT(cluster->get_time() - start_time, 600ms);
 }
 
+TEST_F(BackendRequestsTest, EveryNodeIssuesTokensWhileAFailoverWaitsForTheStore) {
+  cluster->run_for(5s);
+  const MatchSummary match = create_match("m");
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  cluster->find_node(match.primary.worker.node).kill();
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    if (cluster->get_node(index).is_running()) {
+      const auto issued = call<IssuedToken>(IssueTokenRequest{"m", std::to_string(index)}, index);
+      ASSERT_FALSE(issued.token.empty());
+      players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, issued.token);
+    }
+  }
+  // After a long stall, the standbys cannot tell whether the match still exists.
+  cluster->run_for(3s);
+  const int node_index = find_uninvolved_node(match);
+  EXPECT_EQ(get_error(IssueTokenRequest{"m", "late"}, node_index).get_code(),
+            StatusCode::kUnavailable);
+  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  EXPECT_TRUE(cluster->run_until([&] { return players.back().get_client().has_view(); }, 2s));
+  EXPECT_EQ(get_error(IssueTokenRequest{"unknown", "late"}, node_index).get_code(),
+            StatusCode::kNotFound);
+}
+
+TEST_F(BackendRequestsTest, StandbyIssuesNoTokenAfterTheLastTick) {
+  const MatchSummary match = create_match("m");
+  const int node_index = find_uninvolved_node(match);
+  call<MatchStatus>(GetMatchRequest{"m"}, node_index);
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+  cluster->find_node(match.primary.worker.node).kill();
+  EXPECT_FALSE(get_error(IssueTokenRequest{"m", "late"}, node_index).is_ok());
+}
+
 TEST_F(BackendRequestsTest, PlayersJoinThroughAStoreOutage) {
   create_match("m");
   cluster->get_store().set_member_state(0, StoreMemberState::kKilled);

@@ -9,6 +9,9 @@
 namespace tickwire {
 namespace {
 
+// After a longer stall, a replica may have been cut off while the match has moved or ended.
+constexpr Duration kMaxStallWithTokens = 3s;
+
 MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner, TimePoint now) {
   const Replica& replica = match.get_replica();
   const SeatTable& seats = runner.get_match().get_seat_table();
@@ -75,8 +78,7 @@ EventPage read_events(const ReadEventsRequest& request, const EventLog& log, Tic
 }
 
 void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
-                   const WorkerDirectory& directory, WorkerContext& context,
-                   const Callback<ServeRequest::Response>& respond) {
+                   WorkerContext& context, const Callback<ServeRequest::Response>& respond) {
   const Replica& replica = match.get_replica();
   const auto enqueue = [&](const auto& queued) {
     runner.get_backend_queue().add_request(queued, respond);
@@ -85,9 +87,6 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
       Overloaded{
           [&](const GetMatchRequest&) {
             respond(ControlResponse{.body = get_match_status(match, runner, context.get_now())});
-          },
-          [&](const IssueTokenRequest& token) {
-            respond(issue_token(token, replica.get_config(), directory, context));
           },
           [&](const ReadEventsRequest& events) {
             respond(ControlResponse{.body = read_events(events, runner.get_match().get_event_log(),
@@ -120,12 +119,18 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
           respond(ControlResponse{make_error(StatusCode::kUnavailable,
                                              R"(the end of match "{}" is not recorded yet)",
                                              get_match_id(call.request))});
-        } else if (runner == nullptr || is_over) {
-          respond(std::nullopt);
         } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
           respond(ControlResponse{std::move(status)});
+        } else if (const auto* const token = std::get_if<IssueTokenRequest>(&call.request);
+                   token != nullptr && match != nullptr &&
+                   match->get_replica().may_resume_match(kMaxStallWithTokens, context.get_now())) {
+          // A token grants no seat, so it needs no working primary. Its client then waits at the
+          // replicas while the failover completes.
+          respond(issue_token(*token, match->get_replica().get_config(), directory, context));
+        } else if (runner == nullptr || is_over || token != nullptr) {
+          respond(std::nullopt);
         } else {
-          serve_request(call.request, *match, *runner, directory, context, respond);
+          serve_request(call.request, *match, *runner, context, respond);
         }
       });
 }

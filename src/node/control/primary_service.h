@@ -1,4 +1,5 @@
-// Answers the backend's requests for the matches that this worker leads.
+// Answers the backend's requests for the matches that this worker leads, and issues tokens for
+// those that it is taking over.
 #pragma once
 
 #include <optional>

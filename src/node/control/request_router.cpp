@@ -109,6 +109,24 @@ void RequestRouter::read_and_route(const OperationPointer& operation, bool has_c
     context_.scheduler.run_after(kCachedRouteDelay, [route_once] {
       route_once(Status(StatusCode::kUnavailable, "the configuration store did not answer"));
     });
+  } else if (std::holds_alternative<IssueTokenRequest>(operation->request)) {
+    context_.scheduler.run_after(kCachedRouteDelay,
+                                 [this, operation] { request_token_from_all_workers(operation); });
+  }
+}
+
+// Finds a match that this worker does not know without the store, if the cluster is small.
+void RequestRouter::request_token_from_all_workers(const OperationPointer& operation) {
+  if (operation->is_finished || configs_.find_config(get_match_id(operation->request)) != nullptr) {
+    return;
+  }
+  for (const WorkerEndpoint& worker : directory_.list_all_workers(context_.game.build)) {
+    context_.rpc.call(worker, ServeRequest{operation->request}, {kQueryTimeout},
+                      [this, operation](Result<ServeRequest::Response> response) {
+                        if (response.is_ok() && *response && (*response)->status.is_ok()) {
+                          finish(operation, **std::move(response));
+                        }
+                      });
   }
 }
 

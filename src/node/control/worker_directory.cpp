@@ -143,6 +143,11 @@ WorkerDirectory::Sample WorkerDirectory::list_cached_workers(const std::string& 
   return sample == samples_.end() ? Sample() : list_endpoints(sample->second);
 }
 
+WorkerDirectory::Sample WorkerDirectory::list_all_workers(const std::string& build) const {
+  Sample workers = list_cached_workers(build);
+  return workers.size() < kSampleSize ? std::move(workers) : Sample();
+}
+
 void WorkerDirectory::deliver_sample(BuildSample& sample, Callback<Sample> callback) {
   ++sample.use_count;
   Sample endpoints = list_endpoints(sample);

@@ -35,6 +35,8 @@ class WorkerDirectory {
                   StorePriority priority = StorePriority::kInteractive);
   // Returns the last sample of `build`, which may be old or empty.
   [[nodiscard]] Sample list_cached_workers(const std::string& build) const;
+  // The same, but empty if the build has too many workers for one sample.
+  [[nodiscard]] Sample list_all_workers(const std::string& build) const;
   // Calls `callback` with some workers of builds other than this worker's.
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
