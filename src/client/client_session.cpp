@@ -97,8 +97,8 @@ void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessag
   if (message.replicas) {
     replicas_.extend_list(*message.replicas, now);
   }
+  events_.handle_block(message.event_block);
   if (!message.event_block.empty()) {
-    events_.handle_block(message.event_block);
     path.request_send();
   }
   end(message.disconnect_reason);
@@ -149,7 +149,8 @@ ClientMessage ClientSession::make_message() const {
           .is_closing = end_reason_ != DisconnectReason::kNone,
           .replica_list_hash = replicas_.get_list_hash(),
           .next_event = events_.get_next_sequence(),
-          .baseline_tick = baseline_tick_};
+          .baseline_tick = baseline_tick_,
+          .event_ranges = events_.list_held_ranges()};
 }
 
 void ClientSession::send_datagrams(DatagramSink& sink, TimePoint now) {
@@ -180,12 +181,13 @@ void ClientSession::send_datagrams(DatagramSink& sink, TimePoint now) {
 
 void ClientSession::send_with_inputs(ReplicaPath& path, ClientMessage message, DatagramSink& sink,
                                      TimePoint now) {
+  const std::size_t max_block_size =
+      kMaxClientBodyBytes - get_max_client_header_size(message.event_ranges.size());
   std::size_t offset = 0;
   std::size_t datagram_count = 0;
   do {
     if (offset < inputs_.get_pending_count()) {
-      offset = inputs_.write_block(offset, kMaxClientBodyBytes - kMaxClientMessageHeaderBytes,
-                                   input_block_);
+      offset = inputs_.write_block(offset, max_block_size, input_block_);
       message.input_block = input_block_;
     }
     path.send(message, sink, now);

@@ -38,6 +38,9 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
   if (delivery.fault != DatagramFault::kNone) {
     return delivery;
   }
+  if (type == PacketType::kServerData && !delivery.message->event_block.empty()) {
+    shard_meter_.record_block(packet.number, delivery.message->tick, packet.body.size(), now);
+  }
   ++received_count_;
   receive_time_ = now;
   if (cipher_.accept(packet.number) && type != PacketType::kLaterShard) {

@@ -28,13 +28,24 @@ void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout
     payload_id_ = payload_id;
     data_count_ = layout.data_count;
   } else if (index < kMinBurstShardCount) {
-    burst_bytes_ = burst_bytes_ * kBurstDecay +
-                   static_cast<double>(layout.get_shard_size() + kShardOverheadBytes);
-    burst_seconds_ = burst_seconds_ * kBurstDecay +
-                     to_seconds(std::min<Duration>(now - shard_time_, kMaxShardGap));
+    record_gap(layout.get_shard_size() + kShardOverheadBytes, now - shard_time_);
   }
   shard_time_ = now;
   received_data_count_ += index < layout.data_count ? 1 : 0;
+}
+
+void ShardMeter::record_block(PacketNumber number, Tick tick, std::size_t size, TimePoint now) {
+  if (number == block_number_ + 1 && tick == block_tick_ && size >= kMinFirstShardBytes) {
+    record_gap(size + kShardOverheadBytes, now - block_time_);
+  }
+  block_number_ = number;
+  block_tick_ = tick;
+  block_time_ = now;
+}
+
+void ShardMeter::record_gap(std::size_t size, Duration gap) {
+  burst_bytes_ = burst_bytes_ * kBurstDecay + static_cast<double>(size);
+  burst_seconds_ = burst_seconds_ * kBurstDecay + to_seconds(std::min(gap, kMaxShardGap));
 }
 
 void ShardMeter::finish_payload() {

@@ -3,12 +3,42 @@
 #include "transport/wire_fields.h"
 
 namespace tickwire {
+namespace {
+
+void write_event_ranges(const ClientMessage& message, ByteWriter& writer) {
+  writer.write_varint(message.event_ranges.size());
+  EventSequence previous_end = message.next_event;
+  for (const EventRange& range : message.event_ranges) {
+    writer.write_varint(range.start - previous_end);
+    writer.write_varint(range.end - range.start - 1);
+    previous_end = range.end;
+  }
+}
+
+void read_event_ranges(ByteReader& reader, ClientMessage& message) {
+  const std::uint64_t count = reader.read_varint();
+  if (count > kMaxEventRangeCount) {
+    reader.fail();
+    return;
+  }
+  message.event_ranges.resize(count);
+  EventSequence previous_end = message.next_event;
+  for (EventRange& range : message.event_ranges) {
+    range.start = previous_end + read_counter(reader);
+    range.end = previous_end = range.start + 1 + read_counter(reader);
+  }
+  if (previous_end >= kMaxWireCounter) {
+    reader.fail();
+  }
+}
+
+}  // namespace
 
 void write_client_message(const ClientMessage& message, Bytes& output) {
   ByteWriter writer(output);
   write_flags(writer, message.requests_reply, message.is_stalled, message.is_closing,
               message.baseline_tick.has_value(), message.report.has_value(),
-              message.path_response.has_value());
+              message.path_response.has_value(), !message.event_ranges.empty());
   writer.write_fixed(message.replica_list_hash);
   writer.write_varint(message.next_event);
   if (message.baseline_tick) {
@@ -26,13 +56,16 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
   if (message.path_response) {
     writer.write_fixed(*message.path_response);
   }
+  if (!message.event_ranges.empty()) {
+    write_event_ranges(message, writer);
+  }
   writer.write_bytes(message.input_block);
 }
 
 std::optional<ClientMessage> parse_client_message(ByteSpan body) {
   ByteReader reader(body);
-  const auto [requests_reply, is_stalled, is_closing, has_baseline, has_report, has_path_response] =
-      read_flags<6>(reader);
+  const auto [requests_reply, is_stalled, is_closing, has_baseline, has_report, has_path_response,
+              has_event_ranges] = read_flags<7>(reader);
   ClientMessage message{.requests_reply = requests_reply,
                         .is_stalled = is_stalled,
                         .is_closing = is_closing,
@@ -53,8 +86,11 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
   if (has_path_response) {
     message.path_response = reader.read_fixed<std::uint64_t>();
   }
+  if (has_event_ranges) {
+    read_event_ranges(reader, message);
+  }
   message.input_block = reader.get_remaining();
-  return reader.is_ok() ? std::optional(message) : std::nullopt;
+  return reader.is_ok() ? std::optional(std::move(message)) : std::nullopt;
 }
 
 }  // namespace tickwire

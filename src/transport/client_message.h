@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "common/time.h"
 #include "tickwire/types.h"
@@ -12,7 +13,7 @@ namespace tickwire {
 inline constexpr Duration kReportTimeUnit = 250us;
 inline constexpr Duration kIdleTimeUnit = 4ms;
 inline constexpr double kBurstRateUnit = 250;  // Bytes per second.
-inline constexpr std::size_t kMaxClientMessageHeaderBytes = 32;
+inline constexpr std::size_t kMaxEventRangeCount = 32;
 
 constexpr std::uint16_t to_report_time(TimePoint time) {
   return static_cast<std::uint16_t>(time.time_since_epoch() / kReportTimeUnit);
@@ -35,6 +36,14 @@ struct LinkReport {
   bool operator==(const LinkReport&) const = default;
 };
 
+// The sequences from `start` up to, but not including, `end`.
+struct EventRange {
+  EventSequence start = 0;
+  EventSequence end = 0;
+
+  bool operator==(const EventRange&) const = default;
+};
+
 struct ClientMessage {
   bool requests_reply = false;  // Asks a standby to confirm the path.
   bool is_stalled = false;      // The client has had no new tick for a long time.
@@ -44,8 +53,16 @@ struct ClientMessage {
   std::optional<Tick> baseline_tick;
   std::optional<LinkReport> report;
   std::optional<std::uint64_t> path_response;
+  // The first kMaxEventRangeCount ranges from `next_event` on whose events the client holds, but
+  // has not queued. They are ascending, and none is empty.
+  std::vector<EventRange> event_ranges;
   ByteSpan input_block;  // Empty if there is none. It is the rest of the body.
 };
+
+// Returns the size limit of a message with that many event ranges, apart from its input block.
+constexpr std::size_t get_max_client_header_size(std::size_t range_count) {
+  return 33 + 10 * range_count;
+}
 
 void write_client_message(const ClientMessage& message, Bytes& output);
 // Returns nullopt if `body` is malformed. The result points into `body`.

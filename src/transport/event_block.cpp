@@ -3,6 +3,14 @@
 #include "transport/wire_fields.h"
 
 namespace tickwire {
+namespace {
+
+// The low bits of an event's prefix. The others are its tick minus the previous event's.
+constexpr std::uint64_t kHasSkipCount = 1;
+constexpr std::uint64_t kHasTypeAndSize = 2;
+constexpr unsigned kFlagBitCount = 2;
+
+}  // namespace
 
 EventBlockWriter::EventBlockWriter(EventSequence first_sequence, Bytes& output)
     : writer_(output), next_sequence_(first_sequence) {
@@ -11,13 +19,23 @@ EventBlockWriter::EventBlockWriter(EventSequence first_sequence, Bytes& output)
 
 void EventBlockWriter::add_event(EventSequence sequence, Tick tick, EventType type,
                                  ByteSpan payload) {
-  // One byte covers the usual case: no skipped sequence, and a tick close to the previous one.
+  // One byte covers the usual case: no skipped sequence, and a tick, type and size like the last.
   const EventSequence skip_count = sequence - next_sequence_;
-  writer_.write_varint((tick - previous_tick_) << 1 | (skip_count != 0 ? 1 : 0));
+  const bool has_type_and_size =
+      type.index != previous_type_.index || payload.size() != previous_size_;
+  writer_.write_varint((tick - previous_tick_) << kFlagBitCount |
+                       (skip_count != 0 ? kHasSkipCount : 0) |
+                       (has_type_and_size ? kHasTypeAndSize : 0));
   if (skip_count != 0) {
     writer_.write_varint(skip_count);
   }
-  write_values(writer_, type.index, payload);
+  if (has_type_and_size) {
+    write_values(writer_, type.index, payload);
+  } else {
+    writer_.write_bytes(payload);
+  }
+  previous_type_ = type;
+  previous_size_ = payload.size();
   next_sequence_ = sequence + 1;
   previous_tick_ = tick;
 }
@@ -30,9 +48,13 @@ bool EventBlockReader::read_event() {
     return false;
   }
   const std::uint64_t prefix = reader_.read_varint();
-  tick_ += prefix >> 1;
-  next_sequence_ += 1 + ((prefix & 1) != 0 ? read_counter(reader_) : 0);
-  read_values(reader_, type_.index, payload_);
+  tick_ += prefix >> kFlagBitCount;
+  next_sequence_ += 1 + ((prefix & kHasSkipCount) != 0 ? read_counter(reader_) : 0);
+  if ((prefix & kHasTypeAndSize) != 0) {
+    read_values(reader_, type_.index, payload_);
+  } else {
+    payload_ = reader_.read_bytes(payload_.size());
+  }
   if (tick_ >= kMaxWireCounter || next_sequence_ >= kMaxWireCounter ||
       payload_.size() > kMaxEventBytes) {
     reader_.fail();

@@ -9,9 +9,9 @@ namespace tickwire {
 
 // Bounds what one event adds to its payload, and what a block adds to its events.
 inline constexpr std::size_t kMaxEventOverheadBytes = 16;
-// How many blocks a client keeps while an earlier one is missing: more than a primary sends in a
-// round trip of 200 ms.
-inline constexpr std::size_t kMaxEarlyBlockCount = 256;
+// How many blocks a client holds behind a missing one, and so the most that a server has
+// unacknowledged. At 10 Mbit/s and a round trip of 200 ms, it outlasts three losses of one block.
+inline constexpr std::size_t kMaxHeldBlockCount = 1024;
 
 // Appends one block. Its range starts at `first_sequence` and ends with its last event.
 class EventBlockWriter {
@@ -25,6 +25,8 @@ class EventBlockWriter {
   ByteWriter writer_;
   EventSequence next_sequence_;
   Tick previous_tick_ = 0;
+  EventType previous_type_{0};
+  std::size_t previous_size_ = 0;
 };
 
 // Reads the events of an untrusted block in order, without copying them.
@@ -47,7 +49,7 @@ class EventBlockReader {
   EventSequence first_sequence_;
   EventSequence next_sequence_;
   Tick tick_ = 0;
-  EventType type_;
+  EventType type_{0};
   ByteSpan payload_;
 };
 

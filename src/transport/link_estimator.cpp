@@ -75,6 +75,9 @@ std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
   }
   if (previous_report_) {
     add_to_interval(report, number);
+  } else {
+    // The first datagram may be the only one that meets no queue.
+    interval_.min_delay = delay_;
   }
   if (report.hold_time < 255) {
     update_round_trip_time(std::max(elapsed - report.hold_time * kReportTimeUnit, Duration(1)));
@@ -214,6 +217,7 @@ LinkSample LinkEstimator::finish_interval() {
   update_base_delay();
   const auto sent_bytes = static_cast<double>(interval_.sent_bytes);
   const LinkSample sample{
+      .duration = interval_.duration,
       .queue_delay = sample_delay_ - base_delay_,
       .jitter = jitter_,
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),

@@ -17,6 +17,7 @@ inline constexpr double kSevereOverflowLossRate = 0.4;
 
 // What the link did during about 100 ms of the client's time.
 struct LinkSample {
+  Duration duration{};  // Longer if nothing arrived for a while.
   // The least delay above the link's base delay: jitter and reordering do not raise it.
   Duration queue_delay{};
   // The noise of `queue_delay`: the mean difference between the delays of consecutive reports.

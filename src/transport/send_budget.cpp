@@ -9,8 +9,16 @@ namespace {
 // In bytes per second.
 constexpr double kMinRate = 8'000;
 constexpr double kMaxRate = 12'500'000;
-// On a link without a queue, the rate grows to this unused, so that a burst of events fits.
-constexpr double kReserveRate = 500'000;
+constexpr double kBacklogGrowthAboveBurstRate = 0.05;
+// Once events have filled a link, its unused rate grows from that capacity by only this much per
+// sample, or to twice what is being sent.
+constexpr double kReserveGrowth = 0.01;
+// The delivered shares of event blocks below which the rate stops growing, and falls.
+constexpr double kMinGrowthDeliveryShare = 0.75;
+constexpr double kMinBlockDeliveryShare = 0.55;
+constexpr double kMaxBlockLossDecrease = 0.25;
+// A longer sample spans a blackout, whose losses say nothing about the rate.
+constexpr Duration kMaxOverflowSampleDuration = 300ms;
 
 constexpr Duration kMinQueueThreshold = 10ms;
 constexpr double kOverrunFactor = 3;
@@ -22,13 +30,11 @@ constexpr double kMinGrowth = 0.02;
 constexpr double kMaxGrowth = 0.25;
 constexpr double kGrowthAcceleration = 1.4;
 constexpr double kGrowthAboveBurstRate = 0.005;
-// Snapshots leave only at ticks, so the model keeps about one tick of unused capacity.
-constexpr Duration kBurstTime = 16ms;
 
 }  // namespace
 
 void SendBudget::assume_rate(double rate) {
-  rate_ = mean_rate_ = std::clamp(rate, kMinRate, kInitialRate);
+  rate_ = mean_rate_ = reserve_rate_ = std::clamp(rate, kMinRate, kInitialRate);
   growth_ = kMinGrowth;
 }
 
@@ -39,9 +45,13 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   bool is_congested = queue_delay > threshold;
   if (!is_congested) {
     plateau_.reset();
-    if (queue_delay > threshold / 2) {
+    if (queue_delay > threshold / 2 && !has_event_backlog()) {
+      // In a backlog, a reported block has waited that long for the others of its tick.
       growth_ = kMinGrowth;
-    } else if (was_limited_ || rate_ < kReserveRate) {
+    } else if (event_load_ != EventLoad::kTail &&
+               sample.delivery_rate < kMinGrowthDeliveryShare * sample.send_rate) {
+      // The queue may be too short to show a delay.
+    } else if (was_limited_ || rate_ < reserve_rate_) {
       raise_rate(sample);
     }
   } else if (is_path_longer(sample)) {
@@ -51,6 +61,13 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
     is_congested = false;
   } else {
     lower_rate(sample);
+  }
+  if (event_load_ == EventLoad::kTail) {
+    overflow_rate_ = 0;
+    reserve_rate_ = std::min(std::max(reserve_rate_ * (1 + kReserveGrowth), 2 * sample.send_rate),
+                             kMaxReserveRate);
+  } else if (handle_block_loss(sample) || is_congested) {
+    reserve_rate_ = std::min(rate_, kMaxReserveRate);
   }
   // Neither shows as delay in time: an overflowing queue, and a link far slower than the first
   // rate.
@@ -73,11 +90,16 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
 
 void SendBudget::raise_rate(const LinkSample& sample) {
   double rate = std::max(rate_ * (1 + growth_), sample.delivery_rate * kCapacityShare);
+  double min_growth = kGrowthAboveBurstRate;
   if (sample.burst_rate > 0) {
+    // Where jitter exceeds the gap between two datagrams, the burst rate understates the capacity.
+    if (has_event_backlog() && sample.burst_rate * to_seconds(sample.jitter) > kMaxDatagramBytes) {
+      min_growth = std::min(growth_, kBacklogGrowthAboveBurstRate);
+    }
     // Jitter can raise the delivery rate of one sample above the capacity, but not double it.
     rate = std::min(rate, std::max(sample.burst_rate * kCapacityShare, sample.delivery_rate / 2));
   }
-  rate_ = std::max(rate, rate_ * (1 + kGrowthAboveBurstRate));
+  rate_ = std::max(rate, rate_ * (1 + min_growth));
   growth_ = std::min(growth_ * kGrowthAcceleration, kMaxGrowth);
 }
 
@@ -93,6 +115,22 @@ void SendBudget::lower_rate(const LinkSample& sample) {
   growth_ = kMinGrowth;
 }
 
+// An outage can take most of one sample, but seldom of two in a row.
+bool SendBudget::handle_block_loss(const LinkSample& sample) {
+  const bool is_overflow = sample.duration < kMaxOverflowSampleDuration &&
+                           sample.send_rate > rate_ / 2 &&
+                           sample.delivery_rate < kMinBlockDeliveryShare * sample.send_rate;
+  const double previous_rate =
+      std::exchange(overflow_rate_, is_overflow ? sample.delivery_rate : 0);
+  if (!is_overflow || previous_rate == 0) {
+    return false;
+  }
+  rate_ = std::clamp(std::max(sample.delivery_rate, previous_rate), rate_ * kMaxBlockLossDecrease,
+                     rate_);
+  growth_ = kMinGrowth;
+  return true;
+}
+
 bool SendBudget::is_on_plateau(const LinkSample& sample) const {
   return plateau_ && std::chrono::abs(sample.queue_delay - plateau_->first_sample.queue_delay) <=
                          kMinQueueThreshold;
@@ -106,9 +144,8 @@ bool SendBudget::is_path_longer(const LinkSample& sample) const {
 }
 
 bool SendBudget::check_credit(TimePoint now) {
-  const bool has_credit = idle_time_ <= now;
-  was_limited_ = was_limited_ || !has_credit;
-  return has_credit;
+  was_limited_ = was_limited_ || !has_credit(now);
+  return has_credit(now);
 }
 
 void SendBudget::charge(std::size_t size, TimePoint now) {

@@ -6,19 +6,33 @@
 
 namespace tickwire {
 
+// What a client's events take of its link.
+enum class EventLoad : std::uint8_t {
+  kTail,     // At most one datagram per tick.
+  kBlocks,   // Several datagrams are unacknowledged, and their repeats use the spare budget.
+  kBacklog,  // Further ones wait for the budget.
+};
+
 // Models the link as a queue that drains at `get_rate()`. Each sample corrects both the rate and
 // the length of that queue, so a real queue is drained once, although reports of it keep arriving
 // for a round trip.
 class SendBudget {
  public:
   static constexpr double kInitialRate = 250'000;  // In bytes per second.
+  // Snapshots leave only at ticks, so the model keeps about one tick of unused capacity.
+  static constexpr Duration kBurstTime = 16ms;
 
   // Starts from a rate that another replica has measured, if that is below kInitialRate.
   void assume_rate(double rate);
   // `sample` is the newest of `estimator`.
   void handle_sample(const LinkSample& sample, LinkEstimator& estimator);
 
+  void set_event_load(EventLoad load) { event_load_ = load; }
+  [[nodiscard]] bool has_event_backlog() const { return event_load_ == EventLoad::kBacklog; }
+
   // Returns true if the modelled queue is empty at `now`.
+  [[nodiscard]] bool has_credit(TimePoint now) const { return idle_time_ <= now; }
+  // The same, but a lack of credit lets the rate grow.
   bool check_credit(TimePoint now);
   void charge(std::size_t size, TimePoint now);
 
@@ -30,6 +44,9 @@ class SendBudget {
   [[nodiscard]] double get_long_term_rate() const { return long_term_rate_; }
 
  private:
+  // On a link without a queue, the rate grows to this unused, so that a burst of events fits.
+  static constexpr double kMaxReserveRate = 500'000;
+
   // A run of congested samples whose delays are about equal.
   struct Plateau {
     LinkSample first_sample;
@@ -38,6 +55,8 @@ class SendBudget {
 
   void raise_rate(const LinkSample& sample);
   void lower_rate(const LinkSample& sample);
+  // Returns true if it has lowered the rate, because event blocks overflow the link's queue.
+  bool handle_block_loss(const LinkSample& sample);
   // A queue shrinks when less is sent, and the delay of a longer path does not.
   [[nodiscard]] bool is_path_longer(const LinkSample& sample) const;
   [[nodiscard]] bool is_on_plateau(const LinkSample& sample) const;
@@ -47,7 +66,10 @@ class SendBudget {
   double long_term_rate_ = 0;
   double growth_ = 0.25;  // Per sample.
   TimePoint idle_time_ = TimePoint::min();
-  bool was_limited_ = false;        // Since the last sample.
+  bool was_limited_ = false;  // Since the last sample.
+  EventLoad event_load_ = EventLoad::kTail;
+  double reserve_rate_ = kMaxReserveRate;
+  double overflow_rate_ = 0;        // The last sample's delivery rate if it lost most blocks, or 0.
   std::optional<Plateau> plateau_;  // Set if the last sample was congested.
 };
 

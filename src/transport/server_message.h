@@ -38,6 +38,7 @@ struct ServerMessage {
 inline constexpr std::size_t kMaxShortMessageBytes = 40;
 inline constexpr std::size_t kMaxLongMessageBytes =
     kMaxShortMessageBytes + 1 + kMaxReplicaCount * 29;
+inline constexpr std::size_t kMaxEventBlockBytes = kMaxServerBodyBytes - kMaxShortMessageBytes;
 
 // Lets a client name the list that it has in two bytes. Independent of the order, and never 0.
 [[nodiscard]] std::uint16_t hash_replica_list(const ReplicaList& replicas);

@@ -31,6 +31,11 @@ Bytes make_body(FuzzedDataProvider& input, SessionCluster& cluster, PlayerIndex 
   if (input.ConsumeBool()) {
     message.baseline_tick = input.ConsumeIntegralInRange<Tick>(0, cluster.get_match().get_tick());
   }
+  for (EventSequence start = message.next_event; input.ConsumeBool();
+       start = message.event_ranges.back().end) {
+    start += input.ConsumeIntegral<std::uint8_t>();
+    message.event_ranges.push_back({start, start + 1 + input.ConsumeIntegral<std::uint8_t>()});
+  }
   message.report = {input.ConsumeIntegralInRange<std::uint16_t>(0, 100),
                     input.ConsumeIntegral<std::uint16_t>(),
                     input.ConsumeIntegral<std::uint8_t>(),

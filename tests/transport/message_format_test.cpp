@@ -91,6 +91,19 @@ TEST(EventBlockTest, EventsKeepTheirSequencesAcrossGaps) {
   EXPECT_FALSE(is_valid_event_block(std::span(block).first(block.size() - 1)));
 }
 
+TEST(EventBlockTest, EventOfThePreviousTypeAndSizeAddsOneByteToItsPayload) {
+  Bytes block;
+  EventBlockWriter writer(1, block);
+  writer.add_event(1, 500, {300}, Bytes(16));
+  const std::size_t first_size = block.size();
+  const Event second{2, 503, {300}, Bytes(16, std::byte{7})};
+  writer.add_event(second.sequence, second.tick, second.type, second.payload);
+  EXPECT_EQ(block.size() - first_size, 17);
+  EventBlockReader reader(block);
+  ASSERT_TRUE(reader.read_event() && reader.read_event());
+  EXPECT_EQ(reader.copy_event(), second);
+}
+
 TEST(EventBlockTest, LargestValuesStayWithinTheOverheadLimit) {
   Bytes block;
   EventBlockWriter writer(1, block);
@@ -108,10 +121,11 @@ TEST(MessageFormatTest, LargestClientMessageStaysWithinItsLimit) {
                               kMaxWireCounter - 1,
                               LinkReport{1, 2, 3, 4, 5, 6, 7},
                               7,
+                              {},
                               {}};
   Bytes body;
   write_client_message(message, body);
-  EXPECT_LE(body.size(), kMaxClientMessageHeaderBytes);
+  EXPECT_LE(body.size(), get_max_client_header_size(0));
   const std::optional<ClientMessage> parsed = parse_client_message(body);
   ASSERT_TRUE(parsed);
   EXPECT_EQ(parsed->report, message.report);
@@ -120,6 +134,25 @@ TEST(MessageFormatTest, LargestClientMessageStaysWithinItsLimit) {
   for (std::size_t size = 0; size < body.size(); ++size) {
     EXPECT_FALSE(parse_client_message(std::span(body).first(size)));
   }
+}
+
+TEST(MessageFormatTest, EventRangesStayWithinTheirLimits) {
+  ClientMessage message{.next_event = 9};
+  for (EventSequence start = 9; message.event_ranges.size() < kMaxEventRangeCount;
+       start += 1 << 27) {
+    message.event_ranges.push_back({start, start + (1 << 26)});
+  }
+  const auto write_and_parse = [&] {
+    Bytes body;
+    write_client_message(message, body);
+    EXPECT_LE(body.size(), get_max_client_header_size(message.event_ranges.size()));
+    return parse_client_message(body);
+  };
+  EXPECT_EQ(write_and_parse().value().event_ranges, message.event_ranges);
+  message.event_ranges.push_back({kMaxWireCounter - 2, kMaxWireCounter - 1});
+  EXPECT_FALSE(write_and_parse());
+  message.event_ranges = {{9, kMaxWireCounter}};
+  EXPECT_FALSE(write_and_parse());
 }
 
 TEST(MessageFormatTest, LargestServerMessageStaysWithinItsLimit) {

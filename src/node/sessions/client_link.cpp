@@ -22,6 +22,13 @@ constexpr double kMinBacklogLossRate = 0.05;
 // repeats would otherwise leave no room for snapshots, and grow with the queue that they cause.
 constexpr double kMessageShare = 0.2;
 constexpr Duration kMaxMessageDebt = 250ms;
+// The share of the budget that a backlog of events leaves to snapshots, with and without the
+// guarantee of the minimum rate.
+constexpr double kSnapshotShare = 1.0 / 3;
+constexpr double kSlowLinkSnapshotShare = 0.5;
+constexpr Duration kMaxSnapshotCredit = 34ms;
+// Fewer than LinkEstimator remembers, so that it can use every report.
+constexpr PacketNumber kMaxUnreportedCount = 448;
 
 }  // namespace
 
@@ -122,7 +129,14 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
   snapshot_bytes_ =
       static_cast<double>(transfer_.shard_count * (layout.get_shard_size() + kShardOverheadBytes));
   if (!is_recovery) {
-    mean_snapshot_bytes_ += (snapshot_bytes_ - mean_snapshot_bytes_) / 8;
+    mean_snapshot_bytes_ +=
+        (snapshot_bytes_ - mean_snapshot_bytes_) / (mean_snapshot_bytes_ == 0 ? 1 : 8);
+  }
+  if (budget_.has_event_backlog()) {
+    const Duration duration =
+        from_seconds(snapshot_bytes_ / budget_.get_rate() /
+                     (can_carry_min_rate(is_recovery) ? kSnapshotShare : kSlowLinkSnapshotShare));
+    snapshot_idle_time_ = std::clamp(snapshot_idle_time_, now - kMaxSnapshotCredit, now) + duration;
   }
   // A full snapshot is large enough to overflow a queue that has held every delta.
   send_burst(payload, /*ignores_budget=*/!is_budgeted(now) && message.baseline_age != 0, now);
@@ -172,12 +186,35 @@ void ClientLink::record_send(std::size_t size, TimePoint now) {
   send_time_ = now;
 }
 
+bool ClientLink::check_snapshot_credit(TimePoint now) {
+  if (budget_.has_event_backlog()) {
+    return snapshot_idle_time_ <= now;
+  }
+  return !is_budgeted(now) || budget_.check_credit(now);
+}
+
+bool ClientLink::check_block_credit(bool is_backlog, Duration interval, TimePoint now) {
+  // In a stall, one block follows each of the few snapshots.
+  if (estimator_.is_silent(now)) {
+    return is_backlog && estimator_.is_prone_to_stalls(now) &&
+           transfer_.first_number + transfer_.shard_count == cipher_.get_next_number();
+  }
+  if (has_unsent_shards() ||
+      cipher_.get_next_number() - estimator_.get_reported_packet() > kMaxUnreportedCount) {
+    return false;
+  }
+  const TimePoint time = now + std::clamp(interval - SendBudget::kBurstTime, 0ns, kMaxBurstQueue);
+  return has_message_credit(now) ||
+         (is_backlog ? budget_.check_credit(time) : budget_.has_credit(time));
+}
+
 Duration ClientLink::get_snapshot_duration() const {
   return from_seconds(snapshot_bytes_ / budget_.get_rate());
 }
 
 bool ClientLink::can_carry_min_rate(bool is_recovery) const {
-  const double min_rate = (is_recovery ? snapshot_bytes_ : mean_snapshot_bytes_) * kMinSnapshotRate;
+  const double min_rate = (is_recovery ? snapshot_bytes_ : mean_snapshot_bytes_) *
+                          kMinSnapshotRate / (budget_.has_event_backlog() ? 1 - kMessageShare : 1);
   // Recovery snapshots leave half of the current rate to the deltas that follow them.
   const double current_rate =
       std::max(budget_.get_rate(), budget_.get_mean_rate()) / (is_recovery ? 2 : 1);

@@ -31,6 +31,13 @@ class ClientLink {
   // Sends the next burst of a snapshot, if the budget allows, or all of it if `ignores_budget`.
   void send_unsent_shards(bool ignores_budget, TimePoint now);
 
+  // Returns true if the budget has room for a snapshot. While events have a backlog, snapshots get
+  // a fixed share of the budget, and the events the rest.
+  bool check_snapshot_credit(TimePoint now);
+  // Returns true if an event block may be sent, given that the next chance comes after `interval`.
+  // Only a block of a backlog makes the budget grow; any other is a repeat.
+  bool check_block_credit(bool is_backlog, Duration interval, TimePoint now);
+
   [[nodiscard]] bool has_unsent_shards() const {
     return transfer_.next_index < transfer_.shard_count;
   }
@@ -81,6 +88,7 @@ class ClientLink {
   std::optional<Address> address_;
   TimePoint send_time_;
   TimePoint message_idle_time_;
+  TimePoint snapshot_idle_time_;    // When the snapshots' share has paid for those in a backlog.
   double snapshot_bytes_ = 0;       // Of the last one, as sent.
   double mean_snapshot_bytes_ = 0;  // Of deltas against recent baselines, as sent.
   Transfer transfer_;

@@ -3,8 +3,11 @@
 #include <algorithm>
 
 #include "transport/event_block.h"
+#include "transport/server_message.h"
 
 namespace tickwire {
+
+static_assert(kMaxEventBlockBytes >= kMaxEventBytes + 2 * kMaxEventOverheadBytes);
 
 EventSender::EventSender(const EventLog& log, PlayerIndex viewer, EventSequence first_event)
     : log_(log),
@@ -14,26 +17,69 @@ EventSender::EventSender(const EventLog& log, PlayerIndex viewer, EventSequence 
       oldest_event_(first_event),
       sent_end_(first_event) {}
 
-void EventSender::acknowledge(EventSequence next_event) {
+void EventSender::acknowledge(EventSequence next_event, std::span<const EventRange> ranges,
+                              PacketNumber reported_packet) {
   if (std::exchange(is_assumed_, false) && next_event < acknowledged_) {
-    acknowledged_ = oldest_event_ = std::max(next_event, first_event_);
+    acknowledged_ = oldest_event_ = sent_end_ = std::max(next_event, first_event_);
+    blocks_.clear();
   }
-  next_event = std::min(next_event, log_.get_next_sequence());
-  if (next_event > acknowledged_) {
-    acknowledged_ = next_event;
-    unanswered_block_count_ = early_block_count_ = 0;
-  }
-  oldest_event_ = std::max(oldest_event_, acknowledged_);
+  advance(next_event);
+  ranges_.assign(ranges.begin(), ranges.end());
+  update_blocks(reported_packet);
 }
 
 void EventSender::assume_acknowledged(EventSequence next_event) {
   if (next_event > acknowledged_) {
-    acknowledge(next_event);
+    advance(next_event);
+    update_blocks(0);
     is_assumed_ = true;
   }
 }
 
+void EventSender::advance(EventSequence next_event) {
+  acknowledged_ = std::max(acknowledged_, std::min(next_event, log_.get_next_sequence()));
+  oldest_event_ = std::max(oldest_event_, acknowledged_);
+}
+
+// Each message replaces what was known, because a client may drop blocks that it has reported.
+void EventSender::update_blocks(PacketNumber reported_packet) {
+  lost_count_ = 0;
+  if (blocks_.empty()) {
+    return;
+  }
+  repeat_index_ -= std::min(repeat_index_, std::erase_if(blocks_, [&](const Block& block) {
+                              return block.range.end <= acknowledged_;
+                            }));
+  auto range = ranges_.begin();
+  for (Block& block : blocks_) {
+    block.range.start = std::max(block.range.start, acknowledged_);
+    while (range != ranges_.end() && range->end < block.range.end) {
+      ++range;
+    }
+    if (range != ranges_.end() && range->start <= block.range.start) {
+      block.state = Block::State::kReceived;
+    } else if (range != ranges_.end() || ranges_.size() < kMaxEventRangeCount) {
+      // Otherwise the list is truncated before this block.
+      block.state =
+          block.last_packet <= reported_packet ? Block::State::kLost : Block::State::kInFlight;
+    }
+    lost_count_ += block.state == Block::State::kLost ? 1 : 0;
+  }
+  if (blocks_.empty()) {
+    blocks_.shrink_to_fit();
+  }
+}
+
+bool EventSender::can_add_block() const {
+  return is_tail_too_large_ && blocks_.size() < kMaxHeldBlockCount;
+}
+
+EventSequence EventSender::get_tail_start() const {
+  return blocks_.empty() ? acknowledged_ : blocks_.back().range.end;
+}
+
 EventSequence EventSender::find_event(EventSequence sequence, EventSequence end) const {
+  sequence = std::max(sequence, oldest_event_);
   while (sequence < end && !log_.is_in_audience(sequence, viewer_)) {
     ++sequence;
   }
@@ -45,52 +91,102 @@ std::optional<Tick> EventSender::find_oldest_tick(EventSequence end) {
   return oldest_event_ < end ? std::optional(log_.get_event(oldest_event_).tick) : std::nullopt;
 }
 
-void EventSender::start_round(EventSequence first_sequence, EventSequence end) {
-  oldest_event_ = find_event(oldest_event_, end);
-  block_sequence_ = std::max(first_sequence, acknowledged_);
-  next_event_ = find_event(std::max(block_sequence_, oldest_event_), end);
-  round_end_ = end;
-}
-
-void EventSender::start_repeat_round(EventSequence end) {
-  is_repeat_round_ = true;
-  if (repeat_sequence_ == 0 || early_block_count_ >= kMaxEarlyBlockCount) {
-    repeat_sequence_ = 0;
-    early_block_count_ = 0;
+std::pair<EventSequence, bool> EventSender::write_events(EventRange range, std::size_t max_size,
+                                                         Bytes& output) {
+  output.clear();
+  EventSequence next = find_event(range.start, range.end);
+  if (next >= range.end) {
+    return {range.start, true};
   }
-  start_round(std::exchange(repeat_sequence_, 0), end);
-}
-
-void EventSender::start_first_round(EventSequence end, bool includes_sent) {
-  is_repeat_round_ = false;
-  start_round(sent_end_, end);
-  if (includes_sent && !is_round_finished() && !is_backlog_large_) {
-    start_round(acknowledged_, end);
-  }
-}
-
-void EventSender::write_block(std::size_t max_size, Bytes& block) {
-  const bool is_from_acknowledged = block_sequence_ == acknowledged_;
-  block.clear();
-  EventBlockWriter writer(block_sequence_, block);
-  while (!is_round_finished()) {
-    const EventView event = log_.get_event(next_event_);
-    if (block.size() + event.payload.size() + kMaxEventOverheadBytes > max_size) {
+  EventBlockWriter writer(range.start, output);
+  EventSequence written_end = range.start;
+  for (; next < range.end; next = find_event(written_end, range.end)) {
+    const EventView event = log_.get_event(next);
+    if (output.size() + event.payload.size() + kMaxEventOverheadBytes > max_size) {
       break;
     }
     writer.add_event(event.sequence, event.tick, event.type, event.payload);
-    block_sequence_ = next_event_ + 1;
-    next_event_ = find_event(block_sequence_, round_end_);
+    written_end = next + 1;
   }
-  sent_end_ = std::max(sent_end_, block_sequence_);
-  if (is_from_acknowledged) {
-    is_backlog_large_ = !is_round_finished();
+  return {written_end, next >= range.end};
+}
+
+void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_size,
+                             Bytes& output) {
+  output.clear();
+  oldest_event_ = find_event(oldest_event_, end);
+  const EventSequence new_start = std::max(sent_end_, get_tail_start());
+  if (is_tail_too_large_ || oldest_event_ >= end ||
+      (mode == TailMode::kAllIfNew && find_event(new_start, end) >= end)) {
+    return;
   }
-  if (is_repeat_round_) {
-    repeat_sequence_ = is_round_finished() ? 0 : block_sequence_;
-    ++unanswered_block_count_;
-    ++early_block_count_;
+  const auto [written_end, is_complete] = write_events(
+      {mode == TailMode::kNewEvents ? new_start : get_tail_start(), end}, max_size, output);
+  if (is_complete) {
+    sent_end_ = std::max(sent_end_, written_end);
+  } else {
+    is_tail_too_large_ = true;
+    output.clear();
   }
+}
+
+bool EventSender::add_block(EventSequence end, PacketNumber number, Bytes& output) {
+  // What another replica has delivered is not sent again.
+  EventSequence start = get_tail_start();
+  for (const EventRange& range : ranges_) {
+    if (range.start <= start && start < range.end && range.end <= end) {
+      blocks_.push_back({{start, range.end}, 0, Block::State::kReceived});
+      start = get_tail_start();
+    }
+  }
+  const auto [written_end, is_complete] = write_events({start, end}, kMaxEventBlockBytes, output);
+  is_tail_too_large_ = !is_complete;
+  if (output.empty()) {
+    return false;
+  }
+  blocks_.push_back({{start, written_end}, number});
+  repeat_index_ = blocks_.size();
+  sent_end_ = std::max(sent_end_, written_end);
+  return true;
+}
+
+// Newest first: the fate of the oldest blocks is about to be reported.
+EventSender::Block* EventSender::find_block_to_repeat(PacketNumber repeat_end) {
+  for (std::size_t count = 0; count < blocks_.size(); ++count) {
+    repeat_index_ = (repeat_index_ == 0 ? blocks_.size() : repeat_index_) - 1;
+    Block& block = blocks_[repeat_index_];
+    if (block.state == Block::State::kInFlight && block.last_packet < repeat_end) {
+      return &block;
+    }
+  }
+  return nullptr;
+}
+
+bool EventSender::write_block(EventSequence end, PacketNumber number, PacketNumber repeat_end,
+                              Bytes& output) {
+  Block* block = nullptr;
+  if (lost_count_ > 0) {
+    --lost_count_;
+    block = &*std::ranges::find(blocks_, Block::State::kLost, &Block::state);
+  } else if (can_add_block() && add_block(end, number, output)) {
+    return true;
+  } else {
+    block = find_block_to_repeat(repeat_end);
+  }
+  if (block == nullptr) {
+    return false;
+  }
+  const auto [written_end, is_complete] = write_events(block->range, kMaxEventBlockBytes, output);
+  block->last_packet = number;
+  block->state = Block::State::kInFlight;
+  if (!is_complete) {
+    // The client has dropped events that it got in several datagrams. The rest is cut anew.
+    block->range.end = written_end;
+    blocks_.resize(static_cast<std::size_t>(block - blocks_.data()) + 1);
+    is_tail_too_large_ = true;
+    lost_count_ = repeat_index_ = 0;
+  }
+  return !output.empty();
 }
 
 }  // namespace tickwire

@@ -1,59 +1,91 @@
 // Selects the events that one client has not acknowledged. It stores none: all are in the log.
+// journal/event-backlog.md has the design and its measurements.
 #pragma once
 
+#include <span>
+#include <vector>
+
 #include "match/event_log.h"
+#include "transport/client_message.h"
+#include "transport/packet_cipher.h"
 
 namespace tickwire {
 
+// The unacknowledged events are a series of blocks, followed by a tail. Usually there is only the
+// tail, which is small and is repeated as a whole. A tail that outgrows its size limit is cut into
+// blocks of one datagram each, which are acknowledged and retransmitted one by one.
+//
 // In each function, `end` is the sequence below which events may be sent.
 class EventSender {
  public:
+  enum class TailMode : std::uint8_t {
+    kNewEvents,  // Only the events that were never sent.
+    kAllIfNew,   // The whole tail, if one of its events was never sent.
+    kAllAlways,
+  };
+
   // `log` must outlive the sender.
   EventSender(const EventLog& log, PlayerIndex viewer, EventSequence first_event);
 
-  // Takes the client's next event. It may exceed `end`, if an earlier primary had saved more.
-  void acknowledge(EventSequence next_event);
+  // Takes the fields of the client's newest message. They may exceed `end`, if an earlier primary
+  // had saved more. A block that the client lacks is lost if it was sent by `reported_packet`.
+  void acknowledge(EventSequence next_event, std::span<const EventRange> ranges,
+                   PacketNumber reported_packet);
   // Takes what another replica says that the client has acknowledged, until the client speaks.
   void assume_acknowledged(EventSequence next_event);
   [[nodiscard]] EventSequence get_acknowledged() const { return acknowledged_; }
+  // Every event of the audience below the result has been sent by this sender, or was not needed.
+  [[nodiscard]] EventSequence get_sent_end() const { return sent_end_; }
 
   // Returns the tick of the oldest unacknowledged event of this client's audience, if there is one.
   std::optional<Tick> find_oldest_tick(EventSequence end);
 
-  // Starts a round over the unacknowledged events, or continues one that was left unfinished,
-  // unless that is further past a missing block than the client can keep.
-  void start_repeat_round(EventSequence end);
-  // Starts a round over the events that were never sent. If `includes_sent`, it covers all that are
-  // unacknowledged, provided that they share one block.
-  void start_first_round(EventSequence end, bool includes_sent);
-  // Replaces `block` with the round's next events, in at most `max_size` bytes. Requires
-  // `!is_round_finished()`, and a `max_size` that holds the largest event.
-  void write_block(std::size_t max_size, Bytes& block);
-  [[nodiscard]] bool is_round_finished() const { return next_event_ >= round_end_; }
-  // Returns how many blocks repeat rounds have written since the acknowledgement last advanced.
-  [[nodiscard]] std::size_t get_unanswered_block_count() const { return unanswered_block_count_; }
+  // Replaces `output` with the tail. Leaves it empty if `mode` selects no event, or if the events
+  // take more than `max_size` bytes, which makes them a backlog.
+  void write_tail(EventSequence end, TailMode mode, std::size_t max_size, Bytes& output);
+
+  // True if a block is lost, or if a new one is waiting and the client has room for it.
+  [[nodiscard]] bool has_backlog() const { return lost_count_ > 0 || can_add_block(); }
+  [[nodiscard]] bool has_blocks() const { return !blocks_.empty() || is_tail_too_large_; }
+  // Replaces `output` with the block to send in packet `number`: the oldest lost block, or else a
+  // new one, or else one in flight whose last packet precedes `repeat_end`. Returns false if there
+  // is none.
+  bool write_block(EventSequence end, PacketNumber number, PacketNumber repeat_end, Bytes& output);
 
  private:
+  struct Block {
+    enum class State : std::uint8_t { kInFlight, kLost, kReceived };
+
+    EventRange range;
+    PacketNumber last_packet = 0;
+    State state = State::kInFlight;
+  };
+
+  void advance(EventSequence next_event);
+  void update_blocks(PacketNumber reported_packet);
+  [[nodiscard]] bool can_add_block() const;
+  [[nodiscard]] EventSequence get_tail_start() const;
   // Returns the first event of the audience from `sequence` on, or `end`.
   [[nodiscard]] EventSequence find_event(EventSequence sequence, EventSequence end) const;
-  void start_round(EventSequence first_sequence, EventSequence end);
+  // Writes as much of `range` as fits in `max_size` bytes. Returns the end of what it has written,
+  // and whether that includes the last event of the audience in `range`.
+  std::pair<EventSequence, bool> write_events(EventRange range, std::size_t max_size,
+                                              Bytes& output);
+  bool add_block(EventSequence end, PacketNumber number, Bytes& output);
+  Block* find_block_to_repeat(PacketNumber repeat_end);
 
   const EventLog& log_;
   PlayerIndex viewer_;
   bool is_assumed_ = false;
-  bool is_repeat_round_ = false;
-  bool is_backlog_large_ = false;  // The last round from `acknowledged_` took several blocks.
+  bool is_tail_too_large_ = false;
   EventSequence first_event_;
   EventSequence acknowledged_;
   EventSequence oldest_event_;  // No event of the audience lies in [acknowledged_, oldest_event_).
-  EventSequence sent_end_;      // Every event of the audience below it has been sent.
-  EventSequence repeat_sequence_ = 0;  // Where an unfinished repeat round continues, or 0.
-  std::size_t unanswered_block_count_ = 0;
-  std::size_t early_block_count_ = 0;  // Those of them since a round began at `acknowledged_`.
-  // The current round.
-  EventSequence block_sequence_ = 0;
-  EventSequence next_event_ = 0;
-  EventSequence round_end_ = 0;
+  EventSequence sent_end_;
+  std::vector<Block> blocks_;       // Contiguous. The first one includes `acknowledged_`.
+  std::vector<EventRange> ranges_;  // Of the client's newest message.
+  std::size_t lost_count_ = 0;
+  std::size_t repeat_index_ = 0;  // Of the block that was repeated or added last.
 };
 
 }  // namespace tickwire

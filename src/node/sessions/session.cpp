@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "transport/event_block.h"
-
 namespace tickwire {
 namespace {
 
@@ -12,15 +10,14 @@ constexpr Duration kProbeInterval = 60ms;
 constexpr Duration kEndingInterval = 40ms;
 constexpr Duration kLinkStatusInterval = 250ms;
 constexpr Duration kReplicaListInterval = 50ms;
-constexpr std::size_t kMaxEventBlockBytes = kMaxServerBodyBytes - kMaxShortMessageBytes;
-constexpr std::size_t kMaxInlineEventBytes = kMinFirstShardBytes - kMaxLongMessageBytes;
-// The share of the budget that a backlog of events may take in each tick.
-constexpr double kEventBudgetShare = 0.7;
-constexpr std::size_t kMaxEventDatagramCount = 16;
-// A client that acknowledges none of this many blocks is not reading its events, and gets one
-// datagram at a time.
-constexpr std::size_t kMaxUnansweredBlockCount = 4 * kMaxEarlyBlockCount;
-static_assert(kMaxEventBlockBytes >= kMaxEventBytes + 2 * kMaxEventOverheadBytes);
+// The tail of the events is repeated with each tick, so its size is limited to this share of the
+// budget, but to no less than the second constant.
+constexpr double kEventTailShare = 0.2;
+constexpr double kMinEventTailBytes = 300;
+// Bounds the worker's time for one client's events. It fills a link of 10 Mbit/s.
+constexpr int kMaxEventDatagramsPerSecond = 1200;
+// A standby leaves a client's last events to another replica until that is idle for this long.
+constexpr Duration kOtherSenderTimeout = 500ms;
 
 // Without the token's key, the keys are random: the session is unreachable and times out.
 SessionKeys derive_keys(GatewayState& gateway, const SessionIdentity& identity) {
@@ -32,6 +29,18 @@ SessionKeys derive_keys(GatewayState& gateway, const SessionIdentity& identity) 
     gateway.io.get_entropy().fill_bytes(keys.session_secret);
   }
   return keys;
+}
+
+// True if a message with `event_block` is readable from the first datagram of its payload.
+bool fits_first_shard(ByteSpan event_block, std::size_t snapshot_size, bool has_replica_list) {
+  const std::size_t max_message_size =
+      event_block.size() + (has_replica_list ? kMaxLongMessageBytes : kMaxShortMessageBytes);
+  if (max_message_size <= kMinFirstShardBytes) {
+    return true;
+  }
+  const std::size_t max_count =
+      ShardLayout::plan(max_message_size + snapshot_size, kMaxShardBytes).data_count;
+  return max_count == 1 || max_message_size * max_count <= event_block.size() + snapshot_size;
 }
 
 std::int64_t get_input_offset(const SessionContext& context, PlayerIndex player) {
@@ -106,7 +115,7 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
     inputs_.add_entries(entries, context_.start_time + offset - receive_time);
   }
   if (link_.accept(packet, *message, source, receive_time)) {
-    handle_progress(*message);
+    handle_progress(*message, now);
   }
   if (!context_.is_primary() && link_.get_address() == source) {
     answer_on_standby(*message, now);
@@ -123,18 +132,27 @@ bool Session::is_plausible(const ClientMessage& message) const {
                                     message.baseline_tick <= context_.match.get_tick());
 }
 
-void Session::handle_progress(const ClientMessage& message) {
+void Session::handle_progress(const ClientMessage& message, TimePoint now) {
   has_client_closed_ = has_client_closed_ || message.is_closing;
   is_client_stalled_ = message.is_stalled;
   client_list_hash_ = message.replica_list_hash;
-  events_.acknowledge(message.next_event);
+  const EventSequence previous_event = events_.get_acknowledged();
+  events_.acknowledge(message.next_event, message.event_ranges,
+                      link_.get_estimator().get_reported_packet());
+  if (ending_ && events_.get_acknowledged() > previous_event) {
+    ending_->progress_time = now;
+    if (events_.get_acknowledged() > events_.get_sent_end()) {
+      ending_->standby_start_time = now + kOtherSenderTimeout;
+    }
+  }
   pacer_.set_baseline(message.baseline_tick);
 }
 
 void Session::answer_on_standby(const ClientMessage& message, TimePoint now) {
   if (ending_) {
     // While the client hears a primary, the primary ends the session.
-    if (message.is_stalled) {
+    if (message.is_stalled &&
+        (now >= ending_->standby_start_time || !events_.find_oldest_tick(ending_->event_end))) {
       send_ending_messages(now);
     }
   } else if (message.requests_reply) {
@@ -237,25 +255,39 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   if (handshake_cipher_ && has_snapshot) {
     send_admission();
   }
-  const bool must_send = has_snapshot || now - link_.get_send_time() >= kProbeInterval;
-  start_event_round(update, must_send, now);
-  ServerMessage message = make_message();
-  message.event_block = send_event_blocks(must_send, now);
+  const bool is_list_due = client_list_hash_ != context_.replica_list_hash &&
+                           update.tick >= list_tick_ + context_.count_ticks(kReplicaListInterval);
+  // A backlog of events keeps the link busy, but does not tell the client where the replicas are.
+  const bool must_send = has_snapshot || now - link_.get_send_time() >= kProbeInterval ||
+                         (is_list_due && events_.has_blocks());
+  const bool repeats = can_repeat_events(update.tick, must_send, now);
+  const ByteSpan tail = write_event_tail(repeats ? TailMode::kAllAlways : get_first_tail_mode(now));
+  const bool is_tail_inline =
+      must_send && fits_first_shard(tail, has_snapshot ? update.snapshot.size() : 0, is_list_due);
+  if (!tail.empty() && !is_tail_inline) {
+    send_events(tail, now);
+  }
   if (link_.has_unsent_shards()) {
     link_.send_unsent_shards(/*ignores_budget=*/false, now);
   }
-  if (!must_send) {
-    return;
+  if (must_send) {
+    ServerMessage message = make_message();
+    message.event_block = is_tail_inline ? tail : ByteSpan();
+    if (is_list_due) {
+      list_tick_ = update.tick;
+      message.replicas = context_.replicas;
+    }
+    send_tick_message(message, update, has_snapshot, now);
   }
+  send_event_blocks(repeats, get_tick_offset(1, context_.tick_rate), now);
+}
+
+void Session::send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
+                                TimePoint now) {
   if (update.tick >= status_tick_ + context_.count_ticks(kLinkStatusInterval) &&
       link_.get_estimator().get_round_trip_time() > 0s) {
     status_tick_ = update.tick;
     message.link_status = link_.get_status();
-  }
-  if (client_list_hash_ != context_.replica_list_hash &&
-      update.tick >= list_tick_ + context_.count_ticks(kReplicaListInterval)) {
-    list_tick_ = update.tick;
-    message.replicas = context_.replicas;
   }
   if (has_snapshot) {
     message.baseline_age = update.tick - update.plan->baseline.value_or(update.tick);
@@ -270,36 +302,32 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   }
 }
 
-void Session::start_event_round(const TickUpdate& update, bool must_send, TimePoint now) {
+bool Session::can_repeat_events(Tick tick, bool has_datagram, TimePoint now) {
   const LinkEstimator& estimator = link_.get_estimator();
-  bool repeats = false;
-  if (must_send) {
-    // Repeats would only lengthen a backlog, unless a later snapshot has passed the oldest event.
-    repeats = !estimator.is_backlogged(now) ||
-              events_.find_oldest_tick(get_event_end()).value_or(update.tick) < get_baseline();
-  } else {
-    // A datagram of its own costs the worker nearly as much as a snapshot.
-    repeats = context_.snapshot_rate_limit == context_.tick_rate && !estimator.is_silent(now) &&
-              link_.has_message_credit(now) &&
-              !(estimator.is_prone_to_stalls(now) && estimator.has_low_loss());
+  if (has_datagram) {
+    // Repeats would only lengthen the link's queue, unless a snapshot has passed the oldest event.
+    return !estimator.is_backlogged(now) ||
+           events_.find_oldest_tick(get_event_end()).value_or(tick) < get_baseline();
   }
-  if (repeats) {
-    events_.start_repeat_round(get_event_end());
-  } else {
-    start_first_event_round(now);
-  }
+  // A datagram of its own costs the worker nearly as much as a snapshot.
+  return context_.snapshot_rate_limit == context_.tick_rate && !estimator.is_silent(now) &&
+         link_.has_message_credit(now) &&
+         !(estimator.is_prone_to_stalls(now) && estimator.has_low_loss());
 }
 
-void Session::start_first_event_round(TimePoint now) {
-  const bool includes_sent =
-      !link_.get_estimator().is_prone_to_stalls(now) && link_.has_message_credit(now);
-  events_.start_first_round(get_event_end(), includes_sent);
+Session::TailMode Session::get_first_tail_mode(TimePoint now) const {
+  return !link_.get_estimator().is_prone_to_stalls(now) && link_.has_message_credit(now)
+             ? TailMode::kAllIfNew
+             : TailMode::kNewEvents;
 }
 
 void Session::send_new_events(TimePoint now) {
-  if (can_send() && !link_.get_estimator().is_silent(now)) {
-    start_first_event_round(now);
-    send_event_blocks(false, now);
+  // A backlog has taken this tick's budget, and new events wait behind it.
+  if (can_send() && !link_.get_estimator().is_silent(now) && !events_.has_backlog()) {
+    if (const ByteSpan tail = write_event_tail(get_first_tail_mode(now)); !tail.empty()) {
+      send_events(tail, now);
+    }
+    send_event_blocks(/*repeats=*/false, 0s, now);
   }
 }
 
@@ -307,9 +335,11 @@ void Session::repeat_events(TimePoint now) {
   constexpr double kMinLossRate = 0.02;
   const LinkEstimator& estimator = link_.get_estimator();
   if (can_send() && estimator.get_loss_rate() >= kMinLossRate && link_.has_message_credit(now) &&
-      !estimator.is_silent(now)) {
-    events_.start_repeat_round(get_event_end());
-    send_event_blocks(false, now);
+      !estimator.is_silent(now) && !events_.has_backlog()) {
+    if (const ByteSpan tail = write_event_tail(TailMode::kAllAlways); !tail.empty()) {
+      send_events(tail, now);
+    }
+    send_event_blocks(/*repeats=*/true, 0s, now);
   }
 }
 
@@ -323,27 +353,38 @@ Tick Session::measure_event_backlog() {
   return tick - events_.find_oldest_tick(get_event_end()).value_or(tick);
 }
 
-ByteSpan Session::send_event_blocks(bool keeps_small_block, TimePoint now) {
-  Bytes& block = context_.gateway.scratch.event_block;
-  for (std::size_t count = 1; !events_.is_round_finished(); ++count) {
-    events_.write_block(kMaxEventBlockBytes, block);
-    if (keeps_small_block && events_.is_round_finished() && block.size() <= kMaxInlineEventBytes) {
-      return block;
-    }
-    ServerMessage message = make_message();
-    message.event_block = block;
-    link_.send_message(message, now);
+ByteSpan Session::write_event_tail(TailMode mode) {
+  const double max_size =
+      std::clamp(link_.get_budget().get_rate() * kEventTailShare / context_.tick_rate,
+                 kMinEventTailBytes, double{kMaxEventBlockBytes});
+  Bytes& tail = context_.gateway.scratch.event_block;
+  events_.write_tail(get_event_end(), mode, static_cast<std::size_t>(max_size), tail);
+  return tail;
+}
 
-    const double budget_bytes =
-        link_.get_budget().get_rate() * kEventBudgetShare / context_.tick_rate;
-    if (count == kMaxEventDatagramCount ||
-        (static_cast<double>(count) + 0.5) * kMaxDatagramBytes > budget_bytes ||
-        link_.get_estimator().is_silent(now) ||
-        events_.get_unanswered_block_count() > kMaxUnansweredBlockCount) {
-      break;
+void Session::send_events(ByteSpan event_block, TimePoint now) {
+  ServerMessage message = make_message();
+  message.event_block = event_block;
+  link_.send_message(message, now);
+}
+
+void Session::send_event_blocks(bool repeats, Duration interval, TimePoint now) {
+  if (events_.has_blocks()) {
+    Bytes& block = context_.gateway.scratch.event_block;
+    const PacketNumber repeat_end = repeats ? link_.get_cipher().get_next_number() : 0;
+    const auto max_count = std::max(interval, get_tick_offset(1, context_.tick_rate)) *
+                           kMaxEventDatagramsPerSecond / 1s;
+    for (int count = 0;
+         count <= max_count && link_.check_block_credit(events_.has_backlog(), interval, now) &&
+         events_.write_block(get_event_end(), link_.get_cipher().get_next_number(), repeat_end,
+                             block);
+         ++count) {
+      send_events(block, now);
     }
   }
-  return {};
+  link_.get_budget().set_event_load(events_.has_backlog()  ? EventLoad::kBacklog
+                                    : events_.has_blocks() ? EventLoad::kBlocks
+                                                           : EventLoad::kTail);
 }
 
 void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
@@ -351,7 +392,7 @@ void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
     return;
   }
   const Seat& seat = context_.seats.get_seat(player_);
-  Ending ending{reason, released_tick_, released_input_, context_.saved_event_end, now};
+  Ending ending{reason, released_tick_, released_input_, context_.saved_event_end, now, now};
   if (!is_abandoned) {
     ending.tick = context_.match.get_tick();
     ending.event_end = context_.event_log.get_next_sequence();
@@ -381,8 +422,9 @@ void Session::send_ending_messages(TimePoint now) {
   released_tick_ = ending_->tick;
   released_input_ = ending_->applied_input;
   if (events_.find_oldest_tick(ending_->event_end)) {
-    events_.start_repeat_round(get_event_end());
-    send_event_blocks(false, now);
+    // Without a block, the message only makes the client report what it has received.
+    send_events(write_event_tail(TailMode::kAllAlways), now);
+    send_event_blocks(/*repeats=*/true, kEndingInterval, now);
     return;
   }
   ServerMessage message = make_message();
@@ -391,8 +433,8 @@ void Session::send_ending_messages(TimePoint now) {
 }
 
 bool Session::is_finished(TimePoint now) const {
-  return ending_ &&
-         (has_client_closed_ || now - std::min(ending_->time, receive_time_) >= kSessionTimeout);
+  return ending_ && (has_client_closed_ ||
+                     now - std::min(ending_->progress_time, receive_time_) >= kSessionTimeout);
 }
 
 }  // namespace tickwire

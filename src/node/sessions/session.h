@@ -71,27 +71,34 @@ class Session {
   Tick measure_event_backlog();
 
  private:
+  using TailMode = EventSender::TailMode;
   struct Ending {
     DisconnectReason reason = DisconnectReason::kNone;
     Tick tick = 0;
     InputSequence applied_input = 0;
     EventSequence event_end = 0;
-    TimePoint time;
+    TimePoint progress_time;       // Of the end, or of a later acknowledgement of events.
+    TimePoint standby_start_time;  // Until then, a standby sends no events.
   };
 
   [[nodiscard]] bool is_plausible(const ClientMessage& message) const;
-  void handle_progress(const ClientMessage& message);
+  void handle_progress(const ClientMessage& message, TimePoint now);
   void answer_on_standby(const ClientMessage& message, TimePoint now);
   void send_admission();
   [[nodiscard]] bool can_send() const;
   [[nodiscard]] ServerMessage make_message() const;
   [[nodiscard]] EventSequence get_event_end() const;
-  // Selects the events for a tick's datagrams. If `must_send`, the tick has a datagram anyway.
-  void start_event_round(const TickUpdate& update, bool must_send, TimePoint now);
-  void start_first_event_round(TimePoint now);
-  // Sends the blocks of the current round. If `keeps_small_block`, a last small one is returned for
-  // the caller to send.
-  ByteSpan send_event_blocks(bool keeps_small_block, TimePoint now);
+  void send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
+                         TimePoint now);
+  // `has_datagram` is true if a datagram is sent for `tick` anyway.
+  bool can_repeat_events(Tick tick, bool has_datagram, TimePoint now);
+  [[nodiscard]] TailMode get_first_tail_mode(TimePoint now) const;
+  // The result is valid until the next call of this function or of `send_event_blocks`.
+  ByteSpan write_event_tail(TailMode mode);
+  void send_events(ByteSpan event_block, TimePoint now);
+  // Sends what the budget allows until the next call, which is due after `interval`. If `repeats`,
+  // the budget that the backlog leaves goes to the blocks in flight.
+  void send_event_blocks(bool repeats, Duration interval, TimePoint now);
   void send_ending_messages(TimePoint now);
 
   SessionContext& context_;

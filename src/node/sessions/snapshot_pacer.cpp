@@ -130,7 +130,7 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
       get_min_interval(plan, was_recovery_ && plan.baseline != sent_tick_, link, now);
   const bool is_early = sent_tick_ && tick - *sent_tick_ < context.count_ticks(min_interval);
   if (is_early || link.has_unsent_shards() || !is_within_limit(context) ||
-      (link.is_budgeted(now) && !link.get_budget().check_credit(now))) {
+      !link.check_snapshot_credit(now)) {
     plan.is_required = is_below_min_rate(context, plan, link, now);
     if (!plan.is_required) {
       return std::nullopt;

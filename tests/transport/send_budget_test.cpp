@@ -1,0 +1,45 @@
+#include "transport/send_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace tickwire {
+namespace {
+
+// Returns the rate after one sample per delivered share, each of which used the whole budget.
+double measure_rate(SendBudget& budget, Duration duration, std::initializer_list<double> shares) {
+  LinkEstimator estimator;
+  budget.set_event_load(EventLoad::kBlocks);
+  for (const double share : shares) {
+    const double rate = budget.get_rate();
+    budget.handle_sample({.duration = duration, .send_rate = rate, .delivery_rate = rate * share},
+                         estimator);
+  }
+  return budget.get_rate();
+}
+
+TEST(SendBudgetTest, OnlyASustainedLossOfEventBlocksLowersTheRate) {
+  SendBudget budget;
+  EXPECT_EQ(measure_rate(budget, 100ms, {0.3, 0.7, 0.3, 0.7}), SendBudget::kInitialRate);
+  EXPECT_EQ(measure_rate(budget, 2s, {0.01, 0.01}), SendBudget::kInitialRate);
+  EXPECT_EQ(measure_rate(budget, 100ms, {0.3, 0.4}), 0.4 * SendBudget::kInitialRate);
+}
+
+TEST(SendBudgetTest, UnusedRateStaysNearAMeasuredCapacityUntilMoreIsSent) {
+  SendBudget budget;
+  const double capacity = measure_rate(budget, 100ms, {0.3, 0.3});
+  budget.set_event_load(EventLoad::kTail);
+  const auto send_for_two_seconds = [&](double rate) {
+    LinkEstimator estimator;
+    for (int count = 0; count < 20; ++count) {
+      budget.handle_sample({.duration = 100ms, .send_rate = rate, .delivery_rate = rate},
+                           estimator);
+    }
+  };
+  send_for_two_seconds(capacity / 10);
+  EXPECT_LT(budget.get_rate(), 1.5 * capacity);
+  send_for_two_seconds(2 * capacity);
+  EXPECT_GT(budget.get_rate(), 3 * capacity);
+}
+
+}  // namespace
+}  // namespace tickwire
