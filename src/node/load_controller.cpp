@@ -20,9 +20,6 @@ constexpr Duration kRaiseDelay = 500ms;
 // oscillate, it stays there for this long, unless kRefusalReleaseHeadroom for new work appears.
 constexpr Duration kRefusalHoldDuration = 30s;
 constexpr double kRefusalReleaseHeadroom = 0.15;
-constexpr double kMaxBacklogDrainSeconds = 0.05;
-// Ticks whose phases collide are this late without any backlog.
-constexpr Duration kMinMaxSnapshotDelay = 4ms;
 constexpr double kAveragingSeconds = 1;
 // A longer sample is a pause of the process, not work.
 constexpr Duration kMaxSample = 50ms;
@@ -165,12 +162,6 @@ void LoadController::refuse(TimePoint now) {
   rate_limit_ = kMinSnapshotRate;
   refusal_hold_end_time_ = now + kRefusalHoldDuration;
   earliest_raise_time_ = now + kRaiseDelay;
-}
-
-// A backlog delays every match until the idle time has absorbed it, and a skipped tick only one.
-Duration LoadController::get_max_snapshot_delay() const {
-  const double idle_share = 1 - project_load(current_, rate_limit_);
-  return std::max(from_seconds(kMaxBacklogDrainSeconds * idle_share), kMinMaxSnapshotDelay);
 }
 
 bool LoadController::is_calibrated() const {

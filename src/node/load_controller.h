@@ -66,8 +66,6 @@ class LoadController {
   [[nodiscard]] int get_snapshot_rate_limit() const { return rate_limit_; }
   // True while the worker cannot afford work that only shortens the event lag.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
-  // A tick that starts later than this sends no snapshots, so that the worker's backlog drains.
-  [[nodiscard]] Duration get_max_snapshot_delay() const;
   [[nodiscard]] Duration get_tick_cost() const {
     return from_seconds(simulation_cost_.get_seconds());
   }

@@ -259,7 +259,6 @@ void MatchTable::update_load() {
   balancer_.update(demand.current);
   context_.commit_pacer.set_busy(load_.is_busy());
   gateway_.set_busy(load_.is_busy());
-  context_.max_snapshot_delay = load_.get_max_snapshot_delay();
   for (const auto& match : matches_) {
     match->set_load(load_.get_promised_load());
   }

@@ -57,8 +57,7 @@ Status PrimaryPipeline::run_tick() {
   replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
   const bool is_snapshot_required =
       tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
-  const bool is_late = is_catching_up || delay > context_.max_snapshot_delay;
-  is_encode_pending_ = !is_late || is_snapshot_required || flags.is_last ||
+  is_encode_pending_ = !is_catching_up || is_snapshot_required || flags.is_last ||
                        now - last_encode_time_ >= kMaxEncodeInterval;
   return {};
 }

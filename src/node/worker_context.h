@@ -52,7 +52,6 @@ struct WorkerContext {
   PeerSender sender;
   Rpc rpc;
   CommitPacer commit_pacer;
-  Duration max_snapshot_delay = Duration::max();  // See LoadController::get_max_snapshot_delay.
   // The frame of the running task. All replicas share it, so that it stays in the cache.
   struct {
     Frame frame;
