@@ -169,6 +169,25 @@ Considered and not built, with the gain that the profile allows:
 | One segment size per socket, in place of a control message per send | 15 | Parity needs equal shards, whose size varies |
 | Relevance on 8-bit coordinates, with an exact pass over the boundary | 14 | A second implementation of the rule, for 1% |
 
+### The second after a failover
+
+At a load near 0.9, that second sets the p99.9 of a whole run. In a profile of 38 matches, the four survivors did about
+200 ms of extra work within 500 ms: 36 ms for seeds, 35 for fitting the promoted encoders' tables, 27 for logs and
+reports, and 26 for etcd requests. Their ticks then ran up to 16 ms late until that backlog had drained.
+
+Each cell has four runs of 30 matches on four nodes, two builds at a time, measured for 1.6 s from just before the kill.
+
+| Variant | View lag over the floor, p99, ms | p99.9, ms |
+| --- | --- | --- |
+| Standbys are replaced after 30 to 200 ms | 6.1 / 5.0 / 6.6 / 7.1 | 6.8 / 6.3 / 12.2 / 11.9 |
+| After 100 to 700 ms | 4.0 / 4.3 / 4.3 / 5.0 | 5.7 / 6.3 / 6.8 / 5.4 |
+| And a tick skips its snapshots from 4 ms of delay (4cae1e9, removed in 313a80f) | 4.4 / 3.8 / 4.4 / 68 | 7.5 / 9.6 / 8.8 / 105 |
+
+The last run of the third row met a stall of the host. A worker above 60% load now uses the 100 to 600 ms that planned
+replacements already had. Skipping was expected to win, from a model in which a skipped snapshot costs as much as 17 ms
+of delay for one match, and a backlog delays all of them. It did lower the mean tick start delay, from 1.0 to 0.7 ms
+in longer runs, but not the tail, in the simulator either.
+
 ## What is left
 
 The kernel, the journal thread and the cipher take about 800 us, of which 540 are one send to each client.

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReelectionDelay = 200ms;
 constexpr Duration kMaxSpareLag = 250ms;
 constexpr std::uint8_t kMinBusyLoadPercent = 20;
+// From this load, a worker has too little idle time to absorb all repairs within their short delay.
+constexpr std::uint8_t kMinSlowRepairLoadPercent = 60;
 
 bool is_on_same_machine(const ReplicaEndpoint& first, const ReplicaEndpoint& second) {
   return first.worker.machine == second.worker.machine;
@@ -35,8 +37,8 @@ bool Reconfiguration::is_steady() const {
 void Reconfiguration::update(TimePoint now) {
   intended_standbys_.clear();
   if (is_steady()) {
-    replacement_stagger_.reset();
-    repair_stagger_.reset();
+    short_stagger_.reset();
+    long_stagger_.reset();
     return;
   }
   update_spares(now);
@@ -103,8 +105,8 @@ void Reconfiguration::update_spares(TimePoint now) {
   const bool is_repair = lacks_followers(&Follower::is_promotable);
   const bool is_urgent = is_repair && (state_.load_percent < kMinBusyLoadPercent ||
                                        std::ranges::none_of(followers_, &Follower::is_promotable));
-  if (is_urgent ||
-      (is_repair ? repair_stagger_ : replacement_stagger_).poll_delay_end(state_, now)) {
+  const bool is_prompt = is_repair && state_.load_percent < kMinSlowRepairLoadPercent;
+  if (is_urgent || (is_prompt ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
     followers_.search_spare(nullptr, now);
   }
 }

@@ -32,8 +32,8 @@ class Reconfiguration {
   ReplicaState& state_;
   FollowerSet& followers_;
   std::vector<ReplicaEndpoint> intended_standbys_;
-  Stagger repair_stagger_{30ms, 200ms};
-  Stagger replacement_stagger_{100ms, 600ms};
+  Stagger short_stagger_{30ms, 200ms};
+  Stagger long_stagger_{100ms, 600ms};
 };
 
 }  // namespace tickwire::replication

@@ -19,6 +19,19 @@ TEST(ReconfigurationTest, BusyPrimaryDelaysOnlyTheReplacementOfOneOfTwoStandbys)
   }
 }
 
+TEST(ReconfigurationTest, NearlyFullPrimaryDelaysTheReplacementOfAStandbyFurther) {
+  int late_count = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    RunningMatch match({.seed = seed});
+    match.get_primary().replica.set_load(0.8);
+    match.kill_machine(match.get_standby_machine(0));
+    ASSERT_TRUE(match.wait_for_event(ReplicaEventKind::kStandbyRemoved, 150ms));
+    late_count += match.wait_until_steady(250ms) ? 0 : 1;
+    EXPECT_TRUE(match.wait_until_steady(400ms));
+  }
+  EXPECT_GT(late_count, 2);
+}
+
 TEST(ReconfigurationTest, StoppedStandbyIsReplacedWithoutAGapAndDiscardsItselfWhenItResumes) {
   RunningMatch match;
   const int machine = match.get_standby_machine(0);
