@@ -20,6 +20,8 @@ void add_effect(const Fault& fault, NodeConditions& conditions) {
     conditions.fsync_delay = std::max(conditions.fsync_delay, from_milliseconds(fault.delay_ms));
   } else if (fault.action == kCpuOverload) {
     conditions.extra_tick_cost += from_milliseconds(fault.delay_ms);
+  } else if (fault.action == kSlowNetwork) {
+    conditions.peer_delay += from_milliseconds(fault.delay_ms);
   } else if (fault.action == kClockJump) {
     conditions.wall_clock_offset += from_milliseconds(fault.offset_ms);
   }

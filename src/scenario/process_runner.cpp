@@ -35,7 +35,8 @@ NodeFaults to_node_faults(const Scenario& scenario, const NodeConditions& condit
           .extra_tick_cost = conditions.extra_tick_cost +
                              from_milliseconds(scenario.match.extra_tick_cost_us / 1000),
           .wall_clock_offset = conditions.wall_clock_offset,
-          .peer_input_delay = from_milliseconds(scenario.cluster.link_rtt_ms / 2),
+          .peer_input_delay =
+              from_milliseconds(scenario.cluster.link_rtt_ms / 2) + conditions.peer_delay,
           .peer_input_loss = scenario.cluster.link_loss_percent / 100};
 }
 

@@ -23,7 +23,7 @@ using ActionFilter = bool (*)(FaultAction);
 // Such a replica survives, but cannot take over or acknowledge in time.
 bool disables_replicas(FaultAction action) {
   return takes_replicas(action) || action == FaultAction::kIsolateFromClients ||
-         action == FaultAction::kCpuOverload;
+         action == FaultAction::kCpuOverload || action == FaultAction::kSlowNetwork;
 }
 
 // A killed replica stays lost when its node restarts.

@@ -86,6 +86,7 @@ enum class FaultAction : std::uint8_t {
   kSlowDisk,
   kDiskFull,
   kCpuOverload,
+  kSlowNetwork,
   kClockJump,
   kBlackout,
   kRebind,

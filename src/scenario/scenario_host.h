@@ -17,6 +17,7 @@ struct NodeConditions {
   bool is_disk_full = false;
   Duration fsync_delay{};
   Duration extra_tick_cost{};  // In addition to MatchSection::extra_tick_cost_us.
+  Duration peer_delay{};       // Added to the round trip to other nodes.
   Duration wall_clock_offset{};
 
   bool operator==(const NodeConditions&) const = default;

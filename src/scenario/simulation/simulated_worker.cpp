@@ -140,8 +140,9 @@ void SimulatedWorker::deliver_arrivals(TimePoint now) {
 }
 
 void SimulatedWorker::send_datagrams() {
-  send_from_sink(peer_sink_, peer_socket_, environment_.peer_path,
-                 process_.conditions.blocks_cluster_output);
+  PathOptions peer_path = environment_.peer_path;
+  peer_path.delay += process_.conditions.peer_delay;
+  send_from_sink(peer_sink_, peer_socket_, peer_path, process_.conditions.blocks_cluster_output);
   send_from_sink(client_sink_, client_socket_, environment_.client_path,
                  process_.conditions.blocks_client_output);
 }
@@ -156,7 +157,7 @@ void SimulatedWorker::send_from_sink(Sink& sink, const SimulatedSocket& socket,
     previous_destination = &destination;
     cpu_time_ += costs.datagram_send + (continues_batch ? Duration{} : costs.send_batch);
     if (!is_blocked && !has_crashed()) {
-      apply_effect([this, &socket, &path, address = destination, bytes = std::move(payload),
+      apply_effect([this, &socket, path, address = destination, bytes = std::move(payload),
                     time = cpu_time_]() mutable {
         environment_.network.send_datagram(socket.get_address(), address, std::move(bytes), time,
                                            path);

@@ -217,6 +217,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     add_flag(conditions.is_disk_full, "is_disk_full");
     add_duration(conditions.fsync_delay, "fsync_delay");
     add_duration(conditions.extra_tick_cost, "extra_tick_cost");
+    add_duration(conditions.peer_delay, "peer_delay");
     add_duration(conditions.wall_clock_offset, "wall_clock_offset");
     return text;
   }
