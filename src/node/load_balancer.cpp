@@ -1,6 +1,7 @@
 #include "node/load_balancer.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace tickwire {
 namespace {
@@ -27,8 +28,8 @@ int get_rate_limit(bool is_at_min_rate) {
 }  // namespace
 
 LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
-                           const LoadController& load)
-    : context_(context), matches_(matches), load_(load) {
+                           const LoadController& load, LatencyMonitor& latency)
+    : context_(context), matches_(matches), load_(load), latency_(latency) {
   context_.rpc.serve<OfferPrimaryRequest>(
       [this](const OfferPrimaryRequest& offer, const Callback<bool>& respond) {
         const bool is_accepted = can_accept_offer(offer);
@@ -62,6 +63,10 @@ std::optional<LoadBalancer::Trigger> LoadBalancer::find_trigger(const Demand& cu
   if (load_.project_load(current, kMinSnapshotRate) > kMaxSustainedLoad) {
     return Trigger{"the worker cannot keep the minimum snapshot rate", kLoweredRateDelay,
                    /*is_at_min_rate=*/true, load};
+  }
+  if (latency_.is_slow()) {
+    return Trigger{.reason = "the machine is slower than its peers",
+                   .worker_load = std::numeric_limits<double>::infinity()};
   }
   if (load > kHighLoad) {
     const bool is_lowered = load_.get_snapshot_rate_limit() < kMaxSnapshotRateLimit;
@@ -116,6 +121,7 @@ void LoadBalancer::send_offer(const Trigger& trigger, const Candidate& candidate
                       HostedMatch* const match = find_replica(matches_, primary_id);
                       if (match != nullptr && is_accepted.is_ok() && *is_accepted) {
                         earliest_accept_time_ = now + kAcceptCooldown;
+                        latency_.record_handover();
                         match->request_handover({standby.id, reason, now + kHandoverTimeout});
                       } else {
                         retry_times_[standby.worker.id] = now + context_.draw_delay(kRetryInterval);
@@ -130,7 +136,7 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const HostedMatch* const match = find_replica(matches_, offer.standby_id);
   if (!is_accepting_ || context_.get_now() < earliest_accept_time_ || has_open_transfer() ||
       match == nullptr || match->get_replica().get_role() != ReplicaRole::kStandby ||
-      match->is_passive()) {
+      match->is_passive() || latency_.was_slow_recently()) {
     return false;
   }
   const int rate_limit = get_rate_limit(offer.is_at_min_rate);

@@ -1,11 +1,11 @@
-// Hands the primaries of a worker that is short of CPU time to standbys on workers that have room.
-// journal/load-balancing.md has the measurements behind the rules.
+// Hands the primaries of a worker that is slow or short of CPU time to standbys on workers that
+// have room. journal/load-balancing.md has the measurements behind the rules.
 #pragma once
 
 #include <map>
 #include <optional>
 
-#include "node/match_demand.h"
+#include "node/latency_monitor.h"
 
 namespace tickwire {
 
@@ -27,7 +27,8 @@ struct OfferPrimaryRequest {
 class LoadBalancer {
  public:
   // Serves the offers of other workers. All arguments must outlive the balancer.
-  LoadBalancer(WorkerContext& context, const HostedMatches& matches, const LoadController& load);
+  LoadBalancer(WorkerContext& context, const HostedMatches& matches, const LoadController& load,
+               LatencyMonitor& latency);
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   // Call after each update of the load.
@@ -62,6 +63,7 @@ class LoadBalancer {
   WorkerContext& context_;
   const HostedMatches& matches_;
   const LoadController& load_;
+  LatencyMonitor& latency_;
   bool is_accepting_ = true;
   TimePoint trigger_start_time_ = kNever;
   Transfer transfer_;

@@ -29,7 +29,8 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
       machine_traffic_(machine_traffic),
       gateway_(context.game, context.options.keyring, context.io),
       load_(context.get_now()),
-      balancer_(context, matches_, load_) {
+      latency_(context, matches_),
+      balancer_(context, matches_, load_, latency_) {
   gateway_.set_join_filter([this](bool is_spectator) { return admit_join(is_spectator); });
   context_.rpc.serve<ProbeLoadRequest>(
       [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
@@ -78,14 +79,15 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
       promotions.replica_ticks += match->is_passive() ? match->get_spec().tick_rate : 0;
     }
   }
-  return compute_placement_score(
-      replica, machine_traffic_,
-      load_.get_promised_load() + load_.get_full_rate_load(promotions) / kMaxStandbyCount);
+  return compute_placement_score(replica, machine_traffic_,
+                                 load_.get_promised_load() +
+                                     load_.get_full_rate_load(promotions) / kMaxStandbyCount +
+                                     latency_.get_load_penalty());
 }
 
 // Unlike the load of the last update, this includes the takeovers that have just been claimed.
 double MatchTable::get_takeover_load() const {
-  return load_.get_full_rate_load(sum_demand(matches_).promised);
+  return load_.get_full_rate_load(sum_demand(matches_).promised) + latency_.get_load_penalty();
 }
 
 // A spare whose seeder has died counts as load until it is discarded. Only one spare of a match
@@ -168,6 +170,9 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     return;
   }
 
+  if (matches_.empty()) {
+    latency_.restart_schedule();
+  }
   HostedMatch& match = *matches_.emplace_back(
       std::make_unique<HostedMatch>(context_, gateway_, directory_, keeper_, replica.spec,
                                     [this] { return get_takeover_load(); }));
@@ -260,7 +265,7 @@ void MatchTable::update_load() {
   context_.commit_pacer.set_busy(load_.is_busy());
   gateway_.set_busy(load_.is_busy());
   for (const auto& match : matches_) {
-    match->set_load(load_.get_promised_load());
+    match->set_load(load_.get_promised_load() + latency_.get_load_penalty());
   }
   apply_snapshot_rate_limit();
   update_traffic();
@@ -298,6 +303,10 @@ bool MatchTable::run_next_task() {
     update_load();
     return true;
   }
+  if (latency_.get_next_round_time() <= now) {
+    latency_.start_round();
+    return true;
+  }
   HostedMatch* next = nullptr;
   for (const auto& match : matches_) {
     const MatchTask& task = match->get_next_task();
@@ -318,12 +327,16 @@ bool MatchTable::run_next_task() {
 void MatchTable::finish_task_measurement() {
   if (const std::optional<TaskWork> work = std::exchange(unmeasured_work_, std::nullopt)) {
     load_.record_activity(work->activity, context_.get_now() - task_start_time_, work->unit_count);
+    if (work->activity == LoadController::Activity::kSimulation) {
+      latency_.record_simulation(context_.get_now() - task_start_time_);
+    }
   }
 }
 
 TimePoint MatchTable::get_next_deadline() const {
   // The driver must call again before it waits, or the wait would count as the task's cost.
   TimePoint deadline = unmeasured_work_ ? task_start_time_ : next_load_update_time_;
+  deadline = std::min(deadline, latency_.get_next_round_time());
   for (const auto& match : matches_) {
     deadline = std::min(deadline, match->get_next_task().due_time);
   }
@@ -356,6 +369,8 @@ WorkerStats MatchTable::get_stats() const {
       .load = load_.get_measured_load(),
       .spare_capacity = policy_ == HostingPolicy::kAll ? load_.get_spare_capacity() : 0,
       .snapshot_rate_limit = snapshot_rate_limit_,
+      .peer_latency = latency_.get_mean_latency(),
+      .is_slow = latency_.was_slow_recently(),
       .primary_tick_count = primary_tick_count_,
       .snapshot_count = gateway.snapshot_count,
       .empty_baseline_count = gateway.empty_baseline_count,

@@ -66,6 +66,7 @@ class MatchTable {
   ClientGateway gateway_;
   LoadController load_;
   HostedMatches matches_;
+  LatencyMonitor latency_;
   LoadBalancer balancer_;
   HostingPolicy policy_ = HostingPolicy::kAll;
   int snapshot_rate_limit_ = kMaxSnapshotRateLimit;

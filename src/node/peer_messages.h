@@ -40,6 +40,7 @@ enum class RpcMethod : std::uint8_t {
   kReportTraffic,
   kIsListingCopies,
   kOfferPrimary,
+  kProbeLatency,
 };
 
 struct RpcRequestMessage {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/serialization.h"
+#include "common/time.h"
 
 namespace tickwire {
 
@@ -13,6 +14,9 @@ struct WorkerStats {
   double load = 0;                          // The measured busy share of the worker's time.
   double spare_capacity = 0;                // The share that is left for new matches.
   int snapshot_rate_limit = 0;
+  // These two are from the LatencyMonitor, and are not sent to other workers.
+  Duration peer_latency{};
+  bool is_slow = false;  // Now or recently.
   // Counters.
   std::uint64_t primary_tick_count = 0;
   std::uint64_t snapshot_count = 0;

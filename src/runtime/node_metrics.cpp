@@ -92,6 +92,11 @@ void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& sta
             "Share of the worker's time that is left for new matches", stats.spare_capacity);
   set_gauge("tickwire_snapshot_rate_limit_hertz", "The snapshot rate that the load allows",
             stats.snapshot_rate_limit);
+  set_gauge("tickwire_worker_peer_latency_seconds",
+            "Mean time from the scheduled start of a probe to the first answer of two machines",
+            to_seconds(stats.peer_latency));
+  set_gauge("tickwire_worker_slow",
+            "1 while the worker is, or has just been, slower than its peers", stats.is_slow);
   set_total(get_counter("tickwire_primary_ticks_total", "Ticks simulated as primary", labels),
             stats.primary_tick_count);
   set_total(get_counter("tickwire_snapshots_total", "Snapshots encoded", labels),

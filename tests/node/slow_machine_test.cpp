@@ -1,0 +1,136 @@
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class SlowMachineTest : public ClusterTest {
+ protected:
+  void create_matches(int match_count) {
+    for (int index = 0; index < match_count; ++index) {
+      create_match("match-" + std::to_string(++last_match_number_));
+    }
+  }
+
+  void start_matches(const ClusterSection& section, int match_count) {
+    start_cluster({.cluster = section});
+    create_matches(match_count);
+    cluster->run_for(1s);
+  }
+
+  void join_every_match() {
+    for (int number = 1; number <= last_match_number_; ++number) {
+      join_match({.match_id = "match-" + std::to_string(number), .player_id = "player"});
+    }
+  }
+
+  WorkerStats get_stats(int node_index) { return cluster->get_node(node_index).get_worker_stats(); }
+
+  std::vector<int> list_slow_nodes() {
+    std::vector<int> nodes;
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      if (get_stats(index).is_slow) {
+        nodes.push_back(index);
+      }
+    }
+    return nodes;
+  }
+
+ private:
+  int last_match_number_ = 0;
+};
+
+TEST_F(SlowMachineTest, OnlyMachineWithLongRoundTripIsSlow) {
+  start_matches({.node_count = 4}, 8);
+  cluster->get_node(2).set_conditions({.peer_delay = 15ms});
+  cluster->run_for(2s);
+  EXPECT_THAT(list_slow_nodes(), ElementsAre(2));
+  EXPECT_GT(get_stats(2).peer_latency, 10ms);
+  EXPECT_LT(get_stats(0).peer_latency, 1ms);
+
+  cluster->get_node(2).set_conditions({});
+  cluster->run_for(17s);
+  EXPECT_THAT(list_slow_nodes(), IsEmpty());
+}
+
+TEST_F(SlowMachineTest, SlowMachineHandsItsMatchesToSeveralOthers) {
+  start_matches({.node_count = 4}, 16);
+  join_every_match();
+  ASSERT_EQ(get_stats(2).primary_count, 4U);
+  cluster->get_node(2).set_conditions({.peer_delay = 15ms});
+  cluster->run_for(5s);
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_EQ(get_stats(index).primary_count == 0, index == 2);
+    EXPECT_LE(get_stats(index).primary_count, 7U);
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 4);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+}
+
+TEST_F(SlowMachineTest, MachineThatRecoversAfterOneHandoverKeepsTheRest) {
+  start_matches({.node_count = 4}, 16);
+  join_every_match();
+  cluster->get_node(2).set_conditions({.peer_delay = 8ms});
+  ASSERT_TRUE(cluster->run_until([&] { return get_stats(2).primary_count == 3; }, 5s));
+  cluster->get_node(2).set_conditions({});
+  cluster->run_for(3s);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+}
+
+TEST_F(SlowMachineTest, MachineThatOftenLosesItsCpuIsSlow) {
+  start_matches({.node_count = 4}, 8);
+  for (int pause = 0; pause < 80; ++pause) {
+    cluster->get_node(1).set_conditions({.is_paused = true});
+    cluster->run_for(30ms);
+    cluster->get_node(1).set_conditions({});
+    cluster->run_for(20ms);
+  }
+  EXPECT_THAT(list_slow_nodes(), ElementsAre(1));
+}
+
+class EquallySlowMachinesTest : public SlowMachineTest,
+                                public testing::WithParamInterface<ClusterSection> {};
+
+TEST_P(EquallySlowMachinesTest, KeepTheirMatches) {
+  start_matches(GetParam(), 4);
+  join_every_match();
+  cluster->run_for(10s);
+  EXPECT_GT(get_stats(0).peer_latency, 2ms);
+  EXPECT_THAT(list_slow_nodes(), IsEmpty());
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Links, EquallySlowMachinesTest,
+    testing::Values(ClusterSection{.node_count = 4, .link_rtt_ms = 30},
+                    ClusterSection{.node_count = 4, .link_rtt_ms = 2, .link_loss_percent = 10}),
+    [](const auto& param_info) {
+      return param_info.param.link_loss_percent > 0 ? "Loss" : "Delay";
+    });
+
+TEST_F(SlowMachineTest, ExpensiveTicksAreNotSlowness) {
+  start_matches({.node_count = 3}, 1);
+  cluster->get_node(0).set_conditions({.extra_tick_cost = 16ms});
+  cluster->run_for(10s);
+  EXPECT_GT(get_stats(0).peer_latency, 4ms);
+  EXPECT_THAT(list_slow_nodes(), IsEmpty());
+}
+
+TEST_F(SlowMachineTest, PlacementAvoidsSlowMachineUnlessItIsNeeded) {
+  for (const auto& [node_count, expected_new_replica_count] : {std::pair(4, 0U), {3, 6U}}) {
+    start_matches({.node_count = node_count}, 4);
+    cluster->get_node(2).set_conditions({.peer_delay = 5ms});
+    ASSERT_TRUE(cluster->run_until([&] { return get_stats(2).is_slow; }, 10s));
+    const WorkerStats before = get_stats(2);
+    create_matches(6);
+    const WorkerStats after = get_stats(2);
+    EXPECT_LE(after.primary_count, before.primary_count);
+    EXPECT_EQ(after.primary_count + after.standby_count,
+              before.primary_count + before.standby_count + expected_new_replica_count);
+  }
+}
+
+}  // namespace
+}  // namespace tickwire::test
