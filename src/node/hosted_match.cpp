@@ -380,10 +380,14 @@ void HostedMatch::abort_on_error(const Status& status) {
 }
 
 void HostedMatch::simulate_next_frame() {
+  const SeatTable& seats = runner_->get_match().get_seat_table();
+  const std::uint64_t seat_change_count = seats.get_change_count();
   if (report_progress(runner_->apply_frame(replica_.get_frame(runner_->get_tick() + 1))) &&
-      runner_->get_tick() % (spec_.tick_rate / kProbeChecksPerSecond) == 0) {
-    replica_.set_probed_by_clients(runner_->get_sessions().get_probing_share(context_.get_now()) >
-                                   0.5);
+      (runner_->get_tick() % (spec_.tick_rate / kProbeChecksPerSecond) == 0 ||
+       seats.get_change_count() != seat_change_count)) {
+    const MatchSessions& sessions = runner_->get_sessions();
+    replica_.set_probed_by_clients(sessions.get_probing_share(context_.get_now()) > 0.5);
+    replica_.set_missing_clients(sessions.is_missing_clients(context_.get_now()));
   }
 }
 

@@ -32,6 +32,7 @@ constexpr std::array<Policy, kStorePriorityCount> kPolicies{{{32, 10s, 0s, 2s, 1
 // Several times etcd's usual latency. A failover's second attempt follows after this, because the
 // machine that has failed may also have hosted a member.
 constexpr Duration kHedgeDelay = 25ms;
+constexpr std::size_t kHandoverHedgeCount = 3;
 // A worker without a recent answer starts carefully, because the whole fleet may be starting too.
 constexpr Duration kUnknownQueueingDelay = 200ms;
 // Even after its caller has given up, the answer to a first attempt measures the latency.
@@ -180,9 +181,10 @@ Duration StoreDispatcher::get_resend_delay(const Call& call) const {
   const bool is_failover = call.request.priority == StorePriority::kFailover;
   const bool is_outage = get_silence() >= kObservationLifetime;
   Duration delay = options_.resend_delay * get_policy(call.request.priority).resend_delay_factor;
-  if (is_failover && call.attempt_count == 1 && !is_outage) {
+  const std::size_t hedge_count = call.request.is_handover ? kHandoverHedgeCount : 1;
+  if (is_failover && call.attempt_count <= hedge_count && !is_outage) {
     delay = kHedgeDelay;
-  } else if (call.attempt_count > (is_failover ? 2 : 1) || is_outage) {
+  } else if (call.attempt_count > (is_failover ? hedge_count + 1 : 1) || is_outage) {
     delay *= 2;
   }
   return std::max(delay, 2 * get_latency());

@@ -45,10 +45,12 @@ void ConfigChannel::refresh(Duration max_age, TimePoint now) {
   }
 }
 
-void ConfigChannel::propose(MatchConfig config, StorePriority priority, TimePoint now) {
+void ConfigChannel::propose(MatchConfig config, StorePriority priority, bool is_handover,
+                            TimePoint now) {
   check(!proposal_, "a proposal is already pending at this revision");
   proposal_ = std::move(config);
   priority_ = priority;
+  is_handover_ = is_handover;
   submit_request(now);
 }
 
@@ -70,23 +72,25 @@ void ConfigChannel::submit_request(TimePoint now) {
     request.kind = StoreRequest::Kind::kCompareAndSwap;
     request.value = format_match_config(*proposal_);
     request.expected_revision = revision_;
+    request.is_handover = is_handover_;
   }
   is_request_pending_ = true;
   retry_time_ = now + kMinRequestInterval;
   store_.submit(std::move(request), [self = std::weak_ptr(self_), request_number = ++request_count_,
-                                     min_revision = revision_](const StoreResponse& response,
-                                                               TimePoint response_time) {
+                                     min_revision = revision_,
+                                     now](const StoreResponse& response, TimePoint response_time) {
     if (const auto channel = self.lock()) {
-      (*channel)->handle_response(response, request_number, min_revision, response_time);
+      (*channel)->handle_response(response, request_number, min_revision, now, response_time);
     }
   });
 }
 
 void ConfigChannel::handle_response(const StoreResponse& response, std::uint64_t request_number,
-                                    Revision min_revision, TimePoint now) {
+                                    Revision min_revision, TimePoint submit_time, TimePoint now) {
   const Result<StoredConfig> stored = parse_response(response, min_revision);
   if (stored.is_ok()) {
     answer_time_ = now;
+    latency_ = now - submit_time;
   } else if (response.is_answered) {
     retry_time_ = now + kUnreadableRecordInterval;
   }

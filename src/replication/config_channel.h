@@ -29,7 +29,7 @@ class ConfigChannel {
   void refresh(Duration max_age, TimePoint now);
   bool poll_availability(Duration max_age) { return store_.poll_availability(max_age); }
   // Requires that no proposal is pending.
-  void propose(MatchConfig config, StorePriority priority, TimePoint now);
+  void propose(MatchConfig config, StorePriority priority, bool is_handover, TimePoint now);
   // Records the newest known revision, which decides a pending proposal.
   void set_revision(Revision revision);
   void resend_proposal_if_due(TimePoint now);
@@ -41,6 +41,8 @@ class ConfigChannel {
   [[nodiscard]] bool has_answered_since(TimePoint time) const {
     return answer_time_ && *answer_time_ >= time;
   }
+  // Of the last request that was answered.
+  [[nodiscard]] Duration get_latency() const { return latency_; }
   [[nodiscard]] TimePoint get_next_deadline() const {
     return proposal_ && !is_request_pending_ ? retry_time_ : kNever;
   }
@@ -48,7 +50,7 @@ class ConfigChannel {
  private:
   void submit_request(TimePoint now);
   void handle_response(const StoreResponse& response, std::uint64_t request_number,
-                       Revision min_revision, TimePoint now);
+                       Revision min_revision, TimePoint submit_time, TimePoint now);
 
   std::string key_;
   StoreClient& store_;
@@ -58,12 +60,14 @@ class ConfigChannel {
 
   Revision revision_ = 0;
   std::optional<MatchConfig> proposal_;
+  bool is_handover_ = false;  // Of the proposal.
   std::uint64_t request_count_ = 0;
   // Of the latest request.
   StorePriority priority_ = StorePriority::kFailover;
   bool is_request_pending_ = false;
   TimePoint retry_time_ = TimePoint::min();
   std::optional<TimePoint> answer_time_;
+  Duration latency_{};
 };
 
 }  // namespace tickwire::replication

@@ -38,6 +38,9 @@ struct StoreRequest {
   std::string range_end;
   std::size_t limit = 0;
   StorePriority priority = StorePriority::kInteractive;
+  // For kFailover: a healthy match has stopped for this request because the store had just
+  // answered, so silence means a loss rather than a queue.
+  bool is_handover = false;
 };
 
 // One transmission of a request. It gets exactly one response, after `timeout` at the latest.

@@ -81,12 +81,17 @@ class EventBacklog {
  public:
   void update(Tick last_event_tick, Tick watermark, TimePoint now);
 
-  [[nodiscard]] Duration get_age(TimePoint now) const {
-    return awaited_tick_ != 0 ? now - start_time_ : Duration();
-  }
+  // True once a planned move, which may be what saves the events, must not wait any longer.
+  [[nodiscard]] bool is_delayed(TimePoint now) const { return get_age(now) >= kMaxUsualAge; }
   [[nodiscard]] bool is_overdue(TimePoint now) const { return get_age(now) >= kMaxLag; }
 
  private:
+  static constexpr Duration kMaxUsualAge = 100ms;
+
+  [[nodiscard]] Duration get_age(TimePoint now) const {
+    return awaited_tick_ != 0 ? now - start_time_ : Duration();
+  }
+
   Tick awaited_tick_ = 0;
   TimePoint start_time_;
 };

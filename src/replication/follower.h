@@ -50,6 +50,7 @@ class Follower {
   [[nodiscard]] Tick get_seed_tick() const { return seed_tick_; }
   // When this primary added it to the configuration, or the distant past.
   [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
+  [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
   // True if it is gone or silent, or needs frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;

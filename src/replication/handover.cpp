@@ -18,6 +18,12 @@ constexpr Duration kMaxStoreAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::string_view kProbeReason = "most clients do not hear the primary";
 constexpr std::uint64_t kLoadSpreadPercent = 20;
+// Below the 100 points of a passive standby, and above any usual difference in load.
+constexpr std::uint64_t kMissingClientsPenaltyPercent = 60;
+// A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
+// up to this long, and a requested one until the request lapses.
+constexpr Duration kMaxDeferral = 800ms;
+constexpr Duration kMaxShortStall = 50ms;  // One tick at the lowest tick rate.
 // From a standby's listing until distant clients have heard of it and have connected to it.
 constexpr Duration kClientHandshakeTime = 700ms;
 
@@ -34,15 +40,22 @@ bool Handover::is_active() const {
 
 void Handover::update(TimePoint now) {
   const std::string_view reason = update_reason(now);
-  if (state_.store.get_proposal() != nullptr) {
-    return;
+  reason_since_ = reason.empty() ? kNever : std::min(reason_since_, now);
+  if (state_.store.get_proposal() == nullptr) {
+    if (successor_id_ == 0 && !reason.empty() && now >= next_attempt_time_) {
+      start(reason, now);
+    }
+    if (successor_id_ != 0) {
+      propose_when_caught_up(is_deferrable(reason, now), now);
+    }
   }
-  if (successor_id_ == 0 && !reason.empty() && now >= next_attempt_time_) {
-    start(reason, now);
-  }
-  if (successor_id_ != 0) {
-    propose_when_caught_up(now);
-  }
+  updated_tick_ = state_.log.get_last_tick();
+}
+
+bool Handover::is_deferrable(std::string_view reason, TimePoint now) const {
+  const bool is_urgent =
+      state_.is_diverged || reason == kProbeReason || state_.unsaved_events.is_delayed(now);
+  return is_requested_ || (!is_urgent && now - kMaxDeferral < reason_since_);
 }
 
 std::string_view Handover::update_reason(TimePoint now) {
@@ -108,8 +121,10 @@ Follower* Handover::select_successor(TimePoint now) {
         (is_requested_ && follower.get_id() != request_.successor_id)) {
       continue;
     }
+    const StandbyHealth& health = follower.get_progress().health;
     const std::pair rank(!is_probed(follower),
-                         follower.get_progress().health.load_percent +
+                         health.load_percent +
+                             (health.is_missing_clients ? kMissingClientsPenaltyPercent : 0) +
                              state_.host.get_entropy().draw_id() % kLoadSpreadPercent);
     if (successor == nullptr || rank < lowest_rank) {
       successor = &follower;
@@ -119,14 +134,32 @@ Follower* Handover::select_successor(TimePoint now) {
   return successor;
 }
 
+// Returns whether the store has just answered, and reads the key if not.
+bool Handover::poll_store(TimePoint now) {
+  state_.store.refresh(kMaxStoreAnswerAge, now);
+  return state_.store.has_answered_since(now - kMaxStoreAnswerAge);
+}
+
+// Returns whether a handover that starts now would stop the match only briefly. It takes a round
+// trip to the successor, one to the store, and a message to the successor.
+bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
+  if (successor.get_progress().health.is_missing_clients || now < next_measurement_time_ ||
+      !poll_store(now)) {
+    return false;
+  }
+  if (state_.store.get_latency() + successor.get_round_trip_time() * 3 / 2 > kMaxShortStall) {
+    // Reading on until one answer happens to be quick would predict nothing.
+    next_measurement_time_ = now + kRetryInterval;
+    return false;
+  }
+  return state_.log.get_last_tick() > updated_tick_;  // The next tick is furthest away now.
+}
+
 void Handover::start(std::string_view reason, TimePoint now) {
   is_requested_ = reason == request_.reason;
   Follower* const successor = select_successor(now);
-  if (successor == nullptr) {
-    return;
-  }
-  if (!state_.store.has_answered_since(now - kMaxStoreAnswerAge)) {
-    state_.store.refresh(kMaxStoreAnswerAge, now);
+  if (successor == nullptr ||
+      !(is_deferrable(reason, now) ? poll_short_stall(*successor, now) : poll_store(now))) {
     return;
   }
   if (reason == kProbeReason) {
@@ -140,7 +173,7 @@ void Handover::start(std::string_view reason, TimePoint now) {
       fmt::format("to node {}: {}", successor->get_endpoint().worker.node, reason));
 }
 
-void Handover::propose_when_caught_up(TimePoint now) {
+void Handover::propose_when_caught_up(bool needs_clients, TimePoint now) {
   const Follower* const successor = followers_.find(successor_id_);
   if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
     successor_id_ = 0;
@@ -153,6 +186,10 @@ void Handover::propose_when_caught_up(TimePoint now) {
   if (std::min(progress.held_tick, progress.simulated_tick) < last_tick) {
     return;
   }
+  successor_id_ = 0;
+  if (needs_clients && progress.health.is_missing_clients) {
+    return;  // A client has joined in the last frames.
+  }
   MatchConfig proposal = state_.config;
   ++proposal.term;
   proposal.primary = successor->get_endpoint();
@@ -164,7 +201,6 @@ void Handover::propose_when_caught_up(TimePoint now) {
     proposal.standbys.push_back(state_.options.endpoint);
   }
   proposal.min_tick = last_tick;
-  successor_id_ = 0;
   state_.propose(std::move(proposal), now);
 }
 

@@ -28,8 +28,11 @@ class Handover {
   std::string_view update_reason(TimePoint now);
   [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
   Follower* select_successor(TimePoint now);
+  [[nodiscard]] bool is_deferrable(std::string_view reason, TimePoint now) const;
+  [[nodiscard]] bool poll_store(TimePoint now);
+  [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
   void start(std::string_view reason, TimePoint now);
-  void propose_when_caught_up(TimePoint now);
+  void propose_when_caught_up(bool needs_clients, TimePoint now);
 
   ReplicaState& state_;
   FollowerSet& followers_;
@@ -37,7 +40,10 @@ class Handover {
   Stagger leave_stagger_{0ms, 300ms};
   TimePoint first_update_time_ = kNever;
   std::optional<TimePoint> probed_since_;
-  ReplicaId successor_id_ = 0;  // Set while the successor catches up.
+  TimePoint reason_since_ = kNever;
+  TimePoint next_measurement_time_ = TimePoint::min();  // Of the store's latency.
+  Tick updated_tick_ = 0;                               // The last tick at the previous update.
+  ReplicaId successor_id_ = 0;                          // Set while the successor catches up.
   HandoverRequest request_{.deadline = TimePoint::min()};
   bool is_requested_ = false;  // `request_` is the only reason for the handover.
   TimePoint timeout_time_;

@@ -36,9 +36,11 @@ struct StandbyHealth {
   bool is_leaving = false;
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
-  std::uint8_t load_percent = 0;  // Of its worker.
+  bool is_missing_clients = false;  // It could not send to every client at once.
+  std::uint8_t load_percent = 0;    // Of its worker.
 
-  TICKWIRE_FIELDS(is_diverged, is_leaving, is_lagging, is_probed_by_clients, load_percent)
+  TICKWIRE_FIELDS(is_diverged, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
+                  load_percent)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

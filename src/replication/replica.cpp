@@ -113,6 +113,10 @@ void Replica::set_probed_by_clients(bool is_probed) {
   implementation_->get_state().is_probed_by_clients = is_probed;
 }
 
+void Replica::set_missing_clients(bool is_missing) {
+  implementation_->get_state().is_missing_clients = is_missing;
+}
+
 void Replica::set_load(double load) {
   implementation_->get_state().load_percent =
       static_cast<std::uint8_t>(std::clamp(100 * load, 0.0, 255.0));

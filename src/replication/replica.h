@@ -106,6 +106,9 @@ class Replica {
   // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
   // ticks are being released, the primary hands over.
   void set_probed_by_clients(bool is_probed);
+  // Reports, on a standby, whether some of the match's clients have not reached it. A handover
+  // that can wait does so until they have.
+  void set_missing_clients(bool is_missing);
   // Reports the busy share of this worker. A handover prefers the standby with the lower one.
   void set_load(double load);
   // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a

@@ -50,7 +50,8 @@ void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& b
 void ReplicaState::propose(MatchConfig proposal, TimePoint now) {
   proposal.attempt_id = host.get_entropy().draw_id();
   const StorePriority priority = get_priority(config, proposal);
-  store.propose(std::move(proposal), priority, now);
+  const bool is_handover = proposal.term > config.term && proposal.primary.id != get_id();
+  store.propose(std::move(proposal), priority, is_handover, now);
 }
 
 void ReplicaState::propose_finish(MatchPhase phase, std::string reason, TimePoint now) {

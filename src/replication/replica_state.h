@@ -74,6 +74,7 @@ class ReplicaState {
   std::string divergence_detail;
   bool is_leaving = false;
   bool is_probed_by_clients = false;
+  bool is_missing_clients = false;
   std::uint8_t load_percent = 0;
   std::optional<Bytes> crash_notice;
 

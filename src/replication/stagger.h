@@ -18,14 +18,12 @@ class Stagger {
       const std::uint64_t bits = state.host.get_entropy().draw_id();
       end_time_ = now + min_delay_ + Duration(bits % (max_delay_ - min_delay_).count());
     }
-    return now >= *end_time_ || state.unsaved_events.get_age(now) >= kMaxUnsavedEventAge;
+    return now >= *end_time_ || state.unsaved_events.is_delayed(now);
   }
 
   void reset() { end_time_.reset(); }
 
  private:
-  static constexpr Duration kMaxUnsavedEventAge = 100ms;
-
   Duration min_delay_;
   Duration max_delay_;
   std::optional<TimePoint> end_time_;

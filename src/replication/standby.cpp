@@ -110,6 +110,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
                      .is_leaving = state_.is_leaving,
                      .is_lagging = is_lagging,
                      .is_probed_by_clients = state_.is_probed_by_clients,
+                     .is_missing_clients = state_.is_missing_clients,
                      .load_percent = state_.load_percent}};
 }
 

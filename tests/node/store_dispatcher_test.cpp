@@ -145,6 +145,13 @@ TEST_F(StoreDispatcherTest, EndOfAnElectionRepeatsTheWriteOfAFailover) {
   EXPECT_TRUE(is_answered);
 }
 
+TEST_F(StoreDispatcherTest, HandoverIsSentFourTimesWithinTwoTicksAtTheLowestRate) {
+  dispatcher.submit({.priority = kFailover, .is_handover = true},
+                    [](const StoreResponse&, TimePoint) {});
+  run_for(100ms);
+  EXPECT_THAT(sent, SizeIs(4));
+}
+
 TEST_F(StoreDispatcherTest, LongOutageIsPolledAFewTimesPerSecond) {
   request_until_answered(kFailover, 60s);
   EXPECT_THAT(sent.size(), testing::AllOf(testing::Gt(60U), testing::Lt(5 * 60U)));

@@ -276,6 +276,41 @@ TEST(HandoverTest, NewPrimaryRunsATickAndWaitsForClientsBeforeItHandsOver) {
   EXPECT_GT(match.config.min_tick, inherited_tick);
 }
 
+TEST(HandoverTest, LeavingPrimaryPrefersTheStandbyThatHasAllClients) {
+  RunningMatch match;
+  const ReplicaId successor = match.config.standbys[1].id;
+  match.get_standby(0).replica.set_missing_clients(true);
+  match.get_standby(1).replica.set_load(0.3);
+  match.run_for(20ms);
+  match.set_leaving(0, true);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 400ms));
+  EXPECT_EQ(match.config.primary.id, successor);
+}
+
+TEST(HandoverTest, LeavingPrimaryWaitsALimitedTimeForClientsOrAQuickStore) {
+  for (const bool is_store_slow : {false, true}) {
+    RunningMatch match({.standby_count = 1});
+    match.get_standby(0).replica.set_missing_clients(!is_store_slow);
+    match.min_store_delay = is_store_slow ? 60ms : 1ms;
+    match.run_for(20ms);
+    match.set_leaving(0, true);
+    EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 750ms));
+    EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 750ms));
+  }
+}
+
+TEST(HandoverTest, RequestedHandoverStartsOnlyOnceTheSuccessorHasAllClients) {
+  RunningMatch match;
+  Replica& successor = match.get_standby(0).replica;
+  successor.set_missing_clients(true);
+  match.run_for(20ms);
+  match.get_primary().replica.request_handover(
+      {match.config.standbys[0].id, "a test", match.now + 3s}, match.now);
+  EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 2s));
+  successor.set_missing_clients(false);
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 100ms));
+}
+
 TEST(HandoverTest, PrimaryKeepsTickingWhileTheStoreIsDown) {
   RunningMatch match;
   match.is_store_up = false;

@@ -109,7 +109,7 @@ class ConfigChannelTest : public testing::Test, public StoreClient {
 
 TEST_F(ConfigChannelTest, ProposalIsResentUnchangedUntilTheRevisionMoves) {
   channel->set_revision(4);
-  channel->propose(make_config(), StorePriority::kFailover, kStartTime);
+  channel->propose(make_config(), StorePriority::kFailover, /*is_handover=*/false, kStartTime);
   // Neither a timeout nor an answer with the old revision shows that the write will not commit.
   callbacks[0]({}, kStartTime + 1ms);
   channel->resend_proposal_if_due(kStartTime + 10ms);
@@ -132,7 +132,7 @@ TEST_F(ConfigChannelTest, ProposalIsResentUnchangedUntilTheRevisionMoves) {
 }
 
 TEST_F(ConfigChannelTest, UrgentReadResendsADeferrableProposalOnceWithItsPriority) {
-  channel->propose(make_config(), StorePriority::kUpkeep, kStartTime);
+  channel->propose(make_config(), StorePriority::kUpkeep, /*is_handover=*/false, kStartTime);
   channel->refresh(0s, kStartTime + 100ms);
   channel->refresh(0s, kStartTime + 200ms);
   ASSERT_EQ(requests.size(), 2);

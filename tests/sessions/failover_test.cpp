@@ -125,6 +125,20 @@ TEST(FailoverTest, JoinGoesToTheMostAdvancedReplicaOfAWorker) {
   EXPECT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 1s));
 }
 
+TEST(FailoverTest, StandbyMissesAClientUntilItHasValidatedItsAddress) {
+  SessionCluster cluster;
+  const MatchSessions& standby = cluster.replicas[1].sessions;
+  EXPECT_FALSE(standby.is_missing_clients(cluster.now));
+  const SessionClient& client = cluster.add_client("player");
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 1s));
+  EXPECT_TRUE(standby.is_missing_clients(cluster.now));
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.run_until([&] { return standby.is_missing_clients(cluster.now); }, 6s));
+  cluster.clients.clear();
+  cluster.run_for(3100ms);
+  EXPECT_TRUE(standby.is_missing_clients(cluster.now));
+}
+
 TEST(FailoverTest, ClientIgnoresAnEarlierTerm) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice");

@@ -250,6 +250,7 @@ class ReplicaCluster {
 
   MemoryStore store;
   bool is_store_up = true;
+  Duration min_store_delay = 1ms;
   double store_timeout_probability = 0;  // Such a request may commit up to 2 s later.
   bool are_workers_busy = false;
   Tick final_tick = ~Tick{0};
@@ -369,7 +370,7 @@ class ReplicaCluster {
     if (!is_delivered) {
       return;
     }
-    schedule(is_late ? draw_duration(2s) : 1ms + draw_duration(4ms),
+    schedule(is_late ? draw_duration(2s) : min_store_delay + draw_duration(4ms),
              [=, this, request = std::move(request), callback = std::move(callback)] {
                const StoreResponse response = execute_store_request(request);
                if (is_answered) {

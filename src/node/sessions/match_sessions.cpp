@@ -205,6 +205,10 @@ double MatchSessions::get_probing_share(TimePoint now) const {
   return implementation_->table.get_probing_share(now);
 }
 
+bool MatchSessions::is_missing_clients(TimePoint now) const {
+  return implementation_->table.is_missing_clients(now);
+}
+
 std::size_t MatchSessions::get_session_count() const {
   const auto sessions = implementation_->table.get_sessions();
   return sessions.size() -

@@ -74,6 +74,9 @@ class MatchSessions {
   // Standby: returns the share of sessions whose clients have had no new tick for 300 ms and say so
   // to this replica. A client whose join the primary has not received counts as one of them.
   [[nodiscard]] double get_probing_share(TimePoint now) const;
+  // Standby: true if this replica has no validated address for some connected client, or has heard
+  // no client for longer than their keep-alive interval.
+  [[nodiscard]] bool is_missing_clients(TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;
 
  private:

@@ -61,6 +61,8 @@ class Session {
   [[nodiscard]] Tick get_join_tick() const { return join_tick_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
   [[nodiscard]] bool has_spoken() const { return has_spoken_; }
+  // The client has proved that it receives at an address.
+  [[nodiscard]] bool has_address() const { return link_.get_address().has_value(); }
   [[nodiscard]] bool has_ended() const { return ending_.has_value(); }
   [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
   [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }

@@ -11,6 +11,8 @@ using Kind = SeatChange::Kind;
 
 // A client that probes a standby sends to it more often than this.
 constexpr Duration kRecentTime = 300ms;
+// Any other client sends to it more often than this.
+constexpr Duration kMaxKeepAliveSilence = 3s;
 constexpr Duration kMaxEventBacklogAge = 30s;
 constexpr std::size_t kMaxEndedSessionCount = 2 * (kMaxPlayerCount + kMaxSpectatorCount);
 
@@ -120,11 +122,26 @@ bool SessionTable::is_waiting(const WaitingJoin& join, TimePoint now) const {
          !context_.seats.is_token_used(join.request.identity.token_id);
 }
 
+bool SessionTable::is_connected(std::size_t player) const {
+  return player < sessions_.size() && sessions_[player] &&
+         context_.seats.get_seats()[player].state == SeatState::kConnected;
+}
+
+bool SessionTable::is_missing_clients(TimePoint now) const {
+  std::optional<TimePoint> last_receive_time;
+  for (std::size_t player = 0; player < sessions_.size(); ++player) {
+    if (is_connected(player)) {
+      const Session& session = *sessions_[player];
+      if (!session.has_address()) {
+        return true;
+      }
+      last_receive_time = std::max(last_receive_time, std::optional(session.get_receive_time()));
+    }
+  }
+  return now - last_receive_time.value_or(now) > kMaxKeepAliveSilence;
+}
+
 double SessionTable::get_probing_share(TimePoint now) const {
-  const auto is_connected = [&](std::size_t player) {
-    return player < sessions_.size() && sessions_[player] &&
-           context_.seats.get_seats()[player].state == SeatState::kConnected;
-  };
   std::size_t count = 0;
   std::size_t probing_count = 0;
   for (std::size_t player = 0; player < sessions_.size(); ++player) {

@@ -21,6 +21,7 @@ class SessionTable {
   // See MatchSessions.
   void fill_frame(Frame& frame, TimePoint now);
   [[nodiscard]] double get_probing_share(TimePoint now) const;
+  [[nodiscard]] bool is_missing_clients(TimePoint now) const;
   // Call after every tick.
   void follow_seats(TimePoint now);
   // Requires that the context is a primary's. Takes the joins that have waited for one.
@@ -54,6 +55,7 @@ class SessionTable {
   };
 
   void record_waiting_join(JoinRequest request, TimePoint now);
+  [[nodiscard]] bool is_connected(std::size_t player) const;
   [[nodiscard]] bool is_waiting(const WaitingJoin& join, TimePoint now) const;
   void create_sessions(TimePoint now);
   // Returns why the session of `identity` is over, or kNone if it is not or that is unknown.
