@@ -206,7 +206,10 @@ void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {
 }
 
 TimePoint ClientSession::get_probe_start_time() const {
-  const TimePoint snapshot_deadline = snapshot_time_ + snapshot_gap_ + kProbeDelay;
+  // On a thin link, the shards of one snapshot can take longer than a failover.
+  const TimePoint progress_time =
+      std::max(snapshot_time_, replicas_.get_primary().get_shard_time());
+  const TimePoint snapshot_deadline = progress_time + snapshot_gap_ + kProbeDelay;
   const std::optional<TimePoint> wait_start_time = inputs_.get_wait_start_time();
   if (!wait_start_time) {
     return snapshot_deadline;

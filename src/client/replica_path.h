@@ -42,6 +42,8 @@ class ReplicaPath {
   [[nodiscard]] TimePoint get_send_time(Duration interval) const {
     return is_send_requested_ ? last_send_time_ : last_send_time_ + interval;
   }
+  // Returns when a shard of the newest snapshot last arrived.
+  [[nodiscard]] TimePoint get_shard_time() const { return shard_meter_.get_shard_time(); }
   // Returns the number of datagrams that were sent since the replica's last one arrived.
   [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
 

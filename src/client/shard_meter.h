@@ -13,6 +13,7 @@ class ShardMeter {
                     TimePoint now);
   // Takes a ServerData datagram of `size` bytes with events. Those of one tick also leave together.
   void record_block(PacketNumber number, Tick tick, std::size_t size, TimePoint now);
+  [[nodiscard]] TimePoint get_shard_time() const { return shard_time_; }
   // Sets `shard_loss_rate` and `burst_rate`.
   void fill_report(LinkReport& report) const;
 

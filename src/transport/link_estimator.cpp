@@ -97,6 +97,8 @@ void LinkEstimator::restart() {
   previous_report_.reset();
   interval_ = {};
   base_delay_ = Duration::max();
+  // A standby's few datagrams wait behind the primary's snapshots, which looks like a stall.
+  stalls_ = {};
 }
 
 void LinkEstimator::rebase() {

@@ -42,7 +42,7 @@ class LinkEstimator {
   void record_send(PacketNumber number, std::size_t size, TimePoint now);
   // Returns a sample if `report` completes one. Ignores a report of a datagram that was not sent.
   std::optional<LinkSample> handle_report(const LinkReport& report, TimePoint receive_time);
-  // Forgets the datagrams in flight and the base delay, for a new path or a new term.
+  // Forgets the datagrams in flight, the base delay and the stalls, for a new path or a new term.
   void restart();
   // Prefetches the entries of the sent log that the next report and the next send are likely to
   // use.

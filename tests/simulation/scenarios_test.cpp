@@ -99,6 +99,16 @@ TEST(ThinLinkScenarioTest, NewPrimaryDoesNotFloodTheLink) {
   expect_scenario_to_pass(std::move(scenario), true);
 }
 
+TEST(ThinLinkScenarioTest, SlowJoinsCauseNoHandover) {
+  Result<Scenario> scenario = read_scenario("peak");
+  ASSERT_TRUE(scenario.is_ok());
+  scenario->match.count = 1;
+  scenario->duration_s = 3;
+  scenario->links.front().options.downlink_kbit_s = 300;
+  scenario->bounds = {{.key = "primary_change_count", .max = 0}};
+  expect_scenario_to_pass(std::move(scenario), true);
+}
+
 class FaultScenarioTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(FaultScenarioTest, PassesWithItsBounds) {
@@ -107,7 +117,8 @@ TEST_P(FaultScenarioTest, PassesWithItsBounds) {
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
                          testing::Values("failover", "standby_faults", "primary_and_etcd_leader",
-                                         "gray_failures", "rolling_drain", "power_loss"),
+                                         "gray_failures", "rolling_drain", "power_loss",
+                                         "event_backlog"),
                          [](const auto& test) { return std::string(test.param); });
 
 TEST(QuickSweepTest, EverySeedKeepsThePromises) {

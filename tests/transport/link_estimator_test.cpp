@@ -87,6 +87,15 @@ TEST_F(LinkEstimatorTest, FirstDelayStepCountsAsAStallAtOnceButOnlyBriefly) {
   EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
 }
 
+TEST_F(LinkEstimatorTest, NewTermForgetsTheStallsThatAStandbyMeasured) {
+  run_for(1s);
+  run_with(is_stalled_, 150ms);
+  ASSERT_TRUE(estimator_.is_prone_to_stalls(now_));
+  estimator_.restart();
+  run_for(100ms);
+  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+}
+
 TEST_F(LinkEstimatorTest, NextStallIsABacklogWithinARoundTrip) {
   run_for(1s);
   run_with(is_stalled_, 150ms);
