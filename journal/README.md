@@ -45,6 +45,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Load control and placement](load-control.md)
 - [How far a worker lowers its snapshot rate](rate-limit.md)
 - [Handing primaries over by load](load-balancing.md)
+- [The slack for a failed machine](takeover-slack.md)
 - [The worker loop: sendmmsg with GSO, and few wake-ups](worker-loop.md)
 - [Placement by the traffic of machines](placement-by-traffic.md)
 - [Congestion of the configuration store](store-congestion.md)

@@ -158,7 +158,11 @@ void HostedMatch::send_message(const ReplicaEndpoint& destination, ByteSpan mess
 
 void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback callback) {
   place_replica(
-      context_, directory_, {.spec = spec_, .is_new_match = request.is_new_match}, request,
+      context_, directory_,
+      {.spec = spec_,
+       .is_new_match = request.is_new_match,
+       .primary_machine = context_.options.endpoint.machine},
+      request,
       [&context = context_, callback = std::move(callback)](
           const Result<ReplicaEndpoint>& standby) { callback(standby, context.get_now()); });
 }

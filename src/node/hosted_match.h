@@ -54,8 +54,10 @@ class HostedMatch final : private ReplicaHost {
   void handle_durable_records(std::uint64_t durable_record_count);
   void set_leaving(bool is_leaving);
   void request_handover(const HandoverRequest& request);
+  void set_full(bool is_full) { replica_.set_full(is_full); }
   void set_load(double load) { replica_.set_load(rank_load(load)); }
   void set_snapshot_rate_limit(int snapshots_per_second);
+  void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }
   void set_game_heavy(bool is_heavy) { is_game_heavy_ = is_heavy; }
   void send_crash_notice();
 
@@ -65,6 +67,11 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] ReplicaId get_id() const { return id_; }
   [[nodiscard]] const MatchSpec& get_spec() const { return spec_; }
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  // The seeder's, until this replica knows a configuration.
+  [[nodiscard]] std::string_view get_primary_machine() const {
+    return replica_.get_revision() == 0 ? seeder_machine_
+                                        : replica_.get_config().primary.worker.machine;
+  }
   // True for a primary, and while the match is being created.
   [[nodiscard]] bool is_primary() const;
   // False once the match is over or goes on without this replica.
@@ -129,6 +136,7 @@ class HostedMatch final : private ReplicaHost {
   std::optional<PassiveStandby> passive_standby_;
   std::function<TimePoint()> choose_start_time_;
   Callback<Status> creation_callback_;
+  std::string seeder_machine_;
   int snapshot_rate_limit_ = kMaxTickRate;
 
   Revision known_revision_ = 0;

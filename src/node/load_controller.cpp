@@ -8,9 +8,12 @@ namespace {
 
 // Above this projected load, the rate falls without waiting for a measurement to confirm it.
 constexpr double kMaxUnconfirmedLoad = 1.05;
-// New work is admitted up to kNormalLoad at the lowest rate, and promised work up to kMaxLoad.
+// At the minimum rate, new work is admitted up to kNormalLoad, and promised work up to kMaxLoad.
 constexpr double kMaxLoad = 0.9;
 constexpr double kNormalLoad = 0.8;
+// The same with what the failure of another machine would add.
+constexpr double kMaxLoadAfterTakeover = 0.95;
+constexpr double kNormalLoadAfterTakeover = 0.9;
 // A busy worker saves up to a quarter of its load, so the two thresholds are further apart than
 // that.
 constexpr double kBusyStartLoad = 0.7;
@@ -29,6 +32,19 @@ constexpr double kMessagesPerReplicaTick = 12;
 
 double count_messages(const Demand& demand) {
   return demand.session_ticks + kMessagesPerReplicaTick * demand.replica_ticks;
+}
+
+// Returns the load that work of `priority` may add to `load`. All are at the minimum rate.
+double get_headroom(double load, WorkPriority priority, double takeover_load) {
+  switch (priority) {
+    case WorkPriority::kNewWork:
+      return std::min(kNormalLoad, kNormalLoadAfterTakeover - takeover_load) - load;
+    case WorkPriority::kPromisedWork:
+      return std::min(kMaxLoad, kMaxLoadAfterTakeover - takeover_load) - load;
+    case WorkPriority::kEssentialWork:
+      break;
+  }
+  return 1 - load;
 }
 
 }  // namespace
@@ -120,7 +136,8 @@ void LoadController::raise_rate_if_stable(TimePoint now) {
   const int limit = find_rate_limit(kMaxLoadAfterRaise);
   const bool is_held =
       now < refusal_hold_end_time_ &&
-      project_load(promised_, kMinSnapshotRate) + kRefusalReleaseHeadroom > kNormalLoad;
+      get_headroom(project_load(promised_, kMinSnapshotRate), WorkPriority::kNewWork,
+                   refusal_takeover_load_) < kRefusalReleaseHeadroom;
   if (limit <= rate_limit_ || is_held) {
     earliest_raise_time_ = now + kRaiseDelay;
   } else if (now >= earliest_raise_time_) {
@@ -130,27 +147,33 @@ void LoadController::raise_rate_if_stable(TimePoint now) {
 }
 
 bool LoadController::has_capacity(const Demand& addition, WorkPriority priority,
-                                  const Demand& reserve) const {
-  return project_load(promised_, kMinSnapshotRate) + project_load(addition, kMinSnapshotRate) +
-             project_load(reserve, kMinSnapshotRate) <=
-         (priority == WorkPriority::kNewWork ? kNormalLoad : kMaxLoad);
+                                  const LoadReserve& reserve) const {
+  // Empty seats do not keep a running match from replacing a standby.
+  Demand demand = priority == WorkPriority::kNewWork ? promised_ : current_;
+  demand += addition;
+  demand += reserve.standbys;
+  return get_headroom(project_load(demand, kMinSnapshotRate), priority, reserve.takeover_load) >= 0;
 }
 
 bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePoint now,
-                           const Demand& reserve) {
+                           const LoadReserve& reserve) {
   if (!has_capacity(addition, priority, reserve)) {
-    refuse(now);
+    refuse(now, reserve.takeover_load);
     return false;
   }
   promised_ += addition;
+  if (priority != WorkPriority::kNewWork) {
+    current_ += addition;
+  }
   return true;
 }
 
-bool LoadController::admit_player(int tick_rate, TimePoint now) {
+bool LoadController::admit_player(int tick_rate, TimePoint now, double takeover_load) {
   Demand demand = current_;
   demand.add_sessions(tick_rate, 1);
-  if (project_load(demand, kMinSnapshotRate) > kMaxLoad) {
-    refuse(now);
+  if (get_headroom(project_load(demand, kMinSnapshotRate), WorkPriority::kPromisedWork,
+                   takeover_load) < 0) {
+    refuse(now, takeover_load);
     return false;
   }
   current_ = demand;
@@ -158,7 +181,8 @@ bool LoadController::admit_player(int tick_rate, TimePoint now) {
   return true;
 }
 
-void LoadController::refuse(TimePoint now) {
+void LoadController::refuse(TimePoint now, double takeover_load) {
+  refusal_takeover_load_ = takeover_load;
   rate_limit_ = kMinSnapshotRate;
   refusal_hold_end_time_ = now + kRefusalHoldDuration;
   earliest_raise_time_ = now + kRaiseDelay;

@@ -30,10 +30,17 @@ struct Demand {
   Demand& operator+=(const Demand& other);
 };
 
+// What must fit beside admitted work, at the minimum rate, but is not counted afterwards.
+struct LoadReserve {
+  Demand standbys;           // That the worker is about to be asked for.
+  double takeover_load = 0;  // What the failure of one other machine would add.
+};
+
 // From the first to be refused to the last.
 enum class WorkPriority : std::uint8_t {
-  kNewWork,       // A new match or a spectator.
-  kPromisedWork,  // A player's seat, or the replacement of a running match's standby.
+  kNewWork,        // A new match or a spectator.
+  kPromisedWork,   // A player's seat, or the replacement of a running match's standby.
+  kEssentialWork,  // The replacement of a match's only standby, without which it cannot play.
 };
 
 // Load is the share of the worker's time that it is busy. Reads no clock.
@@ -53,13 +60,15 @@ class LoadController {
   void update(const Demand& current, const Demand& promised, TimePoint now);
 
   [[nodiscard]] bool has_capacity(const Demand& addition, WorkPriority priority,
-                                  const Demand& reserve = {}) const;
+                                  const LoadReserve& reserve = {}) const;
   // Counts `addition` until the next update and returns true, or lowers the rate limit to its
-  // minimum and returns false. `reserve` must fit too, but is not counted.
+  // minimum and returns false.
   bool admit(const Demand& addition, WorkPriority priority, TimePoint now,
-             const Demand& reserve = {});
+             const LoadReserve& reserve = {});
   // The same for a player whose seat was promised, and so is not counted again.
-  bool admit_player(int tick_rate, TimePoint now);
+  bool admit_player(int tick_rate, TimePoint now, double takeover_load = 0);
+  // Lowers the rate limit to its minimum, which must precede any refusal.
+  void refuse(TimePoint now, double takeover_load);
 
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
@@ -98,7 +107,6 @@ class LoadController {
   [[nodiscard]] int find_rate_limit(double max_load) const;
   void lower_rate_to_fit(TimePoint now);
   void raise_rate_if_stable(TimePoint now);
-  void refuse(TimePoint now);
 
   UnitCost simulation_cost_{.prior_seconds = 100e-6, .prior_weight = 1};
   UnitCost snapshot_cost_{.prior_seconds = 10e-6, .prior_weight = 500};
@@ -115,6 +123,7 @@ class LoadController {
   int rate_limit_ = kMaxSnapshotRateLimit;
   TimePoint earliest_raise_time_;
   TimePoint refusal_hold_end_time_ = TimePoint::min();
+  double refusal_takeover_load_ = 0;
 };
 
 }  // namespace tickwire

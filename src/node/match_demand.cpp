@@ -7,8 +7,6 @@ namespace {
 
 // For this long, the empty seats of a new match count as load.
 constexpr Duration kSeatPromiseDuration = 60s;
-// The updates of a passive standby cost about this share of its ticks.
-constexpr double kPassiveTickShare = 0.1;
 
 }  // namespace
 
@@ -17,11 +15,14 @@ HostedMatch* find_replica(const HostedMatches& matches, ReplicaId id) {
   return match == matches.end() ? nullptr : match->get();
 }
 
+std::size_t count_seats_when_leading(const HostedMatch& match) {
+  return std::max(match.count_replicated_sessions(),
+                  match.get_age() < kSeatPromiseDuration ? match.get_spec().player_capacity : 0);
+}
+
 std::size_t count_promised_seats(const HostedMatch& match) {
-  const bool has_promised_seats = (match.is_primary() || match.get_replica().is_candidate()) &&
-                                  match.get_age() < kSeatPromiseDuration;
-  return std::max(match.count_sessions(),
-                  has_promised_seats ? match.get_spec().player_capacity : 0);
+  return match.is_primary() || match.get_replica().is_candidate() ? count_seats_when_leading(match)
+                                                                  : 0;
 }
 
 WorkerDemand sum_demand(const HostedMatches& matches) {

@@ -10,6 +10,9 @@ namespace tickwire {
 
 using HostedMatches = std::vector<std::unique_ptr<HostedMatch>>;
 
+// The updates of a passive standby cost about this share of its ticks.
+inline constexpr double kPassiveTickShare = 0.1;
+
 struct WorkerDemand {
   Demand current;
   Demand promised;  // Adds the seats of new matches whose players have not joined yet.
@@ -17,7 +20,9 @@ struct WorkerDemand {
 
 [[nodiscard]] HostedMatch* find_replica(const HostedMatches& matches, ReplicaId id);
 
-// Returns the sessions that `match` serves, or its player capacity while it is new.
+// Returns the match's sessions, or its player capacity while it is new.
+[[nodiscard]] std::size_t count_seats_when_leading(const HostedMatch& match);
+// The same for a primary or a candidate, and 0 for a standby.
 [[nodiscard]] std::size_t count_promised_seats(const HostedMatch& match);
 
 // A takeover counts as soon as it has been claimed.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/takeover_load.h"
 #include "node/tick_schedule.h"
 
 namespace tickwire {
@@ -16,7 +17,11 @@ constexpr Duration kCalibrationTimeout = 1s;
 constexpr int kMinReportedRateChange = 10;
 
 WorkPriority get_priority(const ReplicaDescription& replica) {
-  return replica.is_new_match ? WorkPriority::kNewWork : WorkPriority::kPromisedWork;
+  if (replica.is_new_match) {
+    return WorkPriority::kNewWork;
+  }
+  return replica.spec.standby_count == 1 ? WorkPriority::kEssentialWork
+                                         : WorkPriority::kPromisedWork;
 }
 
 }  // namespace
@@ -31,7 +36,7 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
       load_(context.get_now()),
       latency_(context, matches_),
       balancer_(context, matches_, load_, latency_) {
-  gateway_.set_join_filter([this](bool is_spectator) { return admit_join(is_spectator); });
+  gateway_.set_join_filter(std::bind_front(&MatchTable::admit_join, this));
   context_.rpc.serve<ProbeLoadRequest>(
       [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
         respond(report_load(request.replica));
@@ -72,14 +77,18 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
 // worker with the fewest primaries, and one failure would promote them all.
 double MatchTable::get_placement_score(const ReplicaDescription& replica) const {
   Demand promotions;
+  double correlated_traffic = 0;
   for (const auto& match : matches_) {
     if (!replica.is_primary && match->is_active() && !match->is_primary()) {
-      promotions.add_sessions(match->get_spec().tick_rate, match->get_spec().player_capacity);
+      const MatchSpec& spec = match->get_spec();
+      const bool is_correlated = match->get_primary_machine() == replica.primary_machine;
+      promotions.add_sessions(spec.tick_rate, spec.player_capacity);
+      correlated_traffic += is_correlated ? estimate_traffic(spec, spec.player_capacity) : 0;
       // A passive standby simulates again when either of the other replicas fails.
-      promotions.replica_ticks += match->is_passive() ? match->get_spec().tick_rate : 0;
+      promotions.replica_ticks += match->is_passive() ? spec.tick_rate : 0;
     }
   }
-  return compute_placement_score(replica, machine_traffic_,
+  return compute_placement_score(replica, machine_traffic_, correlated_traffic,
                                  load_.get_promised_load() +
                                      load_.get_full_rate_load(promotions) / kMaxStandbyCount +
                                      latency_.get_load_penalty());
@@ -122,10 +131,22 @@ Demand MatchTable::get_standby_reserve(const ReplicaDescription& replica) const 
   return {.replica_ticks = static_cast<double>(count) * replica.spec.tick_rate};
 }
 
+// The replacement of a standby may use the slack, because a match without it has none at all.
+LoadReserve MatchTable::get_reserve(const ReplicaDescription& replica) const {
+  if (!replica.is_new_match) {
+    return {};
+  }
+  TakeoverLoad takeovers(matches_, load_, TakeoverLoad::Seats::kPromised);
+  if (!replica.is_primary) {
+    takeovers.add_standby(replica);
+  }
+  return {.standbys = get_standby_reserve(replica), .takeover_load = takeovers.get_max_load()};
+}
+
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   return {.is_eligible = is_eligible(replica),
-          .has_capacity = load_.has_capacity(get_demand(replica), get_priority(replica),
-                                             get_standby_reserve(replica)),
+          .has_capacity =
+              load_.has_capacity(get_demand(replica), get_priority(replica), get_reserve(replica)),
           .score = get_placement_score(replica)};
 }
 
@@ -177,6 +198,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
       std::make_unique<HostedMatch>(context_, gateway_, directory_, keeper_, replica.spec,
                                     [this] { return get_takeover_load(); }));
   match.set_snapshot_rate_limit(snapshot_rate_limit_);
+  match.set_seeder_machine(replica.primary_machine);
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + LoadController::kUpdateInterval);
   const auto finish = [respond, id = match.get_id()](const Status& outcome) {
@@ -209,7 +231,7 @@ void MatchTable::update_traffic() {
 
 Status MatchTable::admit_replica(const ReplicaDescription& replica) {
   const bool is_admitted = load_.admit(get_demand(replica), get_priority(replica),
-                                       context_.get_now(), get_standby_reserve(replica));
+                                       context_.get_now(), get_reserve(replica));
   apply_snapshot_rate_limit();
   if (is_admitted) {
     return {};
@@ -226,12 +248,24 @@ Status MatchTable::admit_replica(const ReplicaDescription& replica) {
   return refusal;
 }
 
-DisconnectReason MatchTable::admit_join(bool is_spectator) {
-  Demand spectator;
-  spectator.add_sessions(max_tick_rate_, 1);
-  const bool is_admitted = is_spectator
-                               ? load_.admit(spectator, WorkPriority::kNewWork, context_.get_now())
-                               : load_.admit_player(max_tick_rate_, context_.get_now());
+// A worker that serves the full rate refuses nothing for the sake of other workers.
+DisconnectReason MatchTable::admit_join(ReplicaId primary_id, bool is_spectator) {
+  const TimePoint now = context_.get_now();
+  const Replica& replica = find_replica(primary_id)->get_replica();
+  const auto seats = is_spectator ? TakeoverLoad::Seats::kPromised : TakeoverLoad::Seats::kOccupied;
+  const double takeover_load = TakeoverLoad(matches_, load_, seats).get_max_load();
+  bool is_admitted = false;
+  if (snapshot_rate_limit_ < kMaxSnapshotRateLimit &&
+      std::ranges::any_of(replica.list_successors(now), &Successor::is_full)) {
+    load_.refuse(now, takeover_load);
+  } else if (is_spectator) {
+    Demand spectator;
+    spectator.add_sessions(max_tick_rate_, 1);
+    is_admitted =
+        load_.admit(spectator, WorkPriority::kNewWork, now, {.takeover_load = takeover_load});
+  } else {
+    is_admitted = load_.admit_player(max_tick_rate_, now, takeover_load);
+  }
   apply_snapshot_rate_limit();
   return is_admitted ? DisconnectReason::kNone : DisconnectReason::kOverloaded;
 }
@@ -264,8 +298,12 @@ void MatchTable::update_load() {
   balancer_.update(demand.current);
   context_.commit_pacer.set_busy(load_.is_busy());
   gateway_.set_busy(load_.is_busy());
+  const TakeoverLoad takeovers(matches_, load_, TakeoverLoad::Seats::kOccupied);
   for (const auto& match : matches_) {
     match->set_load(load_.get_promised_load() + latency_.get_load_penalty());
+    const LoadReserve reserve{.takeover_load = takeovers.get_load(match->get_primary_machine())};
+    match->set_full(!match->is_passive() &&
+                    !load_.has_capacity({}, WorkPriority::kPromisedWork, reserve));
   }
   apply_snapshot_rate_limit();
   update_traffic();
@@ -321,6 +359,10 @@ bool MatchTable::run_next_task() {
   primary_tick_count_ += next->get_next_task().kind == MatchTask::Kind::kTick ? 1 : 0;
   task_start_time_ = now;
   unmeasured_work_ = next->run_next_task();
+  if (unmeasured_work_ && unmeasured_work_->activity == LoadController::Activity::kSnapshots &&
+      next->count_sessions() == 0) {
+    unmeasured_work_.reset();  // It says nothing about the cost of a snapshot.
+  }
   return true;
 }
 

@@ -97,8 +97,8 @@ std::vector<Successor> Handover::list_successors(TimePoint now) const {
   std::vector<Successor> successors;
   for (const Follower& follower : followers_) {
     if (is_eligible(follower, now)) {
-      successors.push_back(
-          {follower.get_endpoint(), follower.get_progress().health.load_percent / 100.0});
+      const StandbyHealth& health = follower.get_progress().health;
+      successors.push_back({follower.get_endpoint(), health.load_percent / 100.0, health.is_full});
     }
   }
   return successors;

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -39,6 +41,14 @@ class LoadBalancerTest : public ClusterTest {
   }
 
   WorkerStats get_stats(int node_index) { return cluster->get_node(node_index).get_worker_stats(); }
+
+  std::vector<std::uint64_t> count_snapshots() {
+    std::vector<std::uint64_t> counts;
+    for (SimulatedClient& player : players) {
+      counts.push_back(player.get_client().get_stats(cluster->get_time()).view_count);
+    }
+    return counts;
+  }
 
   void expect_full_rate_everywhere() {
     for (int index = 0; index < cluster->get_node_count(); ++index) {
@@ -112,6 +122,48 @@ TEST_F(LoadBalancerTest, PassiveStandbyOfAHeavyGameStaysPassive) {
               match.standbys.back().id);
   }
 }
+
+struct FullCluster {
+  ClusterSection layout;
+  int match_count = 0;
+  Duration extra_tick_cost{};
+};
+
+class FullClusterTest : public LoadBalancerTest, public testing::WithParamInterface<FullCluster> {};
+
+TEST_P(FullClusterTest, KeepsTheMinimumRateAfterTheLossOfAMachine) {
+  const auto& [layout, match_count, extra_tick_cost] = GetParam();
+  const int player_capacity = 50 * layout.node_count / match_count;
+  start_matches(layout, match_count, player_capacity, extra_tick_cost);
+  std::vector<int> node_indexes(layout.node_count);
+  std::iota(node_indexes.begin(), node_indexes.end(), 0);
+  for (int round = 0; round < player_capacity; ++round) {
+    add_players(node_indexes, 1);
+    cluster->run_for(Duration(5s) / player_capacity);
+  }
+  cluster->run_for(1s);
+  ASSERT_GT(count_events(NodeEventKind::kJoinRefused), 0);
+  std::erase_if(players, [](SimulatedClient& player) { return !player.get_client().has_view(); });
+
+  cluster->get_node(0).kill();
+  cluster->run_for(2s);
+  const std::vector<std::uint64_t> start_counts = count_snapshots();
+  cluster->run_for(2s);
+  std::vector<std::uint64_t> counts = count_snapshots();
+  std::ranges::transform(counts, start_counts, counts.begin(), std::minus());
+  EXPECT_THAT(counts, testing::Each(testing::Ge(2 * 20U - 1)));
+  double max_load = 0;
+  for (int index = 1; index < layout.node_count; ++index) {
+    max_load = std::max(max_load, get_stats(index).load);
+  }
+  EXPECT_GT(max_load, 0.8) << "more joins were refused than the takeovers required";
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, FullClusterTest,
+                         testing::Values(FullCluster{{.node_count = 4}, 4},
+                                         FullCluster{{.node_count = 3}, 12},
+                                         FullCluster{{.node_count = 4, .standby_count = 1}, 12},
+                                         FullCluster{{.node_count = 4}, 12, 1ms}));
 
 }  // namespace
 }  // namespace tickwire::test

@@ -151,8 +151,13 @@ TEST_F(PlacementTest, MatchesOfAFailedMachineLandOnManyOthers) {
   EXPECT_FALSE(new_nodes.contains(SimulatedNode::make_name(5)));
 }
 
-TEST_F(PlacementTest, MatchesOfAFailedMachineSpreadEvenly) {
-  start_cluster({.cluster = {.node_count = 5}});
+class SeededPlacementTest : public PlacementTest,
+                            public testing::WithParamInterface<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeededPlacementTest, testing::Range<std::uint64_t>(1, 11));
+
+TEST_P(SeededPlacementTest, MatchesOfAFailedMachineSpreadEvenly) {
+  start_cluster({.seed = GetParam(), .cluster = {.node_count = 5}});
   for (int index = 0; index < 48; ++index) {
     MatchSpec spec = make_test_spec("match-" + std::to_string(index));
     spec.player_capacity = 64;

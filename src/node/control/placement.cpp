@@ -219,10 +219,11 @@ double estimate_traffic(const MatchSpec& spec, std::size_t seat_count) {
 }
 
 double compute_placement_score(const ReplicaDescription& replica, const MachineTraffic& traffic,
-                               double load) {
+                               double correlated_traffic, double load) {
   const auto role = replica.is_primary ? &HostedTraffic::as_primary : &HostedTraffic::as_standby;
-  return std::lerp(traffic.get_mean_traffic().*role, traffic.get_own_traffic().*role,
-                   kOwnTrafficWeight) /
+  const double hosted_traffic = std::lerp(traffic.get_mean_traffic().*role,
+                                          traffic.get_own_traffic().*role, kOwnTrafficWeight);
+  return (hosted_traffic + correlated_traffic) /
              estimate_traffic(replica.spec, replica.spec.player_capacity) +
          kScorePerExcessLoad * std::max(load - kMaxIgnoredLoad, 0.0);
 }

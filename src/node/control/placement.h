@@ -15,7 +15,25 @@ struct ReplicaDescription {
   bool is_primary = false;  // The worker creates the match.
   bool is_new_match = false;
   std::uint64_t spec_hash = 0;  // If `is_primary`.
-  TICKWIRE_FIELDS(spec, is_primary, is_new_match, spec_hash)
+  std::string primary_machine;  // Unless `is_primary`.
+};
+
+// A node of any release may place a primary, so that form must not change. Standbys are placed
+// within one build.
+template <>
+struct Serializer<ReplicaDescription> {
+  static void write(ByteWriter& writer, const ReplicaDescription& replica) {
+    write_values(writer, replica.spec, replica.is_primary, replica.is_new_match, replica.spec_hash);
+    if (!replica.is_primary) {
+      write_values(writer, replica.primary_machine);
+    }
+  }
+  static void read(ByteReader& reader, ReplicaDescription& replica) {
+    read_values(reader, replica.spec, replica.is_primary, replica.is_new_match, replica.spec_hash);
+    if (!replica.is_primary) {
+      read_values(reader, replica.primary_machine);
+    }
+  }
 };
 
 struct LoadReport {
@@ -62,9 +80,12 @@ struct HostReplicaRequest {
 [[nodiscard]] double estimate_traffic(const MatchSpec& spec, std::size_t seat_count);
 
 // Returns about the number of replicas like `replica` that a worker of this machine hosts, plus a
-// penalty if this worker's CPU `load` is high.
+// penalty if this worker's CPU `load` is high. `correlated_traffic` is that of the worker's
+// standbys whose primary is on the same machine as that of `replica`: one failure promotes them
+// together, so they count twice.
 [[nodiscard]] double compute_placement_score(const ReplicaDescription& replica,
-                                             const MachineTraffic& traffic, double load);
+                                             const MachineTraffic& traffic,
+                                             double correlated_traffic, double load);
 
 // Calls `callback` once, after returning. The error is kResourceExhausted if workers refused
 // because of their load, kUnavailable if none was eligible or answered, or that of a failed

@@ -1,0 +1,76 @@
+#include "node/takeover_load.h"
+
+#include <algorithm>
+
+namespace tickwire {
+
+TakeoverLoad::TakeoverLoad(const HostedMatches& matches, const LoadController& load, Seats seats)
+    : load_(load) {
+  for (const auto& match : matches) {
+    if (!match->is_active() || match->is_primary() || match->get_replica().is_candidate()) {
+      continue;
+    }
+    const MatchSpec& spec = match->get_spec();
+    const std::vector<ReplicaEndpoint>& standbys = match->get_replica().get_config().standbys;
+    if (match->is_passive()) {
+      // It leaves a takeover to the first standby, and simulates if either other replica fails.
+      const double simulation_load = load.project_load(
+          {.replica_ticks = (1 - kPassiveTickShare) * spec.tick_rate}, kMinSnapshotRate);
+      shares_[match->get_primary_machine()].certain_load += simulation_load;
+      shares_[standbys.front().worker.machine].certain_load += simulation_load;
+      continue;
+    }
+    const bool is_other_passive = !standbys.empty() && standbys.front().id == match->get_id() &&
+                                  load.get_tick_cost() >= kPassiveStandbyTickCost;
+    add_sessions(match->get_primary_machine(), spec,
+                 seats == Seats::kPromised ? count_seats_when_leading(*match)
+                                           : match->count_replicated_sessions(),
+                 spec.standby_count > 1 && !is_other_passive);
+  }
+}
+
+void TakeoverLoad::add_standby(const ReplicaDescription& standby) {
+  add_sessions(standby.primary_machine, standby.spec, standby.spec.player_capacity,
+               standby.spec.standby_count > 1);
+}
+
+void TakeoverLoad::add_sessions(std::string_view machine, const MatchSpec& spec,
+                                std::size_t session_count, bool is_shared) {
+  Demand sessions;
+  sessions.add_sessions(spec.tick_rate, session_count);
+  const double load = load_.project_load(sessions, kMinSnapshotRate);
+  MachineShare& share = shares_[machine];
+  if (is_shared) {
+    share.shared_load += load;
+    share.max_shared_load = std::max(share.max_shared_load, load);
+  } else {
+    share.certain_load += load;
+  }
+  if (spec.standby_count == 1) {
+    // The failed machine has as many standbys as primaries, and each such match needs a new one.
+    share.replacement_load +=
+        load_.project_load({.replica_ticks = 2.0 * spec.tick_rate}, kMinSnapshotRate);
+  }
+}
+
+double TakeoverLoad::get_load(std::string_view failed_machine) const {
+  const auto entry = shares_.find(failed_machine);
+  if (entry == shares_.end()) {
+    return 0;
+  }
+  const MachineShare& share = entry->second;
+  // The less loaded standby takes over, so each gets half, and one of them the odd match. A new
+  // standby needs a third machine.
+  return share.certain_load + (share.shared_load + share.max_shared_load) / 2 +
+         (shares_.size() > 1 ? share.replacement_load : 0);
+}
+
+double TakeoverLoad::get_max_load() const {
+  double max_load = 0;
+  for (const auto& [machine, share] : shares_) {
+    max_load = std::max(max_load, get_load(machine));
+  }
+  return max_load;
+}
+
+}  // namespace tickwire

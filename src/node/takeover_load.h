@@ -1,0 +1,38 @@
+// The load that the failure of another machine would add to a worker.
+#pragma once
+
+#include <map>
+
+#include "node/match_demand.h"
+
+namespace tickwire {
+
+// Loads are at the minimum snapshot rate. Refers to the arguments, so it must be short-lived.
+class TakeoverLoad {
+ public:
+  enum class Seats : std::uint8_t { kOccupied, kPromised };
+
+  TakeoverLoad(const HostedMatches& matches, const LoadController& load, Seats seats);
+
+  void add_standby(const ReplicaDescription& standby);
+  [[nodiscard]] double get_load(std::string_view failed_machine) const;
+  // Returns the load for the machine whose failure adds most.
+  [[nodiscard]] double get_max_load() const;
+
+ private:
+  struct MachineShare {
+    double certain_load = 0;
+    // Of the matches that either of two standbys may take over: the sum and the largest.
+    double shared_load = 0;
+    double max_shared_load = 0;
+    double replacement_load = 0;  // Of new standbys for matches that have only one.
+  };
+
+  void add_sessions(std::string_view machine, const MatchSpec& spec, std::size_t session_count,
+                    bool is_shared);
+
+  const LoadController& load_;
+  std::map<std::string_view, MachineShare> shares_;
+};
+
+}  // namespace tickwire
