@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "node/crash_notice.h"
+
 namespace tickwire {
 namespace {
 
@@ -125,28 +127,20 @@ void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
 // Runs in a signal handler, so it does not allocate.
 void HostedMatch::send_crash_notice() {
   if (runner_) {
-    const Match& match = runner_->get_match();
-    const PlayerIndex player = match.get_executing_player();
-    const std::array<std::uint8_t, 3> notice{match.is_executing(),
-                                             static_cast<std::uint8_t>(player),
-                                             static_cast<std::uint8_t>(player >> 8)};
-    replica_.send_crash_notice(std::as_bytes(std::span(notice)));
+    replica_.send_crash_notice(make_crash_notice(runner_->get_match()));
   }
 }
 
-void HostedMatch::handle_crash_notice(ByteSpan notice_bytes) {
-  ByteReader reader(notice_bytes);
-  const bool was_executing = reader.read_fixed<std::uint8_t>() != 0;
-  const auto player = reader.read_fixed<PlayerIndex>();
-  if (!was_executing) {
-    return;  // Another match crashed the process.
-  }
+// A notice that `is_late` comes from a primary that had been replaced. It may have crashed on ticks
+// that never became part of the match, so the match goes on.
+void HostedMatch::handle_crash_notice(ByteSpan notice, bool is_late) {
   const SeatTable& seats = runner_->get_match().get_seat_table();
-  if (seats.is_occupied(player)) {
+  const auto [kind, player] = find_crash_cause(notice, seats);
+  if (kind == CrashCause::Kind::kPlayer) {
     report_node_event(NodeEventKind::kGameCrashed,
                       fmt::format(R"(evicting player "{}")", seats.get_seat(player).player_id));
     runner_->evict_player(player);
-  } else {
+  } else if (kind == CrashCause::Kind::kUnknown && !is_late) {
     report_node_event(NodeEventKind::kGameCrashed, "no seated player was executing");
     replica_.abort_match("the game crashed its primary", context_.get_now());
   }
@@ -212,10 +206,9 @@ void HostedMatch::poll_replica() {
     journal_new_frames();
     update_replica_list();
     passive_standby_->poll(is_game_heavy_ && !has_failed_);
-    if (is_active() && pipeline_->update_leadership()) {
-      if (const std::optional<Bytes> notice = replica_.take_crash_notice()) {
-        handle_crash_notice(*notice);
-      }
+    const bool is_new_term = is_active() && pipeline_->update_leadership();
+    if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
+      handle_crash_notice(*notice, /*is_late=*/!is_new_term);
     }
   }
   // The copy of a finished match is made from the state after its last frame.

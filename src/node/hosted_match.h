@@ -110,7 +110,7 @@ class HostedMatch final : private ReplicaHost {
   void finish_creation();
   void journal_new_frames();
   void update_replica_list();
-  void handle_crash_notice(ByteSpan notice_bytes);
+  void handle_crash_notice(ByteSpan notice, bool is_late);
   void close();
   void select_next_task();
   [[nodiscard]] bool has_unsimulated_frame() const;

@@ -73,7 +73,24 @@ TimePoint Primary::get_next_deadline() const {
 bool Primary::can_append_frame() const {
   const LogPosition last = state_.log.get_last_position();
   return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
-         !abort_reason_ && !handover_.is_active() && !is_replication_window_full(state_);
+         !abort_reason_ && !handover_.is_active() && !is_replication_window_full(state_) &&
+         !is_sealed_out();
+}
+
+bool Primary::has_following_standby() const {
+  return std::ranges::any_of(followers_, [&](const Follower& follower) {
+    return followers_.is_listed(follower) && !follower.is_lost() &&
+           !follower.get_progress().seal_time;
+  });
+}
+
+// Its ticks cannot be released in this term, and an input that crashes the game would take both
+// this node and the successor's.
+bool Primary::is_sealed_out() const {
+  const auto has_sealed = [](const Follower& follower) {
+    return follower.get_progress().seal_time.has_value();
+  };
+  return std::ranges::any_of(followers_, has_sealed) && !has_following_standby();
 }
 
 void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now) {
@@ -112,16 +129,11 @@ void Primary::propose_finish_if_due(TimePoint now) {
 
 // A primary that no standby follows may have been replaced, which only the store can tell.
 void Primary::check_for_successor(TimePoint now) {
-  const auto is_following = [&](const Follower& follower) {
-    return followers_.is_listed(follower) && !follower.is_lost() &&
-           !follower.get_progress().seal_time;
-  };
   // The same urgent request decides a pending proposal that keeps ticks from being released.
   const bool is_stalled_by_proposal = state_.store.get_proposal() != nullptr &&
                                       state_.log.get_last_tick() - state_.replicated_tick >
                                           state_.count_ticks(2 * state_.options.failure_timeout);
-  if (is_stalled_by_proposal ||
-      (state_.config.standby_count > 0 && std::ranges::none_of(followers_, is_following))) {
+  if (is_stalled_by_proposal || (state_.config.standby_count > 0 && !has_following_standby())) {
     state_.store.refresh(2 * state_.options.failure_timeout, now);
   }
 }

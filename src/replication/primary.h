@@ -24,6 +24,8 @@ class Primary {
   [[nodiscard]] bool has_promotable_standby() const;
 
  private:
+  [[nodiscard]] bool has_following_standby() const;
+  [[nodiscard]] bool is_sealed_out() const;
   void record_listings(const MatchConfig& previous, TimePoint now);
   void propose_finish_if_due(TimePoint now);
   void check_for_successor(TimePoint now);

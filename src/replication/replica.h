@@ -86,7 +86,8 @@ class Replica {
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   // True if this is a primary that has simulated its whole log and may run the next tick. False
-  // during a handover, after the last frame, and while half a second of ticks is unreplicated.
+  // during a handover, after the last frame, while half a second of ticks is unreplicated, and
+  // while its standbys are sealed.
   [[nodiscard]] bool can_append_frame() const;
   // Sends the frame of tick get_last_tick() + 1, which the host has simulated. Requires that
   // can_append_frame was true before that tick ran, with no call in between.
@@ -129,7 +130,7 @@ class Replica {
   // Tells the standbys that this process is dying, so that they take over at once. Does not
   // allocate if `notice` has at most 256 bytes. Does nothing unless this is the primary.
   void send_crash_notice(ByteSpan notice);
-  // Returns, once, the notice of the primary that this one has replaced.
+  // Returns, once, the notice of a primary that this one has replaced. It may arrive at any time.
   std::optional<Bytes> take_crash_notice();
 
   // The scheduled time of tick 0 on this machine's clock. It starts as the time at which the match

@@ -79,6 +79,12 @@ void ReplicaState::advance_replicated_tick(Tick tick, TimePoint now) {
   }
 }
 
+void ReplicaState::record_crash_notice(ReplicaId sender, ByteSpan notice) {
+  if (std::exchange(crashed_replica_id_, sender) != sender) {
+    crash_notice.emplace(notice.begin(), notice.end());
+  }
+}
+
 void ReplicaState::trim_log() {
   log.trim(is_diverged ? trim_tick : std::min(trim_tick, simulated_tick));
 }

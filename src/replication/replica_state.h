@@ -28,6 +28,8 @@ class ReplicaState {
   void seal(Term term);
   // Does nothing unless `tick` is past replicated_tick.
   void advance_replicated_tick(Tick tick, TimePoint now);
+  // Sets crash_notice, unless this is a further copy of the last one.
+  void record_crash_notice(ReplicaId sender, ByteSpan notice);
   // Drops the frames that neither the host nor, by `trim_tick`, another replica needs.
   void trim_log();
 
@@ -81,6 +83,7 @@ class ReplicaState {
 
  private:
   Bytes message_buffer_;
+  ReplicaId crashed_replica_id_ = 0;
 };
 
 }  // namespace tickwire::replication

@@ -129,6 +129,8 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
     standby->handle_reply(sender.id, *reply, now);
   } else if (const auto* crash = std::get_if<CrashNotice>(&body); crash && standby) {
     standby->handle_crash_notice(sender.id, crash->notice);
+  } else if (crash != nullptr && get_primary() != nullptr) {
+    state_.record_crash_notice(sender.id, crash->notice);  // It had not learned of its successor.
   } else {
     return false;
   }

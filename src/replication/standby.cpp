@@ -159,7 +159,7 @@ void Standby::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoi
 
 void Standby::handle_crash_notice(ReplicaId sender, ByteSpan notice) {
   if (sender == state_.config.primary.id) {
-    state_.crash_notice.emplace(notice.begin(), notice.end());
+    state_.record_crash_notice(sender, notice);
     primary_.set_gone();
   }
 }

@@ -141,7 +141,7 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
                 .last_position = reply.last_position,
                 .is_diverged = reply.is_diverged || (peer_->log && peer_->log->is_diverged)};
   if (reply.crash_notice) {
-    state_.crash_notice.emplace(reply.crash_notice->begin(), reply.crash_notice->end());
+    state_.record_crash_notice(state_.config.primary.id, *reply.crash_notice);
   }
   const LogOffset previous_offset = fetched_frames_->get_end_offset();
   fetched_frames_->append_slice(reply.offset, reply.slice);

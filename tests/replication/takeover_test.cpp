@@ -207,6 +207,30 @@ TEST(TakeoverTest, CrashNoticeReachesASpareThatDoesNotKnowThatItIsListed) {
   EXPECT_TRUE(match.get_primary().replica.take_crash_notice());
 }
 
+TEST(TakeoverTest, CrashNoticeOfAReplacedPrimaryReachesItsSuccessorOnce) {
+  RunningMatch match;
+  Replica& replaced = match.get_primary().replica;
+  match.machines[0].can_receive = false;
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  for (const bool is_first_copy : {true, false}) {
+    replaced.send_crash_notice(to_byte_span("player 7"));
+    match.run_for(5ms);
+    EXPECT_EQ(match.get_primary().replica.take_crash_notice().has_value(), is_first_copy);
+  }
+}
+
+TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {
+  RunningMatch match;
+  const Replica& primary = match.get_primary().replica;
+  match.machines[0].can_send = false;
+  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
+  match.is_store_up = false;
+  match.machines[0].can_send = true;
+  match.run_for(50ms);
+  ASSERT_EQ(primary.get_role(), ReplicaRole::kPrimary);
+  EXPECT_FALSE(primary.can_append_frame());
+}
+
 TEST(DetectionTest, StandbysThatAreSlightlyLateDoNotExtendTheTimeout) {
   RunningMatch match;
   match.run_for(5ms);
