@@ -1,6 +1,7 @@
 #include "match/match.h"
 
 #include <algorithm>
+#include <atomic>
 #include <exception>
 
 #include "common/error.h"
@@ -8,6 +9,15 @@
 
 namespace tickwire {
 namespace {
+
+thread_local std::atomic<const Match*> executing_match = nullptr;
+
+// A signal handler that sees a match here may use everything else on this thread.
+void set_executing_match(const Match* match) {
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  executing_match.store(match, std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
 
 // Returns the result of `function`, or the exception of the game as an error.
 template <class Function>
@@ -75,9 +85,9 @@ Result<std::unique_ptr<Match>> Match::load(const GameDefinition& game, ByteSpan 
 template <class Step>
 Status Match::run_step(Step step) {
   if (error_.is_ok()) {
-    is_executing_.store(true, std::memory_order_relaxed);
+    set_executing_match(this);
     error_ = catch_game_exception(step);
-    is_executing_.store(false, std::memory_order_relaxed);
+    set_executing_match(nullptr);
   }
   return error_;
 }
@@ -161,12 +171,12 @@ Result<Bytes> Match::save_private_state() const {
 }
 
 Status Match::call_game_code(const std::function<void()>& function) const {
-  is_executing_.store(true, std::memory_order_relaxed);
+  set_executing_match(this);
   Status status = catch_game_exception([&] {
     function();
     return Status();
   });
-  is_executing_.store(false, std::memory_order_relaxed);
+  set_executing_match(nullptr);
   return status;
 }
 
@@ -192,7 +202,9 @@ bool Match::is_over() const { return simulation_->get_header().is_over; }
 
 const std::string& Match::get_result() const { return simulation_->get_header().result; }
 
-bool Match::is_executing() const { return is_executing_; }
+bool Match::is_executing() const { return executing_match == this; }
+
+bool Match::is_executing_on_this_thread() { return executing_match != nullptr; }
 
 PlayerIndex Match::get_executing_player() const { return simulation_->get_executing_player(); }
 

@@ -1,7 +1,6 @@
 // The deterministic state machine of one match replica.
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "match/event_log.h"
@@ -64,8 +63,9 @@ class Match {
   // and `is_executing` attributes its crash to this match.
   Status call_game_code(const std::function<void()>& function) const;
 
-  // Both are safe in a signal handler on the thread that steps the match.
+  // These three are safe in a signal handler on the thread that steps the match.
   [[nodiscard]] bool is_executing() const;
+  [[nodiscard]] static bool is_executing_on_this_thread();  // Any match.
   // The player whose join, input or command the game is handling, or kNoPlayer.
   [[nodiscard]] PlayerIndex get_executing_player() const;
 
@@ -81,7 +81,6 @@ class Match {
 
   std::unique_ptr<Simulation> simulation_;
   Status error_;
-  mutable std::atomic<bool> is_executing_ = false;
 };
 
 }  // namespace tickwire

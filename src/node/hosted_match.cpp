@@ -124,10 +124,15 @@ void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
   }
 }
 
-// Runs in a signal handler, so it does not allocate.
 void HostedMatch::send_crash_notice() {
   if (runner_) {
     replica_.send_crash_notice(make_crash_notice(runner_->get_match()));
+  }
+}
+
+void HostedMatch::send_stall_notice() {
+  if (runner_ && runner_->get_match().is_executing()) {
+    replica_.send_stall_notice();
   }
 }
 

@@ -259,6 +259,13 @@ void Worker::send_crash_notice() {
   }
 }
 
+void Worker::send_stall_notice() {
+  for (const auto& match : implementation_->matches.get_matches()) {
+    match->send_stall_notice();
+  }
+  implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
+}
+
 WorkerStats Worker::get_stats() const {
   WorkerStats stats = implementation_->matches.get_stats();
   const PeerLinkStats& link = implementation_->context.link.get_stats();

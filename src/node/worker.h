@@ -75,9 +75,12 @@ class Worker {
   // True once a drain or cordon is complete.
   [[nodiscard]] bool is_stopped() const;
 
-  // Call on this worker's thread when the game has crashed inside `run_next_task`, and send the
-  // output before exiting. It tells the standbys which match and player were executing.
+  // Call these on this worker's thread, from a signal handler that has interrupted the game inside
+  // `run_next_task`, and then send the peer output. The first tells the standbys which match and
+  // player were executing when the game crashed or was given up. The second keeps that match from
+  // failing over before then.
   void send_crash_notice();
+  void send_stall_notice();
 
   [[nodiscard]] WorkerStats get_stats() const;
 

@@ -123,8 +123,17 @@ struct CrashNotice {
   TICKWIRE_FIELDS(notice)
 };
 
-using MessageBody = std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage,
-                                 TakeoverQuery, TakeoverReply, ConfigNotice, CrashNotice>;
+// From a primary that is alive, but has been inside one tick of this match for long. The tick would
+// probably stall the next primary too, so the standbys wait for its end or for a CrashNotice.
+struct StallNotice {
+  Term term = 0;
+
+  TICKWIRE_FIELDS(term)
+};
+
+using MessageBody =
+    std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage, TakeoverQuery,
+                 TakeoverReply, ConfigNotice, CrashNotice, StallNotice>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;

@@ -150,6 +150,8 @@ void Replica::abort_match(std::string reason, TimePoint now) {
 
 void Replica::send_crash_notice(ByteSpan notice) { implementation_->send_crash_notice(notice); }
 
+void Replica::send_stall_notice() { implementation_->send_stall_notice(); }
+
 std::optional<Bytes> Replica::take_crash_notice() {
   if (get_role() != ReplicaRole::kPrimary) {
     return std::nullopt;

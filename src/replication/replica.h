@@ -130,6 +130,9 @@ class Replica {
   // Tells the standbys that this process is dying, so that they take over at once. Does not
   // allocate if `notice` has at most 256 bytes. Does nothing unless this is the primary.
   void send_crash_notice(ByteSpan notice);
+  // Keeps the standbys from taking over for one failure timeout, while the host is inside a tick.
+  // Does not allocate, and does nothing unless this is the primary.
+  void send_stall_notice();
   // Returns, once, the notice of a primary that this one has replaced. It may arrive at any time.
   std::optional<Bytes> take_crash_notice();
 

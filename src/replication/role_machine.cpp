@@ -129,6 +129,8 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
     standby->handle_reply(sender.id, *reply, now);
   } else if (const auto* crash = std::get_if<CrashNotice>(&body); crash && standby) {
     standby->handle_crash_notice(sender.id, crash->notice);
+  } else if (const auto* stall = std::get_if<StallNotice>(&body); stall && standby) {
+    standby->handle_stall_notice(sender.id, *stall, now);
   } else if (crash != nullptr && get_primary() != nullptr) {
     state_.record_crash_notice(sender.id, crash->notice);  // It had not learned of its successor.
   } else {
@@ -200,6 +202,14 @@ void RoleMachine::send_crash_notice(ByteSpan notice) {
   if (get_role() == ReplicaRole::kPrimary) {
     for (const Follower& follower : followers_) {
       state_.send(follower.get_endpoint(), CrashNotice{.notice = notice}, kAnyRevision);
+    }
+  }
+}
+
+void RoleMachine::send_stall_notice() {
+  if (get_role() == ReplicaRole::kPrimary) {
+    for (const ReplicaEndpoint& standby : state_.config.standbys) {
+      state_.send(standby, StallNotice{.term = state_.config.term}, kAnyRevision);
     }
   }
 }

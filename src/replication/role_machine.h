@@ -25,6 +25,7 @@ class RoleMachine {
   // Marks the replicas that match `predicate` as gone.
   void handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate);
   void send_crash_notice(ByteSpan notice);
+  void send_stall_notice();
 
   [[nodiscard]] ReplicaRole get_role() const { return static_cast<ReplicaRole>(role_.index()); }
   // Both return nullptr in another role.

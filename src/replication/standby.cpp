@@ -164,6 +164,12 @@ void Standby::handle_crash_notice(ReplicaId sender, ByteSpan notice) {
   }
 }
 
+void Standby::handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now) {
+  if (sender == state_.config.primary.id && notice.term == state_.config.term) {
+    primary_.record_message(/*has_progress=*/true, now);
+  }
+}
+
 void Standby::handle_replica_gone(ReplicaId id) {
   if (!seeder_ && id == state_.config.primary.id) {
     primary_.set_gone();

@@ -25,6 +25,7 @@ class Standby {
   void handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& query, TimePoint now);
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_crash_notice(ReplicaId sender, ByteSpan notice);
+  void handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now);
   void handle_replica_gone(ReplicaId id);
   // Sends the primary the current durable tick and health, without waiting for its next message.
   void send_report(TimePoint now);

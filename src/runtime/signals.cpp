@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
+#include <cerrno>
 #include <mutex>
 
 namespace tickwire {
@@ -32,9 +34,20 @@ void install_fatal_signal_handlers() {
   struct sigaction action{};
   action.sa_sigaction = handle_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  sigaddset(&action.sa_mask, SIGVTALRM);
   for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
     sigaction(signal_number, &action, &previous_actions[signal_number]);
   }
+}
+
+thread_local std::atomic<const std::function<void()>*> thread_timer_handler = nullptr;
+
+void handle_timer_signal(int /*signal_number*/) {
+  const int interrupted_errno = errno;
+  if (const auto* const handler = thread_timer_handler.load()) {
+    (*handler)();
+  }
+  errno = interrupted_errno;
 }
 
 }  // namespace
@@ -79,6 +92,26 @@ ThreadCrashHandler::ThreadCrashHandler(std::function<void()> handler)
 ThreadCrashHandler::~ThreadCrashHandler() {
   thread_crash_handler = nullptr;
   sigaltstack(&previous_stack_, nullptr);
+}
+
+ThreadCpuTimer::ThreadCpuTimer(Duration interval, std::function<void()> handler)
+    : handler_(std::move(handler)) {
+  struct sigaction action{};
+  action.sa_handler = handle_timer_signal;
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGVTALRM, &action, nullptr);
+  thread_timer_handler = &handler_;
+  sigevent event{.sigev_signo = SIGVTALRM, .sigev_notify = SIGEV_THREAD_ID};
+  event._sigev_un._tid = gettid();  // glibc 2.36 has no sigev_notify_thread_id.
+  check(timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer_) == 0,
+        "timer_create failed: the user has reached RLIMIT_SIGPENDING");
+  const itimerspec times{to_timespec(interval), to_timespec(interval)};
+  timer_settime(timer_, 0, &times, nullptr);
+}
+
+ThreadCpuTimer::~ThreadCpuTimer() {
+  timer_delete(timer_);
+  thread_timer_handler = nullptr;
 }
 
 }  // namespace tickwire

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <ctime>
 #include <functional>
 #include <initializer_list>
 #include <optional>
@@ -40,6 +41,20 @@ class ThreadCrashHandler {
   std::function<void()> handler_;
   std::unique_ptr<std::byte[]> stack_;
   stack_t previous_stack_{};
+};
+
+// While it exists, `handler` runs on the constructing thread, in a handler of SIGVTALRM, each time
+// that this thread has used `interval` of CPU time. One per thread.
+class ThreadCpuTimer {
+ public:
+  ThreadCpuTimer(Duration interval, std::function<void()> handler);
+  ThreadCpuTimer(const ThreadCpuTimer&) = delete;
+  ThreadCpuTimer& operator=(const ThreadCpuTimer&) = delete;
+  ~ThreadCpuTimer();
+
+ private:
+  std::function<void()> handler_;
+  timer_t timer_{};
 };
 
 }  // namespace tickwire

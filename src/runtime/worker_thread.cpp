@@ -97,6 +97,9 @@ void WorkerThread::run_loop(WorkerOptions options) {
   set_thread_name("worker-" + std::to_string(options.worker_index));
   minimize_timer_slack();
   const ThreadCrashHandler crash_handler([this] { handle_crash(); });
+  watchdog_.emplace(options.failure_timeout,
+                    GameWatchdog::Handlers{[this] { send_notice(&Worker::send_stall_notice); },
+                                           [this] { send_notice(&Worker::send_crash_notice); }});
   faults_ = load_faults(services_.faults);
   worker_.emplace(std::move(options), services_.game, static_cast<WorkerIo&>(*this),
                   read_monotonic_clock());
@@ -134,6 +137,7 @@ void WorkerThread::run_loop(WorkerOptions options) {
   }
   publish_report(read_monotonic_clock());
   worker_.reset();
+  watchdog_.reset();
 }
 
 void WorkerThread::deliver_peer_input() {
@@ -173,6 +177,7 @@ void WorkerThread::run_task() {
     deliver_client_input();
     now = read_monotonic_clock();
   }
+  watchdog_->start_task();
   is_running_task_ = true;
   worker_->run_next_task(now);
   is_running_task_ = false;
@@ -211,12 +216,19 @@ void WorkerThread::publish_report(TimePoint now) {
   cpu_time_at_report_ = read_thread_cpu_time();
 }
 
+// Runs in a signal handler.
+void WorkerThread::send_notice(void (Worker::*send)()) {
+  if (is_running_task_) {
+    ((*worker_).*send)();
+    network_.flush_peer_output();
+  }
+}
+
 void WorkerThread::handle_crash() {
   if (!is_running_task_) {
     return;
   }
-  worker_->send_crash_notice();
-  network_.flush_peer_output();
+  send_notice(&Worker::send_crash_notice);
   publish_report(read_monotonic_clock());
   services_.supervisor_wakeup.notify();
   std::this_thread::sleep_for(kCrashFlushTime);

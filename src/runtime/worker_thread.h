@@ -6,6 +6,7 @@
 
 #include "runtime/archive_thread.h"
 #include "runtime/etcd_client.h"
+#include "runtime/game_watchdog.h"
 #include "runtime/journal_thread.h"
 #include "runtime/worker_network.h"
 #include "transport/aead.h"
@@ -69,6 +70,7 @@ class WorkerThread final : private WorkerIo {
   void publish_state(TimePoint now);
   void publish_report(TimePoint now);
   void handle_crash();
+  void send_notice(void (Worker::*send)());
 
   WorkerServices services_;
   Mailbox<Task> tasks_;
@@ -81,6 +83,7 @@ class WorkerThread final : private WorkerIo {
   WorkerNetwork network_;
   NodeFaults faults_;
   std::optional<Worker> worker_;
+  std::optional<GameWatchdog> watchdog_;
   JournalProgress journal_progress_;
   bool needs_journal_commit_ = false;
   std::map<std::uint64_t, ControlCallback> control_callbacks_;

@@ -65,6 +65,34 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) 
   EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(0); }));
 }
 
+TEST_F(OperationsTest, InputThatLoopsForeverEvictsItsPlayerAndStallsOneWorker) {
+  start_cluster({.node_count = 3});
+  const std::size_t primary = get_node_index(create_match(0, "m").primary);
+  const TestPlayer bystander(issue_token(0, "m", "bystander"));
+  TestPlayer culprit(issue_token(0, "m", "culprit"));
+  ASSERT_TRUE(culprit.wait_for_progress());
+
+  culprit.send_command("loop");
+  EXPECT_EQ(culprit.wait_for_disconnect(), DisconnectReason::kCrashedGame);
+  EXPECT_TRUE(bystander.wait_for_progress());
+  cluster->signal_node(primary, SIGKILL);
+  EXPECT_EQ(call_api<MatchStatus>((primary + 1) % 3, GetMatchRequest{"m"}).summary.term, 2U);
+}
+
+TEST_F(OperationsTest, TickThatLoopsForeverAbortsOnlyItsMatch) {
+  start_cluster({.node_count = 3});
+  const std::size_t primary = get_node_index(create_match(0, "looping").primary);
+  create_match(0, "other");
+  const TestPlayer player(issue_token(0, "looping", "player"));
+  const TestPlayer bystander(issue_token(0, "other", "bystander"));
+  ASSERT_TRUE(player.wait_for_progress());
+
+  std::ignore = api->call(get_url((primary + 1) % 3), SendCommandRequest{"looping", "loop"});
+  EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kMatchAborted);
+  EXPECT_TRUE(bystander.wait_for_progress());
+  cluster->signal_node(primary, SIGKILL);
+}
+
 TEST_F(OperationsTest, NodeReturnsTheMemoryOfEndedMatches) {
 #ifndef NDEBUG  // The sanitizer presets.
   GTEST_SKIP() << "the sanitizer replaces the allocator";

@@ -231,6 +231,17 @@ TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {
   EXPECT_FALSE(primary.can_append_frame());
 }
 
+TEST(DetectionTest, StallNoticesPostponeTheTakeoverOnlyWhileTheyArrive) {
+  RunningMatch match;
+  match.pause_machine(0, 1h);
+  for (int count = 0; count < 20; ++count) {
+    match.get_primary().replica.send_stall_notice();
+    match.run_for(50ms);
+  }
+  EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 100ms));
+}
+
 TEST(DetectionTest, StandbysThatAreSlightlyLateDoNotExtendTheTimeout) {
   RunningMatch match;
   match.run_for(5ms);

@@ -55,6 +55,9 @@ class TestPlayer {
            !has_disconnected();
   }
 
+  // `command` is a literal.
+  void send_command(const char* command) { pending_command_ = command; }
+
   [[nodiscard]] DisconnectReason wait_for_disconnect() const {
     std::ignore = wait_until([&] { return has_disconnected(); });
     return disconnect_reason_;
@@ -75,6 +78,9 @@ class TestPlayer {
       if (client.is_input_due(now)) {
         std::ignore = client.submit_input(draw_test_input(random), now);
       }
+      if (const char* const command = pending_command_.exchange(nullptr)) {
+        EXPECT_TRUE(client.submit_command(to_byte_span(std::string_view(command)), now).is_ok());
+      }
       udp_client.send();
       while (client.poll_event()) {
       }
@@ -83,6 +89,7 @@ class TestPlayer {
     disconnect_reason_ = client.get_disconnect_reason();
   }
 
+  std::atomic<const char*> pending_command_ = nullptr;
   std::atomic<InputSequence> acknowledged_sequence_ = 0;
   std::atomic<DisconnectReason> disconnect_reason_ = DisconnectReason::kNone;
   std::jthread thread_;

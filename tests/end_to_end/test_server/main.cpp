@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <ctime>
 
 #include "support/test_game.h"
 #include "tickwire/server.h"
@@ -22,13 +23,37 @@ class DivergingGame : public tickwire::test::TestGame {
   }
 };
 
+// Never returns from the command "loop", of a player or of the backend.
+class LoopingGame : public tickwire::test::TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void handle_player_command(tickwire::TickContext& context, tickwire::PlayerIndex player,
+                             tickwire::ByteSpan command) override {
+    loop_if_asked(tickwire::to_string_view(command));
+    TestGame::handle_player_command(context, player, command);
+  }
+
+  void handle_backend_command(tickwire::TickContext& context, std::string_view command) override {
+    loop_if_asked(command);
+    TestGame::handle_backend_command(context, command);
+  }
+
+ private:
+  // ThreadSanitizer delivers signals only in calls that it intercepts.
+  static void loop_if_asked(std::string_view command) {
+    while (command == "loop" && std::clock() != -1) {
+    }
+  }
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread exists yet.
   tickwire::GameDefinition game = std::getenv("TEST_SERVER_DIVERGES") != nullptr
                                       ? tickwire::test::make_test_game<DivergingGame>()
-                                      : tickwire::test::make_test_game();
+                                      : tickwire::test::make_test_game<LoopingGame>();
   game.build = TEST_SERVER_BUILD;
   return tickwire::run_command_line({game, tickwire::test::create_test_bot}, argc, argv);
 }
