@@ -13,7 +13,7 @@ constexpr double kMaxLoad = 0.9;
 constexpr double kNormalLoad = 0.8;
 // The same with what the failure of another machine would add.
 constexpr double kMaxLoadAfterTakeover = 0.95;
-constexpr double kNormalLoadAfterTakeover = 0.9;
+constexpr double kNormalLoadAfterTakeover = 0.85;
 // A busy worker saves up to a quarter of its load, so the two thresholds are further apart than
 // that.
 constexpr double kBusyStartLoad = 0.7;
