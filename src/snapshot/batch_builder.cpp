@@ -20,6 +20,17 @@ std::size_t list_slots(ConstMaskSpan slots, std::uint16_t* output) {
   return list.size();
 }
 
+// Returns the number of slots up to the last of `slots` if it has three quarters of them, or else
+// 0.
+std::size_t measure_dense_span(ConstMaskSpan slots) {
+  while (slots.back() == 0) {
+    slots = slots.first(slots.size() - 1);
+  }
+  const std::size_t span =
+      64 * slots.size() - static_cast<std::size_t>(std::countl_zero(slots.back()));
+  return 4 * count_bits(slots) >= 3 * span ? span : 0;
+}
+
 template <class Value>
 HWY_INLINE void gather_rows(const RecordBatch& batch, const Value* column,
                             std::int32_t* HWY_RESTRICT rows) {
@@ -27,7 +38,9 @@ HWY_INLINE void gather_rows(const RecordBatch& batch, const Value* column,
   const std::size_t row_count = batch.get_padded_row_count();
   for (std::size_t first = 0; first < row_count; first += kRowAlignment) {
     for (std::size_t row = first; row < first + kRowAlignment; ++row) {
-      rows[row] = column[slots[row]];
+      std::int32_t value = column[slots[row]];
+      asm("" : "+r"(value));  // Prevents assembling vectors, which takes more instructions.
+      rows[row] = value;
     }
   }
 }
@@ -87,15 +100,14 @@ void compute_position_regressors(const RecordBatch& batch, const std::int32_t* r
   }
 }
 
-// Replaces `velocities` with their regressors.
 void compute_velocity_regressors(const RecordBatch& batch, const ValueSource& source, Word age,
-                                 std::int32_t* velocities) {
+                                 const std::int32_t* velocities, std::int32_t* regressors) {
   const UnsignedVector value_mask = broadcast(source.value_mask);
   const std::int32_t* residuals = source.values;
   const std::size_t row_count = batch.get_padded_row_count();
   for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
     const UnsignedVector predicted = load_words(velocities + row) - load_words(residuals + row);
-    store_words((predicted & value_mask) * broadcast(age), velocities + row);
+    store_words((predicted & value_mask) * broadcast(age), regressors + row);
   }
 }
 
@@ -138,6 +150,7 @@ namespace tickwire {
 namespace {
 
 HWY_EXPORT(list_slots);
+HWY_EXPORT(measure_dense_span);
 HWY_EXPORT(select_rows);
 HWY_EXPORT(subtract_motion);
 HWY_EXPORT(compute_position_regressors);
@@ -158,9 +171,12 @@ void BatchBuilder::start_tick(const TickHistory& history, const ChangeWindow& wi
   window_ = &window;
   for (const TypePlan& type : plan_->types) {
     // Besides the values: regressors, the generation, the context, and an anchor's key and axes.
-    const std::size_t column_count = 2 * type.public_columns.size() + 8;
+    const std::size_t column_count = 3 * type.public_columns.size() + 8;
     grow_to(rows_, column_count * (type.range.stride + kRowAlignment));
     grow_to(slot_list_, type.range.stride + kListPadding);
+    while (all_slots_.size() < type.range.stride) {
+      all_slots_.push_back(static_cast<std::uint16_t>(all_slots_.size()));
+    }
     grow_to(zeros_, type.range.stride);
     grow_to(nonlinear_residuals_,
             type.has_nonlinear_motion ? 2 * type.motions.size() * type.range.stride : 0);
@@ -177,7 +193,7 @@ const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpa
                                               const std::int32_t* anchor_indices) {
   start_batch(type, slots);
   add_world_columns(type);
-  const auto get_rows = [&](std::uint8_t column) {
+  const auto get_column_rows = [&](std::uint8_t column) {
     return rows_.data() + (batch_.sources[locate_value(type, column)].values - rows_.data());
   };
   const std::int32_t* anchors = copy_rows(anchor_indices + type.range.first_index);
@@ -191,10 +207,10 @@ const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpa
     const ColumnPlan& column = type.columns[index];
     ValueSource& source = batch_.sources[locate_value(type, index)];
     if (column.axis) {
-      axes[*column.axis] = get_rows(index);
+      axes[*column.axis] = get_column_rows(index);
     }
     if (column.role == ColumnRole::kPosition) {
-      source.regressors = get_rows(column.motion.velocity_column);
+      source.regressors = get_column_rows(column.motion.velocity_column);
       source.expected_slope = column.motion.get_scale();
     } else if (column.role == ColumnRole::kPlain && !column.axis) {
       source.regressors = keys;
@@ -215,7 +231,8 @@ const RecordBatch& BatchBuilder::build_spawns(const TypePlan& type, ConstMaskSpa
   }
   for (const Motion& motion : type.motions) {
     HWY_DYNAMIC_DISPATCH(extrapolate_spawns)
-    (row_count, motion, ages, get_rows(motion.position_column), get_rows(motion.velocity_column));
+    (row_count, motion, ages, get_column_rows(motion.position_column),
+     get_column_rows(motion.velocity_column));
   }
   return batch_;
 }
@@ -286,19 +303,27 @@ void BatchBuilder::find_outliers(const TypePlan& type, ConstMaskSpan slots, Word
 }
 
 const RecordBatch& BatchBuilder::build_updates(const TypePlan& type, ConstMaskSpan slots,
-                                               ChangeTiming timing, const RecordTable* table) {
-  start_batch(type, slots);
+                                               ChangeTiming timing, const RecordTable* table,
+                                               bool allows_unused_rows) {
+  // The lanes of other slots are wasted, but that costs less than selecting rows from each column.
+  const std::size_t slot_count =
+      table != nullptr && allows_unused_rows ? HWY_DYNAMIC_DISPATCH(measure_dense_span)(slots) : 0;
+  if (slot_count != 0) {
+    start_contiguous_batch(type, slots, slot_count);
+  } else {
+    start_batch(type, slots);
+  }
   for (const std::uint8_t index : type.public_columns) {
     const std::int32_t* residuals = residuals_[index];
     batch_.sources[locate_value(type, index)] = {
-        .values = residuals != nullptr ? copy_rows(residuals) : zeros_.data(),
+        .values = residuals != nullptr ? get_rows(residuals) : zeros_.data(),
         .value_mask = type.columns[index].value_mask,
         .is_zero = residuals == nullptr};
   }
   const std::int32_t* change_ages =
       timing == ChangeTiming::kGradual
           ? nullptr
-          : copy_rows(&window_->get_change_ages()[type.range.first_index]);
+          : get_rows(&window_->get_change_ages()[type.range.first_index]);
   batch_.sources[kContextValue].values = change_ages;
   const auto age = static_cast<Word>(window_->get_age());
   const auto needs_regressors = [&](std::uint8_t column) {
@@ -307,9 +332,11 @@ const RecordBatch& BatchBuilder::build_updates(const TypePlan& type, ConstMaskSp
   for (const Motion& motion : type.motions) {
     ValueSource& velocity = batch_.sources[locate_value(type, motion.velocity_column)];
     if (needs_regressors(motion.velocity_column)) {
-      std::int32_t* regressors =
-          copy_rows(&world_->get_words()[type.columns[motion.velocity_column].first_word]);
-      HWY_DYNAMIC_DISPATCH(compute_velocity_regressors)(batch_, velocity, age, regressors);
+      const std::int32_t* velocities =
+          get_rows(&world_->get_words()[type.columns[motion.velocity_column].first_word]);
+      std::int32_t* regressors = allocate_column();
+      HWY_DYNAMIC_DISPATCH(compute_velocity_regressors)(batch_, velocity, age, velocities,
+                                                        regressors);
       velocity.regressors = regressors;
     }
     if (needs_regressors(motion.position_column)) {
@@ -330,7 +357,18 @@ void BatchBuilder::start_batch(const TypePlan& type, ConstMaskSpan slots) {
   batch_.first_index = type.range.first_index;
   batch_.slots = slot_list_.data();
   batch_.row_count = HWY_DYNAMIC_DISPATCH(list_slots)(slots, slot_list_.data());
+  batch_.used_rows = nullptr;
   batch_.sources[kGenerationValue] = batch_.sources[kContextValue] = {};
+}
+
+void BatchBuilder::start_contiguous_batch(const TypePlan& type, ConstMaskSpan slots,
+                                          std::size_t slot_count) {
+  used_row_word_count_ = 0;
+  batch_.first_index = type.range.first_index;
+  batch_.slots = all_slots_.data();
+  batch_.row_count = slot_count;
+  batch_.used_rows = slots.data();
+  batch_.sources[kGenerationValue] = {};
 }
 
 std::int32_t* BatchBuilder::allocate_column() {
@@ -343,6 +381,10 @@ std::int32_t* BatchBuilder::copy_rows(const std::int32_t* column) {
   std::int32_t* rows = allocate_column();
   HWY_DYNAMIC_DISPATCH(select_rows)(batch_, slots_, column, rows);
   return rows;
+}
+
+const std::int32_t* BatchBuilder::get_rows(const std::int32_t* column) {
+  return batch_.used_rows != nullptr ? column : copy_rows(column);
 }
 
 void BatchBuilder::add_world_columns(const TypePlan& type) {

@@ -27,16 +27,21 @@ class BatchBuilder {
   void find_outliers(const TypePlan& type, ConstMaskSpan slots, Word limit,
                      MaskSpan outliers) const;
 
-  // If `table` is not null, the batch lacks the regressors that it does not use.
+  // If `table` is not null, the batch lacks the regressors that it does not use. If it also
+  // `allows_unused_rows`, it may have those for other slots, whose records packing overwrites.
   const RecordBatch& build_updates(const TypePlan& type, ConstMaskSpan slots, ChangeTiming timing,
-                                   const RecordTable* table);
+                                   const RecordTable* table, bool allows_unused_rows = false);
 
  private:
   void start_batch(const TypePlan& type, ConstMaskSpan slots);
+  // Makes a row of each of the first `slot_count` slots.
+  void start_contiguous_batch(const TypePlan& type, ConstMaskSpan slots, std::size_t slot_count);
   // Returns uninitialized memory for one value of each row.
   std::int32_t* allocate_column();
   // Returns the batch's rows of `column`, which is by slot.
   std::int32_t* copy_rows(const std::int32_t* column);
+  // The same, without a copy if the batch is contiguous.
+  const std::int32_t* get_rows(const std::int32_t* column);
   void add_world_columns(const TypePlan& type);
   void predict_nonlinear_motions(const TypePlan& type, MaskSpan slots);
 
@@ -46,6 +51,7 @@ class BatchBuilder {
   RecordBatch batch_;
   ConstMaskSpan slots_;
   AlignedVector<std::uint16_t> slot_list_;
+  std::vector<std::uint16_t> all_slots_;  // 0, 1, 2 and so on.
   AlignedVector<std::int32_t> rows_;
   std::size_t used_row_word_count_ = 0;
   AlignedVector<std::int32_t> zeros_;

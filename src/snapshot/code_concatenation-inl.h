@@ -14,149 +14,122 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// Each column is `row_count` codes, followed by their lengths, which are below 32.
-struct CodeMatrix {
-  const std::int32_t* words;
-  std::size_t row_count;
-  std::size_t column_count;
-
-  [[nodiscard]] HWY_INLINE UnsignedVector load_codes(std::size_t column, std::size_t row) const {
-    return load_words(words + 2 * column * row_count + row);
-  }
-  [[nodiscard]] HWY_INLINE UnsignedVector load_lengths(std::size_t column, std::size_t row) const {
-    return load_words(words + (2 * column + 1) * row_count + row);
-  }
+// One code of less than 32 bits per lane. The bits above its length are unspecified.
+struct Codes {
+  UnsignedVector bits;
+  UnsignedVector lengths;
 };
 
-// One piece per lane. Records are built from the end, because prepending is a shift of both halves,
-// whereas appending would have to select a half.
-struct OpenPieces {
-  UnsignedVector low = broadcast(0);
-  UnsignedVector high = broadcast(0);
-  UnsignedVector length = broadcast(0);
+// The codes of a batch, column by column.
+class CodeColumns {
+ public:
+  CodeColumns(std::int32_t* storage, std::size_t row_count)
+      : begin_(storage), end_(storage), row_count_(row_count) {}
 
-  HWY_INLINE OpenPieces() {}  // NOLINT(modernize-use-equals-default): needs the target attribute.
+  [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
 
-  HWY_INLINE void prepend_codes(UnsignedVector codes, UnsignedVector lengths) {
-    high = (high << lengths) | (hn::ShiftRight<1>(low) >> (broadcast(31) - lengths));
-    low = (low << lengths) | codes;
-    length = length + lengths;
+  // Returns the codes of a new column. Their lengths follow them.
+  std::int32_t* add_column() { return std::exchange(end_, end_ + 2 * row_count_); }
+  std::int32_t* add_empty_column() {
+    std::fill_n(end_, 2 * row_count_, 0);
+    return add_column();
   }
 
-  // Overwrites the lanes `is_moved` of `destination`, and empties them here.
-  HWY_INLINE void move_lanes(LaneMask is_moved, OpenPieces& destination) {
-    destination.low = hn::IfThenElse(is_moved, low, destination.low);
-    destination.high = hn::IfThenElse(is_moved, high, destination.high);
-    destination.length = hn::IfThenElse(is_moved, length, destination.length);
-    low = hn::IfThenZeroElse(is_moved, low);
-    high = hn::IfThenZeroElse(is_moved, high);
-    length = hn::IfThenZeroElse(is_moved, length);
+  template <class Visitor>
+  HWY_INLINE void for_each_column(std::size_t row, Visitor visit) const {
+    for (const std::int32_t* codes = begin_ + row; codes < end_; codes += 2 * row_count_) {
+      visit(Codes{load_words(codes), load_words(codes + row_count_)});
+    }
   }
 
-  [[nodiscard]] HWY_INLINE LaneMask is_used() const { return is_greater(length, broadcast(0)); }
-
-  // The halves of a Piece.
-  [[nodiscard]] HWY_INLINE UnsignedVector get_low_half(LaneMask is_continued) const {
-    return hn::ShiftLeft<kPieceContentShift>(low) | length |
-           hn::IfThenElseZero(is_continued, broadcast(kPieceContinuedBit));
-  }
-  [[nodiscard]] HWY_INLINE UnsignedVector get_high_half() const {
-    return hn::ShiftLeft<kPieceContentShift>(high) | hn::ShiftRight<32 - kPieceContentShift>(low);
-  }
+ private:
+  std::int32_t* begin_;
+  std::int32_t* end_;
+  std::size_t row_count_;
 };
 
-// The pieces after the second, as a stack per lane.
-template <std::size_t MaxDepth>
-struct TailStacks {
-  std::array<std::uint8_t, kRowAlignment> depths{};
-  std::array<std::array<Piece, MaxDepth>, kRowAlignment> pieces;
-  std::uint64_t used_lanes = 0;
-
-  HWY_NOINLINE void push_pieces(std::uint64_t lanes, UnsignedVector low, UnsignedVector high) {
-    std::array<Word, 2 * kRowAlignment> halves;
-    hn::StoreInterleaved2(low, high, UnsignedTag(), halves.data());
-    used_lanes |= lanes;
-    for_each_bit(lanes, 0, [&](std::size_t lane) {
-      std::memcpy(&pieces[lane][depths[lane]++], &halves[2 * lane], sizeof(Piece));
-    });
-  }
-
-  HWY_NOINLINE void pop_all(const RecordBatch& batch, std::size_t row, PackedRecords& records) {
-    for_each_bit(std::exchange(used_lanes, 0), 0, [&](std::size_t lane) {
-      const std::size_t index = batch.first_index + batch.slots[row + lane];
-      for (std::size_t position = 0; depths[lane] > 0; ++position) {
-        records.prepare_tails(position)[index] = pieces[lane][--depths[lane]];
-      }
-    });
-  }
-};
-
-HWY_INLINE void scatter_heads(const OpenPieces& first, const OpenPieces& second, LaneMask has_tail,
-                              const std::uint16_t* slots, PackedRecords::Head* heads) {
-  const std::array halves{first.get_low_half(second.is_used()), first.get_high_half(),
-                          second.get_low_half(has_tail), second.get_high_half()};
-#if HWY_TARGET == HWY_SCALAR
-  std::memcpy(&heads[*slots], halves.data(), sizeof *heads);
-#else
-  // Transposes within each block of four lanes. Block `n` of vector `m` is then row `4n + m`.
+// Stores the piece of each lane, given as its halves, at its offset.
+HWY_INLINE void scatter_pieces(UnsignedVector low, UnsignedVector high, UnsignedVector offsets,
+                               Piece* pieces) {
   const UnsignedTag tag;
-  const hn::Repartition<Piece, UnsignedTag> piece_tag;
-  const std::array pieces{hn::BitCast(piece_tag, hn::InterleaveLower(tag, halves[0], halves[1])),
-                          hn::BitCast(piece_tag, hn::InterleaveLower(tag, halves[2], halves[3])),
-                          hn::BitCast(piece_tag, hn::InterleaveUpper(tag, halves[0], halves[1])),
-                          hn::BitCast(piece_tag, hn::InterleaveUpper(tag, halves[2], halves[3]))};
-  alignas(64) std::array<std::array<Piece, kRowAlignment / 2>, 4> vectors;
-  for (std::size_t index = 0; index < 4; index += 2) {
-    hn::Store(hn::InterleaveLower(piece_tag, pieces[index], pieces[index + 1]), piece_tag,
-              vectors[index].data());
-    hn::Store(hn::InterleaveUpper(piece_tag, pieces[index], pieces[index + 1]), piece_tag,
-              vectors[index + 1].data());
-  }
-  for (std::size_t lane = 0; lane < hn::Lanes(tag); ++lane) {
-    std::memcpy(&heads[slots[lane]], &vectors[lane % 4][lane / 4 * 2], sizeof *heads);
-  }
+  alignas(64) std::array<Word, kRowAlignment> lane_offsets;
+  alignas(64) std::array<Word, 2 * kRowAlignment> halves;
+  hn::Store(offsets, tag, lane_offsets.data());
+#if HWY_TARGET == HWY_SCALAR
+  halves = {hn::GetLane(low), hn::GetLane(high)};
+#else
+  hn::Store(hn::InterleaveLower(tag, low, high), tag, halves.data());
+  hn::Store(hn::InterleaveUpper(tag, low, high), tag, halves.data() + kRowAlignment);
 #endif
+  // Loads are cheaper than the extractions that the compiler would replace them with.
+  asm volatile("" : "+m"(lane_offsets), "+m"(halves));
+  for (std::size_t lane = 0; lane < hn::Lanes(tag); ++lane) {
+    // Interleaving works within each block of four lanes.
+    const std::size_t half = lane / 4 * 4 + lane % 2 * 2 + lane / 2 % 2 * kRowAlignment;
+    std::memcpy(&pieces[lane_offsets[lane]], &halves[half], sizeof(Piece));
+  }
 }
 
-template <std::size_t MaxColumnCount>
-HWY_INLINE void concatenate_codes(const CodeMatrix codes, const RecordBatch& batch,
-                                  PackedRecords& records) {
+// The last piece of one record per lane, and where it belongs.
+struct OpenPieces {
+  HWY_INLINE void append_codes(const Codes& codes) {
+    const UnsignedVector shifts = codes.lengths ^ broadcast(31);
+    low = (low >> codes.lengths) | ((high + high) << shifts);
+    high = (high >> codes.lengths) | ((codes.bits + codes.bits) << shifts);
+    lengths = lengths + codes.lengths;
+  }
+
+  // Stores the pieces of the lanes `is_full`, and starts their next ones. The other lanes overwrite
+  // later what they store now.
+  HWY_INLINE void continue_records(LaneMask is_full, Piece* pieces, std::size_t stride) {
+    scatter_pieces(low | lengths | broadcast(kPieceContinuedBit), high, offsets, pieces);
+    // The vector form of PackedRecords::locate_next_piece.
+    const UnsignedVector steps = hn::IfThenElse(
+        hn::TestBit(offsets, broadcast(1)), broadcast(static_cast<Word>(stride - 1)), broadcast(1));
+    offsets = offsets + hn::IfThenElseZero(is_full, steps);
+    low = hn::IfThenZeroElse(is_full, low);
+    high = hn::IfThenZeroElse(is_full, high);
+    lengths = hn::IfThenZeroElse(is_full, lengths);
+  }
+
+  UnsignedVector low;
+  UnsignedVector high;
+  UnsignedVector lengths;
+  UnsignedVector offsets;
+};
+
+// Returns the number of records that have two pieces, or any even number of them.
+inline HWY_NOINLINE std::size_t concatenate_codes(const CodeColumns columns,
+                                                  const RecordBatch& batch,
+                                                  PackedRecords& records) {
   const UnsignedTag tag;
   const UnsignedVector max_length = broadcast(kMaxBitsPerCall);
-  PackedRecords::Head* heads = records.get_heads() + batch.first_index;
-  TailStacks<MaxColumnCount> tails;
+  Piece* pieces = records.get_pieces(batch.first_index);
+  std::size_t long_count = 0;
   for (std::size_t row = 0; row < batch.row_count; row += hn::Lanes(tag)) {
-    OpenPieces first;
-    OpenPieces second;
-    LaneMask has_tail = hn::FirstN(tag, 0);
-    UnsignedVector total_length = broadcast(0);
-    for (std::size_t column = 0; column < codes.column_count; ++column) {
-      total_length = total_length + codes.load_lengths(column, row);
+    const auto slots = hn::LoadU(hn::Rebind<std::uint16_t, UnsignedTag>(), batch.slots + row);
+    const OpenPieces empty{hn::Zero(tag), hn::Zero(tag), hn::Zero(tag),
+                           hn::ShiftLeft<1>(hn::PromoteTo(tag, slots))};
+    OpenPieces open = empty;
+    // While long records are rare, it is faster to assume that there is none.
+    const bool expects_long_record = long_count * hn::Lanes(tag) > row;
+    if (!expects_long_record) {
+      columns.for_each_column(row, [&](const Codes& codes) HWY_ATTR { open.append_codes(codes); });
     }
-    if (!is_any(is_greater(total_length, max_length))) {
-      for (std::size_t column = codes.column_count; column-- > 0;) {
-        first.prepend_codes(codes.load_codes(column, row), codes.load_lengths(column, row));
-      }
-      scatter_heads(first, second, has_tail, batch.slots + row, heads);
-      continue;
+    if (expects_long_record || is_any(is_greater(open.lengths, max_length))) {
+      open = empty;
+      columns.for_each_column(row, [&](const Codes& codes) HWY_ATTR {
+        if (const LaneMask is_full = is_greater(open.lengths + codes.lengths, max_length);
+            is_any(is_full)) {
+          open.continue_records(is_full, pieces, records.get_stride());
+        }
+        open.append_codes(codes);
+      });
+      long_count += hn::CountTrue(tag, hn::TestBit(open.offsets, broadcast(1)));
     }
-    for (std::size_t column = codes.column_count; column-- > 0;) {
-      const UnsignedVector lengths = codes.load_lengths(column, row);
-      const LaneMask is_full = is_greater(first.length + lengths, max_length);
-      if (const LaneMask is_pushed = hn::And(is_full, second.is_used());
-          HWY_UNLIKELY(is_any(is_pushed))) {
-        tails.push_pieces(to_bits(tag, is_pushed), second.get_low_half(has_tail),
-                          second.get_high_half());
-        has_tail = hn::Or(has_tail, is_pushed);
-      }
-      first.move_lanes(is_full, second);
-      first.prepend_codes(codes.load_codes(column, row), lengths);
-    }
-    scatter_heads(first, second, has_tail, batch.slots + row, heads);
-    if (tails.used_lanes != 0) {
-      tails.pop_all(batch, row, records);
-    }
+    scatter_pieces(open.low | open.lengths, open.high, open.offsets, pieces);
   }
+  return long_count;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

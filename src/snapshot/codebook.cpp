@@ -18,6 +18,10 @@ constexpr int kSlopeMantissaBits = 8;
 constexpr std::size_t kMaxCodeBytes = 20;
 constexpr std::size_t kMaxTableHeaderBytes = 4;
 
+std::size_t count_max_pieces(const RecordTable& table) {
+  return (kMaxTableHeaderBytes + table.codes.size() * kMaxCodeBytes) * 8 / kMaxBitsPerCall + 1;
+}
+
 // Biases are mostly round numbers, so their trailing zeros are counted.
 void write_predictor(BitWriter& writer, const Predictor& predictor) {
   writer.write_bool(predictor.bias != 0);
@@ -160,7 +164,7 @@ RecordTable& CodebookReader::save_table(Codebook& codebook, std::size_t index) {
 CodebookSender::CodebookSender(const CodecPlan& plan, Tick first_tick)
     : tables_(make_default_codebook(plan)), first_tick_(first_tick) {
   for (const RecordTable& table : tables_) {
-    max_size_ += kMaxTableHeaderBytes + table.codes.size() * kMaxCodeBytes;
+    max_piece_count_ += count_max_pieces(table);
   }
 }
 
@@ -174,34 +178,32 @@ void CodebookSender::set_table(std::size_t index, const RecordTable& table, Tick
   }
   Change& change = changes_.back();
   change.tick = tick;
-  change.encoded.clear();
-  BitWriter writer(change.encoded);
+  encoded_table_.clear();
+  BitWriter writer(encoded_table_);
+  write_listed_index(writer, index, tables_.size());
   write_table(writer, table);
-  change.bit_count = writer.get_bit_count();
+  const std::size_t bit_count = writer.get_bit_count();
   writer.finish();
+  change.pieces.clear();
+  change.pieces.reserve(count_max_pieces(table));
+  for (BitReader reader(encoded_table_); reader.get_bit_count() < bit_count;) {
+    const auto length = static_cast<unsigned>(
+        std::min<std::size_t>(bit_count - reader.get_bit_count(), kMaxBitsPerCall));
+    change.pieces.push_back(make_piece(reader.read_bits(length), length));
+  }
 }
 
 // A table can change between the payloads of one tick, so the baseline's own tick counts too.
-void CodebookSender::write_changes(std::optional<Tick> baseline, BitCursor& cursor) const {
-  const Tick first_unknown_tick = baseline.value_or(0);
-  const bool has_changes =
-      (changes_.empty() ? first_tick_ : changes_.back().tick) >= first_unknown_tick;
-  cursor.write_bool(has_changes);
-  if (!has_changes) {
-    return;
+Piece* CodebookSender::append_changes(Tick first_unknown_tick, Piece* output) const {
+  if ((changes_.empty() ? first_tick_ : changes_.back().tick) >= first_unknown_tick) {
+    *output++ = make_piece(first_tick_ >= first_unknown_tick ? 3 : 1, 2);
   }
-  cursor.write_bool(first_tick_ >= first_unknown_tick);
   for (auto change = changes_.rbegin();
        change != changes_.rend() && change->tick >= first_unknown_tick; ++change) {
-    write_listed_index(cursor, change->table_index, tables_.size());
-    BitReader reader(change->encoded);
-    while (const std::size_t remaining = change->bit_count - reader.get_bit_count()) {
-      const auto bit_count =
-          static_cast<unsigned>(std::min<std::size_t>(remaining, kMaxBitsPerCall));
-      cursor.write_bits(reader.read_bits(bit_count), bit_count);
-    }
+    output = std::ranges::copy(change->pieces, output).out;
   }
-  end_index_list(cursor);
+  *output = make_piece(0, 1);  // No changes, or the end of their list.
+  return output + 1;
 }
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 // its baseline, so a client that decodes it holds the encoder's tables, whatever it has lost.
 #pragma once
 
+#include "snapshot/piece.h"
 #include "snapshot/record_model.h"
 
 namespace tickwire {
@@ -20,7 +21,7 @@ inline std::size_t locate_table(const TypePlan& type, std::size_t table) {
 // The tables that both sides start from.
 [[nodiscard]] Codebook make_default_codebook(const CodecPlan& plan);
 
-// Reads what CodebookSender::write_changes wrote.
+// Reads what CodebookSender::append_changes has encoded.
 class CodebookReader {
  public:
   // `defaults` must outlive the reader.
@@ -47,22 +48,22 @@ class CodebookSender {
   [[nodiscard]] const RecordTable& get_table(std::size_t index) const { return tables_[index]; }
   void set_table(std::size_t index, const RecordTable& table, Tick tick);
 
-  void write_changes(std::optional<Tick> baseline, BitCursor& cursor) const;
-  [[nodiscard]] std::size_t get_max_size() const { return max_size_; }
+  // `first_unknown_tick` is the baseline, or 0 without one.
+  Piece* append_changes(Tick first_unknown_tick, Piece* output) const;
+  [[nodiscard]] std::size_t get_max_piece_count() const { return max_piece_count_; }
 
  private:
   struct Change {
     std::size_t table_index = 0;
     Tick tick = 0;
-    Bytes encoded;
-    std::size_t bit_count = 0;
+    std::vector<Piece> pieces;
   };
 
   Codebook tables_;
   std::vector<Change> changes_;  // The last one of each table that has changed, the newest last.
+  Bytes encoded_table_;
   Tick first_tick_;
-
-  std::size_t max_size_ = 1;
+  std::size_t max_piece_count_ = 2;
 };
 
 }  // namespace tickwire

@@ -115,6 +115,7 @@ CodecPlan::CodecPlan(std::shared_ptr<const WorldLayout> world_layout)
     for (ColumnPlan& column : plan.columns) {
       column.number = static_cast<std::uint16_t>(column_count++);
     }
+    max_public_column_count = std::max(max_public_column_count, plan.public_columns.size());
     private_word_count += plan.private_columns.size() * plan.range.stride;
     has_private_columns = has_private_columns || !plan.private_columns.empty();
     types.push_back(std::move(plan));

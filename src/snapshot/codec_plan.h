@@ -110,6 +110,7 @@ struct CodecPlan {
   std::vector<TypePlan> types;
   std::size_t block_count = 0;  // The length of a mask.
   std::size_t column_count = 0;
+  std::size_t max_public_column_count = 0;  // Of one type.
   std::size_t private_word_count = 0;
   bool has_private_columns = false;
   std::vector<Coupling> couplings;  // By word index / 64.

@@ -24,8 +24,10 @@ struct DecoderWorkspace {
     prefetch_elements(notes.spawned.get_words());
     prefetch_elements(notes.departed.get_words());
     prefetch_elements(std::span(scratch.runs).first(kValueCount));
-    prefetch_elements(std::span(scratch.subset.mask).first(plan.block_count));
-    prefetch_elements(std::span(scratch.subset.indices).first(kIndexCount));
+    for (const Subset* subset : {&scratch.additions, &scratch.subset}) {
+      prefetch_elements(std::span(subset->mask).first(plan.block_count));
+      prefetch_elements(std::span(subset->indices).first(kIndexCount));
+    }
     prefetch_elements(std::span(scratch.spawn_indices).first(kIndexCount));
   }
 

@@ -72,10 +72,11 @@ struct Workspace {
   std::vector<ClientView> views;
   AlignedVector<std::uint64_t> masks;
   std::vector<ObjectId> departures;
+  RadiusSelector selector;
   ChangeWindow window;
   ObjectHashes hashes;
   SharedRecords records;
-  PayloadScratch payload;
+  std::unique_ptr<WriterScratch> writer = std::make_unique_for_overwrite<WriterScratch>();
 };
 
 Workspace& get_workspace() {
@@ -120,7 +121,7 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
   ChangeWindow& window = workspace.window;
   SharedRecords& records = workspace.records;
 
-  state_->masks.select_objects(views, views.back().age);
+  state_->masks.select_objects(views, views.back().age, workspace.selector);
   state_->tables.start_tick(world.get_tick());
   state_->tables.prefetch_tables();
   window.start_tick(history_);
@@ -138,7 +139,7 @@ void SnapshotEncoder::encode(std::span<SnapshotRequest> requests, Bytes& output)
     const ByteSpan payload =
         write_payload({plan, world, window, state_->tables.get_codebook(), records, *view,
                        view == views.begin() ? nullptr : &view[-1]},
-                      workspace.payload);
+                      *workspace.writer);
     SnapshotRequest& request = requests[view->request_index];
     request.offset = output.size();
     request.size = payload.size();

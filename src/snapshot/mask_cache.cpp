@@ -37,20 +37,18 @@ void select_departures(const ClientView& view, const std::uint64_t* replaced, co
         (~view.baseline[block] | replaced[block]) & ~view.visible[block] & alive[block];
   }
   const auto tick = static_cast<std::uint32_t>(world.get_tick());
-  const std::size_t retained_age = view.retained_age;
-  Departure* end = log.data();
+  std::size_t expired_count = 0;
+  while (expired_count < log.size() &&
+         tick - log[expired_count].last_seen_tick >= view.retained_age) {
+    ++expired_count;
+  }
+  log.erase(log.begin(), log.begin() + static_cast<std::ptrdiff_t>(expired_count));
   for (const Departure& departure : log) {
-    const std::size_t age = tick - departure.last_seen_tick;
-    const std::size_t index = departure.id.index;
-    if (HWY_UNLIKELY((unknown[index / 64] >> (index % 64) &
-                      static_cast<std::size_t>(age < view.age)) != 0) &&
-        world.contains(departure.id)) {
+    if (HWY_UNLIKELY(test_bit(unknown, departure.id.index)) &&
+        tick - departure.last_seen_tick < view.age && world.contains(departure.id)) {
       selected.push_back(departure.id);
     }
-    *end = departure;
-    end += static_cast<std::size_t>(age < retained_age);
   }
-  log.resize(static_cast<std::size_t>(end - log.data()));
 }
 
 void compute_kept(ConstMaskSpan stored_baseline, const std::uint64_t* visible,
@@ -86,16 +84,22 @@ MaskCache::MaskCache(const TickHistory& history)
       recent_(logs_.size() / kViewersPerGroup + 1),
       selection_(*history.get_plan().layout) {}
 
-void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_count) {
+void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_count,
+                               RadiusSelector& selector) {
   const World& world = history_.get_newest_world();
   const Tick tick = world.get_tick();
   for (const ClientView& view : views) {
     prefetch_object(logs_[view.viewer]);
   }
+  const bool uses_selector = selector.prepare(world, history_.get_rule(), views.size());
   std::size_t record_age = 0;
   for (ClientView& view : views) {
-    select_view_objects(world, history_.get_rule(), view.viewer, selection_);
-    std::ranges::copy(selection_.get_words(), view.visible.begin());
+    if (uses_selector) {
+      selector.select_view_objects(view.viewer, view.visible);
+    } else {
+      select_view_objects(world, history_.get_rule(), view.viewer, selection_);
+      std::ranges::copy(selection_.get_words(), view.visible.begin());
+    }
     const ViewerLog& log = logs_[view.viewer];
     if (log.newest_tick == kNoTick) {
       add_viewer(view.viewer);

@@ -3,6 +3,7 @@
 
 #include "snapshot/change_window.h"
 #include "snapshot/client_view.h"
+#include "world/radius_selector.h"
 
 namespace tickwire {
 
@@ -18,7 +19,8 @@ class MaskCache {
 
   // Sets `visible` of each view by the relevance rule. Meanwhile it prefetches what `update_view`
   // reads, and the history's records of the newest `record_count` ticks.
-  void select_objects(std::span<ClientView> views, std::size_t record_count);
+  void select_objects(std::span<ClientView> views, std::size_t record_count,
+                      RadiusSelector& selector);
 
   // Stores `view.visible`, sets `baseline` and `kept`, and appends the view's departures to
   // `departures`. If the mask of the baseline is not stored, as on a promoted standby, it rewinds a

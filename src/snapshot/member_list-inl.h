@@ -54,12 +54,10 @@ HWY_INLINE std::size_t list_occupied_bytes(ConstMaskSpan set, const std::uint64_
     const __m512i byte_ranks = _mm512_mullo_epi64(_mm512_popcnt_epi8(set_words.raw),
                                                   _mm512_set1_epi64(0x0101010101010100));
     const __mmask64 is_occupied = _mm512_test_epi8_mask(member_bytes, member_bytes);
-    _mm512_storeu_si512(&bytes.members[count],
-                        _mm512_maskz_compress_epi8(is_occupied, member_bytes));
-    _mm512_storeu_si512(&bytes.set[count], _mm512_maskz_compress_epi8(is_occupied, set_words.raw));
-    const __m512i offsets =
-        _mm512_maskz_compress_epi8(is_occupied, _mm512_load_si512(kByteIndices.data()));
-    const __m512i ranks = _mm512_maskz_compress_epi8(is_occupied, byte_ranks);
+    _mm512_storeu_si512(&bytes.members[count], compress_bytes(member_bytes, is_occupied));
+    _mm512_storeu_si512(&bytes.set[count], compress_bytes(set_words.raw, is_occupied));
+    const __m512i offsets = locate_bits(is_occupied);
+    const __m512i ranks = compress_bytes(byte_ranks, is_occupied);
     for (const bool is_upper : {false, true}) {
       const ListVector wide_offsets = widen_half(offsets, is_upper);
       const std::size_t row = count + (is_upper ? 32 : 0);
@@ -78,8 +76,8 @@ HWY_INLINE std::size_t list_occupied_bytes(ConstMaskSpan set, const std::uint64_
 }
 
 // A step over eight occupied bytes lists several times as many bits as a step over a word.
-HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
-                                    std::uint16_t* indices, std::uint16_t* ranks) {
+inline HWY_NOINLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
+                                             std::uint16_t* indices, std::uint16_t* ranks) {
   const ListTag tag;
   SubsetSizes sizes;
   OccupiedBytes bytes;
@@ -89,8 +87,7 @@ HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* memb
     std::int64_t set_bits;
     std::memcpy(&bits, &bytes.members[first], sizeof bits);
     std::memcpy(&set_bits, &bytes.set[first], sizeof set_bits);
-    const __m512i positions =
-        _mm512_maskz_compress_epi8(bits, _mm512_load_si512(kByteIndices.data()));
+    const __m512i positions = locate_bits(bits);
     const auto store_half = [&](bool is_upper) HWY_ATTR {
       const std::size_t row = sizes.member_count + (is_upper ? 32 : 0);
       const ListVector wide_positions = widen_half(positions, is_upper);
@@ -116,41 +113,19 @@ HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* memb
 
 #else
 
-// Lists the offsets of the bytes of `mask` that are not zero.
-HWY_INLINE std::span<const std::uint16_t> list_occupied_bytes(std::span<const std::uint8_t> mask,
-                                                              std::uint16_t* offsets) {
-  const hn::CappedTag<std::uint8_t, 64> tag;
-  std::uint16_t* end = offsets;
-  for (std::size_t first = 0; first < mask.size(); first += 64) {
-    std::uint64_t is_zero = 0;
-    for (std::size_t lane = 0; lane < 64; lane += hn::Lanes(tag)) {
-      is_zero |= to_bits(tag, hn::LoadU(tag, mask.data() + first + lane) == hn::Zero(tag)) << lane;
-    }
-    const std::size_t count = std::min<std::size_t>(mask.size() - first, 64);
-    end = append_word_bits(~is_zero & ~std::uint64_t{0} >> (64 - count), first, end);
-  }
-  return {offsets, end};
-}
-
 // Stores the number of each bit of `members`, and its rank: the number of bits of `set` below it.
 // Requires kMaskPadding readable words after `members`, and room for kListPadding more entries.
-HWY_INLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
-                                    std::uint16_t* HWY_RESTRICT indices,
-                                    std::uint16_t* HWY_RESTRICT ranks) {
-  const std::span bytes(reinterpret_cast<const std::uint8_t*>(members), set.size_bytes());
-  std::array<std::uint16_t, kMaxBlockCount * 8 + kListPadding> storage;
-  const std::span offsets = list_occupied_bytes(bytes, storage.data());
-  SubsetSizes sizes;
+inline HWY_NOINLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
+                                             std::uint16_t* HWY_RESTRICT indices,
+                                             std::uint16_t* HWY_RESTRICT ranks) {
+  SubsetSizes sizes{.member_count = list_sparse_bits({members, set.size()}, indices).size()};
   std::array<std::uint32_t, kMaxBlockCount> end_ranks;
 #pragma GCC unroll 4
   for (std::size_t block = 0; block < set.size(); ++block) {
     sizes.set_size += static_cast<std::size_t>(std::popcount(set[block]));
     end_ranks[block] = static_cast<std::uint32_t>(sizes.set_size);
   }
-  for (const std::uint16_t& offset : offsets) {
-    const auto first_index = hn::ShiftLeft<3>(hn::Set(ByteListTag(), offset));
-    sizes.member_count += store_byte_bits(bytes[offset], first_index, indices + sizes.member_count);
-  }
+#pragma GCC unroll 2
   for (std::size_t row = 0; row < sizes.member_count; ++row) {
     const std::size_t index = indices[row];
     ranks[row] = static_cast<std::uint16_t>(end_ranks[index / 64] -

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <numeric>
 
 #include "snapshot/view_checksum.h"
 
@@ -15,30 +14,41 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-Word sum_selected(const std::int32_t* hashes, ConstMaskSpan selected) {
+// Adds those of the values at `hashes + lane` to `sum` whose bit of `word` is set.
+HWY_INLINE UnsignedVector add_selected(UnsignedVector sum, const std::int32_t* hashes,
+                                       const std::uint64_t& word, std::size_t lane) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  __mmask16 is_selected;
+  // GCC would load it through a general register.
+  asm("kmovw %1, %0"
+      : "=k"(is_selected)
+      : "m"(reinterpret_cast<const char(*)[2]>(&word)[lane / 16]));
+  return {_mm512_mask_add_epi32(sum.raw, is_selected, sum.raw, load_words(hashes + lane).raw)};
+#else
   const UnsignedTag tag;
-  std::array<Word, 32> shifts;  // Moves the bit of each lane to the top.
-  std::iota(shifts.rbegin(), shifts.rend(), 0);
-  UnsignedVector sum = broadcast(0);
-  UnsignedVector other_sum = broadcast(0);
-#pragma GCC unroll 2
-  for (std::size_t half = 0; half < 2 * selected.size(); ++half, hashes += 32) {
-    Word bits;
-    std::memcpy(&bits, reinterpret_cast<const char*>(selected.data()) + half * 4, sizeof bits);
-    for (std::size_t lane = 0; lane < 32; lane += hn::Lanes(tag)) {
-      const UnsignedVector values = load_words(hashes + lane);
-      if constexpr (HWY_MAX_BYTES >= 64) {
-        sum = hn::IfThenElse(load_lane_mask(tag, selected.data(), half * 32 + lane), sum + values,
-                             sum);
-      } else {
-        const auto top_bits =
-            hn::BitCast(IntTag(), broadcast(bits) << hn::LoadU(tag, &shifts[lane]));
-        sum = sum + (values & hn::BitCast(tag, hn::BroadcastSignBit(top_bits)));
-      }
-      std::swap(sum, other_sum);
+  Word bits;
+  std::memcpy(&bits, reinterpret_cast<const char*>(&word) + lane / 32 * sizeof bits, sizeof bits);
+  const auto top_bits =
+      hn::BitCast(IntTag(), broadcast(bits) << (broadcast(31) - hn::Iota(tag, lane % 32)));
+#if HWY_TARGET == HWY_AVX2
+  return sum + UnsignedVector{_mm256_maskload_epi32(hashes + lane, top_bits.raw)};
+#else
+  return sum + (load_words(hashes + lane) & hn::BitCast(tag, hn::BroadcastSignBit(top_bits)));
+#endif
+#endif
+}
+
+Word sum_selected(const std::int32_t* hashes, ConstMaskSpan selected) {
+  const std::size_t lane_count = hn::Lanes(UnsignedTag());
+  std::array sums{broadcast(0), broadcast(0), broadcast(0), broadcast(0)};
+  for (const std::uint64_t& word : selected) {
+    for (std::size_t lane = 0; lane < 64; lane += lane_count) {
+      UnsignedVector& sum = sums[lane / lane_count % sums.size()];
+      sum = add_selected(sum, hashes, word, lane);
     }
+    hashes += 64;
   }
-  return sum_lanes(sum + other_sum);
+  return sum_lanes(sums[0] + sums[1] + sums[2] + sums[3]);
 }
 
 // Sums over the selected slots whose key is `key`, and adds them to `matching`.

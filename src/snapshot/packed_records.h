@@ -2,63 +2,59 @@
 #pragma once
 
 #include "snapshot/piece.h"
+#include "snapshot/record_model.h"
 #include "snapshot/scratch_memory.h"
 
 namespace tickwire {
 
+// Of one record.
+inline std::size_t get_max_piece_count(const CodecPlan& plan) {
+  // A piece ends only before a code of up to 31 bits that does not fit it.
+  constexpr std::size_t kMinFullPieceBits = kMaxBitsPerCall - 30;
+  return (1 + (kFirstColumnValue + plan.max_public_column_count) * kMaxSymbolBits) /
+             kMinFullPieceBits +
+         1;
+}
+
+// The pieces of a record are stored in pairs, of which the first is nearly always the only one.
 class PackedRecords {
  public:
-  // The first two pieces of a record, which are nearly always all of it.
-  struct alignas(16) Head {
-    Piece first;
-    Piece second;  // 0 unless `first` is continued.
-  };
-
   // Makes the content unspecified.
-  void reset(std::size_t index_count) {
-    index_count_ = index_count;
-    max_tail_length_ = 0;
-    grow_to(heads_, index_count);
+  void reset(const CodecPlan& plan) {
+    stride_ = 2 * plan.layout->index_count;
+    pieces_ = storage_.reserve(stride_ * (get_max_piece_count(plan) / 2 + 1));
   }
 
-  [[nodiscard]] std::size_t get_max_piece_count() const { return 2 + max_tail_length_; }
-  [[nodiscard]] Head* get_heads() { return heads_.data(); }
-  [[nodiscard]] const Head* get_heads() const { return heads_.data(); }
+  // The first pair of the object `index`, followed by those of the next objects.
+  [[nodiscard]] Piece* get_pieces(std::size_t index) { return pieces_ + 2 * index; }
+  [[nodiscard]] const Piece* get_pieces(std::size_t index) const { return pieces_ + 2 * index; }
+  // The distance from one pair of a record to its next.
+  [[nodiscard]] std::size_t get_stride() const { return stride_; }
 
-  // Copies the pieces of a record to `output`, which has room for two or more, and returns their
-  // end.
-  Piece* copy_record(std::size_t index, Piece* output) const {
-    const Head head = heads_[index];
-    std::memcpy(output, &head, sizeof head);
-    output += is_continued(head.first) ? 2 : 1;
-    for (Piece piece = head.second; is_continued(piece); index += index_count_) {
-      *output++ = piece = tails_[index];
+  // Calls `visit(piece)` for each piece of a record, without kPieceContinuedBit.
+  template <class Visitor>
+  void for_each_piece(std::size_t index, Visitor visit) const {
+    std::size_t offset = 2 * index;
+    for (; is_continued(pieces_[offset]); offset = locate_next_piece(offset)) {
+      visit(pieces_[offset] ^ kPieceContinuedBit);
     }
-    return output;
-  }
-
-  // Returns the pieces that are at `position` after the heads, by object index.
-  Piece* prepare_tails(std::size_t position) {
-    max_tail_length_ = std::max(max_tail_length_, position + 1);
-    grow_to(tails_, max_tail_length_ * index_count_);
-    return &tails_[position * index_count_];
+    visit(pieces_[offset]);
   }
 
   [[nodiscard]] std::size_t count_bits(std::size_t index) const {
-    const Head& head = heads_[index];
-    std::size_t total = get_piece_length(head.first) + get_piece_length(head.second);
-    for (Piece piece = head.second; is_continued(piece); index += index_count_) {
-      piece = tails_[index];
-      total += get_piece_length(piece);
-    }
+    std::size_t total = 0;
+    for_each_piece(index, [&](Piece piece) { total += get_piece_length(piece); });
     return total;
   }
 
  private:
-  std::size_t index_count_ = 0;
-  std::size_t max_tail_length_ = 0;
-  AlignedVector<Head> heads_;
-  std::vector<Piece> tails_;
+  [[nodiscard]] std::size_t locate_next_piece(std::size_t offset) const {
+    return offset + (offset % 2 == 0 ? 1 : stride_ - 1);
+  }
+
+  UninitializedBuffer<Piece> storage_;
+  Piece* pieces_ = nullptr;
+  std::size_t stride_ = 0;
 };
 
 }  // namespace tickwire

@@ -27,8 +27,9 @@ inline unsigned get_spawn_age_bits(std::size_t baseline_age) {
 }
 
 // A short list has a 1 bit and an index below `limit` before each entry, and a 0 bit at its end.
-inline void write_listed_index(BitCursor& cursor, std::size_t index, std::size_t limit) {
-  cursor.write_bits(index * 2 + 1, static_cast<unsigned>(std::bit_width(limit)) + 1);
+template <class Writer>
+void write_listed_index(Writer& writer, std::size_t index, std::size_t limit) {
+  writer.write_bits(index * 2 + 1, static_cast<unsigned>(std::bit_width(limit)) + 1);
 }
 
 inline void end_index_list(BitCursor& cursor) { cursor.write_bool(false); }

@@ -46,12 +46,17 @@ class SectionReader {
     target_.notes.has_baseline = target_.age != 0;
     std::ranges::fill(target_.notes.spawned.get_words(), 0);
     std::ranges::fill(target_.notes.departed.get_words(), 0);
+    std::array<std::uint64_t, kMaxBlockCount> all_indices;
+    std::fill_n(all_indices.begin(), alive_.size(), ~std::uint64_t{0});
+    const std::span additions =
+        read_members(std::span(all_indices).first(alive_.size()), 0, scratch_.additions);
     if (target_.age == 0) {
-      read_additions();
+      read_additions(additions);
     } else {
+      remove_replaced(additions);
       read_removals();
       read_updates();
-      read_additions();
+      read_additions(additions);
       read_departures();
     }
     if (plan_.has_private_columns) {
@@ -60,10 +65,10 @@ class SectionReader {
   }
 
  private:
-  // The result, and its mask in `scratch_.subset`, are valid until the next call.
-  std::span<std::uint16_t> read_members(ConstMaskSpan set, std::size_t first_index = 0) {
+  std::span<std::uint16_t> read_members(ConstMaskSpan set, std::size_t first_index,
+                                        Subset& subset) {
     const std::size_t start = reader_.get_bit_count();
-    const std::span members = read_subset(reader_, set, first_index, scratch_.subset);
+    const std::span members = read_subset(reader_, set, first_index, subset);
     if (target_.usage != nullptr) {
       target_.usage->index_bits += reader_.get_bit_count() - start;
     }
@@ -104,35 +109,65 @@ class SectionReader {
     target_.notes.departed_generations[index] = generation;
   }
 
-  // Inverts the bits of `mask` that are in the last subset, whose list is `members`.
-  void toggle_members(std::span<const std::uint16_t> members, MaskSpan mask) const {
+  // Inverts the bits of `mask` that are in `subset`, whose list is `members`.
+  static void toggle_members(std::span<const std::uint16_t> members, const Subset& subset,
+                             MaskSpan mask) {
     for (std::size_t block = 0; !members.empty() && block < mask.size(); ++block) {
-      mask[block] ^= scratch_.subset.mask[block];
+      mask[block] ^= subset.mask[block];
     }
   }
 
+  // Removes the objects whose indices are added again. Their records overwrite the generations and
+  // the public columns.
+  void remove_replaced(std::span<const std::uint16_t> additions) {
+    for (std::size_t block = 0; !additions.empty() && block < alive_.size(); ++block) {
+      alive_[block] &= ~scratch_.additions.mask[block];
+    }
+    for_each_type_run(additions, [&](const TypePlan& type, std::span<const std::uint16_t> run) {
+      for (const std::uint8_t column : type.private_columns) {
+        clear_column(type, type.columns[column], run);
+      }
+    });
+  }
+
   void read_removals() {
-    const std::span indices = read_members(alive_);
-    toggle_members(indices, alive_);
-    toggle_members(indices, target_.notes.departed.get_words());
+    const std::span indices = read_members(alive_, 0, scratch_.subset);
+    toggle_members(indices, scratch_.subset, alive_);
+    toggle_members(indices, scratch_.subset, target_.notes.departed.get_words());
     BitReader reader = reader_;
     std::uint16_t* const departed_generations = target_.notes.departed_generations.data();
-    for (std::span remaining = indices; !remaining.empty();) {
-      const TypePlan& type = plan_.get_type_at(remaining.front());
-      const TypeRange range = type.range;
-      const std::size_t count = count_below(remaining, range.first_index + range.stride);
-      const std::span words = words_.subspan(range.first_word, type.columns.size() * range.stride);
-      for (const std::size_t index : remaining.first(count)) {
-        const auto left_mask = static_cast<std::uint16_t>(reader.read_bits(1) - 1);
-        departed_generations[index] = std::exchange(generations_[index], 0) & left_mask;
-        for (std::size_t word = index - range.first_index; word < words.size();
-             word += range.stride) {
-          words[word] = 0;
-        }
-      }
-      remaining = remaining.subspan(count);
+    for (const std::size_t index : indices) {
+      const auto left_mask = static_cast<std::uint16_t>(reader.read_bits(1) - 1);
+      departed_generations[index] = std::exchange(generations_[index], 0) & left_mask;
     }
     reader_ = reader;
+    for_each_type_run(indices, [&](const TypePlan& type, std::span<const std::uint16_t> run) {
+      for (const ColumnPlan& column : type.columns) {
+        if (column.visibility != Visibility::kServer) {
+          clear_column(type, column, run);
+        }
+      }
+    });
+  }
+
+  // Calls `visit(type, run)` for the part of `indices`, which are ascending, in each type.
+  template <class Visitor>
+  void for_each_type_run(std::span<const std::uint16_t> indices, Visitor visit) const {
+    while (!indices.empty()) {
+      const TypePlan& type = plan_.get_type_at(indices.front());
+      const std::size_t count = count_below(indices, type.range.first_index + type.range.stride);
+      visit(type, indices.first(count));
+      indices = indices.subspan(count);
+    }
+  }
+
+  void clear_column(const TypePlan& type, const ColumnPlan& column,
+                    std::span<const std::uint16_t> indices) const {
+    std::int32_t* const words = words_.data() + column.first_word;
+    const std::size_t first_index = type.range.first_index;
+    for (const std::size_t index : indices) {
+      words[index - first_index] = 0;
+    }
   }
 
   void read_updates() {
@@ -147,20 +182,17 @@ class SectionReader {
   void read_update_class(UpdateClass update_class, MaskSpan candidates) {
     for (const TypePlan& type : plan_.types) {
       const MaskSpan set = get_blocks(candidates, type.range);
-      const std::span indices = read_members(set, type.range.first_index);
+      const std::span indices = read_members(set, type.range.first_index, scratch_.subset);
       if (update_class == UpdateClass::kOutlier) {
-        toggle_members(indices, set);
+        toggle_members(indices, scratch_.subset, set);
       }
       read_batches(indices, RecordKind::kUpdate, get_update_table(target_.age, update_class),
                    [&](const SymbolBatch& batch) { apply_updates(batch, target_.age, view_); });
     }
   }
 
-  void read_additions() {
-    std::array<std::uint64_t, kMaxBlockCount> vacant;
-    std::ranges::transform(alive_, vacant.begin(), std::bit_not());
-    const std::span indices = read_members(std::span(vacant).first(alive_.size()));
-    toggle_members(indices, alive_);
+  void read_additions(std::span<std::uint16_t> indices) {
+    toggle_members(indices, scratch_.additions, alive_);
     const std::size_t spawn_count = target_.age != 0 ? read_addition_flags(indices) : 0;
     bool is_valid = true;
     read_batches(std::span(scratch_.spawn_indices).first(spawn_count), RecordKind::kSpawn,

@@ -11,6 +11,7 @@ namespace tickwire {
 
 // Its content means nothing from one payload to the next.
 struct PayloadScratch {
+  Subset additions;
   Subset subset;
   IndexBuffer spawn_indices;
   ValueRuns runs;

@@ -6,18 +6,29 @@
 
 namespace tickwire {
 
-// Memory that writing reuses.
-struct PayloadScratch {
+// A list of the bits of a mask, with room for the entry before it that the first gap starts at.
+struct alignas(64) RankBuffer {
+  std::array<std::uint16_t, 32> padding;
+  IndexBuffer entries;
+};
+
+struct SubsetScratch {
+  MaskBuffer complement;
+  IndexBuffer other_indices;
+  RankBuffer ranks;
+};
+
+// Memory that writing reuses. It is not initialized, so that only the pages in use are touched.
+struct WriterScratch {
   MaskBuffer set;
   MaskBuffer members;
-  MaskBuffer listed;
-  AlignedVector<std::uint16_t> indices;
-  AlignedVector<std::uint16_t> ranks;
-  AlignedVector<std::uint16_t> other_indices;
-  AlignedVector<std::int32_t> addition_kinds;
+  RankBuffer additions;
+  IndexBuffer indices;
+  SubsetScratch subset;
+  IndexBuffer addition_kinds;
   UninitializedBuffer<Piece> pieces;
   UninitializedBuffer<std::byte> bytes;
-  BitCursor objects_end{nullptr};  // After the additions of the payload in `bytes`.
+  std::size_t object_bit_count = 0;  // Up to the end of the additions of the payload in `bytes`.
 };
 
 struct PayloadRequest {
@@ -35,6 +46,6 @@ struct PayloadRequest {
 };
 
 // The result is in `scratch`.
-ByteSpan write_payload(const PayloadRequest& request, PayloadScratch& scratch);
+ByteSpan write_payload(const PayloadRequest& request, WriterScratch& scratch);
 
 }  // namespace tickwire

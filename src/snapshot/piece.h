@@ -1,5 +1,6 @@
-// A piece is a bit string in one word: up to 56 bits of content, above a bit that says that another
-// piece of the same record follows, above 7 bits of length.
+// A piece is a bit string of up to kMaxBitsPerCall bits in one word. The content is in the highest
+// bits. The lowest byte holds the length, plus kPieceContinuedBit if another piece of the same
+// record follows.
 #pragma once
 
 #include "common/bit_stream.h"
@@ -8,12 +9,11 @@ namespace tickwire {
 
 using Piece = std::uint64_t;
 
-inline constexpr unsigned kPieceContentShift = 8;
-inline constexpr unsigned kPieceContinuedBit = 0x80;
+inline constexpr Piece kPieceContinuedBit = 0x80;
 
-// Requires `length <= 56` and `content < 2^length`.
+// Requires `length <= kMaxBitsPerCall` and `content < 2^length`.
 constexpr Piece make_piece(std::uint64_t content, unsigned length) {
-  return content << kPieceContentShift | length;
+  return content << (64 - kMaxBitsPerCall) << (kMaxBitsPerCall - length) | length;
 }
 
 // The bits of BitCursor::write_golomb. Requires `value < 2^26` and `order < 26`.

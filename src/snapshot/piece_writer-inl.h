@@ -13,38 +13,78 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// Two codes of this length fill a piece.
-inline constexpr unsigned kMaxShortCodeBits = kMaxBitsPerCall / 2;
+using CodeTag = hn::CappedTag<std::uint16_t, 16>;
+using CodeVector = hn::Vec<CodeTag>;
 
-// Appends the codes of the first `count` lanes, or of all if there are fewer, four or two to a
-// piece.
-HWY_INLINE Piece* append_short_codes(UnsignedVector codes, UnsignedVector lengths,
-                                     std::size_t count, Piece* output) {
-#if HWY_TARGET == HWY_SCALAR
-  *output = make_piece(hn::GetLane(codes), hn::GetLane(lengths));
-  return output + std::min<std::size_t>(count, 1);
-#else
-  const hn::Repartition<std::uint64_t, UnsignedTag> tag;
-  count = std::min(count, hn::Lanes(UnsignedTag()));
-  const auto is_used = hn::FirstN(UnsignedTag(), count);
-  const auto code_pairs = hn::BitCast(tag, hn::IfThenElseZero(is_used, codes));
-  const auto length_pairs = hn::BitCast(tag, hn::IfThenElseZero(is_used, lengths));
-  const auto low_half = hn::Set(tag, UINT32_MAX);
-  const auto first_lengths = length_pairs & low_half;
-  const auto contents = (code_pairs & low_half) | (hn::ShiftRight<32>(code_pairs) << first_lengths);
-  const auto pair_lengths = first_lengths + hn::ShiftRight<32>(length_pairs);
-  const auto quad_lengths = pair_lengths + hn::Shuffle01(pair_lengths);
-  if (HWY_UNLIKELY(is_any(
-          is_greater(hn::BitCast(UnsignedTag(), quad_lengths), broadcast(kMaxBitsPerCall))))) {
-    hn::StoreU(hn::ShiftLeft<kPieceContentShift>(contents) + pair_lengths, tag, output);
-    return output + (count + 1) / 2;
+struct ShortCodes {
+  CodeVector bits;
+  CodeVector lengths;  // A length may exceed 16, for a code that ends with zeros.
+};
+
+HWY_INLINE Piece* append_code(std::uint64_t bits, unsigned length, Piece* output) {
+  for (; HWY_UNLIKELY(length > kMaxBitsPerCall); length -= kMaxBitsPerCall) {
+    *output++ = make_piece(std::exchange(bits, 0), kMaxBitsPerCall);
   }
-  const auto quads =
-      hn::ShiftLeft<kPieceContentShift>(contents | (hn::Shuffle01(contents) << pair_lengths)) +
-      quad_lengths;
-  hn::StoreU(hn::ConcatEven(tag, quads, quads), tag, output);
-  return output + (count + 3) / 4;
+  *output = make_piece(bits, length);
+  return output + 1;
+}
+
+inline HWY_NOINLINE Piece* append_single_codes(CodeVector bits, CodeVector lengths,
+                                               std::size_t count, Piece* output) {
+  std::array<std::array<std::uint16_t, hn::MaxLanes(CodeTag())>, 2> lanes;
+  hn::StoreU(bits, CodeTag(), lanes[0].data());
+  hn::StoreU(lengths, CodeTag(), lanes[1].data());
+  for (std::size_t lane = 0; lane < count; ++lane) {
+    output = append_code(lanes[0][lane], lanes[1][lane], output);
+  }
+  return output;
+}
+
+#if HWY_TARGET != HWY_SCALAR
+// Concatenates the two halves of each lane of `Tag`. The result is wrong where it does not fit.
+template <class Tag>
+HWY_INLINE ShortCodes join_halves(Tag tag, const ShortCodes& codes) {
+  constexpr int kHalfBits = 4 * sizeof(hn::TFromD<Tag>);
+  const auto low_half = hn::Set(tag, make_low_mask(kHalfBits));
+  const auto bits = hn::BitCast(tag, codes.bits);
+  const auto lengths = hn::BitCast(tag, codes.lengths);
+  const auto shifts = lengths & hn::Set(tag, 2 * kHalfBits - 1);
+  return {hn::BitCast(CodeTag(), (bits & low_half) | (hn::ShiftRight<kHalfBits>(bits) << shifts)),
+          hn::BitCast(CodeTag(), (lengths & low_half) + hn::ShiftRight<kHalfBits>(lengths))};
+}
+
+// `codes` has one code per 64 bits.
+HWY_INLINE void store_pieces(const ShortCodes& codes, Piece* output) {
+  const hn::Repartition<Piece, CodeTag> tag;
+  const auto lengths = hn::BitCast(tag, codes.lengths);
+  const auto shifts = (hn::Zero(tag) - lengths) & hn::Set(tag, 63);
+  hn::StoreU((hn::BitCast(tag, codes.bits) << shifts) | lengths, tag, output);
+}
 #endif
+
+// Appends `count` codes, usually four to a piece. `get_codes(row)` returns a vector of them.
+template <class GetCodes>
+HWY_INLINE Piece* append_short_codes(std::size_t count, Piece* output, GetCodes get_codes) {
+  const CodeTag tag;
+  for (std::size_t row = 0; row < count; row += hn::Lanes(tag)) {
+    const std::size_t lane_count = std::min(count - row, hn::Lanes(tag));
+    const ShortCodes codes = get_codes(row);
+#if HWY_TARGET != HWY_SCALAR
+    const hn::Repartition<std::int32_t, CodeTag> pair_tag;
+    const auto is_used = hn::FirstN(tag, lane_count);
+    const ShortCodes pairs = join_halves(
+        hn::Repartition<std::uint32_t, CodeTag>(),
+        {hn::IfThenElseZero(is_used, codes.bits), hn::IfThenElseZero(is_used, codes.lengths)});
+    if (HWY_LIKELY(hn::AllFalse(pair_tag, hn::BitCast(pair_tag, pairs.lengths) >
+                                              hn::Set(pair_tag, kMaxBitsPerCall / 2)))) {
+      store_pieces(join_halves(hn::Repartition<Piece, CodeTag>(), pairs), output);
+      output += (lane_count + 3) / 4;
+      continue;
+    }
+#endif
+    output = append_single_codes(codes.bits, codes.lengths, lane_count, output);
+  }
+  return output;
 }
 
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
@@ -83,15 +123,13 @@ HWY_INLINE std::array<PieceVector, Size> accumulate_lanes(std::array<PieceVector
 // Each piece is shifted to its position in an output word, and may overflow into the next. The
 // parts have no bit in common, so a word is the difference between two running sums of them: those
 // at the pieces that complete it and the word before it.
-HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, BitCursor cursor) {
+inline HWY_NOINLINE std::size_t write_pieces(std::span<Piece> pieces, std::byte* output) {
   const PieceTag tag;
-  const std::size_t first_bit = cursor.count_bits_from(output);
-  output += first_bit / 8;
   for (std::size_t index = 0; index < kGroupSize; ++index) {
     hn::StoreU(hn::Zero(tag), tag, pieces.data() + pieces.size() + 8 * index);
   }
-  PieceVector bit_count = hn::Set(tag, first_bit % 8);
-  PieceVector total = hn::Set(tag, std::to_integer<Piece>(*output) & make_low_mask(first_bit % 8));
+  PieceVector bit_count = hn::Zero(tag);
+  PieceVector total = hn::Zero(tag);
   Piece* sums_end = pieces.data();
   for (const Piece* next = pieces.data(); next < pieces.data() + pieces.size();
        next += 8 * kGroupSize) {
@@ -103,8 +141,8 @@ HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, Bi
     PieceGroup overflows;
     std::array<__mmask8, kGroupSize> completes_word;
     for (std::size_t index = 0; index < kGroupSize; ++index) {
-      const PieceVector contents =
-          hn::ShiftRight<kPieceContentShift>(hn::LoadU(tag, next + 8 * index));
+      const PieceVector contents{_mm512_maskz_srlv_epi64(0xff, hn::LoadU(tag, next + 8 * index).raw,
+                                                         (hn::Set(tag, 64) - lengths[index]).raw)};
       const PieceVector shifts = (parts[index] - lengths[index]) & hn::Set(tag, 63);
       const PieceVector free_bits = hn::Set(tag, 64) - shifts;
       overflows[index] = {_mm512_maskz_srlv_epi64(0xff, contents.raw, free_bits.raw)};
@@ -114,7 +152,8 @@ HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, Bi
     parts = accumulate_lanes(parts, total);
     for (std::size_t index = 0; index < kGroupSize; ++index) {
       const PieceVector sums = parts[index] - overflows[index];
-      _mm512_storeu_si512(sums_end, _mm512_maskz_compress_epi64(completes_word[index], sums.raw));
+      _mm512_storeu_si512(sums_end,
+                          _mm512_mask_compress_epi64(sums.raw, completes_word[index], sums.raw));
       sums_end += std::popcount(unsigned{completes_word[index]});
     }
   }
@@ -126,34 +165,35 @@ HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, Bi
                         _mm512_sub_epi64(sums, _mm512_maskz_alignr_epi64(0xff, sums, previous, 7)));
     previous = sums;
   }
-  const std::size_t end_bit = hn::GetLane(bit_count);
-  cursor = BitCursor(output + end_bit / 8);
-  cursor.write_bits(std::to_integer<std::uint64_t>(output[end_bit / 8]), end_bit % 8);
-  return cursor;
+  return hn::GetLane(bit_count);
 }
 
 #else
 
-// Writes `pieces` at `cursor`, which started at `output`. May overwrite the pieces, 48 words after
-// them, and 64 bytes after the result.
-HWY_INLINE BitCursor write_pieces(std::span<Piece> pieces, std::byte* output, BitCursor cursor) {
-  std::uint64_t bit_count = cursor.count_bits_from(output);
-  output += bit_count / 8;
-  bit_count %= 8;
-  std::uint64_t bits = std::to_integer<std::uint64_t>(*output) & make_low_mask(bit_count);
-#pragma GCC unroll 4
-  for (const Piece piece : pieces) {
-    bits |= piece >> kPieceContentShift << bit_count;
-    std::memcpy(output, &bits, sizeof bits);
-    bit_count += piece;  // Only the low 6 bits of the sum are used.
-    const std::uint64_t written_bit_count = bit_count & 56;
-    bits >>= written_bit_count;
-    output += written_bit_count / 8;
-    bit_count %= 8;
+// With an operand in a register, x86 has instructions that need no copy of the other operand.
+HWY_INLINE std::uint64_t hide_constant(std::uint64_t value) {
+  asm("" : "+r"(value));
+  return value;
+}
+
+// Concatenates `pieces`, which are not continued, and returns the number of bits. May overwrite the
+// pieces, 48 words after them, 8 bytes before `output` and 64 bytes after the result.
+inline HWY_NOINLINE std::size_t write_pieces(std::span<Piece> pieces, std::byte* output) {
+  const std::uint64_t seven = hide_constant(7);
+  const std::uint64_t three = hide_constant(3);
+  std::uint64_t last_bits = 0;  // The last bit of the output is the highest.
+  std::uint64_t biased_count = 7;
+#pragma GCC unroll 8
+  for (const Piece& piece : pieces) {
+    // Loading the length by itself takes fewer instructions than masking the word twice.
+    const std::uint64_t length = *reinterpret_cast<const std::uint8_t*>(&piece);
+    last_bits = (last_bits >> length) + (piece - length);
+    biased_count += length;
+    const std::uint64_t last_bytes = last_bits >> (~biased_count & seven);
+    std::memcpy(output + (biased_count >> three) - sizeof last_bytes, &last_bytes,
+                sizeof last_bytes);
   }
-  cursor = BitCursor(output);
-  cursor.write_bits(bits, bit_count);
-  return cursor;
+  return biased_count - 7;
 }
 
 #endif

@@ -21,6 +21,8 @@ struct RecordBatch {
   std::size_t first_index = 0;  // The object index of slot 0.
   std::size_t row_count = 0;
   const std::uint16_t* slots = nullptr;  // Ascending.
+  // A mask of the rows whose values mean something, or null if all do.
+  const std::uint64_t* used_rows = nullptr;
   std::array<ValueSource, kMaxValueCount> sources;
 
   [[nodiscard]] std::size_t get_padded_row_count() const {

@@ -6,35 +6,40 @@
 namespace tickwire {
 namespace {
 
+// The length that the tables give to an escape. No other length has this bit.
+constexpr std::uint8_t kEscapeMarkerLength = 64;
+
 // A CodeShape as tables by class, which one instruction looks up for all lanes.
 struct alignas(64) ShapeTables {
   using Table = std::array<std::uint8_t, kClassCount>;
 
   Table prefixes;
   Table prefix_lengths;
-  Table offset_bits;  // At scale 0.
+  Table code_lengths;  // At scale 0.
   Word zero_offset;
   Word scaled_limit;
 };
 
-const ShapeTables& get_shape_tables(std::size_t shape_index) {
+using AllShapeTables = std::array<ShapeTables, kShapeCount>;
+
+const AllShapeTables& get_shape_tables() {
   static const auto all_tables = [] {
-    std::array<ShapeTables, kShapeCount> shapes{};
+    AllShapeTables shapes{};
     std::ranges::transform(kCodeShapes, shapes.begin(), [](const CodeShape& shape) {
       ShapeTables tables{{}, shape.lengths, {}, shape.zero_offset, shape.scaled_limit};
       for (std::size_t index = 0; index < kClassCount; ++index) {
         tables.prefixes[index] = static_cast<std::uint8_t>(shape.prefixes[index] >> 8);
-        tables.offset_bits[index] = static_cast<std::uint8_t>(get_offset_bits(index));
+        tables.code_lengths[index] =
+            index == kEscapeClass || shape.lengths[index] == 0
+                ? kEscapeMarkerLength
+                : static_cast<std::uint8_t>(shape.lengths[index] + get_offset_bits(index));
       }
       return tables;
     });
     return shapes;
   }();
-  return all_tables[shape_index];
+  return all_tables;
 }
-
-// A value takes up to two columns of codes, and the flag for rare values takes one.
-constexpr std::size_t kMaxCodeColumnCount = 2 * kMaxValueCount + 1;
 
 }  // namespace
 }  // namespace tickwire
@@ -51,11 +56,13 @@ namespace tickwire::HWY_NAMESPACE {
 namespace {
 
 // The vector form of Predictor::predict and to_symbol.
-template <bool HasSlope>
+// A plain value has no slope and
+// does not wrap.
+template <bool IsPlain>
 struct SymbolReader {
   HWY_INLINE SymbolReader(const ValueSource& source, const Predictor& predictor)
       : values(source.values),
-        regressors(source.regressors),
+        regressors(predictor.slope != 0 ? source.regressors : source.values),
         bias(broadcast(static_cast<Word>(predictor.bias))),
         slope(broadcast(static_cast<Word>(predictor.slope))),
         rounding(broadcast(predictor.get_rounding())),
@@ -64,11 +71,11 @@ struct SymbolReader {
 
   [[nodiscard]] HWY_INLINE UnsignedVector read_symbols(std::size_t row) const {
     UnsignedVector remainder = load_words(values + row) - bias;
-    if constexpr (HasSlope) {
+    if constexpr (!IsPlain) {
       remainder = remainder -
                   shift_right_signed(load_words(regressors + row) * slope + rounding, slope_shift);
+      remainder = shift_right_signed(remainder << unused_bits, unused_bits);
     }
-    remainder = shift_right_signed(remainder << unused_bits, unused_bits);
     return (remainder + remainder) ^
            hn::BitCast(UnsignedTag(), hn::BroadcastSignBit(hn::BitCast(IntTag(), remainder)));
   }
@@ -130,28 +137,9 @@ HWY_INLINE UnsignedVector classify(IntVector scaled) {
                              hn::Min(scaled, hn::Set(tag, 1)) + hn::Set(tag, kMarker + 1)));
 }
 
-// The codes of a batch, column by column.
-class CodeColumns {
- public:
-  CodeColumns(std::int32_t* storage, std::size_t row_count)
-      : storage_(storage), row_count_(row_count) {}
-
-  [[nodiscard]] std::size_t get_row_count() const { return row_count_; }
-  [[nodiscard]] CodeMatrix get_matrix() const { return {storage_, row_count_, count_}; }
-
-  // Returns the codes of a new column. Their lengths follow them.
-  std::int32_t* add_column() { return storage_ + 2 * row_count_ * count_++; }
-  std::int32_t* add_empty_column() {
-    std::int32_t* codes = add_column();
-    std::fill_n(codes, 2 * row_count_, 0);
-    return codes;
-  }
-
- private:
-  std::int32_t* storage_;
-  std::size_t row_count_;
-  std::size_t count_ = 0;
-};
+HWY_INLINE bool is_plain(const ValueSource& source, const Predictor& predictor) {
+  return predictor.slope == 0 && source.value_mask == ~Word{0};
+}
 
 // Replaces the codes of the lanes `is_escaped` at `row` of `codes`. The nibbles that do not fit a
 // code go to the next column, which this adds if `high_codes` is null.
@@ -169,8 +157,7 @@ HWY_INLINE void store_escapes(UnsignedVector symbols, LaneMask is_escaped, const
   const UnsignedVector widths = hn::ShiftLeft<2>(extra_counts) + broadcast(4);
   const UnsignedVector low_widths = hn::Min(widths, broadcast(kLowBits));
   const Word prefix_length = shape.prefix_lengths[kEscapeClass];
-  const UnsignedVector suffixes =
-      hn::ShiftLeft<kNibbleCountBits>(symbols & broadcast(make_low_mask(kLowBits))) | extra_counts;
+  const UnsignedVector suffixes = hn::ShiftLeft<kNibbleCountBits>(symbols) | extra_counts;
   const auto replace = [&](std::int32_t* words, UnsignedVector values) HWY_ATTR {
     store_words(hn::IfThenElse(is_escaped, values, load_words(words + row)), words + row);
   };
@@ -183,74 +170,63 @@ HWY_INLINE void store_escapes(UnsignedVector symbols, LaneMask is_escaped, const
   }
 }
 
-// Returns the greatest symbol of each lane.
-template <bool HasSlope>
-UnsignedVector store_symbols(const ValueSource& source, const Predictor& predictor,
-                             std::size_t row_count, std::int32_t* HWY_RESTRICT symbols) {
-  const SymbolReader<HasSlope> reader(source, predictor);
-  UnsignedVector greatest = broadcast(0);
-  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
-    const UnsignedVector vector = reader.read_symbols(row);
-    greatest = hn::Max(greatest, vector);
-    store_words(vector, symbols + row);
-  }
-  return greatest;
-}
-
 // Adds the codes of one value. If `flags` is not null, only the rows whose flag is 1 have a code.
-// Separate loops keep the chains of dependent instructions short enough to overlap.
-HWY_INLINE void encode_value(const ValueSource& source, const ValueCode& code,
-                             const std::int32_t* flags, std::int32_t* symbols,
-                             CodeColumns& columns) {
+template <bool IsPlain>
+HWY_NOINLINE void encode_value(const ValueSource& source, const ValueCode& code,
+                               const ShapeTables& shape, const std::int32_t* flags,
+                               CodeColumns& columns) {
   const std::size_t row_count = columns.get_row_count();
-  const UnsignedVector greatest =
-      code.predictor.slope != 0 ? store_symbols<true>(source, code.predictor, row_count, symbols)
-                                : store_symbols<false>(source, code.predictor, row_count, symbols);
-  const ShapeTables& shape = get_shape_tables(code.shape);
+  const SymbolReader<IsPlain> reader(source, code.predictor);
   const ClassTable prefixes(shape.prefixes);
   const ClassTable prefix_lengths(shape.prefix_lengths);
-  const ClassTable offset_bits(shape.offset_bits, code.scale);
+  const ClassTable code_lengths(shape.code_lengths, code.scale);
   const UnsignedVector zero_offset = broadcast(shape.zero_offset);
   const UnsignedVector scale = broadcast(code.scale);
   const UnsignedVector limit = broadcast((shape.scaled_limit << code.scale) + shape.zero_offset);
-  const bool has_escapes = is_any(hn::Min(greatest, limit) == limit);
   std::int32_t* codes = columns.add_column();
   std::int32_t* lengths = codes + row_count;
+  UnsignedVector all_lengths = broadcast(0);
   for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
-    const UnsignedVector offsets = hn::Min(load_words(symbols + row), limit) - zero_offset;
+    const UnsignedVector offsets = hn::Min(reader.read_symbols(row), limit) - zero_offset;
     const UnsignedVector classes =
         classify(hn::BitCast(IntTag(), shift_right_signed(offsets, scale)));
-    const UnsignedVector prefix_length = prefix_lengths.look_up(classes);
-    const UnsignedVector offset_length = offset_bits.look_up(classes);
-    const UnsignedVector offset = hn::AndNot(broadcast(~Word{0}) << offset_length, offsets);
-    store_words(prefixes.look_up(classes) | (offset << prefix_length), codes + row);
-    store_words(prefix_length + offset_length, lengths + row);
-  }
-  std::int32_t* high_codes = nullptr;
-  for (std::size_t row = 0; has_escapes && row < row_count; row += hn::Lanes(UnsignedTag())) {
-    const UnsignedVector vector = load_words(symbols + row);
-    if (const LaneMask is_escaped = hn::Min(vector, limit) == limit; is_any(is_escaped)) {
-      store_escapes(vector, is_escaped, shape, row, codes, high_codes, columns);
-    }
+    const UnsignedVector length = code_lengths.look_up(classes);
+    store_words(prefixes.look_up(classes) | (offsets << prefix_lengths.look_up(classes)),
+                codes + row);
+    store_words(length, lengths + row);
+    all_lengths = all_lengths | length;
   }
   for (std::size_t row = 0; flags != nullptr && row < row_count; row += hn::Lanes(UnsignedTag())) {
-    const UnsignedVector is_written = broadcast(0) - load_words(flags + row);
-    store_words(load_words(codes + row) & is_written, codes + row);
-    store_words(load_words(lengths + row) & is_written, lengths + row);
+    store_words(load_words(lengths + row) & (broadcast(0) - load_words(flags + row)),
+                lengths + row);
+  }
+  const UnsignedVector max_length = broadcast(kEscapeMarkerLength - 1);
+  if (!is_any(is_greater(all_lengths, max_length))) {
+    return;
+  }
+  std::int32_t* high_codes = nullptr;
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+    if (const LaneMask is_escaped = is_greater(load_words(lengths + row), max_length);
+        is_any(is_escaped)) {
+      store_escapes(reader.read_symbols(row), is_escaped, shape, row, codes, high_codes, columns);
+    }
   }
 }
 
 // Returns true if a symbol is not 0. If `flags` is not null, sets the flags of those rows to 1.
-template <bool HasSlope>
-bool find_nonzero_symbols(const ValueSource& source, const Predictor& predictor,
-                          std::size_t row_count, std::int32_t* flags) {
-  if (!HasSlope && source.is_zero && predictor.bias == 0) {
-    return false;
-  }
-  const SymbolReader<HasSlope> reader(source, predictor);
+template <bool IsPlain>
+HWY_NOINLINE bool find_nonzero_symbols(const RecordBatch& batch, const ValueSource& source,
+                                       const Predictor& predictor, std::int32_t* flags) {
+  const UnsignedTag tag;
+  const SymbolReader<IsPlain> reader(source, predictor);
+  const std::size_t row_count = batch.get_padded_row_count();
+  const std::uint64_t* used_rows = batch.used_rows;
   UnsignedVector all_symbols = broadcast(0);
-  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
-    const UnsignedVector symbols = reader.read_symbols(row);
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(tag)) {
+    UnsignedVector symbols = reader.read_symbols(row);
+    if (used_rows != nullptr) {
+      symbols = hn::IfThenElseZero(load_lane_mask(tag, used_rows, row), symbols);
+    }
     all_symbols = all_symbols | symbols;
     if (flags != nullptr) {
       store_words(load_words(flags + row) | hn::Min(symbols, broadcast(1)), flags + row);
@@ -261,14 +237,17 @@ bool find_nonzero_symbols(const ValueSource& source, const Predictor& predictor,
 
 }  // namespace
 
-std::optional<std::size_t> pack_batch(const RecordBatch& batch, const RecordTable& table,
-                                      std::int32_t* scratch, PackedRecords& records) {
+PackResult pack_batch(const RecordBatch& batch, const RecordTable& table, std::int32_t* scratch,
+                      PackedRecords& records) {
+  // From this share on, the payload writer's branch costs more than copying two pieces of each.
+  constexpr std::size_t kRowsPerLongRecord = 20;
   const std::size_t row_count = batch.get_padded_row_count();
-  CodeColumns columns(scratch + row_count, row_count);
+  const std::span<const ValueCode> codes = table.codes;
+  CodeColumns columns(scratch, row_count);
   std::int32_t* rare_flags = nullptr;
   bool has_rare_symbols = false;
-  for (std::size_t index = 0; index < table.codes.size(); ++index) {
-    const ValueCode& code = table.codes[index];
+  for (std::size_t index = 0; index < codes.size(); ++index) {
+    const ValueCode& code = codes[index];
     const ValueSource& source = batch.sources[index];
     if (code.usage == Usage::kFrequent || source.values == nullptr) {
       continue;
@@ -278,24 +257,31 @@ std::optional<std::size_t> pack_batch(const RecordBatch& batch, const RecordTabl
       rare_flags = columns.add_empty_column();
       std::fill_n(rare_flags + row_count, row_count, 1);
     }
-    const bool has_symbols =
-        (code.predictor.slope != 0 ? find_nonzero_symbols<true>
-                                   : find_nonzero_symbols<false>)(source, code.predictor, row_count,
-                                                                  is_rare ? rare_flags : nullptr);
+    if (source.is_zero && code.predictor.bias == 0 && code.predictor.slope == 0) {
+      continue;
+    }
+    const bool has_symbols = (is_plain(source, code.predictor)
+                                  ? find_nonzero_symbols<true>
+                                  : find_nonzero_symbols<false>)(batch, source, code.predictor,
+                                                                 is_rare ? rare_flags : nullptr);
     if (has_symbols && !is_rare) {
-      return index;
+      return {.varying_value = index};
     }
     has_rare_symbols |= has_symbols;
   }
-  for (std::size_t index = 0; index < table.codes.size(); ++index) {
-    const ValueCode& code = table.codes[index];
+  const AllShapeTables& shapes = get_shape_tables();
+  for (std::size_t index = 0; index < codes.size(); ++index) {
+    const ValueCode& code = codes[index];
+    const ValueSource& source = batch.sources[index];
     if (code.usage == Usage::kFrequent || (code.usage == Usage::kRare && has_rare_symbols)) {
-      encode_value(batch.sources[index], code, code.usage == Usage::kRare ? rare_flags : nullptr,
-                   scratch, columns);
+      (is_plain(source, code.predictor)
+           ? encode_value<true>
+           : encode_value<false>)(source, code, shapes[code.shape],
+                                  code.usage == Usage::kRare ? rare_flags : nullptr, columns);
     }
   }
-  concatenate_codes<kMaxCodeColumnCount>(columns.get_matrix(), batch, records);
-  return std::nullopt;
+  const std::size_t long_count = concatenate_codes(columns, batch, records);
+  return {.has_many_long_records = long_count * kRowsPerLongRecord > row_count};
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -306,8 +292,8 @@ namespace tickwire {
 
 HWY_EXPORT(pack_batch);
 
-std::optional<std::size_t> pack_records(const RecordBatch& batch, const RecordTable& table,
-                                        std::int32_t* scratch, PackedRecords& records) {
+PackResult pack_records(const RecordBatch& batch, const RecordTable& table, std::int32_t* scratch,
+                        PackedRecords& records) {
   return HWY_DYNAMIC_DISPATCH(pack_batch)(batch, table, scratch, records);
 }
 

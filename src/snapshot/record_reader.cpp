@@ -16,8 +16,6 @@ HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 namespace {
 
-constexpr std::size_t kMaxSymbolBits = kMaxPrefixBits + kNibbleCountBits + 32;
-
 // How to read one value that is not constant.
 struct Step {
   const SymbolTable* table;

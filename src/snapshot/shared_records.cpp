@@ -73,7 +73,7 @@ void SharedRecords::start_tick(const TickHistory& history, ChangeWindow& window,
   builder_.start_tick(history, window);
   const std::size_t index_count = plan_->layout->index_count;
   for (PackedRecords* records : {&absolutes_, &spawns_, &updates_}) {
-    records->reset(index_count);
+    records->reset(*plan_);
   }
   for (const TypePlan& type : plan_->types) {
     grow_to(packer_scratch_, get_packer_scratch_size(type));
@@ -83,11 +83,11 @@ void SharedRecords::start_tick(const TickHistory& history, ChangeWindow& window,
 }
 
 template <class Build>
-void SharedRecords::encode_slots(const TypePlan& type, ConstMaskSpan slots,
+bool SharedRecords::encode_slots(const TypePlan& type, ConstMaskSpan slots,
                                  ConstMaskSpan sampled_slots, std::size_t table_index,
                                  PackedRecords& records, Build build) {
   if (is_empty(slots)) {
-    return;
+    return false;
   }
   const RecordTable& table = tables_->get_table(table_index);
   if (const std::size_t count = count_slots(sampled_slots);
@@ -99,11 +99,15 @@ void SharedRecords::encode_slots(const TypePlan& type, ConstMaskSpan slots,
   const MaskSpan selected = get_slots(selected_, type);
   std::ranges::transform(slots, get_slots(needed_, type), selected.begin(), std::bit_and());
   if (is_empty(selected)) {
-    return;
+    return false;
   }
   const RecordBatch& batch = build(selected, &table);
-  while (const auto varying = pack_records(batch, table, packer_scratch_.data(), records)) {
-    tables_->release_constant(table_index, *varying);
+  while (true) {
+    const PackResult result = pack_records(batch, table, packer_scratch_.data(), records);
+    if (!result.varying_value) {
+      return result.has_many_long_records;
+    }
+    tables_->release_constant(table_index, *result.varying_value);
   }
 }
 
@@ -175,11 +179,12 @@ void SharedRecords::encode_type_updates(const TypePlan& type) {
   const auto encode_class = [&](UpdateClass update_class, ConstMaskSpan class_slots) {
     const std::size_t index =
         locate_table(type, get_update_table(window_->get_age(), update_class));
-    encode_slots(type, class_slots, class_slots, index, updates_,
-                 [&](ConstMaskSpan slots, const RecordTable* table) -> const RecordBatch& {
-                   return builder_.build_updates(type, slots, tables_->get_table(index).timing,
-                                                 table);
-                 });
+    (update_class == UpdateClass::kOutlier ? outliers_ : updated_).long_types[type.id.index] =
+        encode_slots(type, class_slots, class_slots, index, updates_,
+                     [&](ConstMaskSpan slots, const RecordTable* table) -> const RecordBatch& {
+                       return builder_.build_updates(type, slots, tables_->get_table(index).timing,
+                                                     table, !outliers_.types[type.id.index]);
+                     });
   };
   const ConstMaskSpan slots = get_slots(updated_.objects, type);
   const std::size_t record_count = count_slots(slots);

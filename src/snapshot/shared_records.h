@@ -26,6 +26,7 @@ class SharedRecords {
     MaskBuffer objects;
     std::bitset<kMaxTypeCount> types;        // Those that have objects.
     std::bitset<kMaxTypeCount> dense_types;  // Those of which it has at least half.
+    std::bitset<kMaxTypeCount> long_types;   // Those with many records of several pieces.
   };
 
   [[nodiscard]] const UpdateSet& get_updated(UpdateClass update_class) const {
@@ -44,10 +45,6 @@ class SharedRecords {
 
   // By object index, for the age of the last `encode_updates`.
   [[nodiscard]] std::span<const Addition> get_additions() const { return additions_; }
-  [[nodiscard]] std::size_t get_max_piece_count() const {
-    return std::max({absolutes_.get_max_piece_count(), spawns_.get_max_piece_count(),
-                     updates_.get_max_piece_count()});
-  }
 
  private:
   [[nodiscard]] MaskSpan get_slots(MaskBuffer& mask, const TypePlan& type) const {
@@ -57,9 +54,9 @@ class SharedRecords {
   void encode_type_updates(const TypePlan& type);
   bool split_outliers(const TypePlan& type, std::size_t record_count);
   // `build(slots, table)` returns a batch, with all regressors if `table` is null. A fit uses
-  // `sampled_slots`.
+  // `sampled_slots`. Returns PackResult::has_many_long_records.
   template <class Build>
-  void encode_slots(const TypePlan& type, ConstMaskSpan slots, ConstMaskSpan sampled_slots,
+  bool encode_slots(const TypePlan& type, ConstMaskSpan slots, ConstMaskSpan sampled_slots,
                     std::size_t table_index, PackedRecords& records, Build build);
   void fit_update_table(const TypePlan& type, ConstMaskSpan slots, std::size_t table_index);
 

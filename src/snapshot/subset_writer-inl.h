@@ -9,107 +9,84 @@
 #include "snapshot/member_list-inl.h"
 #include "snapshot/payload_format.h"
 #include "snapshot/payload_writer.h"
-#include "snapshot/piece_writer-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// Appends the Rice code of each gap, whatever its length. `ranks[-1]` precedes the first gap.
-inline HWY_NOINLINE Piece* append_long_gaps(const std::uint16_t* ranks, std::size_t count,
-                                            unsigned gap_bits, Piece* output) {
-  constexpr unsigned kMaxZeroCount = 32;
-  for (const std::uint16_t* end = ranks + count; ranks != end; ++ranks) {
-    const auto gap = static_cast<std::uint16_t>(ranks[0] - ranks[-1] - 1);
-    unsigned zero_count = gap >> gap_bits;
-    for (; zero_count > kMaxZeroCount; zero_count -= kMaxZeroCount) {
-      *output++ = make_piece(0, kMaxZeroCount);
-    }
-    *output++ = make_piece(((gap & make_low_mask(gap_bits)) * 2 + 1) << zero_count,
-                           zero_count + 1 + gap_bits);
-  }
-  return output;
-}
+using Indices = std::span<const std::uint16_t>;
 
-HWY_INLINE Piece* append_gaps(const std::uint16_t* ranks, std::size_t count, unsigned gap_bits,
+// Appends the Rice code of each gap between `ranks`: its quotient as that many zeros, a 1, and its
+// remainder. Overwrites the entries before and after `ranks`.
+HWY_INLINE Piece* append_gaps(std::uint16_t* ranks, std::size_t count, unsigned gap_bits,
                               Piece* output) {
-  const UnsignedTag tag;
-  const hn::Rebind<std::uint16_t, UnsignedTag> narrow_tag;
-  const UnsignedVector one = broadcast(1);
-  for (std::size_t row = 0; row < count; row += hn::Lanes(tag)) {
-    const std::size_t lane_count = std::min(count - row, hn::Lanes(tag));
-    const auto steps = hn::LoadU(narrow_tag, ranks + row) - hn::LoadU(narrow_tag, ranks + row - 1);
-    const UnsignedVector gaps =
-        hn::IfThenElseZero(hn::FirstN(tag, lane_count), hn::PromoteTo(tag, steps) - one);
-    const UnsignedVector zero_counts = gaps >> broadcast(gap_bits);
-    const UnsignedVector lengths = zero_counts + broadcast(gap_bits + 1);
-    if (HWY_UNLIKELY(is_any(is_greater(lengths, broadcast(kMaxShortCodeBits))))) {
-      output = append_long_gaps(ranks + row, lane_count, gap_bits, output);
-      continue;
-    }
-    const UnsignedVector low_bits = gaps & broadcast((1U << gap_bits) - 1);
-    output =
-        append_short_codes((low_bits + low_bits + one) << zero_counts, lengths, lane_count, output);
-  }
-  return output;
+  const CodeTag tag;
+  ranks[-1] = UINT16_MAX;
+  ranks[count] = static_cast<std::uint16_t>(ranks[count - 1] + 1);
+  // The zeros count as the end of the code before them, which then needs no shift.
+  output = append_code(0, ranks[0] >> gap_bits, output);
+  const CodeVector one = hn::Set(tag, 1);
+  const CodeVector remainder_mask = hn::Set(tag, static_cast<std::uint16_t>((1U << gap_bits) - 1));
+  const CodeVector min_length = hn::Set(tag, static_cast<std::uint16_t>(gap_bits + 1));
+  return append_short_codes(count, output, [&](std::size_t row) HWY_ATTR {
+    const CodeVector current = hn::LoadU(tag, ranks + row);
+    const CodeVector remainders =
+        (current - one - hn::LoadU(tag, ranks + row - 1)) & remainder_mask;
+    const CodeVector next_gaps = hn::LoadU(tag, ranks + row + 1) - one - current;
+    return ShortCodes{remainders + remainders + one,
+                      hn::ShiftRightSame(next_gaps, static_cast<int>(gap_bits)) + min_length};
+  });
 }
 
-struct Subset {
-  const std::uint16_t* members;  // The numbers of their bits.
-  std::size_t member_count;
-  std::size_t set_size;
-  const std::uint16_t* ranks;  // Of the members, or of the others if the subset is inverted.
+HWY_INLINE bool is_inverted(SubsetSizes sizes) { return 2 * sizes.member_count > sizes.set_size; }
 
-  [[nodiscard]] std::span<const std::uint16_t> get_members() const {
-    return {members, member_count};
-  }
-  [[nodiscard]] bool is_inverted() const { return 2 * member_count > set_size; }
-  [[nodiscard]] std::size_t count_listed() const {
-    return is_inverted() ? set_size - member_count : member_count;
-  }
-};
-
-// Lists subsets one after the other in the scratch memory.
-class SubsetLister {
- public:
-  explicit SubsetLister(PayloadScratch& scratch)
-      : scratch_(scratch), indices_(scratch.indices.data()), ranks_(scratch.ranks.data()) {}
-
-  // `is_dense` is a guess that `members` is most of `set`.
-  HWY_NOINLINE Subset list_subset(ConstMaskSpan set, ConstMaskSpan members, bool is_dense) {
-    *ranks_++ = UINT16_MAX;
-    const SubsetSizes sizes =
-        is_dense ? SubsetSizes{count_bits(set), list_bits(members, indices_).size()}
-                 : list_members(set, members.data(), indices_, ranks_);
-    const Subset subset{indices_, sizes.member_count, sizes.set_size, ranks_};
-    if ((is_dense || subset.is_inverted()) && subset.count_listed() != 0) {
-      for (std::size_t block = 0; block < set.size(); ++block) {
-        scratch_.listed[block] = members[block] ^ (subset.is_inverted() ? set[block] : 0);
-      }
-      list_members(set, scratch_.listed.data(), scratch_.other_indices.data(), ranks_);
-    }
-    indices_ += sizes.member_count;
-    ranks_ += subset.count_listed();
-    return subset;
-  }
-
- private:
-  PayloadScratch& scratch_;
-  std::uint16_t* indices_;
-  std::uint16_t* ranks_;
-};
-
-HWY_INLINE Piece* append_subset(const Subset& subset, Piece* output) {
-  if (subset.member_count == 0) {
+// `ranks` are those of the members, or of the others if the subset is inverted.
+inline HWY_NOINLINE Piece* append_ranks(SubsetSizes sizes, std::uint16_t* ranks, Piece* output) {
+  if (sizes.member_count == 0) {
     *output = make_piece(0, 1);
     return output + 1;
   }
-  const std::size_t count = subset.count_listed();
+  const std::size_t count =
+      is_inverted(sizes) ? sizes.set_size - sizes.member_count : sizes.member_count;
+  // A flag for members and one for the inversion precede the count.
   const Piece size = make_golomb_piece(count, kSubsetSizeOrder);
-  *output++ = make_piece((size >> kPieceContentShift) * 4 + (subset.is_inverted() ? 3 : 1),
-                         get_piece_length(size) + 2);
-  return count == 0
-             ? output
-             : append_gaps(subset.ranks, count, get_gap_bits(subset.set_size, count), output);
+  *output++ =
+      size + ((is_inverted(sizes) ? Piece{3} : Piece{1}) << (62 - get_piece_length(size))) + 2;
+  return count == 0 ? output
+                    : append_gaps(ranks, count, get_gap_bits(sizes.set_size, count), output);
+}
+
+// Both functions return the members, which they store in `indices`. `is_dense` is a guess that they
+// are most of the set.
+
+HWY_INLINE Indices append_subset(ConstMaskSpan set, ConstMaskSpan members, bool is_dense,
+                                 std::uint16_t* indices, SubsetScratch& scratch, Piece*& output) {
+  std::uint16_t* ranks = scratch.ranks.entries.data();
+  const SubsetSizes sizes = is_dense
+                                ? SubsetSizes{count_bits(set), list_bits(members, indices).size()}
+                                : list_members(set, members.data(), indices, ranks);
+  if ((is_dense || is_inverted(sizes)) && sizes.member_count != sizes.set_size) {
+    for (std::size_t block = 0; block < set.size(); ++block) {
+      scratch.complement[block] = members[block] ^ (is_inverted(sizes) ? set[block] : 0);
+    }
+    list_members(set, scratch.complement.data(), scratch.other_indices.data(), ranks);
+  }
+  output = append_ranks(sizes, ranks, output);
+  return {indices, sizes.member_count};
+}
+
+// The set is that of all bits of `members`, so an index is its own rank.
+HWY_INLINE Indices append_index_subset(ConstMaskSpan members, bool is_dense, RankBuffer& indices,
+                                       SubsetScratch& scratch, Piece*& output) {
+  std::uint16_t* ranks = indices.entries.data();
+  const Indices list = is_dense ? list_bits(members, ranks) : list_sparse_bits(members, ranks);
+  const SubsetSizes sizes{64 * members.size(), list.size()};
+  if (is_inverted(sizes)) {
+    std::ranges::transform(members, scratch.complement.begin(), std::bit_not());
+    ranks = scratch.ranks.entries.data();
+    list_bits(std::span(scratch.complement).first(members.size()), ranks);
+  }
+  output = append_ranks(sizes, ranks, output);
+  return list;
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

@@ -19,6 +19,7 @@ inline constexpr std::size_t kZeroClass = 0;
 inline constexpr std::size_t kEscapeClass = kClassCount - 1;
 inline constexpr unsigned kMaxPrefixBits = 7;
 inline constexpr unsigned kNibbleCountBits = 3;
+inline constexpr std::size_t kMaxSymbolBits = kMaxPrefixBits + kNibbleCountBits + 32;
 // A prefix, an offset of up to 5 bits and the scale must fit 31 bits.
 inline constexpr unsigned kMaxScale = 19;
 inline constexpr unsigned kMaxSlopeShift = 24;

@@ -56,20 +56,6 @@ HWY_INLINE hn::Mask<Tag> load_lane_mask(Tag tag, const std::uint64_t* words, std
   }
 }
 
-// Sets the bits of `words` from bit `lane` on for which `mask` is true.
-template <class Tag>
-HWY_INLINE void add_lane_bits(Tag tag, hn::Mask<Tag> mask, std::uint64_t* words, std::size_t lane) {
-  if constexpr (hn::MaxLanes(Tag()) >= 8 && !HWY_HAVE_SCALABLE) {
-    hwy::UnsignedFromSize<hn::MaxLanes(Tag()) / 8> bits;
-    auto* bytes = reinterpret_cast<std::uint8_t*>(words) + lane / 8;
-    std::memcpy(&bits, bytes, sizeof bits);
-    bits |= to_bits(tag, mask);
-    std::memcpy(bytes, &bits, sizeof bits);
-  } else {
-    words[lane / 64] |= to_bits(tag, mask) << (lane % 64);
-  }
-}
-
 // Arithmetic on stored values wraps, so it is done on unsigned lanes.
 HWY_INLINE UnsignedVector load_words(const std::int32_t* words) {
   return hn::BitCast(UnsignedTag(), hn::LoadU(IntTag(), words));
@@ -124,6 +110,10 @@ HWY_INLINE UnsignedVector compress_lanes(UnsignedVector vector, std::uint64_t bi
   const auto order =
       hn::LoadU(hn::Rebind<std::uint8_t, UnsignedTag>(), kLaneOrders[bits & 0xff].data());
   return hn::TableLookupLanes(vector, hn::IndicesFromVec(tag, hn::PromoteTo(tag, order)));
+#elif HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  // On Zen 4 and 5, the form that zeroes the other lanes waits for the register that it overwrites.
+  static_cast<void>(tag);
+  return {_mm512_mask_compress_epi32(vector.raw, static_cast<__mmask16>(bits), vector.raw)};
 #else
   return hn::Compress(vector, to_lane_mask(tag, bits));
 #endif

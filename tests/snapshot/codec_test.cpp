@@ -179,6 +179,21 @@ TEST_F(CodecTest, ObjectsThatFollowTheirMotionCostNothing) {
   }
 }
 
+// Most objects are updated, so the others are encoded along with them, in unused rows.
+TEST_F(CodecTest, UnchangedObjectsDoNotGiveACodeToAConstantChange) {
+  while (!world.spawn(unit).is_null()) {
+  }
+  deliver(std::nullopt);
+  for (Tick tick = 1; tick < 8; ++tick) {
+    world.for_each(unit, [&](ObjectId id) { world.set(id, y, id.index == 50 ? 0 : 1000 * tick); });
+    const Snapshot snapshot = encode(tick - 1);
+    ASSERT_EQ(decode(snapshot), StatusCode::kOk);
+    if (tick > 2) {
+      EXPECT_LE(snapshot.payload.size(), 8);  // The checksum, flags, and one index.
+    }
+  }
+}
+
 TEST(CodecOutlierTest, FewCollisionsAmongManyDriftingObjectsDecodeExactly) {
   Connection connection(400);
   World& world = connection.world;
