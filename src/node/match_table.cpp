@@ -136,7 +136,7 @@ LoadReserve MatchTable::get_reserve(const ReplicaDescription& replica) const {
   if (!replica.is_new_match) {
     return {};
   }
-  TakeoverLoad takeovers(matches_, load_, TakeoverLoad::Seats::kPromised);
+  TakeoverLoad takeovers(matches_, load_, directory_, TakeoverLoad::Seats::kPromised);
   if (!replica.is_primary) {
     takeovers.add_standby(replica);
   }
@@ -253,7 +253,7 @@ DisconnectReason MatchTable::admit_join(ReplicaId primary_id, bool is_spectator)
   const TimePoint now = context_.get_now();
   const Replica& replica = find_replica(primary_id)->get_replica();
   const auto seats = is_spectator ? TakeoverLoad::Seats::kPromised : TakeoverLoad::Seats::kOccupied;
-  const double takeover_load = TakeoverLoad(matches_, load_, seats).get_max_load();
+  const double takeover_load = TakeoverLoad(matches_, load_, directory_, seats).get_max_load();
   bool is_admitted = false;
   if (snapshot_rate_limit_ < kMaxSnapshotRateLimit &&
       std::ranges::any_of(replica.list_successors(now), &Successor::is_full)) {
@@ -298,7 +298,7 @@ void MatchTable::update_load() {
   balancer_.update(demand.current);
   context_.commit_pacer.set_busy(load_.is_busy());
   gateway_.set_busy(load_.is_busy());
-  const TakeoverLoad takeovers(matches_, load_, TakeoverLoad::Seats::kOccupied);
+  const TakeoverLoad takeovers(matches_, load_, directory_, TakeoverLoad::Seats::kOccupied);
   for (const auto& match : matches_) {
     match->set_load(load_.get_promised_load() + latency_.get_load_penalty());
     const LoadReserve reserve{.takeover_load = takeovers.get_load(match->get_primary_machine())};

@@ -4,14 +4,18 @@
 
 namespace tickwire {
 
-TakeoverLoad::TakeoverLoad(const HostedMatches& matches, const LoadController& load, Seats seats)
-    : load_(load) {
+TakeoverLoad::TakeoverLoad(const HostedMatches& matches, const LoadController& load,
+                           const WorkerDirectory& directory, Seats seats)
+    : load_(load), lacks_third_machine_(directory.lacks_third_machine()) {
   for (const auto& match : matches) {
     if (!match->is_active() || match->is_primary() || match->get_replica().is_candidate()) {
       continue;
     }
     const MatchSpec& spec = match->get_spec();
     const std::vector<ReplicaEndpoint>& standbys = match->get_replica().get_config().standbys;
+    if (!standbys.empty() && std::ssize(standbys) < spec.standby_count) {
+      continue;  // The match is using the slack already.
+    }
     if (match->is_passive()) {
       // It leaves a takeover to the first standby, and simulates if either other replica fails.
       const double simulation_load = load.project_load(
@@ -48,21 +52,19 @@ void TakeoverLoad::add_sessions(std::string_view machine, const MatchSpec& spec,
   }
   if (spec.standby_count == 1) {
     // The failed machine has as many standbys as primaries, and each such match needs a new one.
-    share.replacement_load +=
+    share.certain_load +=
         load_.project_load({.replica_ticks = 2.0 * spec.tick_rate}, kMinSnapshotRate);
   }
 }
 
 double TakeoverLoad::get_load(std::string_view failed_machine) const {
   const auto entry = shares_.find(failed_machine);
-  if (entry == shares_.end()) {
+  if (entry == shares_.end() || lacks_third_machine_) {
     return 0;
   }
   const MachineShare& share = entry->second;
-  // The less loaded standby takes over, so each gets half, and one of them the odd match. A new
-  // standby needs a third machine.
-  return share.certain_load + (share.shared_load + share.max_shared_load) / 2 +
-         (shares_.size() > 1 ? share.replacement_load : 0);
+  // The less loaded standby takes over, so each gets half, and one of them the odd match.
+  return share.certain_load + (share.shared_load + share.max_shared_load) / 2;
 }
 
 double TakeoverLoad::get_max_load() const {

@@ -12,7 +12,8 @@ class TakeoverLoad {
  public:
   enum class Seats : std::uint8_t { kOccupied, kPromised };
 
-  TakeoverLoad(const HostedMatches& matches, const LoadController& load, Seats seats);
+  TakeoverLoad(const HostedMatches& matches, const LoadController& load,
+               const WorkerDirectory& directory, Seats seats);
 
   void add_standby(const ReplicaDescription& standby);
   [[nodiscard]] double get_load(std::string_view failed_machine) const;
@@ -25,13 +26,14 @@ class TakeoverLoad {
     // Of the matches that either of two standbys may take over: the sum and the largest.
     double shared_load = 0;
     double max_shared_load = 0;
-    double replacement_load = 0;  // Of new standbys for matches that have only one.
   };
 
   void add_sessions(std::string_view machine, const MatchSpec& spec, std::size_t session_count,
                     bool is_shared);
 
   const LoadController& load_;
+  // A match needs two machines to play, so a cluster of two has no takeover to keep slack for.
+  bool lacks_third_machine_;
   std::map<std::string_view, MachineShare> shares_;
 };
 

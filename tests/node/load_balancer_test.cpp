@@ -123,6 +123,16 @@ TEST_F(LoadBalancerTest, PassiveStandbyOfAHeavyGameStaysPassive) {
   }
 }
 
+TEST_F(LoadBalancerTest, TwoMachinesKeepNoSlackForATakeover) {
+  start_matches({.node_count = 2, .standby_count = 1}, 4, 20);
+  for (int round = 0; round < 20; ++round) {
+    add_players({0, 1}, 1);
+    cluster->run_for(100ms);
+  }
+  EXPECT_EQ(get_stats(0).session_count, 40U);
+  EXPECT_EQ(count_events(NodeEventKind::kJoinRefused), 0);
+}
+
 struct FullCluster {
   ClusterSection layout;
   int match_count = 0;

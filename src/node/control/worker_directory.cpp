@@ -1,6 +1,7 @@
 #include "node/control/worker_directory.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tickwire {
 namespace {
@@ -146,6 +147,19 @@ WorkerDirectory::Sample WorkerDirectory::list_cached_workers(const std::string& 
 WorkerDirectory::Sample WorkerDirectory::list_all_workers(const std::string& build) const {
   Sample workers = list_cached_workers(build);
   return workers.size() < kSampleSize ? std::move(workers) : Sample();
+}
+
+bool WorkerDirectory::lacks_third_machine() const {
+  const auto sample = samples_.find(context_.game.build);
+  if (sample == samples_.end() || sample->second.workers.empty() ||
+      sample->second.workers.size() == kSampleSize) {
+    return false;
+  }
+  std::set<std::string_view> machines;
+  for (const SampledWorker& worker : sample->second.workers) {
+    machines.insert(worker.endpoint.machine);
+  }
+  return machines.size() < 3;
 }
 
 void WorkerDirectory::deliver_sample(BuildSample& sample, Callback<Sample> callback) {
