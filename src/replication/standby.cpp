@@ -25,7 +25,9 @@ void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   spares_.clear(now);
   // What a spare has heard from its seeder, such as silence or a crash notice, still applies.
   const ReplicaId monitored_id = seeder_ ? seeder_->endpoint.id : previous.primary.id;
-  if (config.primary.id != monitored_id || (!seeder_ && config.term != previous.term)) {
+  // A primary can also re-elect itself and crash before this replica learns of the new term.
+  if (config.primary.id != monitored_id ||
+      (!seeder_ && config.term != previous.term && !primary_.is_gone())) {
     primary_ = PrimaryMonitor(state_.options.failure_timeout, now);
     state_.crash_notice.reset();
   }

@@ -219,6 +219,22 @@ TEST(TakeoverTest, CrashNoticeOfAReplacedPrimaryReachesItsSuccessorOnce) {
   }
 }
 
+TEST(TakeoverTest, CrashNoticeSurvivesTheReelectionOfItsSender) {
+  RunningMatch match({.standby_count = 1});
+  const int standby_machine = match.get_standby_machine(0);
+  match.machines[0].can_send = false;
+  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
+  match.machines[standby_machine].can_reach_store = false;
+  match.machines[0].can_send = true;
+  ASSERT_TRUE(match.run_until([&] { return match.config.term == 2; }, 1s));
+  ASSERT_EQ(match.get_primary_machine(), 0);
+  match.get_primary().replica.send_crash_notice(to_byte_span("player 7"));
+  match.kill_machine(0);
+  match.machines[standby_machine].can_reach_store = true;
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+  EXPECT_TRUE(match.get_primary().replica.take_crash_notice());
+}
+
 TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {
   RunningMatch match;
   const Replica& primary = match.get_primary().replica;
