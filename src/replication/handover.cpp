@@ -53,8 +53,7 @@ void Handover::update(TimePoint now) {
 }
 
 bool Handover::is_deferrable(std::string_view reason, TimePoint now) const {
-  const bool is_urgent =
-      state_.is_diverged || reason == kProbeReason || state_.unsaved_events.is_delayed(now);
+  const bool is_urgent = state_.is_diverged || reason == kProbeReason;
   return is_requested_ || (!is_urgent && now - kMaxDeferral < reason_since_);
 }
 
@@ -141,10 +140,16 @@ bool Handover::poll_store(TimePoint now) {
 }
 
 // Returns whether a handover that starts now would stop the match only briefly. It takes a round
-// trip to the successor, one to the store, and a message to the successor.
+// trip to the successor, one to the store, and a message to the successor. A client whose address
+// the successor lacks loses several round trips, so even unsaved events wait for that.
 bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
-  if (successor.get_progress().health.is_missing_clients || now < next_measurement_time_ ||
-      !poll_store(now)) {
+  if (successor.get_progress().health.is_missing_clients) {
+    return false;
+  }
+  if (!is_requested_ && state_.unsaved_events.is_delayed(now)) {
+    return poll_store(now);
+  }
+  if (now < next_measurement_time_ || !poll_store(now)) {
     return false;
   }
   if (state_.store.get_latency() + successor.get_round_trip_time() * 3 / 2 > kMaxShortStall) {
