@@ -59,14 +59,14 @@ Status PrimaryPipeline::run_tick() {
       tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
   is_encode_pending_ = !is_catching_up || is_snapshot_required || flags.is_last ||
                        now - last_encode_time_ >= kMaxEncodeInterval;
+  last_encode_time_ = is_encode_pending_ ? now : last_encode_time_;
   return {};
 }
 
 Result<std::size_t> PrimaryPipeline::encode_snapshots() {
   is_encode_pending_ = false;
-  last_encode_time_ = context_.get_now();
   is_release_pending_ |= released_tick_ >= runner_.get_tick();
-  Result<std::size_t> snapshot_count = runner_.get_sessions().encode_snapshots(last_encode_time_);
+  Result<std::size_t> snapshot_count = runner_.get_sessions().encode_snapshots(context_.get_now());
   if (snapshot_count.is_ok()) {
     context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);
   }

@@ -48,7 +48,7 @@ class PrimaryPipeline {
   EventSequence released_event_count_ = 0;
   EventHold event_hold_;
   TimePoint last_replication_time_;
-  TimePoint last_encode_time_;
+  TimePoint last_encode_time_;  // When the last tick with snapshots started.
   bool is_encode_pending_ = false;
   bool is_release_pending_ = false;
 };

@@ -78,15 +78,20 @@ TEST(SimulationTest, HandoversThroughASlowStoreKeepTheLowestSnapshotRate) {
 }
 
 TEST(SimulationTest, HeavyGameSendsTwentySnapshotsASecondWhileItCatchesUp) {
-  const Scenario scenario{
-      .duration_s = 6,
-      .simulation = {.failure_timeout_ms = 1500},
-      .match = {.player_count = 1, .extra_tick_cost_us = 12000},
-      .parameters = generate_scenario(1, make_arena().game.parameters).parameters,
-      .links = {{.options = {.loss_percent = 0}}},
-      .faults = {{.at_s = 0}}};
-  EXPECT_THAT(simulate_scenario(scenario, make_arena()).record.director.failures,
-              testing::IsEmpty());
+  for (const int tick_rate : {60, kMinTickRate}) {
+    const Scenario scenario{
+        .duration_s = 6,
+        .simulation = {.failure_timeout_ms = 1500},
+        .match = {.player_count = 1,
+                  .tick_rate = tick_rate,
+                  .extra_tick_cost_us = 720'000.0 / tick_rate},
+        .parameters = generate_scenario(1, make_arena().game.parameters).parameters,
+        .links = {{.options = {.loss_percent = 0}}},
+        .faults = {{.at_s = 0}}};
+    EXPECT_THAT(simulate_scenario(scenario, make_arena()).record.director.failures,
+                testing::IsEmpty())
+        << tick_rate;
+  }
 }
 
 // A repeated create request leaves a second creator on the only worker that can take a spare.
