@@ -183,6 +183,7 @@ Status HostedMatch::load_seed(ByteSpan seed, Tick tick) {
     return match.get_status();
   }
   start_runner(*std::move(match), seed);
+  report_node_event(NodeEventKind::kStandbySeeded, {}, {id_});
   return {};
 }
 
@@ -198,9 +199,18 @@ void HostedMatch::report_event(ReplicaEventKind kind, std::string_view detail) {
   report_node_event(to_node_event_kind(kind), std::string(detail));
 }
 
-void HostedMatch::report_node_event(NodeEventKind kind, std::string detail) {
+void HostedMatch::report_proposal(const MatchConfig& proposal, std::string_view detail) {
+  std::vector<ReplicaId> member_ids;
+  std::ranges::transform(get_members(proposal), std::back_inserter(member_ids),
+                         &ReplicaEndpoint::id);
+  report_node_event(NodeEventKind::kReconfigurationStarted, std::string(detail),
+                    std::move(member_ids));
+}
+
+void HostedMatch::report_node_event(NodeEventKind kind, std::string detail,
+                                    std::vector<ReplicaId> replica_ids) {
   context_.io.report_event({kind, context_.get_now(), spec_.match_id, replica_.get_term(),
-                            replica_.get_last_tick(), std::move(detail)});
+                            replica_.get_last_tick(), std::move(detail), std::move(replica_ids)});
 }
 
 void HostedMatch::poll_replica() {

@@ -98,6 +98,7 @@ class HostedMatch final : private ReplicaHost {
   void handle_hints(ByteSpan hints, Tick tick) override;
   void schedule_poll() override;
   void report_event(ReplicaEventKind kind, std::string_view detail) override;
+  void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
   EntropySource& get_entropy() override { return context_.io.get_entropy(); }
   double get_takeover_load() override { return rank_load(get_worker_load_()); }
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
@@ -105,7 +106,8 @@ class HostedMatch final : private ReplicaHost {
   // A handover or takeover prefers the less loaded standby, and must not choose a passive one.
   [[nodiscard]] double rank_load(double load) const { return is_passive() ? load + 1 : load; }
   void start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint);
-  void report_node_event(NodeEventKind kind, std::string detail);
+  void report_node_event(NodeEventKind kind, std::string detail,
+                         std::vector<ReplicaId> replica_ids = {});
 
   // Acts on the replica's state, after every call into it.
   void poll_replica();

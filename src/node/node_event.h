@@ -3,7 +3,9 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "common/endpoints.h"
 #include "common/serialization.h"
 #include "tickwire/types.h"
 
@@ -19,6 +21,7 @@ enum class NodeEventKind : std::uint8_t {
   kReconfigurationStarted,
   kHandoverStarted,
   kPrimaryChanged,      // Reported by the new primary.
+  kStandbySeeded,       // Reported by the new replica.
   kStandbyRemoved,      // Reported by the primary.
   kStandbySetComplete,  // The configuration lists `standby_count` standbys again.
   kStandbyDiverged,
@@ -41,8 +44,11 @@ struct NodeEvent {
   Term term = 0;
   Tick tick = 0;
   std::string detail;
+  // For kStandbySeeded, the new replica. For a kReconfigurationStarted that is a proposal, its
+  // members, from the primary on.
+  std::vector<ReplicaId> replica_ids{};
 
-  TICKWIRE_FIELDS(kind, time, match_id, term, tick, detail)
+  TICKWIRE_FIELDS(kind, time, match_id, term, tick, detail, replica_ids)
 };
 
 }  // namespace tickwire

@@ -73,10 +73,9 @@ void Reconfiguration::update(TimePoint now) {
   proposal.term += is_reelection ? 1 : 0;
   proposal.standbys = std::move(standbys);
   proposal.min_tick = min_tick;
-  state_.host.report_event(
-      ReplicaEventKind::kReconfigurationStarted,
-      fmt::format("{} term {} with {} of {} standbys", kProposalDetailPrefix, proposal.term,
-                  proposal.standbys.size(), proposal.standby_count));
+  state_.host.report_proposal(proposal,
+                              fmt::format("proposing term {} with {} of {} standbys", proposal.term,
+                                          proposal.standbys.size(), proposal.standby_count));
   state_.propose(std::move(proposal), now);
 }
 

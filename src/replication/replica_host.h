@@ -7,6 +7,7 @@
 
 #include "common/endpoints.h"
 #include "common/entropy.h"
+#include "replication/match_config.h"
 
 namespace tickwire {
 
@@ -22,9 +23,6 @@ enum class ReplicaEventKind : std::uint8_t {
   kMatchEnded,              // This replica's proposal has ended the match.
   kMatchAborted,            // This replica's proposal has aborted the match.
 };
-
-// Starts the detail of a kReconfigurationStarted event for a proposal, as opposed to a seeding.
-inline constexpr std::string_view kProposalDetailPrefix = "proposing";
 
 // Starts the discard reason of a replica that has diverged, which its journal records.
 inline constexpr std::string_view kDivergenceReasonPrefix = "diverged: ";
@@ -75,6 +73,10 @@ class ReplicaHost {
   virtual double get_takeover_load() = 0;
 
   virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;
+  // A kReconfigurationStarted event for a proposal, as opposed to a seeding.
+  virtual void report_proposal(const MatchConfig& /*proposal*/, std::string_view detail) {
+    report_event(ReplicaEventKind::kReconfigurationStarted, detail);
+  }
   virtual EntropySource& get_entropy() = 0;
   virtual WallTime get_wall_time() = 0;
 };

@@ -50,15 +50,27 @@ void FaultSchedule::handle_node_event(int node_index, const NodeEvent& event) {
       start_fault(*fault, node_index);
     }
   }
-  if (event.kind != NodeEventKind::kPrimaryChanged) {
-    return;
+  if (event.kind == NodeEventKind::kPrimaryChanged) {
+    if (const auto match = std::ranges::find(state_.matches, event.match_id, &TrackedMatch::id);
+        match != state_.matches.end()) {
+      handle_promotion(*match, node_index);
+    }
   }
+}
+
+// A fault that began on a standby hits the match's primary from now on.
+void FaultSchedule::handle_promotion(TrackedMatch& match, int node_index) {
+  const TimePoint now = state_.get_now();
   for (const auto& [fault, interval] : state_.faults.get_faults(node_index)) {
-    if (fault.action == FaultAction::kCpuOverload && interval.contains(state_.get_now())) {
-      if (const auto match = std::ranges::find(state_.matches, event.match_id, &TrackedMatch::id);
-          match != state_.matches.end()) {
-        handle_primary_fault(*match, fault.action, interval.end);
-      }
+    if (!interval.contains(now)) {
+      continue;
+    }
+    if (fault.action == FaultAction::kCpuOverload) {
+      handle_primary_fault(match, fault.action, interval.end);
+    } else if (fault.action == FaultAction::kIsolateFromClients &&
+               now < interval.start + kPrimaryFaultTimeout) {
+      roster_.exclude_match(match, {now, interval.start + kPrimaryFaultTimeout});
+      expect_resume(match);
     }
   }
 }
@@ -294,13 +306,17 @@ std::vector<int> FaultSchedule::list_standby_nodes() const {
 void FaultSchedule::handle_primary_fault(TrackedMatch& match, FaultAction action,
                                          TimePoint end_time) {
   const TimePoint now = state_.get_now();
-  const TimeInterval resume_window{now, now + kPrimaryFaultTimeout};
   if (action == FaultAction::kCpuOverload) {
     roster_.exclude_match(match, TimeInterval{now, end_time}.extend_end(kOverloadRecoveryTime));
   } else if (action != FaultAction::kSlowDisk && action != FaultAction::kDiskFull) {
-    roster_.exclude_match(match, resume_window);
+    roster_.exclude_match(match, {now, now + kPrimaryFaultTimeout});
   }
   match.primary_fault_times.push_back(now);
+  expect_resume(match);
+}
+
+void FaultSchedule::expect_resume(const TrackedMatch& match) {
+  const TimeInterval resume_window{state_.get_now(), state_.get_now() + kPrimaryFaultTimeout};
   for (const ClientIndex client : match.clients) {
     if (state_.clients[client].state == TrackedClient::State::kPlaying) {
       roster_.send_command(client, ExpectResume{resume_window});

@@ -39,6 +39,8 @@ class FaultSchedule {
   void add_machine(std::optional<int> node_index, Targets& targets) const;
   std::optional<int> draw_node(std::vector<int> candidates, const Targets& targets);
   [[nodiscard]] std::vector<int> list_standby_nodes() const;
+  void handle_promotion(TrackedMatch& match, int node_index);
+  void expect_resume(const TrackedMatch& match);
   void handle_only_standby_fault(TrackedMatch& match);
   void handle_primary_fault(TrackedMatch& match, FaultAction action, TimePoint end_time);
   [[nodiscard]] TimePoint get_end_time(const Fault& fault) const;

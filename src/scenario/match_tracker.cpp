@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "replication/replica_host.h"
-
 namespace tickwire {
 namespace {
 
@@ -19,6 +17,39 @@ constexpr Duration kStatusRetryDelay = 50ms;
 constexpr Duration kMaxLossDetectionDelay = 1s;
 
 bool is_open(const TrackedMatch& match) { return match.state <= State::kRunning; }
+
+std::optional<PlacedReplica> find_replica(const TrackedMatch& match, ReplicaId id) {
+  if (const auto seeded = match.seeded_replicas.find(id); seeded != match.seeded_replicas.end()) {
+    return seeded->second;
+  }
+  if (!match.configurations.empty()) {
+    const std::vector<PlacedReplica>& members = match.configurations.back().replicas;
+    if (const auto member = std::ranges::find(members, id, &PlacedReplica::id);
+        member != members.end()) {
+      return *member;
+    }
+  }
+  return std::nullopt;
+}
+
+void close_proposal(TrackedMatch& match, TimePoint time) {
+  if (!match.proposals.empty()) {
+    match.proposals.back().interval.end = std::min(match.proposals.back().interval.end, time);
+  }
+}
+
+void record_proposal(TrackedMatch& match, const NodeEvent& event) {
+  close_proposal(match, event.time);
+  PendingConfiguration proposal{.interval = {event.time, kNever}};
+  for (const ReplicaId id : event.replica_ids) {
+    const std::optional<PlacedReplica> replica = find_replica(match, id);
+    if (!replica) {
+      return;
+    }
+    proposal.replicas.push_back(*replica);
+  }
+  match.proposals.push_back(std::move(proposal));
+}
 
 }  // namespace
 
@@ -108,12 +139,21 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
     return;
   }
   TrackedMatch& match = *entry->second;
+  const bool is_proposal =
+      event.kind == NodeEventKind::kReconfigurationStarted && !event.replica_ids.empty();
   if (event.kind == NodeEventKind::kMatchStarted || event.kind == NodeEventKind::kPrimaryChanged ||
-      (event.kind == NodeEventKind::kReconfigurationStarted &&
-       event.detail.starts_with(kProposalDetailPrefix))) {
+      is_proposal) {
     match.last_proposal_time = state_.get_now();
   }
+  if (is_proposal) {
+    record_proposal(match, event);
+  }
   switch (event.kind) {
+    case NodeEventKind::kStandbySeeded:
+      for (const ReplicaId id : event.replica_ids) {
+        match.seeded_replicas[id] = {id, node_index, event.time, /*is_time_exact=*/true};
+      }
+      return;
     case NodeEventKind::kPrimaryChanged:
       record_replica_loss(match, event.time);
       handle_primary_change(match, event.term, node_index);
@@ -140,6 +180,7 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
     default:
       return;
   }
+  close_proposal(match, event.time);  // Each of these events follows a new revision.
   refresh_match(match);
 }
 
@@ -202,13 +243,9 @@ void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary&
     if (!node_index) {
       return;
     }
-    PlacedReplica placed{replica.id, *node_index, first_seen_time};
-    if (!match.configurations.empty()) {
-      const std::vector<PlacedReplica>& earlier = match.configurations.back().replicas;
-      const auto known = std::ranges::find(earlier, replica.id, &PlacedReplica::id);
-      placed = known == earlier.end() ? placed : *known;
-    }
-    configuration.replicas.push_back(placed);
+    configuration.replicas.push_back(
+        find_replica(match, replica.id)
+            .value_or(PlacedReplica{replica.id, *node_index, first_seen_time}));
   };
   add_replica(summary.primary);
   std::ranges::for_each(summary.standbys, add_replica);

@@ -19,6 +19,7 @@ constexpr Duration kSessionTimeout = 10s;
 constexpr Duration kRecoveryTime = 3s;
 
 using ActionFilter = bool (*)(FaultAction);
+using Members = std::span<const PlacedReplica>;  // From the primary on.
 
 // Such a replica survives, but cannot take over or acknowledge in time.
 bool disables_replicas(FaultAction action) {
@@ -36,22 +37,23 @@ std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& 
     }
     if (!is_kill(fault.action)) {
       hits.push_back(interval.extend_end(kObservationDelay));
-    } else if (replica.first_seen_time <
-               std::max(interval.end, interval.start + kObservationDelay)) {
+    } else if (replica.first_seen_time < interval.end ||
+               (!replica.is_time_exact &&
+                replica.first_seen_time < interval.start + kObservationDelay)) {
       hits.push_back({interval.start, kNever});
     }
   }
   return hits;
 }
 
-bool has_two_hits(const RunState& state, const ObservedConfiguration& configuration,
-                  const TimeInterval& interval, ActionFilter filter) {
+bool has_two_hits(const RunState& state, Members replicas, const TimeInterval& interval,
+                  ActionFilter filter) {
   std::vector<TimeInterval> earlier_hits;
-  for (const PlacedReplica& replica : configuration.replicas) {
+  for (const PlacedReplica& replica : replicas) {
     const std::vector<TimeInterval> hits = list_hits(state, replica, filter);
     for (const TimeInterval& hit : hits) {
       const TimeInterval part = hit.intersect(interval);
-      if (configuration.replicas.size() == 1 ? !part.is_empty() : part.overlaps_any(earlier_hits)) {
+      if (replicas.size() == 1 ? !part.is_empty() : part.overlaps_any(earlier_hits)) {
         return true;
       }
     }
@@ -60,14 +62,14 @@ bool has_two_hits(const RunState& state, const ObservedConfiguration& configurat
   return false;
 }
 
-// Calls `predicate(configuration, part)` with the part of `interval` in which each may have
-// applied.
+// Calls `predicate(replicas, part)` for each observed configuration, with the part of `interval` in
+// which it may have applied.
 bool holds_in_any_configuration(const TrackedMatch& match, const TimeInterval& interval,
                                 const auto& predicate) {
   TimePoint end_time = kNever;
   for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
     const TimeInterval validity{configuration.time - kObservationDelay, end_time};
-    if (predicate(configuration, validity.intersect(interval))) {
+    if (predicate(configuration.replicas, validity.intersect(interval))) {
       return true;
     }
     end_time = configuration.time;
@@ -75,11 +77,20 @@ bool holds_in_any_configuration(const TrackedMatch& match, const TimeInterval& i
   return false;
 }
 
+// The same, and for each proposal while it was undecided.
+bool holds_in_any_configuration_or_proposal(const TrackedMatch& match, const TimeInterval& interval,
+                                            const auto& predicate) {
+  return holds_in_any_configuration(match, interval, predicate) ||
+         std::ranges::any_of(match.proposals, [&](const PendingConfiguration& proposal) {
+           return predicate(proposal.replicas, proposal.interval.intersect(interval));
+         });
+}
+
 bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
                   ActionFilter filter) {
-  return holds_in_any_configuration(
-      match, interval, [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
-        return has_two_hits(state, configuration, part, filter);
+  return holds_in_any_configuration_or_proposal(
+      match, interval, [&](Members replicas, const TimeInterval& part) {
+        return has_two_hits(state, replicas, part, filter);
       });
 }
 
@@ -97,20 +108,20 @@ bool was_cluster_up(const RunState& state, const TimeInterval& interval, int mac
 // Nothing is released from one copy, so a match stalls while its only standby is replaced.
 bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
                           const TimeInterval& interval) {
-  const auto is_hit = [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
-    return configuration.replicas.size() == 2 &&
-           part.overlaps_any(list_hits(state, configuration.replicas.back(), disables_replicas));
+  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
+    return replicas.size() == 2 &&
+           part.overlaps_any(list_hits(state, replicas.back(), disables_replicas));
   };
-  return holds_in_any_configuration(match, interval, is_hit);
+  return holds_in_any_configuration_or_proposal(match, interval, is_hit);
 }
 
 // Any fault of a primary can start a takeover or a handover.
 bool was_primary_hit(const RunState& state, const TrackedMatch& match,
                      const TimeInterval& interval) {
-  const auto is_hit = [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
-    return !configuration.replicas.empty() &&
-           part.overlaps_any(list_hits(state, configuration.replicas.front(),
-                                       [](FaultAction /*action*/) { return true; }));
+  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
+    return !replicas.empty() &&
+           part.overlaps_any(
+               list_hits(state, replicas.front(), [](FaultAction /*action*/) { return true; }));
   };
   return holds_in_any_configuration(match, interval, is_hit);
 }
@@ -161,11 +172,11 @@ bool were_known_members_down(const RunState& state, const TrackedMatch& match,
                  applied.interval.contains(disconnect_time);
         });
   };
-  return holds_in_any_configuration(
-      match, {silence_start - kObservationDelay, silence_start},
-      [&](const ObservedConfiguration& configuration, const TimeInterval& part) {
-        return !part.is_empty() && std::ranges::all_of(configuration.replicas, is_down);
-      });
+  return holds_in_any_configuration(match, {silence_start - kObservationDelay, silence_start},
+                                    [&](Members replicas, const TimeInterval& part) {
+                                      return !part.is_empty() &&
+                                             std::ranges::all_of(replicas, is_down);
+                                    });
 }
 
 // Token expiry compares the wall clocks of two nodes.

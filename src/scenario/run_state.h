@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "scenario/control_caller.h"
@@ -14,10 +15,18 @@ struct PlacedReplica {
   ReplicaId id = 0;
   int node_index = 0;
   TimePoint first_seen_time;
+  bool is_time_exact = false;  // Its node reported its seed at `first_seen_time`.
 };
 
 struct ObservedConfiguration {
   TimePoint time;
+  std::vector<PlacedReplica> replicas;
+};
+
+// It may commit at any time in `interval`, and until it is decided it restricts which standbys'
+// acknowledgements count.
+struct PendingConfiguration {
+  TimeInterval interval;
   std::vector<PlacedReplica> replicas;
 };
 
@@ -34,6 +43,8 @@ struct TrackedMatch {
   Term term = 0;
   std::optional<int> primary_node{};
   std::vector<ObservedConfiguration> configurations{};
+  std::vector<PendingConfiguration> proposals{};
+  std::map<ReplicaId, PlacedReplica> seeded_replicas{};
   bool is_status_requested = false;
   bool is_status_stale = false;  // The configuration changed while a request was pending.
   TimePoint end_request_time = kNever;

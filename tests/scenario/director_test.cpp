@@ -49,9 +49,16 @@ class DirectorTest : public testing::Test, public ScenarioHost {
     return director->finish();
   }
 
-  void report_event(int node, NodeEventKind kind, const std::string& detail = {}) {
-    director->handle_node_event(
-        node, {.kind = kind, .time = now, .match_id = "match-0", .term = 2, .detail = detail}, now);
+  void report_event(int node, NodeEventKind kind, const std::string& detail = {},
+                    const std::vector<ReplicaId>& replica_ids = {}) {
+    director->handle_node_event(node,
+                                {.kind = kind,
+                                 .time = now,
+                                 .match_id = "match-0",
+                                 .term = 2,
+                                 .detail = detail,
+                                 .replica_ids = replica_ids},
+                                now);
   }
 
   void send_notice(PlayerNotice notice) {
@@ -371,6 +378,56 @@ TEST_F(DirectorTest, LostStandbyExcusesALowRateOnlyIfItWasTheOnlyOne) {
 
     EXPECT_EQ(finish_run().failures.size(), standby_count - 1);
   }
+}
+
+TEST_F(DirectorTest, StandbyIsTheOnlyOneWhileTheRemovalOfTheOtherIsUndecided) {
+  const auto count_failures = [&](bool keeps_faulty_standby, bool is_decided) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {"fault.target=standby"});
+    run_until(2100ms);
+    const ReplicaId faulty_id = actions.back().ends_with('1') ? 2 : 3;
+    report_event(0, NodeEventKind::kReconfigurationStarted, {},
+                 {1, keeps_faulty_standby ? faulty_id : 5 - faulty_id});
+    if (is_decided) {
+      report_event(0, NodeEventKind::kStandbySetComplete);
+    }
+    run_until(2200ms);
+    send_notice({.kind = Kind::kRateMissed});
+    return finish_run().failures.size();
+  };
+  EXPECT_EQ(count_failures(true, false), 0);
+  EXPECT_EQ(count_failures(true, true), 1);
+  EXPECT_EQ(count_failures(false, false), 1);
+}
+
+TEST_F(DirectorTest, KillTakesOnlyTheReplicasThatWereSeededBeforeIt) {
+  for (const Duration seed_time : {1900ms, 2200ms}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary,
+              {"cluster.standby_count=1", "fault.target=all_nodes", "fault.duration_s=0.1"});
+    run_until(seed_time);
+    report_event(1, NodeEventKind::kStandbySeeded, {}, {2});
+    run_until(5s);
+    report_event(0, NodeEventKind::kStandbySetComplete);
+    run_until(9s);
+    send_notice({.kind = Kind::kRateMissed});
+
+    EXPECT_EQ(finish_run().failures.size(), seed_time < 2s ? 0 : 1);
+  }
+}
+
+TEST_F(DirectorTest, StandbyThatIsPromotedWhileCutOffFromClientsHasADeadlineInsteadOfARate) {
+  start_run(kKillPrimary, {"cluster.standby_count=1", "fault.target=standby",
+                           "fault.action=isolate_from_clients"});
+  run_until(2500ms);
+  EXPECT_THAT(list_commands<ExcludeInterval>(), IsEmpty());
+  report_event(1, NodeEventKind::kPrimaryChanged);
+
+  ASSERT_EQ(list_commands<ExcludeInterval>().size(), 4);
+  EXPECT_EQ(list_commands<ExcludeInterval>()[0].interval.end, kStartTime + 4s);
+  EXPECT_EQ(list_commands<ExpectResume>().size(), 4);
 }
 
 TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {
