@@ -221,6 +221,9 @@ void HostedMatch::poll_replica() {
     journal_new_frames();
     update_replica_list();
     passive_standby_->poll(is_game_heavy_ && !has_failed_);
+    if (is_passive()) {
+      replica_.set_missing_clients(true);  // It lacks the sessions of recent joins.
+    }
     const bool is_new_term = is_active() && pipeline_->update_leadership();
     if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
       handle_crash_notice(*notice, /*is_late=*/!is_new_term);
