@@ -32,8 +32,37 @@ rejected on these counts.
 - **A stopping node hands its copies over, across builds.** In a rollout all three holders are
   cordoned and exit right after the match, and their machines may be replaced.
 - **A missing record is restored, not taken as permission to delete.** The opposite rule would turn an
-  etcd restore, or the restart of a standalone node, into data loss. The cost: a node that was down for
-  over a day brings an acknowledged match back, and the backend sees it again.
+  etcd restore, or the restart of a standalone node, into data loss. The next section has the exception.
+
+## A record that was deleted, or lost?
+
+At first every missing record was restored. A node that was down for longer than the retention then
+brought an acknowledged match back, and as *aborted* if it had died during the match. `ExpiredRecordTest`
+reproduces both. The holder must tell a deletion from a loss. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| Keep a small tombstone for ever | About 100 bytes per match: etcd's default quota is full after six weeks at 500,000 matches a day. |
+| Delete a record only when every holder has confirmed | Removed standbys and spares hold logs that the record does not list, a destroyed machine never confirms, and a disk image from last week is not a holder at all. |
+| Never restore a copy that is older than the retention | Loses a result that waited for its backend while etcd was restored. |
+| A time up to which records have been deleted | It moves on after a restore too, and then covers the matches that the restore lost. |
+| etcd's revision or cluster id | A restored cluster reuses revisions, and the id follows from its peer URLs and token. |
+| The periods in which etcd was written to without a gap | Chosen. A restore leaves a gap from the backup to the restart, and exactly the matches created in that gap are lost. |
+
+The sweeper extends the newest period every 5 s, which costs the fleet one write in that time and at most
+one read per page. A gap of over 15 s starts another. No match is created during an outage, so outages do no harm,
+except that a match from the last seconds before one looks like a match from the first seconds after a
+backup. Such a copy is neither served nor deleted.
+
+The match's creation time is in a block after the archive file's pages, where earlier releases do not
+read, so both directions of a rollout open each other's files. A file without it is restored, as before.
+
+A wrong deletion needs all of: a restore that is complete within 15 s of its backup, a match from those
+seconds, and all its holders down for half the retention. The match's log is then still in their journals.
+
+The same reading found two smaller faults. A record that was restored from a partial copy stayed *aborted*
+when the complete copy returned. And the copy of a deposed primary, which can end after the match's last
+tick, counted as complete: with the other disks destroyed, the backend got an empty result instead of an error.
 
 ## Aborted matches
 

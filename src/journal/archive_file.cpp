@@ -9,6 +9,7 @@ namespace {
 constexpr std::string_view kNamePrefix = "archive-";
 constexpr std::string_view kNameSuffix = ".twa";
 constexpr std::size_t kPageBytes = 32768;
+constexpr std::size_t kMaxTrailerBytes = 64;
 
 }  // namespace
 
@@ -30,12 +31,14 @@ Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events) {
     ByteWriter(pages).write_bytes(block);
   }
   const Bytes header_block = wrap_content(kArchiveFormatVersion, serialize(header));
+  const Bytes trailer_block = wrap_content(kArchiveFormatVersion, serialize(summary.creation_time));
   Bytes bytes;
-  bytes.reserve(sizeof(std::uint32_t) + header_block.size() + pages.size());
+  bytes.reserve(sizeof(std::uint32_t) + header_block.size() + pages.size() + trailer_block.size());
   ByteWriter writer(bytes);
   writer.write_fixed(static_cast<std::uint32_t>(header_block.size()));
   writer.write_bytes(header_block);
   writer.write_bytes(pages);
+  writer.write_bytes(trailer_block);
   return bytes;
 }
 
@@ -69,7 +72,24 @@ Result<ArchiveReader> ArchiveReader::open(const FileSystem& files, std::string n
     return reader.make_malformed_error(kHeaderOffset);
   }
   reader.first_page_offset_ = kHeaderOffset + header_size;
+  TICKWIRE_RETURN_IF_ERROR(reader.read_trailer());
   return reader;
+}
+
+Status ArchiveReader::read_trailer() {
+  std::uint64_t offset = first_page_offset_;
+  for (const Page& page : header_.pages) {
+    offset += page.size;
+  }
+  Bytes buffer;
+  TICKWIRE_RETURN_IF_ERROR(files_->read_file(name_, offset, 1, buffer));
+  if (buffer.empty()) {
+    return {};
+  }
+  const Result<ByteSpan> content = read_block(offset, kMaxTrailerBytes, buffer);
+  TICKWIRE_RETURN_IF_ERROR(content);
+  return deserialize(*content, header_.summary.creation_time) ? Status()
+                                                              : make_malformed_error(offset);
 }
 
 Status ArchiveReader::read_events(EventSequence first_sequence,

@@ -20,6 +20,8 @@ struct ArchiveSummary {
   Tick saved_tick = 0;
   bool is_over = false;  // The copy reaches the match's last frame.
   std::string result;
+  // Of the match. It is in an optional block after the pages; a file without one has the epoch.
+  WallTime creation_time;
 
   TICKWIRE_FIELDS(match_id, build, replica_id, position, saved_tick, is_over, result)
   bool operator==(const ArchiveSummary&) const = default;
@@ -63,6 +65,7 @@ class ArchiveReader {
   ArchiveReader(const FileSystem& files, std::string name)
       : files_(&files), name_(std::move(name)) {}
 
+  Status read_trailer();
   // Returns the verified content of the block at `offset`. It points into `buffer`.
   Result<ByteSpan> read_block(std::uint64_t offset, std::size_t size, Bytes& buffer) const;
   [[nodiscard]] Status make_malformed_error(std::uint64_t offset) const;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "common/time.h"
 
 namespace tickwire {
 namespace {
@@ -21,7 +22,8 @@ Result<MatchExport> export_archive(const ArchiveReader& archive) {
 
 Result<MatchExport> export_log(const ReplicaLog& log) {
   MatchExport output{{log.seed.spec.match_id, log.seed.spec.build, log.replica_id,
-                      log.get_position(), log.get_confirmed_tick(), log.is_over, log.seed.result}};
+                      log.get_position(), log.get_confirmed_tick(), log.is_over, log.seed.result,
+                      log.start_time - get_tick_offset(log.seed.tick, log.seed.spec.tick_rate)}};
   Bytes bytes;
   TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, bytes));
   const Result<Checkpoint> checkpoint = decode_checkpoint(bytes);

@@ -289,7 +289,7 @@ void HostedMatch::close() {
   runner_->get_backend_queue().cancel_requests();
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
-  keeper_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(),
+  keeper_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(), get_age(),
                           {config, replica_.get_revision()});
   runner_->get_sessions().close(
       has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,

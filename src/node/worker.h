@@ -24,7 +24,8 @@ struct WorkerOptions {
   StoreOptions store;
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
   bool is_standalone = false;        // Matches get no standby.
-  // A record outlives its match by this time, so that a late create request cannot start it again.
+  // A record outlives its acknowledgement by this time, so that a late create request cannot start
+  // the match again.
   Duration record_retention = 24h;
   bool allows_fault_injection = false;
   CrashHook crash_hook = raise_segmentation_fault;  // What an injected game crash does.

@@ -172,7 +172,7 @@ std::vector<NodeSetting> make_etcd_settings() {
           "etcd.request_timeout_ms", "200", "After this, a request is repeated at another member",
           make_integer_parser(10, 2000, Duration(1ms)), kEtcd, &EtcdOptions::request_timeout),
       make_setting("etcd.record_retention_s", "86400",
-                   "How long after its end an acknowledged match keeps its record and its id",
+                   "How long after its acknowledgement a match keeps its record and its id",
                    make_integer_parser(60, 365 * 86400, Duration(1s)),
                    &NodeConfig::record_retention),
       make_setting("etcd.ca_file", "", "PEM certificates that verify etcd (default: the system's)",

@@ -1,5 +1,8 @@
+#include <set>
+
 #include "journal/archive_file.h"
 #include "match/fault_injection.h"
+#include "node/archive/store_continuity.h"
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -13,6 +16,10 @@ class ArchiveTest : public ClusterTest {
   // Plays until the match has several pages of events, and reads them from its primary.
   void play_match(const SimulatedClusterOptions& options = {.cluster = {.node_count = 6}}) {
     start_cluster(options);
+    play_match_on_cluster();
+  }
+
+  void play_match_on_cluster() {
     MatchSpec spec = make_test_spec("m");
     spec.allows_fault_injection = true;
     match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
@@ -109,10 +116,14 @@ TEST_F(ArchiveTest, OneWriteToTheStoreListsAllThreeCopies) {
   const auto read_record = [&] {
     return cluster->get_store().get_data().execute({.key = get_match_key("m")}).entries.at(0);
   };
-  const Revision running_revision = read_record().revision;
-  end_match();
-  cluster->run_for(10s);
-  EXPECT_EQ(read_record().revision, running_revision + 2);  // The end, and the copies.
+  std::set<Revision> revisions;
+  const auto collect_revision = [&] {
+    revisions.insert(read_record().revision);
+    return false;
+  };
+  cluster->submit_request(0, EndMatchRequest{"m"}, [](const ControlResponse&) {});
+  cluster->run_until(collect_revision, 11s);
+  EXPECT_THAT(revisions, SizeIs(3));  // Running, the end, and the copies.
   EXPECT_THAT(parse_match_config(read_record().value)->archive_copies, SizeIs(3));
 }
 
@@ -263,6 +274,157 @@ TEST_F(ArchiveTest, MissingRecordIsRestoredFromTheCopies) {
   restart_cluster_after_power_loss();
   cluster->run_for(1s);
   EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+}
+
+TEST_F(ArchiveTest, CopyOfADeposedPrimaryIsNeverTheResult) {
+  play_match();
+  // The primary journals half a second of ticks that no standby receives.
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  primary.set_conditions({.blocks_cluster_input = true, .blocks_cluster_output = true});
+  cluster->run_for(150ms);
+  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
+  cluster->run_for(1s);
+  primary.kill();
+  primary.set_conditions({});
+  for (SimulatedNode* holder : find_holders()) {
+    holder->wipe_disk();
+    holder->restart();
+  }
+  primary.restart();
+  cluster->run_for(20s);
+  EXPECT_THAT(get_error(GetResultRequest{"m"}),
+              is_error(StatusCode::kUnavailable, "complete copy"));
+}
+
+// The records are kept for a minute, and the cluster has been running for a while.
+class ExpiredRecordTest : public ArchiveTest {
+ protected:
+  ExpiredRecordTest() {
+    start_cluster({.cluster = {.node_count = 6}, .record_retention = 1min});
+    cluster->run_for(30s);
+  }
+
+  MemoryStore& get_store_data() { return cluster->get_store().get_data(); }
+  bool has_record() {
+    return !get_store_data().execute({.key = get_match_key("m")}).entries.empty();
+  }
+
+  void acknowledge_and_wait_for_deletion() {
+    call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
+    ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 90s));
+  }
+
+  void stop_cluster() {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).lose_power();
+    }
+  }
+
+  // Restarts the nodes that had no replica of the match at once, and the others after `delay`.
+  void restart_members_late(Duration delay) {
+    const std::vector<ReplicaEndpoint> members{match.primary, match.standbys[0], match.standbys[1]};
+    for (const bool restarts_members : {false, true}) {
+      for (int index = 0; index < cluster->get_node_count(); ++index) {
+        const auto is_here = [&](const ReplicaEndpoint& member) {
+          return member.worker.node == SimulatedNode::make_name(index);
+        };
+        if (std::ranges::any_of(members, is_here) == restarts_members) {
+          cluster->get_node(index).restart();
+        }
+      }
+      cluster->run_for(restarts_members ? 5s : delay);
+    }
+  }
+
+  void expect_no_match() {
+    EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "not exist"));
+    EXPECT_FALSE(has_record());
+  }
+};
+
+TEST_F(ExpiredRecordTest, HolderThatReturnsAfterTheRetentionDeletesItsCopy) {
+  play_match_on_cluster();
+  end_match();
+  SimulatedNode* const holder = find_holders().at(0);
+  holder->kill();
+  acknowledge_and_wait_for_deletion();
+  holder->restart();
+  cluster->run_for(5s);
+  expect_no_match();
+  EXPECT_THAT(find_holders(), IsEmpty());
+}
+
+TEST_F(ExpiredRecordTest, PrimaryThatReturnsAfterTheRetentionDoesNotReportAnAbort) {
+  play_match_on_cluster();
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  primary.lose_power();
+  cluster->run_for(2s);
+  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
+  cluster->run_for(1s);
+  acknowledge_and_wait_for_deletion();
+  primary.restart();
+  cluster->run_for(5s);
+  expect_no_match();
+  EXPECT_THAT(find_holders(), IsEmpty());
+}
+
+TEST_F(ExpiredRecordTest, CopyFromJustBeforeAnOutageIsNeitherServedNorDeleted) {
+  const auto read_revision = [&] {
+    return get_store_data().execute({.key = std::string(kContinuityKey)}).entries.at(0).revision;
+  };
+  const Revision revision = read_revision();
+  ASSERT_TRUE(cluster->run_until([&] { return read_revision() != revision; }, 10s));
+  play_match_on_cluster();
+  stop_cluster();
+  cluster->run_for(1min);
+  restart_cluster_after_power_loss();
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  primary.kill();
+  cluster->run_for(20s);
+  acknowledge_and_wait_for_deletion();
+  primary.restart();
+  cluster->run_for(5s);
+  expect_no_match();
+  EXPECT_THAT(find_holders(), SizeIs(1));
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 1);
+}
+
+TEST_F(ExpiredRecordTest, ResultThatABackupLacksIsRestoredEvenAfterTheRetention) {
+  const MemoryStore backup = get_store_data();
+  cluster->run_for(20s);
+  play_match_on_cluster();
+  end_match();
+  stop_cluster();
+  get_store_data() = backup;
+  cluster->run_for(20s);
+  restart_members_late(2min);
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+}
+
+TEST_F(ExpiredRecordTest, ResultIsRestoredIntoAnEmptyStoreEvenAfterTheRetention) {
+  play_match_on_cluster();
+  end_match();
+  stop_cluster();
+  get_store_data() = {};
+  cluster->run_for(20s);
+  restart_members_late(2min);
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+}
+
+TEST_F(ExpiredRecordTest, RecordRestoredFromAPartialCopyEndsOnceTheCompleteOneReturns) {
+  play_match_on_cluster();
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  primary.lose_power();
+  cluster->run_for(2s);
+  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
+  cluster->run_for(1s);
+  stop_cluster();
+  get_store_data() = {};
+  primary.restart();
+  ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 5s));
+  restart_cluster_after_power_loss();
+  cluster->run_for(5s);
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
 TEST_F(ArchiveTest, CopyOfAMatchThatWentOnWithoutTheNodeIsDeleted) {

@@ -54,14 +54,15 @@ void ArchiveKeeper::recover_copies() {
 }
 
 void ArchiveKeeper::archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
-                                    const StoredConfig& record) {
+                                    Duration age, const StoredConfig& record) {
   const ArchiveSummary summary{.match_id = match.get_spec().match_id,
                                .build = match.get_spec().build,
                                .replica_id = replica_id,
                                .position = {match.get_term(), match.get_tick()},
                                .saved_tick = std::min(saved_tick, match.get_tick()),
                                .is_over = match.is_over(),
-                               .result = match.is_over() ? match.get_result() : ""};
+                               .result = match.is_over() ? match.get_result() : "",
+                               .creation_time = context_.io.get_wall_time() - age};
   ++pending_write_count_;
   // A cordoned node can get another replica after its evacuation has started.
   evacuation_deadline_ = std::max(evacuation_deadline_, context_.get_now() + kEvacuationTimeout);
@@ -249,6 +250,12 @@ void ArchiveKeeper::handle_listing(const Check& check, const ArchiveSummary& sum
       break;
     case ListingOutcome::Kind::kObsolete:
       remove_copy(check, summary);
+      break;
+    case ListingOutcome::Kind::kWithheld:
+      report_error(check.match_id,
+                   "the match has no record, and was probably acknowledged; its archive file is "
+                   "kept for `tickwire match export`, but not served");
+      forget_copy(check);
       break;
     case ListingOutcome::Kind::kUnknown:
       repeat_check(check, outcome.retry_delay);

@@ -22,8 +22,9 @@ class ArchiveKeeper {
 
   // Writes the copy of a replica of a finished match, and then closes the replica's log. Until
   // then the log stays open, so that a restart recovers the copy from it.
-  // `record` is the one that says that the match is over.
-  void archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
+  // `age` is the time since the match's creation, and `record` the one that says that the match is
+  // over.
+  void archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick, Duration age,
                        const StoredConfig& record);
   // Writes a copy that another node sent, and answers whether it is durable.
   void add_copy(const std::string& match_id, Bytes bytes, const Callback<bool>& callback);

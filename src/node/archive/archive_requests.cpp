@@ -28,16 +28,18 @@ std::vector<std::string> list_missing_nodes(const MatchConfig& config) {
 // Returns the listed copies that may answer.
 std::vector<ArchiveCopy> select_copies(const MatchConfig& config, WallTime now) {
   std::vector<ArchiveCopy> copies = config.archive_copies;
-  if (copies.empty()) {
+  if (config.phase == MatchPhase::kEnded) {
+    // The copy of a deposed primary can end after the match's last tick.
+    std::erase_if(copies,
+                  [&](const ArchiveCopy& copy) { return copy.position.tick != config.min_tick; });
+  } else if (!list_missing_nodes(config).empty() &&
+             std::chrono::abs(now - config.end_time) < kAbortedCopyWait) {
     return {};
   }
-  const LogPosition newest = std::ranges::max(copies, {}, &ArchiveCopy::position).position;
-  const bool is_complete = config.phase == MatchPhase::kEnded
-                               ? newest.tick >= config.min_tick
-                               : list_missing_nodes(config).empty() ||
-                                     std::chrono::abs(now - config.end_time) >= kAbortedCopyWait;
-  std::erase_if(copies,
-                [&](const ArchiveCopy& copy) { return !is_complete || copy.position != newest; });
+  if (!copies.empty()) {
+    const LogPosition newest = std::ranges::max(copies, {}, &ArchiveCopy::position).position;
+    std::erase_if(copies, [&](const ArchiveCopy& copy) { return copy.position != newest; });
+  }
   return copies;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/archive/archive_calls.h"
+#include "node/archive/store_continuity.h"
 
 namespace tickwire {
 namespace {
@@ -11,6 +12,7 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
+constexpr const char* kRestoredEndReason = "the match's record was restored from a node's disk";
 
 void add_listing(MatchConfig& config, const ArchiveCopy& added) {
   std::vector<ArchiveCopy>& copies = config.archive_copies;
@@ -62,6 +64,13 @@ void add_copies(WorkerContext& context, const ArchiveSummary& summary, const Sto
   const auto config = std::make_shared<MatchConfig>(record.config);
   const bool lists_standbys = config->archive_copies.empty() && config->primary.worker == self;
   add_listing(*config, {self, summary.position});
+  // The record may have been restored from a copy that ends before the match did.
+  if (config->end_reason == kRestoredEndReason && summary.is_over &&
+      summary.position > LogPosition{config->term, config->min_tick}) {
+    config->phase = MatchPhase::kEnded;
+    config->term = summary.position.term;
+    config->min_tick = summary.position.tick;
+  }
   const auto write = [=, &context, match_id = summary.match_id] {
     write_record(context, match_id, record, *config, callback);
   };
@@ -87,19 +96,38 @@ void add_copies(WorkerContext& context, const ArchiveSummary& summary, const Sto
 // from a backup. Without a record, nobody could read or acknowledge the copy.
 void restore_record(WorkerContext& context, const ArchiveSummary& summary,
                     const Callback<ListingOutcome>& callback) {
-  if (summary.position.tick == 0) {
-    callback({Kind::kObsolete});  // The match's creation did not finish.
-    return;
-  }
   write_record(context, summary.match_id, {},
                {.build = summary.build,
                 .term = std::max<Term>(summary.position.term, 1),
                 .primary = {summary.replica_id, context.options.endpoint},
                 .min_tick = summary.position.tick,
                 .phase = summary.is_over ? MatchPhase::kEnded : MatchPhase::kAborted,
-                .end_reason = "the match's record was restored from a node's disk",
+                .end_reason = kRestoredEndReason,
                 .end_time = context.io.get_wall_time()},
                callback);
+}
+
+// Only the record of an acknowledged match is ever deleted, and only after the retention.
+void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary,
+                           const Callback<ListingOutcome>& callback) {
+  if (summary.position.tick == 0) {
+    callback({Kind::kObsolete});  // The match's creation did not finish.
+    return;
+  }
+  // Half of the retention allows for differences between the clocks of nodes.
+  if (context.io.get_wall_time() - context.options.record_retention / 2 < summary.creation_time) {
+    restore_record(context, summary, callback);
+    return;
+  }
+  read_continuity(context, summary.creation_time, [=, &context](const Result<Continuity>& state) {
+    if (!state.is_ok()) {
+      callback({.retry_delay = kReadRetryDelay});
+    } else if (*state == Continuity::kInterrupted) {
+      restore_record(context, summary, callback);
+    } else {
+      callback({*state == Continuity::kContinuous ? Kind::kObsolete : Kind::kWithheld});
+    }
+  });
 }
 
 void compare_with_record(WorkerContext& context, const ArchiveSummary& summary,
@@ -135,7 +163,7 @@ void list_copy(WorkerContext& context, const ArchiveSummary& summary,
         if (record.is_ok()) {
           compare_with_record(context, summary, *record, callback);
         } else if (record.get_status().get_code() == StatusCode::kNotFound) {
-          restore_record(context, summary, callback);
+          handle_missing_record(context, summary, callback);
         } else {
           callback({.retry_delay = kReadRetryDelay});
         }

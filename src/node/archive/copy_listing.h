@@ -12,6 +12,7 @@ struct ListingOutcome {
     kListed,    // `record` lists the copy.
     kWritten,   // `record` is the one after a write, whether or not its comparison held.
     kObsolete,  // The result is acknowledged, or the match has gone on without the copy.
+    kWithheld,  // The record is missing, and may have been either deleted or lost.
     kUnknown,   // Ask again after `retry_delay`.
   };
 
@@ -21,7 +22,7 @@ struct ListingOutcome {
 };
 
 // Lists the copy with `summary` in the record, which it reads unless `known_record` is given, and
-// restores if it is missing.
+// restores if the store has lost it.
 void list_copy(WorkerContext& context, const ArchiveSummary& summary,
                const std::optional<StoredConfig>& known_record,
                const Callback<ListingOutcome>& callback);

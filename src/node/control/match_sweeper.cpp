@@ -59,6 +59,9 @@ void MatchSweeper::read_next_page() {
   StoreRequest request = make_match_list_request(cursor_, kPageSize);
   request.priority = StorePriority::kBackground;
   context_.store.submit(std::move(request), [this](const StoreResponse& response, TimePoint) {
+    if (response.is_answered) {
+      continuity_.record_progress();
+    }
     for (const StoreEntry& entry : response.entries) {
       sweep_record(entry);
     }

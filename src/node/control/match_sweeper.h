@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "node/archive/store_continuity.h"
 #include "node/control/config_cache.h"
 #include "node/match_table.h"
 
@@ -40,6 +41,7 @@ class MatchSweeper {
   const WorkerRegistration& registration_;
   WorkerDirectory& directory_;
   const MatchTable& matches_;
+  ContinuityRecorder continuity_{context_};
   std::string cursor_;
   std::set<std::string> checked_match_ids_;
 };
