@@ -49,6 +49,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The worker loop: sendmmsg with GSO, and few wake-ups](worker-loop.md)
 - [Placement by the traffic of machines](placement-by-traffic.md)
 - [Congestion of the configuration store](store-congestion.md)
+- [Sweeping half a million records](record-sweep.md)
 - [The etcd client: short timeouts, and a probe for silent members](etcd-client.md)
 - [The HTTP server, and how faults reach a real node](http-server.md)
 - [Many nodes on one machine, and many workers in one node](node-scale.md)

@@ -28,6 +28,10 @@ class StoreDispatcher final : public StoreClient {
   StoreDispatcher(WorkerIo& io, Scheduler& scheduler, const StoreOptions& options);
 
   void submit(StoreRequest request, Callback callback) override;
+  // For a write whose outcome does not matter to the caller.
+  void submit(StoreRequest request) {
+    submit(std::move(request), [](const StoreResponse&, TimePoint) {});
+  }
   bool poll_availability(Duration max_age) override;
   void handle_response(std::uint64_t attempt_id, const StoreResponse& response);
 

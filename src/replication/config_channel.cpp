@@ -16,7 +16,7 @@ Result<StoredConfig> parse_response(const StoreResponse& response, Revision min_
   if (!response.is_answered) {
     return Status(StatusCode::kUnavailable, "the configuration store did not answer");
   }
-  const Revision revision = response.entries.empty() ? 0 : response.entries.front().revision;
+  const Revision revision = response.get_revision();
   if (revision < min_revision) {
     return make_error(StatusCode::kDataLoss,
                       "the match's key has gone back from revision {} to revision {}", min_revision,

@@ -56,6 +56,14 @@ struct StoreEntry {
   Revision revision = 0;
 };
 
+// Returns the background request that deletes `entry`, unless it has changed.
+inline StoreRequest make_delete_request(const StoreEntry& entry) {
+  return {.kind = StoreRequest::Kind::kCompareAndDelete,
+          .key = entry.key,
+          .expected_revision = entry.revision,
+          .priority = StorePriority::kBackground};
+}
+
 // Responses may arrive in any order.
 struct StoreResponse {
   // False after a timeout or an error. A write may then still commit, at any later time.
@@ -63,6 +71,11 @@ struct StoreResponse {
   // For one key: its entry after the request, whether or not a comparison held, or none if it does
   // not exist. A writer recognises its own win by the value.
   std::vector<StoreEntry> entries;
+
+  // For one key: its revision, or 0 if it does not exist.
+  [[nodiscard]] Revision get_revision() const {
+    return entries.empty() ? 0 : entries.front().revision;
+  }
 };
 
 }  // namespace tickwire

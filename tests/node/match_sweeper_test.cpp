@@ -1,4 +1,7 @@
+#include <fmt/format.h>
+
 #include "node/cluster_fixture.h"
+#include "node/control/match_scan.h"
 
 namespace tickwire::test {
 namespace {
@@ -84,6 +87,66 @@ TEST_F(ShortRetentionTest, DeletesTheRecordAfterTheConfiguredRetention) {
   EXPECT_EQ(read_record().size(), 1U);
   cluster->run_for(15s);
   EXPECT_TRUE(read_record().empty());
+}
+
+class ManyRecordsTest : public MatchSweeperTest {
+ protected:
+  // Adds the records of ended matches, with ids in the order of their creation. Those from
+  // `first_expired_index` on were acknowledged long ago. Only the boundaries are really played.
+  void add_records(int record_count, int first_expired_index) {
+    MatchConfig config = *parse_match_config(read_record().at(0).value);
+    config.phase = MatchPhase::kEnded;
+    for (int index = 0; index < record_count; ++index) {
+      const std::string match_id = fmt::format("a-{:05}", index);
+      config.is_result_acknowledged = index >= first_expired_index;
+      if (is_scan_boundary(match_id)) {
+        create_match(match_id);
+        call<AppliedTick>(EndMatchRequest{match_id});
+        cluster->run_for(200ms);
+      }
+      MemoryStore& store = cluster->get_store().get_data();
+      const std::string key = get_match_key(match_id);
+      store.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                     .key = key,
+                     .value = format_match_config(config),
+                     .expected_revision = store.execute({.key = key}).get_revision()});
+    }
+  }
+
+  std::size_t count_keys(const std::string& first_key, const std::string& end_key) {
+    return cluster->get_store()
+        .get_data()
+        .execute({.kind = StoreRequest::Kind::kList, .key = first_key, .range_end = end_key})
+        .entries.size();
+  }
+};
+
+TEST_F(ManyRecordsTest, NoRequestSpansMoreThanAFewThousandRecords) {
+  add_records(10'000, 10'000);
+  std::size_t max_key_count = 0;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    if (request.kind == StoreRequest::Kind::kList) {
+      max_key_count = std::max(max_key_count, count_keys(request.key, request.range_end));
+    }
+  });
+  std::vector<std::string> match_ids;
+  for (MatchPage page{.has_more = true}; page.has_more && !HasFailure();) {
+    page = call<MatchPage>(ListMatchesRequest{match_ids.empty() ? "" : match_ids.back(), 1000});
+    std::ranges::transform(page.matches, std::back_inserter(match_ids), &MatchSummary::match_id);
+  }
+  cluster->run_for(5s);
+  EXPECT_EQ(match_ids.size(), 10'001U);
+  EXPECT_EQ(std::ranges::adjacent_find(match_ids, std::greater_equal()), match_ids.end());
+  EXPECT_LT(max_key_count, 3000U);
+}
+
+TEST_F(ManyRecordsTest, ExpiredRecordsBehindUnacknowledgedOnesAreDeletedWithTheirBoundaries) {
+  add_records(3000, 2000);
+  ASSERT_GT(count_keys("boundaries/a-02000", "boundaries0"), 0U);
+  cluster->run_for(1min);
+  EXPECT_EQ(count_keys("matches/a-02000", "matches/b"), 0U);
+  EXPECT_EQ(count_keys("boundaries/a-02000", "boundaries0"), 0U);
+  EXPECT_EQ(count_keys("matches/a-", "matches/a-02000"), 2000U);
 }
 
 }  // namespace

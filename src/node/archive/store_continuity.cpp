@@ -85,8 +85,8 @@ void ContinuityRecorder::record_progress() {
     StoreRequest write = make_read_request();
     write.kind = StoreRequest::Kind::kCompareAndSwap;
     write.value = to_string_view(serialize(ContinuityRecord{.periods = std::move(periods)}));
-    write.expected_revision = response.entries.empty() ? 0 : response.entries.front().revision;
-    context_.store.submit(std::move(write), [](const StoreResponse&, TimePoint) {});
+    write.expected_revision = response.get_revision();
+    context_.store.submit(std::move(write));
   });
 }
 

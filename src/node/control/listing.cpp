@@ -1,7 +1,9 @@
 #include "node/control/listing.h"
 
 #include <memory>
+#include <ranges>
 
+#include "node/control/match_scan.h"
 #include "node/control/worker_record.h"
 
 namespace tickwire {
@@ -16,20 +18,8 @@ struct PendingWorkerPage {
   Callback<ControlResponse> callback;
 };
 
-// Requests one entry more than `limit`, and passes on at most `limit` and whether more follow.
-void read_page(WorkerContext& context, StoreRequest request,
-               const Callback<ControlResponse>& callback,
-               std::function<void(std::span<const StoreEntry>, bool has_more)> handle_page) {
-  const std::size_t limit = request.limit++;
-  context.store.submit(std::move(request), [limit, callback, handle_page = std::move(handle_page)](
-                                               const StoreResponse& response, TimePoint) {
-    if (!response.is_answered) {
-      callback({{StatusCode::kUnavailable, "the configuration store did not answer"}});
-      return;
-    }
-    const std::span entries(response.entries);
-    handle_page(entries.first(std::min(limit, entries.size())), entries.size() > limit);
-  });
+ControlResponse describe_silent_store() {
+  return {{StatusCode::kUnavailable, "the configuration store did not answer"}};
 }
 
 ControlResponse describe_corrupt_entry(const StoreEntry& entry, const Status& error) {
@@ -58,53 +48,59 @@ void add_health(WorkerContext& context, WorkerPage page,
   }
 }
 
-}  // namespace
-
-StoreRequest make_match_list_request(std::string_view after_match_id, std::size_t limit) {
-  return {.kind = StoreRequest::Kind::kList,
-          .key = get_match_key(after_match_id) + '\0',
-          .range_end = std::string(kMatchKeyRangeEnd),
-          .limit = limit};
+// `response` has one entry more than `limit` if another page follows.
+ControlResponse make_match_page(const StoreResponse& response, std::size_t limit) {
+  if (!response.is_answered) {
+    return describe_silent_store();
+  }
+  MatchPage page{.has_more = response.entries.size() > limit};
+  for (const StoreEntry& entry : response.entries | std::views::take(limit)) {
+    const Result<MatchConfig> config = parse_match_config(entry.value);
+    if (!config.is_ok()) {
+      return describe_corrupt_entry(entry, config.get_status());
+    }
+    page.matches.push_back(summarize_match(entry.key.substr(kMatchKeyPrefix.size()), *config));
+  }
+  return {.body = std::move(page)};
 }
+
+}  // namespace
 
 void list_matches(WorkerContext& context, const ListMatchesRequest& request,
                   const Callback<ControlResponse>& callback) {
-  read_page(context, make_match_list_request(request.after_match_id, request.limit), callback,
-            [callback](std::span<const StoreEntry> entries, bool has_more) {
-              MatchPage page{.has_more = has_more};
-              for (const StoreEntry& entry : entries) {
-                const Result<MatchConfig> config = parse_match_config(entry.value);
-                if (!config.is_ok()) {
-                  callback(describe_corrupt_entry(entry, config.get_status()));
-                  return;
-                }
-                page.matches.push_back(
-                    summarize_match(entry.key.substr(kMatchKeyPrefix.size()), *config));
-              }
-              callback({.body = std::move(page)});
-            });
+  scan_match_records(context, request.after_match_id, request.limit + 1,
+                     StorePriority::kInteractive,
+                     [callback, limit = request.limit](const StoreResponse& response) {
+                       callback(make_match_page(response, limit));
+                     });
 }
 
 void list_workers(WorkerContext& context, const ListWorkersRequest& request,
                   const Callback<ControlResponse>& callback) {
-  read_page(context,
-            {.kind = StoreRequest::Kind::kList,
-             .key = std::string(kWorkerKeyPrefix) + request.cursor + '\0',
-             .range_end = std::string(kWorkerKeyRangeEnd),
-             .limit = request.limit},
-            callback, [&context, callback](std::span<const StoreEntry> entries, bool has_more) {
-              WorkerPage page;
-              for (const StoreEntry& entry : entries) {
-                const Result<WorkerRecord> record = parse_worker_record(entry.value);
-                if (!record.is_ok()) {
-                  callback(describe_corrupt_entry(entry, record.get_status()));
-                  return;
-                }
-                page.workers.push_back({record->endpoint, record->build});
-              }
-              page.next_cursor = has_more ? entries.back().key.substr(kWorkerKeyPrefix.size()) : "";
-              add_health(context, std::move(page), callback);
-            });
+  context.store.submit(
+      {.kind = StoreRequest::Kind::kList,
+       .key = std::string(kWorkerKeyPrefix) + request.cursor + '\0',
+       .range_end = std::string(kWorkerKeyRangeEnd),
+       .limit = request.limit + 1},
+      [&context, callback, limit = request.limit](const StoreResponse& response, TimePoint) {
+        if (!response.is_answered) {
+          callback(describe_silent_store());
+          return;
+        }
+        WorkerPage page;
+        for (const StoreEntry& entry : response.entries | std::views::take(limit)) {
+          const Result<WorkerRecord> record = parse_worker_record(entry.value);
+          if (!record.is_ok()) {
+            callback(describe_corrupt_entry(entry, record.get_status()));
+            return;
+          }
+          page.workers.push_back({record->endpoint, record->build});
+        }
+        if (response.entries.size() > limit) {
+          page.next_cursor = response.entries[limit - 1].key.substr(kWorkerKeyPrefix.size());
+        }
+        add_health(context, std::move(page), callback);
+      });
 }
 
 }  // namespace tickwire

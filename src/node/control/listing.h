@@ -10,10 +10,6 @@ struct GetHealthRequest {
   using Response = WorkerHealth;
 };
 
-// Returns the request for up to `limit` match records after `after_match_id`, which may be empty.
-[[nodiscard]] StoreRequest make_match_list_request(std::string_view after_match_id,
-                                                   std::size_t limit);
-
 // Each makes one attempt and calls `callback` once, after returning.
 void list_matches(WorkerContext& context, const ListMatchesRequest& request,
                   const Callback<ControlResponse>& callback);

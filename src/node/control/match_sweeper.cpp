@@ -2,11 +2,13 @@
 
 #include <algorithm>
 
-#include "node/control/listing.h"
+#include "node/control/match_scan.h"
 
 namespace tickwire {
 namespace {
 
+// Holds the id after which the next page starts.
+constexpr const char* kCursorKey = "sweep_cursor";
 constexpr std::size_t kPageSize = 64;
 constexpr Duration kMinPageInterval = 2s;
 // The fleet as a whole reads about one page in this time.
@@ -55,30 +57,39 @@ MatchSweeper::MatchSweeper(WorkerContext& context, const WorkerRegistration& reg
   schedule_next_page(0s);
 }
 
+// The fleet shares one cursor. With one per worker, a large fleet would create records faster than
+// any of its workers passes them.
 void MatchSweeper::read_next_page() {
-  StoreRequest request = make_match_list_request(cursor_, kPageSize);
-  request.priority = StorePriority::kBackground;
-  context_.store.submit(std::move(request), [this](const StoreResponse& response, TimePoint) {
-    if (response.is_answered) {
-      continuity_.record_progress();
-    }
-    for (const StoreEntry& entry : response.entries) {
-      sweep_record(entry);
-    }
-    if (response.entries.size() == kPageSize) {
-      cursor_ = response.entries.back().key.substr(kMatchKeyPrefix.size());
-    } else if (response.is_answered) {
-      cursor_.clear();
-    }
-    // Workers that started together would all read the same pages. Jumping to
-    // the id of a local match spreads them over the records.
-    Random random(context_.io.get_entropy().draw_id());
-    if (const auto& local = matches_.get_matches();
-        !cursor_.empty() && !local.empty() && random.draw_bool(0.25)) {
-      cursor_ = local[random.draw_bits() % local.size()]->get_spec().match_id;
-    }
-    schedule_next_page(kMinPageInterval);
-  });
+  context_.store.submit({.key = kCursorKey, .priority = StorePriority::kBackground},
+                        [this](const StoreResponse& response, TimePoint) {
+                          if (!response.is_answered) {
+                            schedule_next_page(kMinPageInterval);
+                            return;
+                          }
+                          continuity_.record_progress();
+                          const StoreEntry cursor =
+                              response.entries.empty() ? StoreEntry() : response.entries.front();
+                          scan_match_records(
+                              context_, cursor.value, kPageSize, StorePriority::kBackground,
+                              std::bind_front(&MatchSweeper::sweep_page, this, cursor));
+                        });
+}
+
+void MatchSweeper::sweep_page(const StoreEntry& cursor, const StoreResponse& page) {
+  const std::string last_match_id = page.entries.size() == kPageSize
+                                        ? page.entries.back().key.substr(kMatchKeyPrefix.size())
+                                        : "";
+  if (page.is_answered && last_match_id != cursor.value) {
+    context_.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
+                           .key = kCursorKey,
+                           .value = last_match_id,
+                           .expected_revision = cursor.revision,
+                           .priority = StorePriority::kBackground});
+  }
+  for (const StoreEntry& entry : page.entries) {
+    sweep_record(entry);
+  }
+  schedule_next_page(kMinPageInterval);
 }
 
 void MatchSweeper::schedule_next_page(Duration min_interval) {
@@ -111,11 +122,7 @@ void MatchSweeper::sweep_record(const StoreEntry& entry) {
              context_.io.get_wall_time() >
                  std::max(config->end_time, config->acknowledgement_time) +
                      context_.options.record_retention) {
-    context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
-                           .key = entry.key,
-                           .expected_revision = entry.revision,
-                           .priority = StorePriority::kBackground},
-                          [](const StoreResponse&, TimePoint) {});
+    context_.store.submit(make_delete_request(entry));
   }
 }
 

@@ -30,6 +30,7 @@ class MatchSweeper {
  private:
   void schedule_next_page(Duration min_interval);
   void read_next_page();
+  void sweep_page(const StoreEntry& cursor, const StoreResponse& page);
   void sweep_record(const StoreEntry& entry);
   // Passes the best state of any member to `callback`.
   void probe_members(const std::vector<ReplicaEndpoint>& members, Callback<MemberState> callback);
@@ -42,7 +43,6 @@ class MatchSweeper {
   WorkerDirectory& directory_;
   const MatchTable& matches_;
   ContinuityRecorder continuity_{context_};
-  std::string cursor_;
   std::set<std::string> checked_match_ids_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "node/archive/archive_requests.h"
 #include "node/control/listing.h"
+#include "node/control/match_scan.h"
 #include "node/control/placement.h"
 #include "node/control/primary_service.h"
 
@@ -198,6 +199,7 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
       [this, operation](const Result<ReplicaEndpoint>& replica) {
         const StatusCode code = replica.get_status().get_code();
         if (replica.is_ok()) {
+          add_scan_boundary(context_, get_match_id(operation->request));
           operation->request = GetMatchRequest{get_match_id(operation->request)};
           operation->start_time = context_.get_now();
           call_replica(operation, replica->worker);

@@ -24,13 +24,6 @@ void shuffle_workers(WorkerDirectory::Sample& workers, EntropySource& entropy) {
   }
 }
 
-StoreRequest make_delete_request(const StoreEntry& entry) {
-  return {.kind = StoreRequest::Kind::kCompareAndDelete,
-          .key = entry.key,
-          .expected_revision = entry.revision,
-          .priority = StorePriority::kBackground};
-}
-
 }  // namespace
 
 void WorkerDirectory::get_sample(const std::string& build, SampleAge age, Callback<Sample> callback,
@@ -252,7 +245,7 @@ void WorkerDirectory::delete_records(const SampledWorker& worker) {
   const auto delete_build_key = [this, entry = worker.entry](const StoreResponse& response,
                                                              TimePoint) {
     if (response.is_answered) {
-      context_.store.submit(make_delete_request(entry), [](const StoreResponse&, TimePoint) {});
+      context_.store.submit(make_delete_request(entry));
     }
   };
   context_.store.submit(

@@ -49,7 +49,7 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
     read_after(retry_delay_);
     return;
   }
-  revision_ = response.entries.empty() ? 0 : response.entries.front().revision;
+  revision_ = response.get_revision();
   if (revision_ == 0 || response.entries.front().value != record_) {
     submit_request(Kind::kCompareAndSwap);
     return;

@@ -32,6 +32,9 @@ SimulatedStore::SimulatedStore(EventQueue& queue, int member_count,
 void SimulatedStore::submit_attempt(StoreAttempt submitted, TimePoint send_time,
                                     Callback callback) {
   ++attempt_count_;
+  if (observer_) {
+    observer_(submitted.request);
+  }
   const auto attempt =
       std::make_shared<Attempt>(Attempt{std::move(submitted.request), std::move(callback)});
   const std::size_t member_index = submitted.member_index;

@@ -25,6 +25,10 @@ class SimulatedStore {
   void set_member_state(int member_index, StoreMemberState state);
   // Returns the member that leads, or led last.
   [[nodiscard]] int get_leader_index() const { return leader_index_; }
+  // `observer` sees each attempt when it is submitted.
+  void set_observer(std::function<void(const StoreRequest&)> observer) {
+    observer_ = std::move(observer);
+  }
   // The stored data, without any fault or latency.
   MemoryStore& get_data() { return data_; }
   [[nodiscard]] std::size_t get_attempt_count() const { return attempt_count_; }
@@ -62,6 +66,7 @@ class SimulatedStore {
   TimePoint busy_until_;
   // Received by running members while there was no leader.
   std::vector<AttemptPointer> waiting_reads_;
+  std::function<void(const StoreRequest&)> observer_;
   std::size_t attempt_count_ = 0;
 };
 
