@@ -19,6 +19,11 @@ std::string format_phase(MatchPhase phase, const std::string& end_reason) {
   return end_reason.empty() ? name : name + " " + escape_text(end_reason);
 }
 
+std::string format_phase(const MatchSummary& match) {
+  return format_phase(match.phase, match.end_reason) +
+         (match.is_result_acknowledged ? ", acknowledged" : "");
+}
+
 std::string format_replica(const ReplicaEndpoint& replica) {
   const WorkerEndpoint& worker = replica.worker;
   return fmt::format("{} ({}, {}) at {}", worker.node, worker.machine, worker.zone,
@@ -30,7 +35,7 @@ std::string format_body(const std::monostate& /*body*/) { return {}; }
 std::string format_body(const MatchStatus& status) {
   const MatchSummary& summary = status.summary;
   Rows rows{{"match", summary.match_id},
-            {"phase", format_phase(summary.phase, summary.end_reason)},
+            {"phase", format_phase(summary)},
             {"term", std::to_string(summary.term)},
             {"primary", format_replica(summary.primary)}};
   for (const ReplicaEndpoint& standby : summary.standbys) {
@@ -58,7 +63,7 @@ std::string format_body(const MatchPage& page) {
     }
     rows.push_back({match.match_id, std::to_string(match.term), match.primary.worker.node,
                     standbys.empty() ? "-" : fmt::format("{}", fmt::join(standbys, ",")),
-                    format_phase(match.phase, match.end_reason)});
+                    format_phase(match)});
   }
   return format_table(rows);
 }

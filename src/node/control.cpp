@@ -19,6 +19,10 @@ Status validate_range(std::string_view name, double value, std::size_t min, std:
 }
 
 Status validate_fields(const CreateMatchRequest& request) {
+  if (const std::string& id = request.spec.match_id; id == "." || id == "..") {
+    return make_error(StatusCode::kInvalidArgument,
+                      R"(match_id must not be "{}", which HTTP clients remove from a path)", id);
+  }
   return validate_range("the size of the match's settings in bytes", serialize(request).size(), 0,
                         kMaxSpecBytes);
 }
@@ -89,7 +93,8 @@ MatchSummary summarize_match(std::string match_id, const MatchConfig& config) {
           .end_reason = config.end_reason,
           .term = config.term,
           .primary = config.primary,
-          .standbys = config.standbys};
+          .standbys = config.standbys,
+.is_result_acknowledged = config.is_result_acknowledged};
 }
 
 std::vector<ReplicaEndpoint> get_members(const MatchConfig& config) {

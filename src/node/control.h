@@ -103,6 +103,8 @@ struct MatchSummary {
   Term term = 0;
   ReplicaEndpoint primary;
   std::vector<ReplicaEndpoint> standbys;
+  // Not in messages between workers, which summarize only running matches.
+  bool is_result_acknowledged = false;
   TICKWIRE_FIELDS(match_id, phase, end_reason, term, primary, standbys)
 };
 

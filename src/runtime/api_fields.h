@@ -107,6 +107,7 @@ inline void map_fields(JsonMapper& mapper, MatchSummary& summary) {
   mapper.map("term", summary.term);
   mapper.map("primary", summary.primary);
   mapper.map("standbys", summary.standbys);
+  mapper.map("is_result_acknowledged", summary.is_result_acknowledged);
 }
 
 inline void map_fields(JsonMapper& mapper, MatchProgress& progress) {

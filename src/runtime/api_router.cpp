@@ -50,8 +50,10 @@ void ApiRouter::set_credentials(ApiCredentials credentials) {
 }
 
 void ApiRouter::handle_request(const HttpRequest& request, HttpResponder responder) const {
+  // The server omits the body of the response to HEAD.
+  const std::string method = request.method == "HEAD" ? "GET" : request.method;
   const auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
-    return candidate.method == request.method && match_path(candidate.path, request.path);
+    return candidate.method == method && match_path(candidate.path, request.path);
   });
   const bool has_route = route != routes_.end();
   HttpResponder respond = [this, responder = std::move(responder),

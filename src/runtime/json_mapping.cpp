@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <cmath>
 
 #include "runtime/text_encoding.h"
 
@@ -56,9 +57,9 @@ std::string format_json(const Json& json, int indent) {
 void JsonMapper::map_bytes(const std::string& name, std::string& bytes, bool is_required) {
   const std::string base64_name = name + "_base64";
   known_names_.insert({name, base64_name});
-  if (object_.contains(name) && object_.contains(base64_name)) {
+  if (has_field(name) && has_field(base64_name)) {
     fail(fmt::format("{0}{1} and {0}{2} exclude each other", path_, name, base64_name));
-  } else if (is_writing() ? !is_utf8(bytes) : object_.contains(base64_name)) {
+  } else if (is_writing() ? !is_utf8(bytes) : has_field(base64_name)) {
     map_base64(base64_name, bytes);
   } else if (is_required) {
     map_required(name, bytes);
@@ -150,8 +151,29 @@ void JsonMapper::read_value(const std::string& label, const Json& json, Paramete
   }
 }
 
+// Languages with one type of number may write 8 as 8.0.
+std::uint64_t JsonMapper::read_integer(const std::string& label, const Json& json,
+                                       std::uint64_t max_value) {
+  const double number = json.is_number_float() ? json.get<double>() : -1;
+  const bool is_exact_float = number >= 0 && number < 0x1p53 && number == std::floor(number);
+  if (!json.is_number_unsigned() && !is_exact_float) {
+    fail(label, "an integer that is not negative", json);
+  } else if (json.get<std::uint64_t>() > max_value) {
+    fail(label, fmt::format("an integer of at most {}", max_value), json);
+  } else {
+    return json.get<std::uint64_t>();
+  }
+  return 0;
+}
+
+// Many serializers write a field that is not set as null.
+bool JsonMapper::has_field(const std::string& name) const {
+  const auto field = object_.find(name);
+  return field != object_.end() && !field->is_null();
+}
+
 void JsonMapper::require_field(const std::string& name) {
-  if (!object_.contains(name)) {
+  if (!has_field(name)) {
     fail(fmt::format("the field {}{} is required", path_, name));
   }
 }

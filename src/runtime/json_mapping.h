@@ -39,7 +39,7 @@ class JsonMapper {
     return std::move(mapper.object_);
   }
 
-  // An absent field keeps its value. The error names the first bad field.
+  // An absent or null field keeps its value. The error names the first bad field.
   template <class Value>
   static Status read(const Json& json, Value& value, Mode mode) {
     JsonMapper mapper(mode, Json::object(), "");
@@ -54,7 +54,7 @@ class JsonMapper {
     known_names_.insert(name);
     if (is_writing()) {
       object_[name] = write_value(value);
-    } else if (object_.contains(name)) {
+    } else if (has_field(name)) {
       read_value(path_ + name, object_[name], value);
     }
   }
@@ -131,12 +131,7 @@ class JsonMapper {
   }
   template <std::integral Integer>
   void read_value(const std::string& label, const Json& json, Integer& value) {
-    constexpr std::uint64_t kMax = std::numeric_limits<Integer>::max();
-    if (json.is_number_unsigned() && json.get<std::uint64_t>() <= kMax) {
-      value = json.get<Integer>();
-    } else {
-      fail(label, fmt::format("an integer from 0 to {}", kMax), json);
-    }
+    value = static_cast<Integer>(read_integer(label, json, std::numeric_limits<Integer>::max()));
   }
   template <class Element>
   void read_value(const std::string& label, const Json& json, std::vector<Element>& elements) {
@@ -150,16 +145,17 @@ class JsonMapper {
   }
   template <class Element>
   void read_value(const std::string& label, const Json& json, std::optional<Element>& value) {
-    if (!json.is_null()) {
-      read_value(label, json, value.emplace());
-    }
+    read_value(label, json, value.emplace());
   }
   void read_value(const std::string& label, const Json& json, bool& value);
   void read_value(const std::string& label, const Json& json, double& value);
   void read_value(const std::string& label, const Json& json, std::string& value);
   void read_value(const std::string& label, const Json& json, Address& value);
   void read_value(const std::string& label, const Json& json, ParameterValues& values);
+  // Returns 0 after an error.
+  std::uint64_t read_integer(const std::string& label, const Json& json, std::uint64_t max_value);
 
+  [[nodiscard]] bool has_field(const std::string& name) const;
   void map_choice(const std::string& name, std::size_t& index,
                   const std::vector<std::string>& names);
   void require_field(const std::string& name);

@@ -133,8 +133,13 @@ TEST_F(ArchiveTest, AcknowledgementDeletesEveryCopyEvenOnANodeThatWasDown) {
   SimulatedNode* const stopped_holder = find_holders().at(0);
   stopped_holder->kill();
   const int node_index = find_uninvolved_node(match);
+  const auto is_listed_as_acknowledged = [&] {
+    return call<MatchPage>(ListMatchesRequest{}, node_index).matches.at(0).is_result_acknowledged;
+  };
+  EXPECT_FALSE(is_listed_as_acknowledged());
   call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
   call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  EXPECT_TRUE(is_listed_as_acknowledged());
   stopped_holder->restart();
   cluster->run_for(1s);
   EXPECT_THAT(find_holders(), IsEmpty());

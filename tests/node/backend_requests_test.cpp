@@ -157,6 +157,11 @@ TEST_F(BackendRequestsTest, PlayersJoinThroughAStoreOutage) {
               is_error(StatusCode::kUnavailable, "store"));
 }
 
+TEST_F(BackendRequestsTest, MatchIdThatNoUrlCanHoldIsRefused) {
+  EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("..")}),
+              is_error(StatusCode::kInvalidArgument, "HTTP clients"));
+}
+
 TEST_F(BackendRequestsTest, KickAndEndDisconnectWithTheirReasons) {
   create_match("m");
   const Client& kicked = join_match({"m", "kicked"}).get_client();

@@ -147,6 +147,27 @@ TEST_F(ApiTest, BadBodyGetsASpecificError) {
                  400, "exclude each other");
 }
 
+TEST_F(ApiTest, NullCountsAsAbsentAndAWholeFloatAsAnInteger) {
+  const ControlRoute& route = get_control_route(CreateMatchRequest());
+  const Result<ControlRequest> request = decode_control_request(
+      route, {.body = R"({"match_id":"m","build":null,"tick_rate":null,"player_capacity":8.0})"});
+
+  ASSERT_TRUE(request.is_ok()) << request.get_status().get_message();
+  EXPECT_EQ(std::get<CreateMatchRequest>(*request).spec,
+            (MatchSpec{.match_id = "m", .player_capacity = 8}));
+  expect_refusal(send("POST", "/v1/matches", R"({"match_id":null})"), 400, "match_id is required");
+}
+
+TEST_F(ApiTest, HeadIsAnsweredLikeGet) {
+  std::optional<int> status_code;
+  router.add_route("GET", "/healthz", std::nullopt, [] { return make_json_response({}); });
+
+  router.handle_request({.method = "HEAD", .path = "/healthz"},
+                        [&](const HttpResponse& response) { status_code = response.status_code; });
+
+  EXPECT_EQ(status_code, 200);
+}
+
 TEST_F(ApiTest, BadPathOrQueryGetsASpecificError) {
   expect_refusal(send("GET", "/v2/matches"), 404, "no operation has the path \"/v2/matches\"");
   expect_refusal(send("PUT", "/v1/matches"), 405, "takes the methods POST, GET");
