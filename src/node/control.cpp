@@ -94,7 +94,7 @@ MatchSummary summarize_match(std::string match_id, const MatchConfig& config) {
           .term = config.term,
           .primary = config.primary,
           .standbys = config.standbys,
-.is_result_acknowledged = config.is_result_acknowledged};
+          .is_result_acknowledged = config.is_result_acknowledged};
 }
 
 std::vector<ReplicaEndpoint> get_members(const MatchConfig& config) {

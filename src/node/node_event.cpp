@@ -22,7 +22,8 @@ std::string_view to_string(NodeEventKind kind) {
                               "schedule_reset",
                               "game_crashed",
                               "archive_error",
-                              "snapshot_rate_changed"};
+                              "snapshot_rate_changed",
+                              "duplicate_node_name"};
   static_assert(kNames.size() == kNodeEventKindCount);
   return kNames.at(static_cast<std::size_t>(kind));
 }

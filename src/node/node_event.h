@@ -30,9 +30,10 @@ enum class NodeEventKind : std::uint8_t {
   kGameCrashed,
   kArchiveError,  // A finished match's copy or a journal could not be written, or is corrupt.
   kSnapshotRateChanged,
+  kDuplicateNodeName,
 };
 inline constexpr std::size_t kNodeEventKindCount =
-    static_cast<std::size_t>(NodeEventKind::kSnapshotRateChanged) + 1;
+    static_cast<std::size_t>(NodeEventKind::kDuplicateNodeName) + 1;
 
 // Returns the name of `kind` in snake case, such as "primary_changed".
 [[nodiscard]] std::string_view to_string(NodeEventKind kind);

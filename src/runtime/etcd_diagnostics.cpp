@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <map>
 
 #include "runtime/diagnostics.h"
 #include "runtime/etcd_gateway.h"
@@ -76,8 +77,29 @@ Finding check_compaction(HttpClient& client, const std::string& endpoint,
       "no compaction is visible, so the database will fill; set --auto-compaction-retention=1h"};
 }
 
-std::vector<Finding> diagnose_member(HttpClient& client, const std::string& endpoint) {
-  const Result<EtcdMemberStatus> status = fetch_etcd_status(client, endpoint, kRequestTimeout);
+// Separate clusters would each accept a takeover. Servers that were started alone with the default
+// peer URL have equal ids, as two addresses of one member do.
+std::optional<Finding> compare_members(const EtcdMemberStatus& status,
+                                       const std::map<std::string, EtcdMemberStatus>& others) {
+  for (const auto& [endpoint, other] : others) {
+    if (other.cluster_id != status.cluster_id) {
+      return Finding{
+          Severity::kError, "etcd_cluster",
+          fmt::format("is in another cluster than {}, so a match could get two primaries",
+                      endpoint)};
+    }
+    if (other.member_id == status.member_id) {
+      return Finding{Severity::kWarning, "etcd_cluster",
+                     fmt::format("has the same member id as {}; if these are two servers, they are "
+                                 "separate clusters, and a match could get two primaries",
+                                 endpoint)};
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Finding> diagnose_member(HttpClient& client, const std::string& endpoint,
+                                     const Result<EtcdMemberStatus>& status) {
   if (!status.is_ok()) {
     return {{Severity::kError, "etcd_health", status.get_status().get_message()}};
   }
@@ -94,8 +116,17 @@ std::vector<Finding> diagnose_member(HttpClient& client, const std::string& endp
 std::vector<Finding> diagnose_etcd(const EtcdOptions& options) {
   HttpClient client(options.tls);
   std::vector<Finding> findings;
+  std::map<std::string, EtcdMemberStatus> members;
   for (const std::string& endpoint : options.endpoints) {
-    for (Finding& finding : diagnose_member(client, endpoint)) {
+    const Result<EtcdMemberStatus> status = fetch_etcd_status(client, endpoint, kRequestTimeout);
+    std::vector<Finding> member_findings = diagnose_member(client, endpoint, status);
+    if (status.is_ok()) {
+      if (std::optional<Finding> conflict = compare_members(*status, members)) {
+        member_findings.push_back(*std::move(conflict));
+      }
+      members.emplace(endpoint, *status);
+    }
+    for (Finding& finding : member_findings) {
       finding.message = endpoint + ": " + finding.message;
       findings.push_back(std::move(finding));
     }

@@ -102,10 +102,14 @@ Result<EtcdMemberStatus> fetch_etcd_status(HttpClient& client, const std::string
                                        .timeout = timeout});
   return decode_reply(reply, [](const json& body) {
     const std::uint64_t leader_id = read_integer(body, "leader");
+    const json& header = body.at("header");
+    const std::uint64_t member_id = read_integer(header, "member_id");
     return EtcdMemberStatus{.version = body.value("version", ""),
+                            .cluster_id = read_integer(header, "cluster_id"),
+                            .member_id = member_id,
                             .has_leader = leader_id != 0,
-                            .is_leader = leader_id == read_integer(body.at("header"), "member_id"),
-                            .revision = read_integer(body.at("header"), "revision"),
+                            .is_leader = leader_id == member_id,
+                            .revision = read_integer(header, "revision"),
                             .alarms = body.value("errors", std::vector<std::string>())};
   });
 }

@@ -17,6 +17,8 @@ Result<std::vector<StoreEntry>> decode_etcd_reply(const HttpReply& reply,
 
 struct EtcdMemberStatus {
   std::string version;
+  std::uint64_t cluster_id = 0;
+  std::uint64_t member_id = 0;
   bool has_leader = false;
   bool is_leader = false;
   Revision revision = 0;

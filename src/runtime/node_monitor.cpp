@@ -19,6 +19,7 @@ LogLevel get_log_level(NodeEventKind kind) {
     case NodeEventKind::kNoPromotableStandby:
     case NodeEventKind::kGameCrashed:
     case NodeEventKind::kArchiveError:
+    case NodeEventKind::kDuplicateNodeName:
       return LogLevel::kError;
     case NodeEventKind::kMatchRefused:
     case NodeEventKind::kJoinRefused:
@@ -101,7 +102,8 @@ void NodeMonitor::handle_etcd_request(const Status& status, Duration latency) {
 void NodeMonitor::log_etcd_findings(const EtcdOptions& options) const {
   for (const Finding& finding : diagnose_etcd(options)) {
     if (finding.severity != Severity::kOk) {
-      logger_.log(LogLevel::kWarning, finding.check, {{"detail", finding.message}});
+      logger_.log(finding.severity == Severity::kError ? LogLevel::kError : LogLevel::kWarning,
+                  finding.check, {{"detail", finding.message}});
     }
   }
 }

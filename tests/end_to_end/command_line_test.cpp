@@ -1,4 +1,5 @@
 // The commands that run and operate nodes, as a user types them.
+#include "runtime/local_etcd.h"
 #include "runtime/port_reservation.h"
 #include "support/cluster_fixture.h"
 
@@ -149,6 +150,22 @@ TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutEtcd) {
 
   cluster->signal_etcd_member(0, SIGKILL);
   EXPECT_THAT(run_line("doctor", settings), exits_with(1, "etcd_health"));
+}
+
+TEST_F(CommandLineTest, DoctorRefusesEndpointsOfSeparateEtcdClusters) {
+  const auto first = LocalEtcd::start({.directory = get_path()});
+  ASSERT_TRUE(create_directory_tree(get_path("second")).is_ok());
+  const auto second = LocalEtcd::start({.directory = get_path("second")});
+  ASSERT_TRUE(first.is_ok() && second.is_ok());
+  ASSERT_THAT(run_line("keys generate", {get_path("keys")}), exits_with(0));
+
+  const CommandResult result = run_line(
+      "doctor", {"--etcd-endpoints",
+                 (*first)->get_endpoints().front() + "," + (*second)->get_endpoints().front(),
+                 "--key-directory", get_path("keys"), "--data-directory", get_path()});
+
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, HasSubstr("is in another cluster than"));
 }
 
 TEST_F(CommandLineTest, DoctorWarnsOfEtcdsDefaultSettings) {

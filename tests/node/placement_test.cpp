@@ -1,6 +1,7 @@
 #include <set>
 
 #include "node/cluster_fixture.h"
+#include "node/control/worker_record.h"
 
 namespace tickwire::test {
 namespace {
@@ -116,6 +117,25 @@ TEST_F(PlacementTest, CreationCostsOneReadAndOneWrite) {
   }
   // Each of the four workers also lists the others once per second, and sweeps.
   EXPECT_LE(cluster->get_store().get_attempt_count() - attempt_count, 2 * 50U + 20);
+}
+
+TEST_F(PlacementTest, NodeWhoseRecordAnotherNodeReplacesReportsTheDuplicateName) {
+  start_cluster();
+  cluster->get_node(1).kill();
+  cluster->get_node(1).restart();
+  cluster->run_for(100s);
+  EXPECT_EQ(count_events(NodeEventKind::kDuplicateNodeName), 0);
+
+  MemoryStore& store = cluster->get_store().get_data();
+  const std::string key =
+      WorkerKeyRange::of_build(game.build).make_key(compute_worker_position("node-0", 0));
+  store.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                 .key = key,
+                 .value = format_worker_record({{.id = 1, .node = "node-0", .machine = "other"}}),
+                 .expected_revision = store.execute({.key = key}).get_revision()});
+  cluster->run_for(100s);
+  ASSERT_EQ(count_events(NodeEventKind::kDuplicateNodeName), 1);
+  EXPECT_THAT(events.back().detail, testing::HasSubstr(R"(on machine "other")"));
 }
 
 TEST_F(PlacementTest, StoppedNodeLeavesNoKeyInTheStore) {

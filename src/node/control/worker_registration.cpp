@@ -1,5 +1,7 @@
 #include "node/control/worker_registration.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace tickwire {
@@ -51,6 +53,9 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
   }
   revision_ = response.get_revision();
   if (revision_ == 0 || response.entries.front().value != record_) {
+    if (is_registered_ && revision_ != 0) {
+      report_duplicate_name(response.entries.front());
+    }
     submit_request(Kind::kCompareAndSwap);
     return;
   }
@@ -59,6 +64,19 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
   read_after(verification_interval_);
   if (handle_verification_) {
     handle_verification_();
+  }
+}
+
+void WorkerRegistration::report_duplicate_name(const StoreEntry& entry) {
+  if (const Result<WorkerRecord> other = parse_worker_record(entry.value); other.is_ok()) {
+    context_.io.report_event(
+        {.kind = NodeEventKind::kDuplicateNodeName,
+         .time = context_.get_now(),
+         .detail =
+             fmt::format(R"(the node at {} on machine "{}" also has the name "{}", and hides )"
+                         "this one from placement; give each node its own name",
+                         to_string(other->endpoint.peer_address), other->endpoint.machine,
+                         other->endpoint.node)});
   }
 }
 

@@ -22,6 +22,7 @@ class WorkerRegistration {
  private:
   void submit_request(StoreRequest::Kind kind);
   void handle_response(const StoreResponse& response);
+  void report_duplicate_name(const StoreEntry& entry);
 
   WorkerContext& context_;
   std::string key_;
