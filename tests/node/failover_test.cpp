@@ -289,6 +289,41 @@ TEST_F(FailoverTest, FirstPlayerJoinsAlthoughNoClientReachesThePrimary) {
   EXPECT_EQ(count_events(kPrimaryChanged), 1);
 }
 
+TEST_F(FailoverTest, LosingCreatorDoesNotKeepItsWorkerFromTakingAStandby) {
+  start_cluster({.cluster = {.node_count = 3}});
+  MatchSpec spec = make_test_spec(kMatchId);
+  spec.standby_count = 1;
+  cluster->get_node(2).set_conditions({.blocks_cluster_input = true});
+  cluster->submit_request(0, CreateMatchRequest{spec}, [](const ControlResponse&) {});
+  ASSERT_TRUE(cluster->run_until([&] { return count_events(kStandbySeeded) == 1; }, 1s));
+  cluster->get_node(2).set_conditions({});
+  const int loser_index = cluster->get_node(0).get_worker_stats().standby_count == 0 ? 0 : 1;
+  // The creator's write never reaches the store, so the backend's repeat creates the match
+  // elsewhere.
+  SimulatedNode& loser = cluster->get_node(loser_index);
+  loser.set_conditions({.blocks_cluster_output = true});
+  match = call<MatchStatus>(CreateMatchRequest{spec}, 2).summary;
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  loser.set_conditions({});
+  ASSERT_NE(&get_node(match.primary), &loser);
+
+  get_node(match.standbys.at(0)).kill();
+  EXPECT_TRUE(cluster->run_until([&] { return count_events(kReconfigurationStarted) > 0; }, 1s));
+}
+
+TEST_F(FailoverTest, HandoverDoesNotTakeAPassiveStandbyForOneThatHasAllClients) {
+  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 10ms});
+  match = create_match(kMatchId);
+  cluster->run_for(2s);
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).set_conditions({.blocks_client_input = true});
+  }
+  join_match({kMatchId, "player"});
+  cluster->run_for(200ms);
+  get_node(match.primary).start_drain();
+  EXPECT_FALSE(cluster->run_until([&] { return count_events(kHandoverStarted) > 0; }, 700ms));
+}
+
 TEST_F(FailoverTest, SpareOfADeadPrimaryDoesNotFillTheWorkerThatItsSuccessorNeeds) {
   start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 10ms});
   MatchSpec spec = make_test_spec(kMatchId);

@@ -299,6 +299,18 @@ TEST(HandoverTest, LeavingPrimaryWaitsALimitedTimeForClientsOrAQuickStore) {
   }
 }
 
+TEST(HandoverTest, UnsavedEventsWaitForTheSuccessorsClientsButNotForAQuickStore) {
+  RunningMatch match({.standby_count = 1});
+  match.machines[0].fsync_time = 1h;
+  match.min_store_delay = 60ms;
+  match.get_standby(0).replica.set_missing_clients(true);
+  match.run_for(20ms);
+  match.set_leaving(0, true);
+  EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 400ms));
+  match.get_standby(0).replica.set_missing_clients(false);
+  EXPECT_TRUE(match.wait_for_event(kHandoverStarted, 150ms));
+}
+
 TEST(HandoverTest, RequestedHandoverStartsOnlyOnceTheSuccessorHasAllClients) {
   RunningMatch match;
   Replica& successor = match.get_standby(0).replica;

@@ -85,6 +85,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   std::vector<std::string> actions;
   std::vector<PlayerCommand> commands;
   Status creation_status;
+  bool answers_status_requests = true;
   bool acknowledges_inputs = true;
   std::map<int, NodeConditions> conditions;
 
@@ -118,18 +119,23 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   void submit_control_request(std::uint64_t request_id, int /*node_index*/,
                               ControlRequest request) override {
     ControlResponse response;
-    std::visit(
-        Overloaded{[&](const CreateMatchRequest& create) {
-                     response.status = creation_status;
-                     if (creation_status.is_ok()) {
-                       response.body = get_status(create.spec.match_id);
-                     }
-                   },
-                   [&](const GetMatchRequest& get) { response.body = get_status(get.match_id); },
-                   [&](const IssueTokenRequest&) { response.body = IssuedToken{"token"}; },
-                   [&](const EndMatchRequest& end) { end_match(end.match_id); },
-                   [](const auto&) {}},
-        request);
+    std::visit(Overloaded{[&](const CreateMatchRequest& create) {
+                            response.status = creation_status;
+                            if (creation_status.is_ok()) {
+                              response.body = get_status(create.spec.match_id);
+                            }
+                          },
+                          [&](const GetMatchRequest& get) {
+                            if (answers_status_requests) {
+                              response.body = get_status(get.match_id);
+                            } else {
+                              response.status = {StatusCode::kUnavailable, "no answer"};
+                            }
+                          },
+                          [&](const IssueTokenRequest&) { response.body = IssuedToken{"token"}; },
+                          [&](const EndMatchRequest& end) { end_match(end.match_id); },
+                          [](const auto&) {}},
+               request);
     replies_.emplace_back(
         [=, this] { director->handle_control_response(request_id, response, now); });
   }
@@ -428,6 +434,21 @@ TEST_F(DirectorTest, StandbyThatIsPromotedWhileCutOffFromClientsHasADeadlineInst
   ASSERT_EQ(list_commands<ExcludeInterval>().size(), 4);
   EXPECT_EQ(list_commands<ExcludeInterval>()[0].interval.end, kStartTime + 4s);
   EXPECT_EQ(list_commands<ExpectResume>().size(), 4);
+}
+
+// All nodes fail during a creation, and an election delays the status until after the run.
+TEST_F(DirectorTest, AbortIsJudgedByMembersThatTheStoreNamesLate) {
+  creation_status = {StatusCode::kUnavailable, "no answer"};
+  answers_status_requests = false;
+  start_run(kKillPrimary, {"fault.target=all_nodes", "fault.duration_s=0.1"});
+  run_until(9s);
+  report_event(3, NodeEventKind::kMatchAborted, "the nodes of all its replicas have restarted");
+  run_until(11s);
+  answers_status_requests = true;
+  const DirectorRecord record = finish_run();
+
+  EXPECT_THAT(record.aborted_match_ids, ElementsAre("match-0"));
+  EXPECT_THAT(record.failures, IsEmpty());
 }
 
 TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {

@@ -94,21 +94,6 @@ TEST(SimulationTest, HeavyGameSendsTwentySnapshotsASecondWhileItCatchesUp) {
   }
 }
 
-// A repeated create request leaves a second creator on the only worker that can take a spare.
-TEST(SimulationTest, LosingCreatorDoesNotKeepItsWorkerFromTakingAStandby) {
-  const Scenario scenario = generate_scenario(609334, make_arena().game.parameters);
-  EXPECT_THAT(simulate_scenario(scenario, make_arena()).record.director.failures,
-              testing::IsEmpty());
-}
-
-// All nodes lose power during a creation, and an election delays the status of the aborted match.
-TEST(SimulationTest, AbortIsJudgedByMembersThatTheStoreNamesLate) {
-  const Scenario scenario = generate_scenario(2053559, make_arena().game.parameters);
-  const DirectorRecord record = simulate_scenario(scenario, make_arena()).record.director;
-  EXPECT_THAT(record.aborted_match_ids, testing::Not(testing::IsEmpty()));
-  EXPECT_THAT(record.failures, testing::IsEmpty());
-}
-
 TEST(SweepTest, GeneratedScenariosAreValidAndCoverEveryFault) {
   std::set<FaultAction> actions;
   std::set<FaultTarget> targets;
