@@ -55,8 +55,7 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
 
 Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet, TimePoint now) {
   ByteReader reader(packet.body);
-  ShardHeader header;
-  read_values(reader, header);
+  const ShardHeader header = read_shard_header(reader);
   const ByteSpan shard = reader.get_remaining();
   const PacketType expected_type =
       header.index == 0 ? PacketType::kFirstShard : PacketType::kLaterShard;
@@ -73,7 +72,7 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
   if (outcome == ShardOutcome::kInvalid) {
     return {.fault = DatagramFault::kMalformed};
   }
-  shard_meter_.record_shard(payload_id, layout, header.index, now);
+  shard_meter_.record_shard(payload_id, layout, header, now);
   return outcome == ShardOutcome::kCompleted ? read_delivery(reassembler_.get_payload(), true)
                                              : delivery;
 }

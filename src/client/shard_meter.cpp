@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "transport/server_message.h"
-
 namespace tickwire {
 namespace {
 
@@ -11,27 +9,46 @@ constexpr double kLossDecay = 1 - 1.0 / 256;  // Per payload.
 constexpr double kBurstDecay = 1 - 1.0 / 32;  // Per shard.
 // A longer gap between two shards is a stall of the link, and says nothing about its rate.
 constexpr Duration kMaxShardGap = 40ms;
+// Independent loss seldom takes the ends of this many bursts in a row, and an outage takes no part
+// of a burst. The report of it outlasts an outage of the uplink.
+constexpr int kMinTruncatedCount = 3;
+constexpr Duration kTruncationReportDuration = 80ms;
 // These keep the first few shards from deciding the results.
 constexpr double kPriorShardCount = 16;
 constexpr double kMinBurstBytes = 3000;
 
 }  // namespace
 
-void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout, std::size_t index,
-                              TimePoint now) {
+void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout,
+                              const ShardHeader& header, TimePoint now) {
   // A shard that arrives after the next payload has started counts as lost: it came too late.
   if (payload_id < payload_id_) {
     return;
   }
+  const std::size_t index = header.index;
+  const bool is_expected = payload_id == payload_id_ && index == expected_index_;
+  if (expected_index_ && !is_expected) {
+    record_truncation(now);
+  } else if (is_expected && !header.continues_burst) {
+    truncated_count_ = 0;
+  }
+  expected_index_ = header.continues_burst ? std::optional(index + 1) : std::nullopt;
   if (payload_id > payload_id_) {
     finish_payload();
     payload_id_ = payload_id;
     data_count_ = layout.data_count;
-  } else if (index < kMinBurstShardCount) {
+  } else if (is_expected) {
     record_gap(layout.get_shard_size() + kShardOverheadBytes, now - shard_time_);
   }
   shard_time_ = now;
   received_data_count_ += index < layout.data_count ? 1 : 0;
+}
+
+void ShardMeter::record_truncation(TimePoint now) {
+  if (++truncated_count_ == kMinTruncatedCount) {
+    truncated_count_ = 0;
+    truncation_time_ = now;
+  }
 }
 
 void ShardMeter::record_block(PacketNumber number, Tick tick, std::size_t size, TimePoint now) {
@@ -62,6 +79,7 @@ void ShardMeter::finish_payload() {
 void ShardMeter::fill_report(LinkReport& report) const {
   report.shard_loss_rate =
       static_cast<std::uint8_t>(256 * lost_shard_count_ / (shard_count_ + kPriorShardCount));
+  report.is_truncating = shard_time_ - kTruncationReportDuration < truncation_time_;
   report.burst_rate = 0;
   if (burst_bytes_ >= kMinBurstBytes && burst_seconds_ > 0) {
     report.burst_rate = static_cast<std::uint16_t>(

@@ -1,24 +1,24 @@
 // Measures the downlink from the shards of each snapshot, which the server sends back to back.
 #pragma once
 
-#include "snapshot/fragments.h"
 #include "transport/client_message.h"
-#include "transport/packet_cipher.h"
+#include "transport/server_message.h"
 
 namespace tickwire {
 
 class ShardMeter {
  public:
-  void record_shard(PacketNumber payload_id, const ShardLayout& layout, std::size_t index,
+  void record_shard(PacketNumber payload_id, const ShardLayout& layout, const ShardHeader& header,
                     TimePoint now);
   // Takes a ServerData datagram of `size` bytes with events. Those of one tick also leave together.
   void record_block(PacketNumber number, Tick tick, std::size_t size, TimePoint now);
   [[nodiscard]] TimePoint get_shard_time() const { return shard_time_; }
-  // Sets `shard_loss_rate` and `burst_rate`.
+  // Sets `shard_loss_rate`, `burst_rate` and `is_truncating`.
   void fill_report(LinkReport& report) const;
 
  private:
   void finish_payload();
+  void record_truncation(TimePoint now);
   void record_gap(std::size_t size, Duration gap);
 
   // The newest payload of which a shard has arrived.
@@ -26,6 +26,9 @@ class ShardMeter {
   std::size_t data_count_ = 0;
   std::size_t received_data_count_ = 0;
   TimePoint shard_time_;
+  std::optional<std::size_t> expected_index_;     // Set if the last shard did not end its burst.
+  int truncated_count_ = 0;                       // Of bursts in a row.
+  TimePoint truncation_time_ = TimePoint::min();  // When that count last reached its limit.
   // The last event block.
   PacketNumber block_number_ = 0;
   Tick block_tick_ = 0;

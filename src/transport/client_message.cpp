@@ -38,7 +38,8 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
   ByteWriter writer(output);
   write_flags(writer, message.requests_reply, message.is_stalled, message.is_closing,
               message.baseline_tick.has_value(), message.report.has_value(),
-              message.path_response.has_value(), !message.event_ranges.empty());
+              message.path_response.has_value(), !message.event_ranges.empty(),
+              message.report && message.report->is_truncating);
   writer.write_fixed(message.replica_list_hash);
   writer.write_varint(message.next_event);
   if (message.baseline_tick) {
@@ -65,7 +66,7 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
 std::optional<ClientMessage> parse_client_message(ByteSpan body) {
   ByteReader reader(body);
   const auto [requests_reply, is_stalled, is_closing, has_baseline, has_report, has_path_response,
-              has_event_ranges] = read_flags<7>(reader);
+              has_event_ranges, is_truncating] = read_flags<8>(reader);
   ClientMessage message{.requests_reply = requests_reply,
                         .is_stalled = is_stalled,
                         .is_closing = is_closing,
@@ -81,7 +82,8 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
                       .hold_time = reader.read_fixed<std::uint8_t>(),
                       .shard_loss_rate = reader.read_fixed<std::uint8_t>(),
                       .burst_rate = reader.read_fixed<std::uint16_t>(),
-                      .idle_time = reader.read_fixed<std::uint8_t>()};
+                      .idle_time = reader.read_fixed<std::uint8_t>(),
+                      .is_truncating = is_truncating};
   }
   if (has_path_response) {
     message.path_response = reader.read_fixed<std::uint64_t>();

@@ -32,6 +32,8 @@ struct LinkReport {
   std::uint16_t burst_rate = 0;
   // Since the last datagram of any type arrived, in kIdleTimeUnit.
   std::uint8_t idle_time = 0;
+  // The latest bursts of shards have arrived without their ends, as from a queue that overflows.
+  bool is_truncating = false;
 
   bool operator==(const LinkReport&) const = default;
 };

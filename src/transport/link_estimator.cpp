@@ -50,6 +50,7 @@ void LinkEstimator::record_send(PacketNumber number, std::size_t size, TimePoint
 std::optional<LinkSample> LinkEstimator::handle_report(const LinkReport& report,
                                                        TimePoint receive_time) {
   shard_loss_rate_ = report.shard_loss_rate / 256.0;
+  interval_.has_truncation = interval_.has_truncation || report.is_truncating;
   stalls_.set_overflowing(shard_loss_rate_ > kOverflowLossRate);
   const Duration idle_time = report.idle_time * kIdleTimeUnit;
   const Duration reported_silence = std::min(idle_time, get_silence(receive_time));
@@ -224,7 +225,8 @@ LinkSample LinkEstimator::finish_interval() {
       .jitter = jitter_,
       .send_rate = sent_bytes / to_seconds(std::max(interval_.send_duration, kReportTimeUnit)),
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
-      .burst_rate = previous_report_->burst_rate * kBurstRateUnit};
+      .burst_rate = previous_report_->burst_rate * kBurstRateUnit,
+      .has_truncation = interval_.has_truncation};
   stalls_.record_queue_delay(sample.queue_delay - polling_error_, previous_send_time_);
   interval_ = {};
   return sample;

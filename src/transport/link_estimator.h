@@ -28,6 +28,7 @@ struct LinkSample {
   // LinkReport::burst_rate, in bytes per second. It is the capacity of a plain bottleneck, but
   // jitter lowers it and a traffic shaper raises it.
   double burst_rate = 0;
+  bool has_truncation = false;  // A report had LinkReport::is_truncating.
 };
 
 // A false report can distort only the estimates of the client that sent it.
@@ -98,6 +99,7 @@ class LinkEstimator {
     std::size_t sent_bytes = 0;
     std::size_t sent_count = 0;
     std::size_t received_count = 0;
+    bool has_truncation = false;
   };
   static constexpr std::size_t kSentPacketCount = kSentLogBytes / sizeof(SentPacket);
   static constexpr std::size_t kByteUnit = 16;

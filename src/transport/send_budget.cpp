@@ -72,7 +72,7 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   // Neither shows as delay in time: an overflowing queue, and a link far slower than the first
   // rate.
   const bool is_overrun =
-      estimator.get_shard_loss_rate() > kOverflowLossRate ||
+      sample.has_truncation || estimator.get_shard_loss_rate() > kOverflowLossRate ||
       sample.send_rate > kOverrunFactor * std::max(sample.burst_rate, sample.delivery_rate);
   if (is_overrun && sample.burst_rate > 0) {
     rate_ = std::min(rate_, sample.burst_rate);
@@ -80,6 +80,7 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
              sample.delivery_rate < (1 - kOverflowLossRate) * sample.send_rate) {
     // No two shards of a burst arrive, so only the loss shows that the rate is too high.
     rate_ *= kOverflowDecrease;
+    growth_ = kMinGrowth;
   }
   estimator.set_has_room(!std::exchange(was_limited_, false));
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
@@ -148,9 +149,18 @@ bool SendBudget::check_credit(TimePoint now) {
   return has_credit(now);
 }
 
+bool SendBudget::check_credit_after(std::size_t size, TimePoint now, Duration max_queue) {
+  const bool has_room = predict_idle_time(size, now) <= now + max_queue;
+  was_limited_ = was_limited_ || !has_room;
+  return has_room;
+}
+
 void SendBudget::charge(std::size_t size, TimePoint now) {
-  idle_time_ =
-      std::max(idle_time_, now - kBurstTime) + from_seconds(static_cast<double>(size) / rate_);
+  idle_time_ = predict_idle_time(size, now);
+}
+
+TimePoint SendBudget::predict_idle_time(std::size_t size, TimePoint now) const {
+  return std::max(idle_time_, now - kBurstTime) + from_seconds(static_cast<double>(size) / rate_);
 }
 
 }  // namespace tickwire

@@ -34,6 +34,8 @@ class SendBudget {
   [[nodiscard]] bool has_credit(TimePoint now) const { return idle_time_ <= now; }
   // The same, but a lack of credit lets the rate grow.
   bool check_credit(TimePoint now);
+  // Returns what `check_credit(now + max_queue)` will after a charge of `size` bytes.
+  bool check_credit_after(std::size_t size, TimePoint now, Duration max_queue);
   void charge(std::size_t size, TimePoint now);
 
   // In bytes per second.
@@ -53,6 +55,7 @@ class SendBudget {
     double previous_rate = 0;
   };
 
+  [[nodiscard]] TimePoint predict_idle_time(std::size_t size, TimePoint now) const;
   void raise_rate(const LinkSample& sample);
   void lower_rate(const LinkSample& sample);
   // Returns true if it has lowered the rate, because event blocks overflow the link's queue.

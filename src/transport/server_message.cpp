@@ -73,4 +73,19 @@ ServerMessage read_server_message(ByteReader& reader) {
   return message;
 }
 
+void write_shard_header(const ShardHeader& header, Bytes& output) {
+  ByteWriter writer(output);
+  write_values(writer, header.packet_offset,
+               static_cast<std::uint16_t>(2 * header.index + (header.continues_burst ? 1 : 0)),
+               header.payload_size);
+}
+
+ShardHeader read_shard_header(ByteReader& reader) {
+  ShardHeader header;
+  read_values(reader, header.packet_offset, header.index, header.payload_size);
+  header.continues_burst = header.index % 2 != 0;
+  header.index /= 2;
+  return header;
+}
+
 }  // namespace tickwire

@@ -52,15 +52,16 @@ struct ShardHeader {
   // This datagram's packet number minus that of shard 0, which identifies the payload.
   std::uint16_t packet_offset = 0;
   std::uint16_t index = 0;
+  bool continues_burst = false;  // The next shard was sent right after this one.
   std::uint32_t payload_size = 0;
-
-  TICKWIRE_FIELDS(packet_offset, index, payload_size)
 };
+
+void write_shard_header(const ShardHeader& header, Bytes& output);
+// Fails `reader` if the header is malformed.
+[[nodiscard]] ShardHeader read_shard_header(ByteReader& reader);
 
 inline constexpr std::size_t kMaxShardHeaderBytes = 8;
 inline constexpr std::size_t kMaxShardBytes = kMaxServerBodyBytes - kMaxShardHeaderBytes;
-// At least this many shards of a snapshot leave back to back, unless the link loses most of them.
-inline constexpr std::size_t kMinBurstShardCount = 4;
 // What a datagram adds to its shard, with IPv4 and UDP headers.
 inline constexpr std::size_t kShardOverheadBytes = 28 + kMaxDatagramBytes - kMaxShardBytes;
 // Shards are equal, so the first of several has at least this size.

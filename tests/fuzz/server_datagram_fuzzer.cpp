@@ -86,7 +86,9 @@ class HostileServer {
     const ShardLayout layout = ShardLayout::plan(payload.size(), kMaxShardBytes);
     const auto shard_count = static_cast<std::uint16_t>(layout.data_count + 1);
     for (std::uint16_t index = 0; index < shard_count; ++index) {
-      Bytes body = serialize(ShardHeader{index, index, static_cast<std::uint32_t>(payload.size())});
+      Bytes body;
+      write_shard_header(
+          {index, index, input_.ConsumeBool(), static_cast<std::uint32_t>(payload.size())}, body);
       mutate_bytes(input_, body, kMaxShardHeaderBytes);
       body.resize(body.size() + layout.get_shard_size());
       write_shard(payload, layout, index, std::span(body).last(layout.get_shard_size()));

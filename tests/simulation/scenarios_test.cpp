@@ -109,6 +109,17 @@ TEST(ThinLinkScenarioTest, SlowJoinsCauseNoHandover) {
   expect_scenario_to_pass(std::move(scenario), true);
 }
 
+TEST(ThinLinkScenarioTest, SnapshotsThatExceedTheQueueArriveInShorterBursts) {
+  Result<Scenario> scenario = read_scenario("peak");
+  ASSERT_TRUE(scenario.is_ok());
+  scenario->match.count = 1;
+  scenario->duration_s = 20;
+  scenario->links.front().options.downlink_kbit_s = 800;
+  scenario->links.front().options.queue_ms = 30;
+  scenario->bounds = {{.key = "view_lag_ms.p99", .max = 200}};
+  expect_scenario_to_pass(std::move(scenario), kIsOptimized);
+}
+
 class FaultScenarioTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(FaultScenarioTest, PassesWithItsBounds) {

@@ -119,7 +119,7 @@ TEST(MessageFormatTest, LargestClientMessageStaysWithinItsLimit) {
                               0xffff,
                               kMaxWireCounter - 1,
                               kMaxWireCounter - 1,
-                              LinkReport{1, 2, 3, 4, 5, 6, 7},
+                              LinkReport{1, 2, 3, 4, 5, 6, 7, true},
                               7,
                               {},
                               {}};

@@ -9,9 +9,6 @@ namespace {
 
 constexpr std::size_t kIpv4OverheadBytes = 28;
 constexpr std::size_t kIpv6OverheadBytes = 48;
-// A snapshot leaves in one burst unless it would fill more of the link's queue than this: each
-// further burst can meet an outage, but a burst that overflows the queue never arrives.
-constexpr Duration kMaxBurstQueue = 45ms;
 // A link on which one recovery snapshot takes longer is reported as too slow.
 constexpr Duration kMaxRecoveryDuration = 250ms;
 // A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
@@ -50,6 +47,7 @@ bool ClientLink::accept(const OpenedPacket& packet, const ClientMessage& message
   } else if (is_newest && message.report) {
     const auto sample = estimator_.handle_report(*message.report, receive_time);
     if (sample) {
+      burst_limit_.handle_sample(*sample, budget_.get_rate(), estimator_.get_round_trip_time());
       budget_.handle_sample(*sample, estimator_);
     }
   }
@@ -90,6 +88,7 @@ void ClientLink::set_address(const Address& address) {
 void ClientLink::restart() {
   estimator_.restart();
   budget_ = {};
+  burst_limit_ = {};
   transfer_ = {};
 }
 
@@ -156,19 +155,21 @@ void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
 void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now) {
   DatagramSink& sink = gateway_.io.get_client_sink();
   Bytes& header = gateway_.scratch.shard_header;
-  const double loss_rate = estimator_.get_shard_loss_rate();
-  const Duration max_queue = loss_rate > kOverflowLossRate ? 0s : kMaxBurstQueue;
-  const std::size_t min_count = loss_rate > kSevereOverflowLossRate ? 1 : kMinBurstShardCount;
-  for (std::size_t& index = transfer_.next_index; index < transfer_.shard_count; ++index) {
-    if (!ignores_budget && index >= min_count && !budget_.check_credit(now + max_queue)) {
-      return;
-    }
+  const auto [min_count, max_queue] = burst_limit_.get_limits(estimator_.get_shard_loss_rate());
+  const std::size_t wire_size = transfer_.layout.get_shard_size() + kShardOverheadBytes;
+  std::size_t& index = transfer_.next_index;
+  for (bool continues = ignores_budget || index == 0 || budget_.check_credit(now + max_queue);
+       continues; ++index) {
+    continues = index + 1 < transfer_.shard_count &&
+                (ignores_budget || index + 1 < min_count ||
+                 budget_.check_credit_after(wire_size, now, max_queue));
     header.clear();
-    ByteWriter writer(header);
-    write_values(
-        writer,
-        ShardHeader{static_cast<std::uint16_t>(cipher_.get_next_number() - transfer_.first_number),
-                    static_cast<std::uint16_t>(index), static_cast<std::uint32_t>(payload.size())});
+    write_shard_header({.packet_offset = static_cast<std::uint16_t>(cipher_.get_next_number() -
+                                                                    transfer_.first_number),
+                        .index = static_cast<std::uint16_t>(index),
+                        .continues_burst = continues,
+                        .payload_size = static_cast<std::uint32_t>(payload.size())},
+                       header);
     const std::span<std::byte> datagram = sink.add_datagram(
         *address_, cipher_.get_datagram_size(header.size() + transfer_.layout.get_shard_size()));
     const std::span<std::byte> body = cipher_.get_body(datagram);
@@ -203,7 +204,8 @@ bool ClientLink::check_block_credit(bool is_backlog, Duration interval, TimePoin
       cipher_.get_next_number() - estimator_.get_reported_packet() > kMaxUnreportedCount) {
     return false;
   }
-  const TimePoint time = now + std::clamp(interval - SendBudget::kBurstTime, 0ns, kMaxBurstQueue);
+  const TimePoint time =
+      now + std::clamp(interval - SendBudget::kBurstTime, 0ns, BurstLimit::kMaxQueue);
   return has_message_credit(now) ||
          (is_backlog ? budget_.check_credit(time) : budget_.has_credit(time));
 }

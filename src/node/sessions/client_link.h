@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/sessions/gateway_state.h"
+#include "transport/burst_limit.h"
 #include "transport/send_budget.h"
 #include "transport/server_message.h"
 
@@ -29,6 +30,7 @@ class ClientLink {
   bool send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
                      TimePoint now);
   // Sends the next burst of a snapshot, if the budget allows, or all of it if `ignores_budget`.
+  // Requires `has_unsent_shards()`.
   void send_unsent_shards(bool ignores_budget, TimePoint now);
 
   // Returns true if the budget has room for a snapshot. While events have a backlog, snapshots get
@@ -93,6 +95,7 @@ class ClientLink {
   double mean_snapshot_bytes_ = 0;  // Of deltas against recent baselines, as sent.
   Transfer transfer_;
   SendBudget budget_;
+  BurstLimit burst_limit_;
   PacketCipher cipher_;
   std::optional<Candidate> candidate_;
   Bytes unsent_payload_;
