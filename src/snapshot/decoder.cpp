@@ -34,19 +34,37 @@ struct SnapshotDecoder::State {
     return workspace->views;
   }
 
-  void unpack_view(const StoredView& stored, World& view) const {
-    prefetch_elements(stored.packed);
-    if (workspace.use_count() == 1) {
-      // Only a shared workspace stays in the cache.
-      workspace->prefetch_scratch();
-      workspace->packer.prefetch_columns(view);
+  // Only a shared workspace stays in the cache.
+  [[nodiscard]] bool has_cold_workspace() const { return workspace.use_count() == 1; }
+
+  void list_unpacking_memory(const StoredView& stored, const World& view,
+                             PrefetchQueue& prefetches) const {
+    prefetches.add_elements(stored.packed);
+    if (has_cold_workspace()) {
+      workspace->packer.list_columns(view, prefetches);
     }
+  }
+
+  void unpack_view(const StoredView& stored, World& view) const {
     workspace->packer.unpack_view(stored.packed, view);
     view.set_viewer(viewer, stored.viewer);
   }
 
-  // Completes `view`, the prediction, and changes the codebook.
-  Status apply_payload(ByteSpan payload, Word age, World& view) {
+  // Overwrites `view`, which has the new tick, and changes the codebook. `baseline` may be null.
+  Status apply_payload(ByteSpan payload, const StoredView* baseline, Word age, World& view) {
+    const CodecPlan& plan = workspace->plan;
+    PrefetchQueue prefetches;
+    ByteSpan baseline_mask;
+    if (baseline != nullptr) {
+      baseline_mask = workspace->packer.get_alive_mask(baseline->packed);
+      prefetch_elements(baseline_mask);
+      list_unpacking_memory(*baseline, view, prefetches);
+    }
+    prefetches.add_elements(views.get_draft());
+    prefetch_table_headers(plan, codebook, age);
+    if (has_cold_workspace()) {
+      workspace->prefetch_scratch();
+    }
     BitReader reader(payload);
     const auto checksum = static_cast<Word>(reader.read_bits(kChecksumBits));
     workspace->codebook_reader.read_changes(reader, codebook);
@@ -55,12 +73,24 @@ struct SnapshotDecoder::State {
       usage->total_bits += payload.size() * 8;
       usage->codebook_bits += reader.get_bit_count() - kChecksumBits;
     }
+    std::optional<Viewer> changed_viewer;
     if (reader.read_bool()) {
       const auto avatar = std::bit_cast<ObjectId>(static_cast<Word>(reader.read_bits(kAvatarBits)));
-      view.set_viewer(viewer, {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))});
+      changed_viewer = {avatar, static_cast<GroupId>(reader.read_bits(kGroupBits))};
     }
-    read_object_sections(reader, {workspace->plan, codebook, age, view, workspace->notes,
-                                  workspace->scratch, usage});
+    const auto predict_view = [&] {
+      if (baseline != nullptr) {
+        unpack_view(*baseline, view);
+        advance_view(plan, age, view);
+      } else {
+        clear_view(view);
+      }
+    };
+    read_object_sections(reader, {plan, codebook, age, baseline_mask, view, std::ref(predict_view),
+                                  prefetches, workspace->notes, workspace->scratch, usage});
+    if (changed_viewer) {
+      view.set_viewer(viewer, *changed_viewer);
+    }
     if (!reader.is_complete()) {
       return make_error(StatusCode::kDataLoss, "the snapshot of tick {} ({} bytes) is malformed",
                         view.get_tick(), payload.size());
@@ -110,24 +140,19 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   cache.start_snapshot();
   World& view = cache.acquire_world(tick);
   const auto age = static_cast<Word>(tick - baseline.value_or(tick));
-  if (baseline) {
-    const CodecPlan& plan = state_->workspace->plan;
-    prefetch_table_headers(plan, state_->codebook, age);
-    state_->unpack_view(*baseline_view, view);
-    prefetch_table_codes(plan, state_->codebook, age);
-    advance_view(plan, age, view);
-  } else {
-    clear_view(view);
+  const PackedView* const previous =
+      get_ticks().empty() ? nullptr : &state_->views.find_view(get_ticks().back())->packed;
+  if (previous != nullptr) {
+    prefetch_elements(state_->workspace->packer.get_formats(*previous));
   }
-  prefetch_elements(state_->views.get_draft());
   WorldAccess::set_tick(view, tick);
-  if (Status status = state_->apply_payload(payload, age, view); !status.is_ok()) {
+  if (Status status = state_->apply_payload(payload, baseline_view, age, view); !status.is_ok()) {
     state_->workspace->codebook_reader.undo_changes(state_->codebook);
     state_->views.withdraw_acknowledgement();
     return status;
   }
   cache.publish_world();
-  state_->workspace->packer.pack_view(view, state_->views.get_draft());
+  state_->workspace->packer.pack_view(view, previous, state_->views.get_draft());
   state_->views.commit_draft(tick, baseline, view.get_viewer(state_->viewer));
   state_->has_unlisted_changes = true;
   return {};
@@ -147,6 +172,9 @@ const World& SnapshotDecoder::get_view(Tick tick) const {
   const StoredView* const stored = state_->views.find_view(tick);
   check(stored != nullptr, "no view is retained for the tick");
   World& view = cache.acquire_world(tick);
+  PrefetchQueue prefetches;
+  state_->list_unpacking_memory(*stored, view, prefetches);
+  prefetches.issue_all();
   state_->unpack_view(*stored, view);
   WorldAccess::set_tick(view, tick);
   cache.publish_world();

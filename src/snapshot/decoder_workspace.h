@@ -17,14 +17,13 @@ struct DecoderWorkspace {
   DecoderWorkspace(const DecoderWorkspace&) = delete;
   DecoderWorkspace& operator=(const DecoderWorkspace&) = delete;
 
-  // Prefetches the part of the notes and the scratch memory that a usual payload uses.
+  // Prefetches the part of the notes and the scratch memory that a usual payload starts with.
   void prefetch_scratch() const {
-    constexpr std::size_t kValueCount = 12;
-    constexpr std::size_t kIndexCount = 128;
+    constexpr std::size_t kIndexCount = 96;
     prefetch_elements(notes.spawned.get_words());
     prefetch_elements(notes.departed.get_words());
-    prefetch_elements(std::span(scratch.runs).first(kValueCount));
-    for (const Subset* subset : {&scratch.additions, &scratch.subset}) {
+    prefetch_elements(std::span(scratch.alive).first(plan.block_count));
+    for (const Subset* subset : {&scratch.additions, &scratch.removals, &scratch.updates}) {
       prefetch_elements(std::span(subset->mask).first(plan.block_count));
       prefetch_elements(std::span(subset->indices).first(kIndexCount));
     }

@@ -8,7 +8,6 @@
 
 #include "common/bit_stream.h"
 #include "common/byte_stream.h"
-#include "common/prefetch.h"
 #include "world/bit_set.h"
 #include "world/world_access.h"
 
@@ -88,9 +87,14 @@ HWY_INLINE std::size_t for_each_vector(ConstMaskSpan alive, Visitor visit) {
   return rank;
 }
 
-// Returns a format for the live values with a margin on both sides, so that it fits later views.
+// The live values of a column are from `least` to `least + extent`, modulo 2^32.
+struct ValueRange {
+  Word least;
+  Word extent;
+};
+
 template <class Value>
-ColumnFormat fit_format(ConstMaskSpan alive, const Value* column) {
+ValueRange measure_range(ConstMaskSpan alive, const Value* column) {
   const IntTag tag;
   IntVector min = hn::Set(tag, INT32_MAX);
   IntVector max = hn::Set(tag, INT32_MIN);
@@ -100,27 +104,44 @@ ColumnFormat fit_format(ConstMaskSpan alive, const Value* column) {
     max = hn::IfThenElse(to_lane_mask(tag, bits), hn::Max(max, values), max);
   });
   const auto least = static_cast<Word>(hn::GetLane(hn::MinOfLanes(tag, min)));
-  const std::uint64_t range = static_cast<Word>(hn::GetLane(hn::MaxOfLanes(tag, max))) - least;
-  const auto bit_count =
-      std::min(static_cast<unsigned>(std::bit_width(range + (range + 7) / 8)), 32U);
-  return {static_cast<Word>(least - (make_low_mask(bit_count) - range) / 2),
-          static_cast<std::uint8_t>(bit_count)};
+  return {least, static_cast<Word>(hn::GetLane(hn::MaxOfLanes(tag, max))) - least};
 }
 
-// Gives consecutive columns the same word while they fit.
-void assign_words(std::span<ColumnFormat> formats) {
-  ColumnFormat* leader = formats.data();
-  unsigned used_bits = leader->bit_count;
-  for (ColumnFormat& format : formats.subspan(1)) {
-    if (used_bits + format.bit_count > 32 || leader->follower_count == kMaxFollowerCount) {
-      leader = &format;
-      used_bits = 0;
-    } else {
-      ++leader->follower_count;
-    }
-    format.shift = static_cast<std::uint8_t>(used_bits % 32);
-    used_bits += format.bit_count;
+// Lays out the columns of one word. They share its unused bits, so that they fit more later views.
+void fill_word(std::span<ColumnFormat> formats, const ValueRange* ranges, unsigned used_bits) {
+  const auto count = static_cast<unsigned>(formats.size());
+  unsigned spare_bits = used_bits == 0 ? 0 : 32 - used_bits;
+  unsigned shift = 0;
+  for (unsigned index = 0; index < count; ++index) {
+    const unsigned extra_bits = spare_bits / (count - index);
+    const unsigned bit_count = formats[index].bit_count + extra_bits;
+    const ValueRange range = ranges[index];
+    formats[index] = {
+        static_cast<Word>(range.least - (make_low_mask(bit_count) - range.extent) / 2),
+        static_cast<std::uint8_t>(bit_count), static_cast<std::uint8_t>(shift % 32),
+        static_cast<std::uint16_t>(index == 0 ? count - 1 : 0)};
+    spare_bits -= extra_bits;
+    shift += bit_count;
   }
+}
+
+// Gives each column a margin on both sides, and consecutive columns the same word while they fit.
+void assign_words(std::span<ColumnFormat> formats, const ValueRange* ranges) {
+  std::size_t leader = 0;
+  unsigned used_bits = 0;
+  for (std::size_t index = 0; index < formats.size(); ++index) {
+    const std::uint64_t extent = ranges[index].extent;
+    const auto bit_count =
+        std::min(static_cast<unsigned>(std::bit_width(extent + (extent + 7) / 8)), 32U);
+    if (used_bits + bit_count > 32 || index - leader > kMaxFollowerCount) {
+      fill_word(formats.subspan(leader, index - leader), ranges + leader,
+                std::exchange(used_bits, 0));
+      leader = index;
+    }
+    formats[index].bit_count = static_cast<std::uint8_t>(bit_count);
+    used_bits += bit_count;
+  }
+  fill_word(formats.subspan(leader), ranges + leader, used_bits);
 }
 
 // Locates the columns that share a word. `Leader` is the value type of the first.
@@ -245,11 +266,12 @@ HWY_NOINLINE const std::int32_t* unpack_word(ConstMaskSpan alive, const Location
 void fit_formats(const World& view, const TypeRange& range, std::span<ColumnFormat> formats,
                  const std::size_t* first_words) {
   const ConstMaskSpan alive = get_blocks(view.get_alive_mask().get_words(), range);
-  formats[0] = fit_format(alive, WorldAccess::get_generations(view).data() + range.first_index);
+  std::array<ValueRange, 1 + kMaxColumnsPerType> ranges;
+  ranges[0] = measure_range(alive, WorldAccess::get_generations(view).data() + range.first_index);
   for (std::size_t index = 1; index < formats.size(); ++index) {
-    formats[index] = fit_format(alive, view.get_words().data() + first_words[index]);
+    ranges[index] = measure_range(alive, view.get_words().data() + first_words[index]);
   }
-  assign_words(formats);
+  assign_words(formats, ranges.data());
 }
 
 // Returns the end of the output, or null if a value does not fit its format.
@@ -287,7 +309,7 @@ HWY_EXPORT(unpack_type);
 constexpr std::size_t kMaxLaneCount = 16;
 // Once per this many views, the formats of one type are fitted although they still fit, so that
 // they can shrink.
-constexpr std::size_t kRefitInterval = 8;
+constexpr std::size_t kRefitInterval = 32;
 
 std::size_t count_columns(const TypePlan& type) {
   return 1 + type.public_columns.size() + type.private_columns.size();
@@ -321,6 +343,11 @@ ViewPacker::ViewPacker(const CodecPlan& plan) : plan_(plan) {
     for (const ColumnPlan& column : type.columns) {
       if (column.visibility != Visibility::kServer) {
         first_words_.push_back(column.first_word);
+        if (sent_word_ranges_.empty() ||
+            sent_word_ranges_.back().first + sent_word_ranges_.back().second != column.first_word) {
+          sent_word_ranges_.emplace_back(column.first_word, 0);
+        }
+        sent_word_ranges_.back().second += type.range.stride;
       }
     }
   }
@@ -330,7 +357,10 @@ ViewPacker::ViewPacker(const CodecPlan& plan) : plan_(plan) {
       sizeof(Word);
 }
 
-void ViewPacker::pack_view(const World& view, PackedView& output) {
+void ViewPacker::pack_view(const World& view, const PackedView* previous, PackedView& output) {
+  if (previous != nullptr) {
+    load_formats(*previous);
+  }
   const std::size_t refit_phase =
       pack_count_++ % (kRefitInterval * std::max<std::size_t>(plan_.types.size(), 1));
   grow_output(output, std::max(last_size_, header_size_ + kMaxLaneCount));
@@ -359,26 +389,32 @@ void ViewPacker::pack_view(const World& view, PackedView& output) {
   std::ranges::copy(std::as_bytes(std::span(formats_)), header);
 }
 
-void ViewPacker::prefetch_columns(const World& view) const {
-  prefetch_elements(WorldAccess::get_generations(view));
-  for (const TypePlan& type : plan_.types) {
-    for (const ColumnPlan& column : type.columns) {
-      if (column.visibility != Visibility::kServer) {
-        prefetch_elements(view.get_words().subspan(column.first_word, type.range.stride));
-      }
-    }
+void ViewPacker::list_columns(const World& view, PrefetchQueue& prefetches) const {
+  prefetches.add_elements(WorldAccess::get_generations(view));
+  for (const auto& [first_word, word_count] : sent_word_ranges_) {
+    prefetches.add_elements(view.get_words().subspan(first_word, word_count));
   }
 }
 
-void ViewPacker::unpack_view(const PackedView& packed, World& view) {
+ByteSpan ViewPacker::get_alive_mask(const PackedView& packed) const {
+  return std::as_bytes(std::span(packed)).first(plan_.block_count * sizeof(std::uint64_t));
+}
+
+ByteSpan ViewPacker::get_formats(const PackedView& packed) const {
+  return std::as_bytes(std::span(packed))
+      .subspan(plan_.block_count * sizeof(std::uint64_t), std::span(formats_).size_bytes());
+}
+
+void ViewPacker::load_formats(const PackedView& packed) {
   last_size_ = packed.size();
-  ByteSpan header = std::as_bytes(std::span(packed));
-  for (const std::span<std::byte> array :
-       {std::as_writable_bytes(WorldAccess::get_alive_mask(view).get_words()),
-        std::as_writable_bytes(std::span(formats_))}) {
-    std::ranges::copy(header.first(array.size()), array.begin());
-    header = header.subspan(array.size());
-  }
+  const ByteSpan formats = get_formats(packed);
+  std::copy_n(formats.data(), formats.size(), std::as_writable_bytes(std::span(formats_)).data());
+}
+
+void ViewPacker::unpack_view(const PackedView& packed, World& view) {
+  load_formats(packed);
+  const MaskSpan alive = WorldAccess::get_alive_mask(view).get_words();
+  std::memcpy(alive.data(), get_alive_mask(packed).data(), alive.size_bytes());
   const std::int32_t* input = packed.data() + header_size_;
   std::size_t first_column = 0;
   for (const TypePlan& type : plan_.types) {

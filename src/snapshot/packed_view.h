@@ -2,7 +2,9 @@
 // values needs. An arena view shrinks from 90 kB to 13 kB. See journal/client-cpu.md.
 #pragma once
 
+#include "common/byte_stream.h"
 #include "snapshot/codec_plan.h"
+#include "snapshot/prefetch_queue.h"
 
 namespace tickwire {
 
@@ -23,18 +25,25 @@ class ViewPacker {
   // `plan` must outlive the packer.
   explicit ViewPacker(const CodecPlan& plan);
 
-  // Tries the formats of the last packed or unpacked view first, which saves a pass for each that
-  // still fits. Overwrites `output`.
-  void pack_view(const World& view, PackedView& output);
+  // Tries the formats of `previous` first, which saves two passes for each type that they still
+  // fit. It may be null. Overwrites `output`.
+  void pack_view(const World& view, const PackedView* previous, PackedView& output);
   // Free slots become zero.
   void unpack_view(const PackedView& packed, World& view);
-  // Prefetches what `unpack_view` writes.
-  void prefetch_columns(const World& view) const;
+  // Adds what `unpack_view` writes to `prefetches`.
+  void list_columns(const World& view, PrefetchQueue& prefetches) const;
+
+  [[nodiscard]] ByteSpan get_alive_mask(const PackedView& packed) const;
+  // The part of `previous` that `pack_view` reads.
+  [[nodiscard]] ByteSpan get_formats(const PackedView& packed) const;
 
  private:
+  void load_formats(const PackedView& packed);
+
   const CodecPlan& plan_;
   std::vector<std::size_t> first_words_;  // Parallel to `formats_`; 0 for generations.
   std::vector<ColumnFormat> formats_;
+  std::vector<std::pair<std::size_t, std::size_t>> sent_word_ranges_;  // First word and count.
   std::size_t pack_count_ = 0;
   std::size_t header_size_ = 0;  // In words.
   std::size_t last_size_ = 0;    // Of the view that `formats_` belong to.

@@ -1,6 +1,7 @@
 #include "snapshot/payload_reader.h"
 
 #include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "common/prefetch.h"
@@ -40,23 +41,28 @@ class SectionReader {
         view_(target.view),
         words_(WorldAccess::get_words(target.view)),
         generations_(WorldAccess::get_generations(target.view)),
-        alive_(WorldAccess::get_alive_mask(target.view).get_words()) {}
+        alive_(std::span(scratch_.alive).first(plan_.block_count)) {}
 
   void read_sections() {
     target_.notes.has_baseline = target_.age != 0;
     std::ranges::fill(target_.notes.spawned.get_words(), 0);
     std::ranges::fill(target_.notes.departed.get_words(), 0);
-    std::array<std::uint64_t, kMaxBlockCount> all_indices;
-    std::fill_n(all_indices.begin(), alive_.size(), ~std::uint64_t{0});
-    const std::span additions =
-        read_members(std::span(all_indices).first(alive_.size()), 0, scratch_.additions);
+    std::ranges::fill(alive_, ~std::uint64_t{0});
+    added_ = read_members(alive_, 0, scratch_.additions);
+    for_each_used_table(plan_, target_.codebook, target_.age,
+                        [](const RecordTable& table) { prefetch_elements(table.codes); });
     if (target_.age == 0) {
-      read_additions(additions);
+      std::ranges::fill(alive_, 0);
+      read_additions();
     } else {
-      remove_replaced(additions);
+      std::memcpy(alive_.data(), target_.baseline_mask.data(), alive_.size_bytes());
       read_removals();
       read_updates();
-      read_additions(additions);
+      read_additions();
+    }
+    apply_pending_batches();
+    std::ranges::copy(alive_, WorldAccess::get_alive_mask(view_).get_words().begin());
+    if (target_.age != 0) {
       read_departures();
     }
     if (plan_.has_private_columns) {
@@ -75,28 +81,66 @@ class SectionReader {
     return members;
   }
 
-  // Reads the records of `indices`, which are ascending, and calls `apply(SymbolBatch)` for them.
-  template <class Function>
-  void read_batches(std::span<const std::uint16_t> indices, RecordKind kind, std::size_t table,
-                    Function apply) {
-    while (!indices.empty()) {
-      const TypePlan& type = plan_.get_type_at(indices.front());
-      const std::size_t count =
-          count_below(indices.first(std::min(indices.size(), kBatchRecordCount)),
-                      type.range.first_index + type.range.stride);
-      const SymbolBatch batch{type, get_table(type, table), indices.first(count), scratch_.runs};
-      if (target_.usage == nullptr) {
-        read_records(reader_, batch.table, count, batch.runs, nullptr);
-      } else {
-        const std::size_t start = reader_.get_bit_count();
-        std::array<std::uint64_t, kMaxValueCount> bit_counts{};
-        read_records(reader_, batch.table, count, batch.runs, bit_counts.data());
-        target_.usage->add_records(type.id, kind, count, reader_.get_bit_count() - start,
-                                   type.public_columns,
-                                   std::span(bit_counts).subspan(kFirstColumnValue));
+  // Reads the records of `indices`, which are ascending.
+  void read_batches(std::span<const std::uint16_t> indices, RecordKind kind, std::size_t table) {
+    for_each_type_run(indices, [&](const TypePlan& type, std::span<const std::uint16_t> run) {
+      for (std::size_t first = 0; first < run.size(); first += kBatchRecordCount) {
+        read_batch(
+            {&type, &get_table(type, table), kind, std::min(run.size() - first, kBatchRecordCount)},
+            &run[first]);
       }
-      apply(batch);
-      indices = indices.subspan(count);
+    });
+  }
+
+  void read_batch(const BatchHeader& header, const std::uint16_t* indices) {
+    const std::size_t value_count = header.table->codes.size();
+    if (batch_count_ == scratch_.batches.size() ||
+        run_count_ + value_count > scratch_.runs.size()) {
+      apply_pending_batches();
+    }
+    PendingBatch& batch = scratch_.batches[batch_count_++];
+    batch.header = header;
+    std::memcpy(batch.indices.data(), indices, sizeof batch.indices);  // Lists have padding.
+    const std::span runs = std::span(scratch_.runs).subspan(run_count_, value_count);
+    run_count_ += value_count;
+    if (target_.usage == nullptr) {
+      read_records(reader_, *header.table, header.record_count, runs, target_.prefetches, nullptr);
+      return;
+    }
+    const std::size_t start = reader_.get_bit_count();
+    std::array<std::uint64_t, kMaxValueCount> bit_counts{};
+    read_records(reader_, *header.table, header.record_count, runs, target_.prefetches,
+                 bit_counts.data());
+    target_.usage->add_records(header.type->id, header.kind, header.record_count,
+                               reader_.get_bit_count() - start, header.type->public_columns,
+                               std::span(bit_counts).subspan(kFirstColumnValue));
+  }
+
+  void apply_pending_batches() {
+    if (!std::exchange(has_predicted_view_, true)) {
+      target_.prefetches.issue_all();
+      target_.predict_view();
+      remove_objects();
+    }
+    ValueRun* runs = scratch_.runs.data();
+    bool is_valid = true;
+    for (const auto& [header, indices] : std::span(scratch_.batches).first(batch_count_)) {
+      const SymbolBatch batch{*header.type,
+                              *header.table,
+                              std::span(indices).first(header.record_count),
+                              {runs, header.table->codes.size()}};
+      runs += batch.runs.size();
+      if (header.kind == RecordKind::kUpdate) {
+        apply_updates(batch, target_.age, view_);
+      } else {
+        is_valid &= header.kind == RecordKind::kSpawn
+                        ? apply_spawns(batch, plan_, target_.notes.spawn_ages, view_)
+                        : apply_absolutes(batch, view_);
+      }
+    }
+    batch_count_ = run_count_ = 0;
+    if (!is_valid) {
+      reader_.fail();
     }
   }
 
@@ -117,36 +161,32 @@ class SectionReader {
     }
   }
 
-  // Removes the objects whose indices are added again. Their records overwrite the generations and
-  // the public columns.
-  void remove_replaced(std::span<const std::uint16_t> additions) {
-    for (std::size_t block = 0; !additions.empty() && block < alive_.size(); ++block) {
+  void read_removals() {
+    // The objects whose indices are added again have despawned.
+    for (std::size_t block = 0; !added_.empty() && block < alive_.size(); ++block) {
       alive_[block] &= ~scratch_.additions.mask[block];
     }
-    for_each_type_run(additions, [&](const TypePlan& type, std::span<const std::uint16_t> run) {
-      for (const std::uint8_t column : type.private_columns) {
-        clear_column(type, type.columns[column], run);
-      }
-    });
+    removed_ = read_members(alive_, 0, scratch_.removals);
+    toggle_members(removed_, scratch_.removals, alive_);
+    toggle_members(removed_, scratch_.removals, target_.notes.departed.get_words());
+    despawn_flags_ = reader_;
+    reader_.skip_bits(removed_.size());
   }
 
-  void read_removals() {
-    const std::span indices = read_members(alive_, 0, scratch_.subset);
-    toggle_members(indices, scratch_.subset, alive_);
-    toggle_members(indices, scratch_.subset, target_.notes.departed.get_words());
-    BitReader reader = reader_;
+  void remove_objects() {
     std::uint16_t* const departed_generations = target_.notes.departed_generations.data();
-    for (const std::size_t index : indices) {
-      const auto left_mask = static_cast<std::uint16_t>(reader.read_bits(1) - 1);
+    BitReader flags = despawn_flags_;
+    for (const std::size_t index : removed_) {
+      const auto left_mask = static_cast<std::uint16_t>(flags.read_bits(1) - 1);
       departed_generations[index] = std::exchange(generations_[index], 0) & left_mask;
     }
-    reader_ = reader;
-    for_each_type_run(indices, [&](const TypePlan& type, std::span<const std::uint16_t> run) {
-      for (const ColumnPlan& column : type.columns) {
-        if (column.visibility != Visibility::kServer) {
-          clear_column(type, column, run);
-        }
-      }
+    for_each_type_run(removed_, [&](const TypePlan& type, std::span<const std::uint16_t> run) {
+      clear_columns(type, type.public_columns, run);
+      clear_columns(type, type.private_columns, run);
+    });
+    // The record of an addition overwrites the generation and the public columns.
+    for_each_type_run(added_, [&](const TypePlan& type, std::span<const std::uint16_t> run) {
+      clear_columns(type, type.private_columns, run);
     });
   }
 
@@ -161,12 +201,14 @@ class SectionReader {
     }
   }
 
-  void clear_column(const TypePlan& type, const ColumnPlan& column,
-                    std::span<const std::uint16_t> indices) const {
-    std::int32_t* const words = words_.data() + column.first_word;
+  void clear_columns(const TypePlan& type, std::span<const std::uint8_t> columns,
+                     std::span<const std::uint16_t> indices) const {
     const std::size_t first_index = type.range.first_index;
-    for (const std::size_t index : indices) {
-      words[index - first_index] = 0;
+    for (const std::uint8_t column : columns) {
+      std::int32_t* const words = words_.data() + type.columns[column].first_word;
+      for (const std::size_t index : indices) {
+        words[index - first_index] = 0;
+      }
     }
   }
 
@@ -182,33 +224,33 @@ class SectionReader {
   void read_update_class(UpdateClass update_class, MaskSpan candidates) {
     for (const TypePlan& type : plan_.types) {
       const MaskSpan set = get_blocks(candidates, type.range);
-      const std::span indices = read_members(set, type.range.first_index, scratch_.subset);
+      const std::span indices = read_members(set, type.range.first_index, scratch_.updates);
       if (update_class == UpdateClass::kOutlier) {
-        toggle_members(indices, scratch_.subset, set);
+        toggle_members(indices, scratch_.updates, set);
       }
-      read_batches(indices, RecordKind::kUpdate, get_update_table(target_.age, update_class),
-                   [&](const SymbolBatch& batch) { apply_updates(batch, target_.age, view_); });
+      read_batches(indices, RecordKind::kUpdate, get_update_table(target_.age, update_class));
     }
   }
 
-  void read_additions(std::span<std::uint16_t> indices) {
-    toggle_members(indices, scratch_.additions, alive_);
-    const std::size_t spawn_count = target_.age != 0 ? read_addition_flags(indices) : 0;
-    bool is_valid = true;
+  void read_additions() {
+    toggle_members(added_, scratch_.additions, alive_);
+    if (target_.age == 0) {
+      read_batches(added_, RecordKind::kAbsolute, kAbsoluteTable);
+      return;
+    }
+    const std::size_t spawn_count = read_addition_flags();
     read_batches(std::span(scratch_.spawn_indices).first(spawn_count), RecordKind::kSpawn,
-                 kSpawnTable, [&](const SymbolBatch& batch) {
-                   is_valid &= apply_spawns(batch, plan_, target_.notes.spawn_ages, view_);
-                 });
-    read_batches(indices.first(indices.size() - spawn_count), RecordKind::kAbsolute, kAbsoluteTable,
-                 [&](const SymbolBatch& batch) { is_valid &= apply_absolutes(batch, view_); });
-    if (!is_valid) {
-      reader_.fail();
-    }
+                 kSpawnTable);
+    read_batches(std::span(scratch_.updates.indices).first(added_.size() - spawn_count),
+                 RecordKind::kAbsolute, kAbsoluteTable);
   }
 
-  // Moves the objects that have a spawn record from `indices` to `scratch_.spawn_indices`, and
-  // returns their number. The flags are unpredictable, so the loop does not branch on them.
-  std::size_t read_addition_flags(std::span<std::uint16_t> indices) {
+  // Lists the additions that have a spawn record in `scratch_.spawn_indices`, and returns their
+  // number. The others reuse the list of `scratch_.updates`. The flags are unpredictable, so the
+  // loop does not branch on them.
+  std::size_t read_addition_flags() {
+    const std::span indices = added_;
+    std::uint16_t* const absolute_indices = scratch_.updates.indices.data();
     const unsigned age_bits = get_spawn_age_bits(target_.age);
     const MaskSpan spawned = target_.notes.spawned.get_words();
     std::uint8_t* const spawn_ages = target_.notes.spawn_ages.data();
@@ -226,7 +268,7 @@ class SectionReader {
       spawned[index / 64] |= has_age << (index % 64);
       spawn_ages[index] =
           static_cast<std::uint8_t>(bits >> (2 - is_anchored) & make_low_mask(age_bits));
-      spawn_indices[spawn_count] = indices[entry - spawn_count] = index;
+      spawn_indices[spawn_count] = absolute_indices[entry - spawn_count] = index;
       spawn_count += is_anchored;
       if (usage != nullptr) [[unlikely]] {
         usage->add_records(plan_.get_type_at(index).id,
@@ -283,18 +325,19 @@ class SectionReader {
   World& view_;
   std::span<std::int32_t> words_;
   std::span<std::uint16_t> generations_;
-  MaskSpan alive_;
+  MaskSpan alive_;  // Ahead of the view's own mask.
+  std::span<const std::uint16_t> added_;
+  std::span<const std::uint16_t> removed_;
+  BitReader despawn_flags_{ByteSpan()};  // One for each of `removed_`.
+  std::size_t batch_count_ = 0;          // The used part of `scratch_.batches`.
+  std::size_t run_count_ = 0;
+  bool has_predicted_view_ = false;
 };
 
 }  // namespace
 
 void prefetch_table_headers(const CodecPlan& plan, const Codebook& codebook, Word age) {
   for_each_used_table(plan, codebook, age, prefetch_object<RecordTable>);
-}
-
-void prefetch_table_codes(const CodecPlan& plan, const Codebook& codebook, Word age) {
-  for_each_used_table(plan, codebook, age,
-                      [](const RecordTable& table) { prefetch_elements(table.codes); });
 }
 
 void read_object_sections(BitReader& reader, const PayloadTarget& target) {

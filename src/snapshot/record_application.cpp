@@ -44,12 +44,14 @@ HWY_INLINE UnsignedVector apply_slope(const Predictor predictor, UnsignedVector 
 template <class Visitor>
 HWY_INLINE void for_each_word(const SymbolBatch& batch, const ColumnPlan& column, World& view,
                               Visitor visit) {
-  std::int32_t* const words = WorldAccess::get_words(view).data() + column.first_word;
-  const std::size_t first_index = batch.type.range.first_index;
+  const auto first_word =
+      static_cast<std::ptrdiff_t>(column.first_word - batch.type.range.first_index);
+  std::int32_t* const words = WorldAccess::get_words(view).data();
   const std::uint16_t* const indices = batch.indices.data();
   const std::size_t row_count = batch.indices.size();
+#pragma GCC unroll 4
   for (std::size_t row = 0; row < row_count; ++row) {
-    visit(words[indices[row] - first_index], row);
+    visit(words[first_word + indices[row]], row);
   }
 }
 

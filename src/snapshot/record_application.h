@@ -10,7 +10,7 @@ struct SymbolBatch {
   const TypePlan& type;
   const RecordTable& table;
   std::span<const std::uint16_t> indices;  // Of the objects; at most kBatchRecordCount.
-  ValueRuns& runs;                         // Each of the functions below overwrites them.
+  std::span<ValueRun> runs;                // Each of the functions below overwrites them.
 };
 
 // `view` holds the prediction from a baseline of `age`.

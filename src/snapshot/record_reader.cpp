@@ -87,7 +87,8 @@ HWY_INLINE void read_record(Reader& reader, std::uint64_t& prefix_bits,
 // Reads records while the longest possible one would end well before the input does. Returns their
 // number.
 HWY_NOINLINE std::size_t read_unchecked(BitReader& input, std::span<const Step> frequent,
-                                        std::span<const Step> all, std::size_t record_count) {
+                                        std::span<const Step> all, std::size_t record_count,
+                                        PrefetchQueue& prefetches) {
   const std::size_t input_bits = input.get_input().size() * 8;
   const std::size_t bit_limit =
       input_bits - std::min(input_bits, all.size() * kMaxSymbolBits + 1 + 64);
@@ -95,6 +96,7 @@ HWY_NOINLINE std::size_t read_unchecked(BitReader& input, std::span<const Step> 
   std::uint64_t prefix_bits = input.peek_bits();
   std::size_t record = 0;
   for (; record < record_count && reader.get_bit_count() < bit_limit; ++record) {
+    prefetches.issue_step();
     read_record(reader, prefix_bits, frequent, all, record, [](const Step&, std::uint64_t) {});
   }
   input.skip_bits(reader.get_bit_count() - input.get_bit_count());
@@ -104,7 +106,8 @@ HWY_NOINLINE std::size_t read_unchecked(BitReader& input, std::span<const Step> 
 }  // namespace
 
 void read_symbols(BitReader& reader, const RecordTable& table, std::size_t record_count,
-                  ValueRuns& symbols, std::uint64_t* bit_counts) {
+                  std::span<ValueRun> symbols, PrefetchQueue& prefetches,
+                  std::uint64_t* bit_counts) {
   const SymbolTables& tables = get_symbol_tables();
   std::array<Step, kMaxValueCount> frequent_steps;
   std::array<Step, kMaxValueCount> all_steps;
@@ -119,7 +122,8 @@ void read_symbols(BitReader& reader, const RecordTable& table, std::size_t recor
     all_steps[all_count] = {symbol_table, run->data()};
     frequent_count += code.usage == Usage::kFrequent ? 1 : 0;
     all_count += code.usage != Usage::kConstant ? 1 : 0;
-    for (std::size_t row = 0; row < kBatchRecordCount; row += hn::Lanes(UnsignedTag())) {
+    for (std::size_t row = 0; row < kBatchRecordCount && code.usage != Usage::kFrequent;
+         row += hn::Lanes(UnsignedTag())) {
       store_words(broadcast(0), run->data() + row);
     }
     ++run;
@@ -128,7 +132,7 @@ void read_symbols(BitReader& reader, const RecordTable& table, std::size_t recor
   const std::span all = std::span(all_steps).first(all_count);
 
   std::size_t record =
-      bit_counts == nullptr ? read_unchecked(reader, frequent, all, record_count) : 0;
+      bit_counts == nullptr ? read_unchecked(reader, frequent, all, record_count, prefetches) : 0;
   std::uint64_t prefix_bits = reader.peek_bits();
   for (; record < record_count; ++record) {
     read_record(reader, prefix_bits, frequent, all, record,
@@ -151,8 +155,9 @@ namespace tickwire {
 HWY_EXPORT(read_symbols);
 
 void read_records(BitReader& reader, const RecordTable& table, std::size_t record_count,
-                  ValueRuns& symbols, std::uint64_t* bit_counts) {
-  HWY_DYNAMIC_DISPATCH(read_symbols)(reader, table, record_count, symbols, bit_counts);
+                  std::span<ValueRun> symbols, PrefetchQueue& prefetches,
+                  std::uint64_t* bit_counts) {
+  HWY_DYNAMIC_DISPATCH(read_symbols)(reader, table, record_count, symbols, prefetches, bit_counts);
 }
 
 }  // namespace tickwire

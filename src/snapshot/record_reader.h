@@ -1,6 +1,7 @@
 // Reads the symbols of records from untrusted input.
 #pragma once
 
+#include "snapshot/prefetch_queue.h"
 #include "snapshot/record_model.h"
 
 namespace tickwire {
@@ -10,12 +11,12 @@ inline constexpr std::size_t kBatchRecordCount = 64;
 
 // One value of each record of a batch.
 struct alignas(64) ValueRun : std::array<std::int32_t, kBatchRecordCount> {};
-using ValueRuns = std::array<ValueRun, kMaxValueCount>;
 
 // Reads `record_count` records, at most kBatchRecordCount, and stores the symbol of value `v` of
 // record `r` in `symbols[v][r]`. If `bit_counts` is not null, this adds the bits of each value to
-// it.
+// it. It issues a step of `prefetches` per record.
 void read_records(BitReader& reader, const RecordTable& table, std::size_t record_count,
-                  ValueRuns& symbols, std::uint64_t* bit_counts);
+                  std::span<ValueRun> symbols, PrefetchQueue& prefetches,
+                  std::uint64_t* bit_counts);
 
 }  // namespace tickwire

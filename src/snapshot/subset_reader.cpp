@@ -96,8 +96,10 @@ std::span<std::uint16_t> read_members(BitReader& reader, ConstMaskSpan set, std:
     subset.mask[block] = deposit_bits(bits ^ inversion, set[block]);
     rank += static_cast<std::size_t>(__builtin_popcountll(set[block]));
   }
-  const std::span members =
-      list_bits(std::span(subset.mask).first(set.size()), subset.indices.data());
+  const ConstMaskSpan mask = std::span(subset.mask).first(set.size());
+  const std::span members = inversion == 0 && listed_count < 4 * set.size()
+                                ? list_sparse_bits(mask, subset.indices.data())
+                                : list_bits(mask, subset.indices.data());
   const hn::CappedTag<std::uint16_t, kListPadding> tag;
   for (std::size_t entry = 0; first_index != 0 && entry < members.size(); entry += hn::Lanes(tag)) {
     hn::StoreU(

@@ -30,7 +30,15 @@ void advance_motion(const TypePlan& type, Motion motion, Word age,
     // Without rounding the travel is affine in the velocity, and needs no 64-bit product.
     const Word offset = motion.compute_travel(0, age);
     const Word slope = motion.compute_travel(1, age) - offset;
-    advance_positions([=](Word velocity) { return velocity * slope + offset; });
+    if (offset != 0) {
+      advance_positions([=](Word velocity) { return velocity * slope + offset; });
+    }
+    // Without an offset, the zeros of a free slot stay zero by themselves.
+    for (std::size_t slot = 0; offset == 0 && slot < stride; ++slot) {
+      positions[slot] = static_cast<std::int32_t>(
+          (static_cast<Word>(positions[slot]) + static_cast<Word>(velocities[slot]) * slope) &
+          position_mask);
+    }
   } else {
     advance_positions([=](Word velocity) { return motion.compute_travel(velocity, age); });
   }

@@ -73,12 +73,14 @@ class ViewStorageTest : public testing::Test, protected UnitSchema {
 TEST_F(ViewStorageTest, PackingIsLosslessAtEveryOffsetWidthAndOccupancy) {
   for_each_simd_target([&] {
     World unpacked = make_view(1, 7, 7);
+    std::optional<PackedView> previous;
     for (const double live_share : {0.5, 0.0, 1.0, 0.02}) {
       for (const std::int32_t base : {0, -100, INT32_MIN, INT32_MAX - 100}) {
         for (const std::uint32_t range : {0U, 255U, 256U, 65535U, 65536U, UINT32_MAX}) {
           const World view = make_view(live_share, base, range);
           PackedView packed;
-          workspace->packer.pack_view(view, packed);
+          workspace->packer.pack_view(view, previous ? &*previous : nullptr, packed);
+          previous = packed;
           workspace->packer.unpack_view(packed, unpacked);
           ASSERT_TRUE(unpacked == view) << live_share << " " << base << " " << range;
         }

@@ -1,0 +1,52 @@
+// Spreads the prefetching of much memory over a computation. Issued at once, the requests would
+// stall the processor until most of them have completed.
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "common/prefetch.h"
+
+namespace tickwire {
+
+class PrefetchQueue {
+ public:
+  // Ignores a range that does not fit the queue.
+  template <class Range>
+  void add_elements(const Range& range) {
+    if (count_ < ranges_.size()) {
+      ranges_[count_++] = std::as_bytes(std::span(range));
+    }
+  }
+
+  // Prefetches about as much as memory delivers in the time that one record takes to read.
+  void issue_step() {
+    constexpr std::size_t kStepBytes = 6 * kCacheLineBytes;
+    if (first_ == count_) {
+      return;
+    }
+    std::span<const std::byte>& range = ranges_[first_];
+    if (range.size() > kStepBytes) [[likely]] {
+      for (std::size_t offset = 0; offset < kStepBytes; offset += kCacheLineBytes) {
+        __builtin_prefetch(&range[offset]);
+      }
+      range = range.subspan(kStepBytes);
+    } else {
+      prefetch_elements(range);
+      ++first_;
+    }
+  }
+
+  void issue_all() {
+    for (; first_ < count_; ++first_) {
+      prefetch_elements(ranges_[first_]);
+    }
+  }
+
+ private:
+  std::array<std::span<const std::byte>, 24> ranges_;
+  std::size_t first_ = 0;
+  std::size_t count_ = 0;
+};
+
+}  // namespace tickwire
