@@ -178,6 +178,7 @@ class ScenarioGenerator {
                                         {kSlowDisk, 3},
                                         {kDiskFull, 2},
                                         {kCpuOverload, 1},
+                                        {kSlowNetwork, 1},
                                         {kClockJump, 1}});
     fault.targets = {choose_target(fault.action)};
     if (random_.draw_bool(0.1)) {
@@ -189,6 +190,8 @@ class ScenarioGenerator {
       fault.delay_ms = draw_number(5, 800);
     } else if (fault.action == kCpuOverload) {
       fault.delay_ms = draw_number(0.1, 600.0 / scenario_.match.tick_rate / scenario_.match.count);
+    } else if (fault.action == kSlowNetwork) {
+      fault.delay_ms = draw_number(1, 30);
     } else if (fault.action == kClockJump) {
       const auto max_offset_ms = choose<double>({{1e3, 1}, {2e4, 1}, {4e6, 1}});
       fault.offset_ms = draw_number(-1, 1) * max_offset_ms;
