@@ -9,7 +9,7 @@
 #define HWY_TARGET_INCLUDE "snapshot/change_window.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/bit_list-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
@@ -61,16 +61,17 @@ void clear_residuals(std::span<std::uint8_t> dirty_flags, std::int32_t* residual
   }
 }
 
-// Sets `ages` to `age` for the objects that `changes` adds to `known`.
-void mark_change_ages(ConstMaskSpan changes, const std::uint64_t* known, Word age,
-                      std::int32_t* ages) {
-  for (std::size_t block = 0; block < changes.size(); ++block) {
-    const std::uint64_t bits = changes[block] & ~known[block];
-    for (std::size_t lane = 0; lane < 64 && changes[block] != 0; lane += hn::Lanes(UnsignedTag())) {
-      std::int32_t* words = ages + block * 64 + lane;
-      const auto is_new = to_lane_mask(UnsignedTag(), bits >> lane);
-      store_words(hn::IfThenElse(is_new, broadcast(age), load_words(words)), words);
-    }
+// Adds the masks of `record` to `changes`, and sets `ages` to `age` for the objects that had no
+// public change yet.
+void add_changes(const TickRecord& record, std::int32_t age, MaskBuffer* changes, std::int32_t* ages) {
+  const ConstMaskSpan changed = record[kPublicChanges];
+  MaskBuffer added;
+  for (std::size_t block = 0; block < changed.size(); ++block) {
+    added[block] = changed[block] & ~changes[kPublicChanges][block];
+  }
+  for_each_rare_bit(std::span(added).first(changed.size()), [=](std::size_t index) { ages[index] = age; });
+  for (std::size_t section = 0; section <= kChangedColumns; ++section) {
+    std::ranges::transform(record[section], changes[section], changes[section].begin(), std::bit_or());
   }
 }
 
@@ -83,11 +84,7 @@ namespace {
 
 HWY_EXPORT(add_residuals);
 HWY_EXPORT(clear_residuals);
-HWY_EXPORT(mark_change_ages);
-
-void add_bits(ConstMaskSpan bits, MaskBuffer& mask) {
-  std::ranges::transform(bits, mask, mask.begin(), std::bit_or());
-}
+HWY_EXPORT(add_changes);
 
 }  // namespace
 
@@ -132,7 +129,7 @@ void ChangeWindow::scan_ticks(std::size_t age) {
       spawn_ages[index] = std::min(spawn_ages[index], scanned_age);
       set_bit(replaced, index);
     }
-    add_bits(record[kPrivateChanges], scanned_private_changes_);
+    std::ranges::transform(record[kPrivateChanges], scanned_private_changes_, scanned_private_changes_.begin(), std::bit_or());
   }
 }
 
@@ -140,11 +137,7 @@ void ChangeWindow::add_record(const TickRecord& record) {
   const auto age = static_cast<Word>(age_);
   HWY_DYNAMIC_DISPATCH(add_residuals)
   (record, history_->get_plan().couplings.data(), age + 1, residuals_.data(), dirty_flags_.data());
-  HWY_DYNAMIC_DISPATCH(mark_change_ages)
-  (record[kPublicChanges], changes_[kPublicChanges].data(), age, change_ages_.data());
-  for (std::size_t section = 0; section < changes_.size(); ++section) {
-    add_bits(record[section], changes_[section]);
-  }
+  HWY_DYNAMIC_DISPATCH(add_changes)(record, static_cast<std::int32_t>(age), changes_.data(), change_ages_.data());
   restore_viewers(record, viewers_);
 }
 

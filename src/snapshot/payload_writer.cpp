@@ -232,13 +232,12 @@ HWY_NOINLINE Piece* append_objects(const PayloadRequest& request, WriterScratch&
   return append_additions(request, additions, scratch, output);
 }
 
-BitCursor write_departures(const PayloadRequest& request, BitCursor cursor) {
+void write_departures(const PayloadRequest& request, BitCursor& cursor) {
   for (const ObjectId id : request.view.departures) {
     write_listed_index(cursor, id.index, request.plan.layout->index_count);
     cursor.write_golomb(id.generation, kGenerationOrder);
   }
   end_index_list(cursor);
-  return cursor;
 }
 
 // Returns the objects whose private columns may differ between the client's two views.
@@ -286,10 +285,10 @@ std::size_t assemble_payload(const PayloadRequest& request, bool holds_previous,
   cursor.write_bits(std::to_integer<std::uint64_t>(*last_byte) & make_low_mask(used_bit_count),
                     used_bit_count);
   if (request.view.age != 0) {
-    cursor = write_departures(request, cursor);
+    write_departures(request, cursor);
   }
   if (request.plan.has_private_columns) {
-    cursor = write_private_columns(request, list_private_candidates(request, scratch), cursor);
+    write_private_columns(request, list_private_candidates(request, scratch), cursor);
   }
   return (cursor.count_bits_from(output) + 7) / 8;
 }

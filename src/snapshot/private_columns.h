@@ -6,8 +6,8 @@
 namespace tickwire {
 
 // Writes those of the objects `candidates` whose private columns differ between the client's views.
-[[nodiscard]] BitCursor write_private_columns(const PayloadRequest& request,
+void write_private_columns(const PayloadRequest& request,
                                               std::span<const std::uint16_t> candidates,
-                                              BitCursor cursor);
+                                              BitCursor& cursor);
 
 }  // namespace tickwire

@@ -40,9 +40,6 @@ struct RecordTable {
   ChangeTiming timing = ChangeTiming::kGradual;
   std::vector<ValueCode> codes;
 
-  [[nodiscard]] bool has_rare_values() const {
-    return std::ranges::find(codes, Usage::kRare, &ValueCode::usage) != codes.end();
-  }
   bool operator==(const RecordTable&) const = default;
 };
 

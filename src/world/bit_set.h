@@ -61,18 +61,4 @@ void for_each_bit(ConstMaskSpan words, Visitor&& visit) {
   }
 }
 
-// Like for_each_bit over the words `get_word(block)`, but without a branch per empty word.
-template <class GetWord, class Visitor>
-void for_each_sparse_bit(std::size_t block_count, GetWord get_word, Visitor&& visit) {
-  std::array<std::uint16_t, kMaxBlockCount> blocks;
-  std::size_t occupied_count = 0;
-  for (std::size_t block = 0; block < block_count; ++block) {
-    blocks[occupied_count] = static_cast<std::uint16_t>(block);
-    occupied_count += get_word(block) != 0 ? 1 : 0;
-  }
-  for (const std::size_t block : std::span(blocks).first(occupied_count)) {
-    for_each_bit(get_word(block), block * 64, visit);
-  }
-}
-
 }  // namespace tickwire
