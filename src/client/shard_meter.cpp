@@ -2,17 +2,23 @@
 
 #include <algorithm>
 
+#include "transport/link_estimator.h"
+
 namespace tickwire {
 namespace {
 
-constexpr double kLossDecay = 1 - 1.0 / 256;  // Per payload.
-constexpr double kBurstDecay = 1 - 1.0 / 32;  // Per shard.
+constexpr double kLossDecay = 1 - 1.0 / 256;     // Per payload.
+constexpr double kOverflowDecay = 1 - 1.0 / 32;  // Per payload.
+constexpr double kBurstDecay = 1 - 1.0 / 32;     // Per shard.
 // A longer gap between two shards is a stall of the link, and says nothing about its rate.
 constexpr Duration kMaxShardGap = 40ms;
 // Independent loss seldom takes the ends of this many bursts in a row, and an outage takes no part
 // of a burst. The report of it outlasts an outage of the uplink.
 constexpr int kMinTruncatedCount = 3;
 constexpr Duration kTruncationReportDuration = 80ms;
+// A queue that overflows may pass no two shards of a burst. The gaps between the first that do
+// arrive then count instead.
+constexpr std::size_t kMaxOverflowGapIndex = 4;
 // These keep the first few shards from deciding the results.
 constexpr double kPriorShardCount = 16;
 constexpr double kMinBurstBytes = 3000;
@@ -37,11 +43,15 @@ void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout
     finish_payload();
     payload_id_ = payload_id;
     data_count_ = layout.data_count;
-  } else if (is_expected) {
+  } else if (is_expected || (index < kMaxOverflowGapIndex && is_overflowing())) {
     record_gap(layout.get_shard_size() + kShardOverheadBytes, now - shard_time_);
   }
   shard_time_ = now;
   received_data_count_ += index < layout.data_count ? 1 : 0;
+}
+
+bool ShardMeter::is_overflowing() const {
+  return lost_shard_count_ > kOverflowLossRate * (shard_count_ + kPriorShardCount);
 }
 
 void ShardMeter::record_truncation(TimePoint now) {
@@ -70,6 +80,11 @@ void ShardMeter::finish_payload() {
     const std::size_t lost_count = data_count_ - std::min(received_data_count_, data_count_);
     shard_count_ = shard_count_ * kLossDecay + static_cast<double>(data_count_);
     lost_shard_count_ = lost_shard_count_ * kLossDecay + static_cast<double>(lost_count);
+  }
+  // An overflow ends when the server slows down, and its losses must not outlast it.
+  if (is_overflowing()) {
+    lost_shard_count_ *= kOverflowDecay;
+    shard_count_ *= data_count_ > 1 ? kOverflowDecay : 1;
   }
   received_data_count_ = 0;
   burst_bytes_ *= kBurstDecay;

@@ -17,6 +17,7 @@ class ShardMeter {
   void fill_report(LinkReport& report) const;
 
  private:
+  [[nodiscard]] bool is_overflowing() const;
   void finish_payload();
   void record_truncation(TimePoint now);
   void record_gap(std::size_t size, Duration gap);

@@ -31,6 +31,12 @@ constexpr double kMaxGrowth = 0.25;
 constexpr double kGrowthAcceleration = 1.4;
 constexpr double kGrowthAboveBurstRate = 0.005;
 
+// True if less than `min_share` arrived, and the burst rate does not rule out a full queue.
+bool may_overflow(const LinkSample& sample, double min_share) {
+  return sample.delivery_rate < min_share * sample.send_rate &&
+         sample.burst_rate < sample.send_rate;
+}
+
 }  // namespace
 
 void SendBudget::assume_rate(double rate) {
@@ -48,8 +54,7 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
     if (queue_delay > threshold / 2 && !has_event_backlog()) {
       // In a backlog, a reported block has waited that long for the others of its tick.
       growth_ = kMinGrowth;
-    } else if (event_load_ != EventLoad::kTail &&
-               sample.delivery_rate < kMinGrowthDeliveryShare * sample.send_rate) {
+    } else if (event_load_ != EventLoad::kTail && may_overflow(sample, kMinGrowthDeliveryShare)) {
       // The queue may be too short to show a delay.
     } else if (was_limited_ || rate_ < reserve_rate_) {
       raise_rate(sample);
@@ -120,7 +125,7 @@ void SendBudget::lower_rate(const LinkSample& sample) {
 bool SendBudget::handle_block_loss(const LinkSample& sample) {
   const bool is_overflow = sample.duration < kMaxOverflowSampleDuration &&
                            sample.send_rate > rate_ / 2 &&
-                           sample.delivery_rate < kMinBlockDeliveryShare * sample.send_rate;
+                           may_overflow(sample, kMinBlockDeliveryShare);
   const double previous_rate =
       std::exchange(overflow_rate_, is_overflow ? sample.delivery_rate : 0);
   if (!is_overflow || previous_rate == 0) {

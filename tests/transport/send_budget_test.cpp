@@ -24,6 +24,19 @@ TEST(SendBudgetTest, OnlyASustainedLossOfEventBlocksLowersTheRate) {
   EXPECT_EQ(measure_rate(budget, 100ms, {0.3, 0.4}), 0.4 * SendBudget::kInitialRate);
 }
 
+TEST(SendBudgetTest, LossOnALinkThatPassesBurstsFasterIsNoOverflow) {
+  SendBudget budget;
+  LinkEstimator estimator;
+  budget.set_event_load(EventLoad::kBlocks);
+  const double rate = budget.get_rate();
+  for (int count = 0; count < 2; ++count) {
+    budget.handle_sample(
+        {.duration = 100ms, .send_rate = rate, .delivery_rate = rate / 2, .burst_rate = 4 * rate},
+        estimator);
+  }
+  EXPECT_GT(budget.get_rate(), rate);
+}
+
 TEST(SendBudgetTest, UnusedRateStaysNearAMeasuredCapacityUntilMoreIsSent) {
   SendBudget budget;
   const double capacity = measure_rate(budget, 100ms, {0.3, 0.3});

@@ -8,6 +8,7 @@ namespace {
 // The longest time without a datagram to a client, whatever its snapshot rate is.
 constexpr Duration kProbeInterval = 60ms;
 constexpr Duration kEndingInterval = 40ms;
+constexpr Duration kEndingBlockInterval = 50ms;  // The interval that results at the next tick.
 constexpr Duration kLinkStatusInterval = 250ms;
 constexpr Duration kReplicaListInterval = 50ms;
 // The tail of the events is repeated with each tick, so its size is limited to this share of the
@@ -424,7 +425,7 @@ void Session::send_ending_messages(TimePoint now) {
   if (events_.find_oldest_tick(ending_->event_end)) {
     // Without a block, the message only makes the client report what it has received.
     send_events(write_event_tail(TailMode::kAllAlways), now);
-    send_event_blocks(/*repeats=*/true, kEndingInterval, now);
+    send_event_blocks(/*repeats=*/true, kEndingBlockInterval, now);
     return;
   }
   ServerMessage message = make_message();
