@@ -13,6 +13,7 @@
 #define HWY_TARGET_INCLUDE "snapshot/payload_writer.cpp"
 #include <hwy/foreach_target.h>
 
+#include "snapshot/record_copy-inl.h"
 #include "snapshot/subset_writer-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -30,57 +31,6 @@ HWY_INLINE ConstMaskSpan compute_mask(std::size_t block_count, MaskBuffer& buffe
     hn::Store(combine(hn::LoadU(tag, masks + block)...), tag, &buffer[block]);
   }
   return {buffer.data(), block_count};
-}
-
-// In these three functions, `indices` count from the object `first_index`.
-
-HWY_NOINLINE Piece* append_any_records(const PackedRecords& records, std::size_t first_index,
-                                       Indices indices, Piece* output) {
-  for (const std::size_t index : indices) {
-    records.for_each_piece(first_index + index, [&](Piece piece) { *output++ = piece; });
-  }
-  return output;
-}
-
-// Suits records of one piece.
-HWY_NOINLINE Piece* append_short_records(const PackedRecords& records, std::size_t first_index,
-                                         Indices indices, Piece* output) {
-  constexpr std::size_t kGroupSize = 8;
-  const Piece* pieces = records.get_pieces(first_index);
-  for (; indices.size() >= kGroupSize; indices = indices.subspan(kGroupSize)) {
-    Piece all_bits = 0;
-    for (std::size_t row = 0; row < kGroupSize; ++row) {
-      all_bits |= output[row] = pieces[2 * std::size_t{indices[row]}];
-    }
-    output = HWY_LIKELY(!is_continued(all_bits))
-                 ? output + kGroupSize
-                 : append_any_records(records, first_index, indices.first(kGroupSize), output);
-  }
-  return append_any_records(records, first_index, indices, output);
-}
-
-// Suits records of up to two pieces. It copies both, and keeps the second if there is one.
-HWY_NOINLINE Piece* append_long_records(const PackedRecords& records, std::size_t first_index,
-                                        Indices indices, Piece* output) {
-  const hn::CappedTag<Piece, 2> tag;
-  const auto content_mask = hn::Set(tag, ~kPieceContinuedBit);
-  const Piece* pieces = records.get_pieces(first_index);
-#pragma GCC unroll 4
-  for (const std::uint16_t& index : indices) {
-    const Piece* pair = pieces + 2 * std::size_t{index};
-    // Single bytes take fewer instructions. The second means nothing unless the first is continued.
-    const auto* bytes = reinterpret_cast<const std::uint8_t*>(pair);
-    const std::size_t first_byte = bytes[0];
-    if (HWY_UNLIKELY(is_continued(first_byte & bytes[sizeof(Piece)]))) {
-      output = append_any_records(records, first_index, {&index, 1}, output);
-      continue;
-    }
-    for (std::size_t lane = 0; lane < 2; lane += hn::Lanes(tag)) {
-      hn::StoreU(hn::LoadU(tag, pair + lane) & content_mask, tag, output + lane);
-    }
-    output += 1 + first_byte / kPieceContinuedBit;
-  }
-  return output;
 }
 
 Piece* append_header(const PayloadRequest& request, Piece* output) {
@@ -182,24 +132,57 @@ HWY_INLINE Piece* append_addition_flags(std::span<const std::uint16_t> kinds, st
   });
 }
 
+// Returns 1 in the lanes of `indices` whose bit of `mask` is set. A bit outside `range`
+// may count as 0.
+HWY_INLINE UnsignedVector test_bits(ConstMaskSpan mask, IndexRange range, UnsignedVector indices) {
+  const UnsignedTag tag;
+  const auto lane_count = static_cast<Word>(hn::Lanes(tag));
+  const UnsignedVector halves = hn::ShiftRight<5>(indices);
+  const UnsignedVector lanes = halves & broadcast(lane_count - 1);
+  UnsignedVector selected = hn::Zero(tag);
+  for (Word first = range.first / 32 & (0 - lane_count); first <= range.last / 32;
+       first += lane_count) {
+    const UnsignedVector window =
+        hn::LoadU(tag, reinterpret_cast<const Word*>(mask.data()) + first);
+    selected =
+        hn::IfThenElse(halves - lanes == broadcast(first),
+                       hn::TableLookupLanes(window, hn::IndicesFromVec(tag, lanes)), selected);
+  }
+  return selected >> (indices & broadcast(31)) & broadcast(1);
+}
+
 HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, Indices indices,
                                      WriterScratch& scratch, Piece* output) {
-  const std::uint64_t* kept = request.view.kept.data();
+  const UnsignedTag tag;
+  const hn::Rebind<std::uint16_t, UnsignedTag> narrow_tag;
+  const auto store_narrowed = [&](UnsignedVector vector, std::uint16_t* destination) HWY_ATTR {
+    hn::StoreU(hn::DemoteTo(narrow_tag, hn::BitCast(IntTag(), vector)), narrow_tag, destination);
+  };
   const SharedRecords& records = request.records;
-  const SharedRecords::Addition* additions = records.get_additions().data();
+  const SharedRecords::Addition* all_additions = records.get_additions().data();
+  SharedRecords::Addition* additions = scratch.selected_additions.data();
+#pragma GCC unroll 4
+  for (std::size_t row = 0; row < indices.size(); ++row) {
+    additions[row] = all_additions[indices[row]];
+  }
   std::uint16_t* spawn_indices = scratch.indices.data();
   std::uint16_t* absolute_indices = scratch.subset.other_indices.data();
   std::uint16_t* kinds = scratch.addition_kinds.data();
+  const ConstMaskSpan kept = request.view.kept;
+  const IndexRange anchor_range = records.get_anchor_range();
   std::size_t spawn_count = 0;
-#pragma GCC unroll 4
-  for (std::size_t row = 0; row < indices.size(); ++row) {
-    const std::size_t index = indices[row];
-    const std::size_t anchor = additions[index].anchor;
-    const std::size_t is_anchored = kept[anchor / 64] >> (anchor % 64) & 1;
-    kinds[row] = static_cast<std::uint16_t>(additions[index].doubled_spawn_age + is_anchored);
-    spawn_indices[spawn_count] = absolute_indices[row - spawn_count] =
-        static_cast<std::uint16_t>(index);
-    spawn_count += is_anchored;
+  for (std::size_t row = 0; row < indices.size(); row += hn::Lanes(tag)) {
+    const UnsignedVector vector = hn::LoadU(tag, reinterpret_cast<const Word*>(additions + row));
+    const UnsignedVector is_anchored =
+        test_bits(kept, anchor_range, vector & broadcast(UINT16_MAX));
+    store_narrowed(hn::ShiftRight<16>(vector) + is_anchored, kinds + row);
+    const std::uint64_t bits = to_bits(tag, is_anchored == broadcast(1)) &
+                               make_low_mask(std::min(indices.size() - row, hn::Lanes(tag)));
+    const UnsignedVector objects = hn::PromoteTo(tag, hn::LoadU(narrow_tag, &indices[row]));
+    store_narrowed(compress_lanes(objects, bits), spawn_indices + spawn_count);
+    store_narrowed(compress_lanes(objects, bits ^ make_low_mask(hn::Lanes(tag))),
+                   absolute_indices + row - spawn_count);
+    spawn_count += static_cast<std::size_t>(std::popcount(bits));
   }
   output = append_addition_flags({kinds, indices.size()}, request.view.age, output);
   output = append_long_records(records.get_spawns(), 0, {spawn_indices, spawn_count}, output);

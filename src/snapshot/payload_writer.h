@@ -26,6 +26,7 @@ struct WriterScratch {
   IndexBuffer indices;
   SubsetScratch subset;
   IndexBuffer addition_kinds;
+  std::array<SharedRecords::Addition, std::tuple_size_v<IndexBuffer>> selected_additions;
   UninitializedBuffer<Piece> pieces;
   UninitializedBuffer<std::byte> bytes;
   std::size_t object_bit_count = 0;  // Up to the end of the additions of the payload in `bytes`.

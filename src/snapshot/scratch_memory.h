@@ -18,6 +18,8 @@ struct alignas(64) MaskBuffer : std::array<std::uint64_t, kMaxBlockCount + kMask
 // Holds a list of object indices of any layout.
 using IndexBuffer = std::array<std::uint16_t, kMaxBlockCount * 64 + kListPadding>;
 
+using Indices = std::span<const std::uint16_t>;
+
 template <class Vector>
 void grow_to(Vector& vector, std::size_t min_size) {
   if (vector.size() < min_size) [[unlikely]] {

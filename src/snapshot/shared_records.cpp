@@ -140,7 +140,10 @@ void SharedRecords::encode_additions(std::span<const ClientView> views,
   }
   std::ranges::transform(anchored, needed_, anchored.begin(), std::bit_and());
   std::fill_n(has_spawn_record_.begin(), block_count, 0);
+  anchor_range_ = {static_cast<Word>(plan_->layout->index_count), 0};
   for_each_bit(anchored, [&](std::size_t index) {
+    const auto anchor = static_cast<Word>(anchor_indices_[index]);
+    anchor_range_ = {std::min(anchor_range_.first, anchor), std::max(anchor_range_.last, anchor)};
     const bool is_shorter = spawns_.count_bits(index) < absolutes_.count_bits(index);
     has_spawn_record_[index / 64] |= std::uint64_t{is_shorter} << (index % 64);
   });

@@ -10,6 +10,11 @@
 
 namespace tickwire {
 
+struct IndexRange {
+  Word first;
+  Word last;
+};
+
 // Only the records that a view needs are encoded, but tables are fitted to all objects.
 class SharedRecords {
  public:
@@ -45,6 +50,8 @@ class SharedRecords {
 
   // By object index, for the age of the last `encode_updates`.
   [[nodiscard]] std::span<const Addition> get_additions() const { return additions_; }
+  // Includes each `Addition::anchor` that is an object.
+  [[nodiscard]] IndexRange get_anchor_range() const { return anchor_range_; }
 
  private:
   [[nodiscard]] MaskSpan get_slots(MaskBuffer& mask, const TypePlan& type) const {
@@ -73,6 +80,7 @@ class SharedRecords {
   PackedRecords updates_;
   AlignedVector<std::int32_t> anchor_indices_;
   std::vector<Addition> additions_;
+  IndexRange anchor_range_{};
   MaskBuffer has_spawn_record_{};  // The objects for which that is the shorter record.
   MaskBuffer needed_{};    // The objects of which some view needs the current kind of record.
   MaskBuffer selected_{};  // The slots of the current batch.

@@ -13,8 +13,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-using Indices = std::span<const std::uint16_t>;
-
 // Appends the Rice code of each gap between `ranks`: its quotient as that many zeros, a 1, and its
 // remainder. Overwrites the entries before and after `ranks`.
 HWY_INLINE Piece* append_gaps(std::uint16_t* ranks, std::size_t count, unsigned gap_bits,
