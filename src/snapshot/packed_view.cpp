@@ -414,7 +414,8 @@ void ViewPacker::load_formats(const PackedView& packed) {
 void ViewPacker::unpack_view(const PackedView& packed, World& view) {
   load_formats(packed);
   const MaskSpan alive = WorldAccess::get_alive_mask(view).get_words();
-  std::memcpy(alive.data(), get_alive_mask(packed).data(), alive.size_bytes());
+  std::copy_n(get_alive_mask(packed).data(), alive.size_bytes(),
+              std::as_writable_bytes(alive).data());
   const std::int32_t* input = packed.data() + header_size_;
   std::size_t first_column = 0;
   for (const TypePlan& type : plan_.types) {

@@ -161,6 +161,19 @@ TEST(CodecLimitTest, WorldAtTheObjectLimitWithRandomBitsDecodesExactly) {
   EXPECT_EQ(connection.decoder.get_newest_view()->get_alive_mask().count(), kMaxObjectCount);
 }
 
+TEST(CodecLimitTest, SchemaWithoutTypesDecodes) {
+  World world(*WorldLayout::create(std::make_shared<Schema>(), {}, 1));
+  CodecLoopback loopback(world.share_layout(), make_whole_world_rule());
+  loopback.add_client(0, 1);
+  for (Tick tick = 0; tick < 3; ++tick) {
+    WorldAccess::set_tick(world, tick);
+    loopback.record(world);
+    loopback.encode_snapshots();
+    ASSERT_TRUE(loopback.decode_snapshot(loopback.get_clients().front(), nullptr).is_ok());
+  }
+  EXPECT_TRUE(*loopback.get_clients().front().decoder->get_newest_view() == world);
+}
+
 TEST_F(CodecTest, ObjectsThatFollowTheirMotionCostNothing) {
   for (std::int32_t count = 0; count < 50; ++count) {
     world.set(spawn_unit(world, count), velocity_x, count % 7);
