@@ -22,6 +22,7 @@ void EventSender::acknowledge(EventSequence next_event, std::span<const EventRan
   if (std::exchange(is_assumed_, false) && next_event < acknowledged_) {
     acknowledged_ = oldest_event_ = sent_end_ = std::max(next_event, first_event_);
     blocks_.clear();
+    repeat_index_ = 0;
   }
   advance(next_event);
   ranges_.assign(ranges.begin(), ranges.end());
