@@ -15,6 +15,8 @@ constexpr Duration kStandbyRetryInterval = 250ms;
 constexpr Duration kSuccessorRetryInterval = 80ms;
 // A referral costs a read of etcd, and an ordinary join or failover needs none.
 constexpr Duration kFallbackDelay = 1s;
+// Without any reply by then, every replica that this client knows has probably gone.
+constexpr Duration kUnansweredFallbackDelay = 500ms;
 constexpr std::size_t kMaxCandidateCount = 4 * kMaxReplicaCount + kMaxTokenAddressCount;
 
 }  // namespace
@@ -94,6 +96,9 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
   if (!reply) {
     return DatagramFault::kForged;
   }
+  if (!std::exchange(has_reply_, true) && fallback_time_ != kNever) {
+    fallback_time_ += kFallbackDelay - kUnansweredFallbackDelay;
+  }
   if (request_.is_search) {
     referral_ = reply->is_search ? std::move(reply) : std::nullopt;
     return DatagramFault::kNone;
@@ -113,14 +118,24 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
   } else {
     record_refusal(candidate, reply->refusal);
   }
-  if (reply->sender == 0 && !reply->replicas.empty()) {
-    // A referral, by a worker without a replica. Its list starts with the primary.
-    likely_primary_ = reply->replicas.front().address;
-  }
+  // A list starts with the primary. A worker without a replica has just read it, and a former
+  // primary knows its successor.
+  const bool names_primary = !reply->replicas.empty() && reply->term == 0 &&
+                             (reply->sender == 0 || candidate.address == likely_primary_);
   for (const ReplicaAddress& replica : reply->replicas) {
     add_candidate(replica.address, now);
   }
+  if (names_primary) {
+    set_likely_primary(reply->replicas.front().address, now);
+  }
   return DatagramFault::kNone;
+}
+
+void ConnectionHandshake::set_likely_primary(const Address& address, TimePoint now) {
+  const auto candidate = std::ranges::find(candidates_, address, &Candidate::address);
+  if (std::exchange(likely_primary_, address) != address && candidate != candidates_.end()) {
+    candidate->next_send_time = now;
+  }
 }
 
 void ConnectionHandshake::record_refusal(Candidate& candidate, DisconnectReason reason) {
@@ -140,7 +155,8 @@ void ConnectionHandshake::record_refusal(Candidate& candidate, DisconnectReason 
 void ConnectionHandshake::add_token_candidates(TimePoint now) {
   const std::size_t count = std::min(token_.addresses.size(), kFirstFallbackAddressIndex);
   add_candidates(std::span(token_.addresses).first(count), now);
-  fallback_time_ = count < token_.addresses.size() ? now + kFallbackDelay : kNever;
+  fallback_time_ = count < token_.addresses.size() ? now + kUnansweredFallbackDelay : kNever;
+  has_reply_ = false;
 }
 
 void ConnectionHandshake::add_candidates(std::span<const Address> addresses, TimePoint now) {

@@ -47,6 +47,7 @@ class ConnectionHandshake {
   DatagramFault handle_challenge(Candidate& candidate, ByteSpan datagram, TimePoint now);
   DatagramFault handle_rejection(Candidate& candidate, ByteSpan datagram);
   DatagramFault handle_reply(Candidate& candidate, ByteSpan datagram, TimePoint now);
+  void set_likely_primary(const Address& address, TimePoint now);
   void record_refusal(Candidate& candidate, DisconnectReason reason);
   void add_token_candidates(TimePoint now);
   void add_candidates(std::span<const Address> addresses, TimePoint now);
@@ -57,6 +58,7 @@ class ConnectionHandshake {
   Aead cipher_;
   TimePoint timeout_time_;
   TimePoint fallback_time_ = kNever;
+  bool has_reply_ = false;  // Since the join or the search began.
   std::vector<Candidate> candidates_;
   Address likely_primary_;
   std::optional<ConnectReply> admitting_reply_;

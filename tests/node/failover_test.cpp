@@ -234,7 +234,7 @@ TEST_F(FailoverTest, ClientsFindAMatchAfterEveryMachineThatTheyKnewHasFailed) {
   }
   const Client& late =
       players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token).get_client();
-  EXPECT_TRUE(cluster->run_until([&] { return late.has_view(); }, 1500ms));
+  EXPECT_TRUE(cluster->run_until([&] { return late.has_view(); }, 900ms));
   cluster->run_for(2s);
   expect_uninterrupted_play(player);
 }

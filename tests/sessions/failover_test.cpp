@@ -139,6 +139,19 @@ TEST(FailoverTest, StandbyMissesAClientUntilItHasValidatedItsAddress) {
   EXPECT_TRUE(standby.is_missing_clients(cluster.now));
 }
 
+TEST(FailoverTest, JoiningClientFollowsTheListOfAFormerPrimaryAtOnce) {
+  SessionCluster cluster;
+  const ConnectToken token = cluster.issue_token(cluster.make_claims("player"));
+  cluster.get_primary().sessions.become_standby();
+  cluster.promote(1);
+  const std::array members{cluster.replicas[1].endpoint, cluster.replicas[0].endpoint};
+  cluster.replicas[0].sessions.set_replicas(members);
+  LinkOptions link = make_clean_link();
+  link.rtt_ms = 20;
+  const SessionClient& client = cluster.add_client(token, link);
+  EXPECT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 150ms));
+}
+
 TEST(FailoverTest, ClientIgnoresAnEarlierTerm) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice");
