@@ -190,10 +190,9 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
     const bool is_primary = candidate.address == likely_primary_;
     // A hello costs a server next to nothing, and a search must not wait long for a lost one.
     const bool is_urgent = candidate.cookie ? is_primary_silent : request_.is_search;
-    candidate.next_send_time =
-        now + (is_primary  ? kPrimaryRetryInterval
-               : is_urgent ? kSuccessorRetryInterval
-                           : kStandbyRetryInterval);
+    candidate.next_send_time = now + (is_primary  ? kPrimaryRetryInterval
+                                      : is_urgent ? kSuccessorRetryInterval
+                                                  : kStandbyRetryInterval);
     if (candidate.cookie) {
       ++request_.attempt;
       request_.cookie = *candidate.cookie;

@@ -46,7 +46,7 @@ void Handover::update(TimePoint now) {
       start(reason, now);
     }
     if (successor_id_ != 0) {
-      propose_when_caught_up(is_deferrable(reason, now), now);
+      propose_when_caught_up(now);
     }
   }
   updated_tick_ = state_.log.get_last_tick();
@@ -162,9 +162,10 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
 
 void Handover::start(std::string_view reason, TimePoint now) {
   is_requested_ = reason == request_.reason;
+  is_deferrable_ = is_deferrable(reason, now);
   Follower* const successor = select_successor(now);
   if (successor == nullptr ||
-      !(is_deferrable(reason, now) ? poll_short_stall(*successor, now) : poll_store(now))) {
+      !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_store(now))) {
     return;
   }
   if (reason == kProbeReason) {
@@ -178,7 +179,7 @@ void Handover::start(std::string_view reason, TimePoint now) {
       fmt::format("to node {}: {}", successor->get_endpoint().worker.node, reason));
 }
 
-void Handover::propose_when_caught_up(bool needs_clients, TimePoint now) {
+void Handover::propose_when_caught_up(TimePoint now) {
   const Follower* const successor = followers_.find(successor_id_);
   if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
     successor_id_ = 0;
@@ -192,7 +193,7 @@ void Handover::propose_when_caught_up(bool needs_clients, TimePoint now) {
     return;
   }
   successor_id_ = 0;
-  if (needs_clients && progress.health.is_missing_clients) {
+  if (is_deferrable_ && progress.health.is_missing_clients) {
     return;  // A client has joined in the last frames.
   }
   MatchConfig proposal = state_.config;

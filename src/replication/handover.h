@@ -32,7 +32,7 @@ class Handover {
   [[nodiscard]] bool poll_store(TimePoint now);
   [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
   void start(std::string_view reason, TimePoint now);
-  void propose_when_caught_up(bool needs_clients, TimePoint now);
+  void propose_when_caught_up(TimePoint now);
 
   ReplicaState& state_;
   FollowerSet& followers_;
@@ -41,6 +41,7 @@ class Handover {
   TimePoint first_update_time_ = kNever;
   std::optional<TimePoint> probed_since_;
   TimePoint reason_since_ = kNever;
+  bool is_deferrable_ = false;                          // When the handover started.
   TimePoint next_measurement_time_ = TimePoint::min();  // Of the store's latency.
   Tick updated_tick_ = 0;                               // The last tick at the previous update.
   ReplicaId successor_id_ = 0;                          // Set while the successor catches up.

@@ -393,6 +393,16 @@ TEST(HandoverTest, LastingProbesOfClientsMoveThePrimaryToTheStandbyThatTheyReach
   EXPECT_EQ(standby.get_role(), ReplicaRole::kPrimary);
 }
 
+TEST(HandoverTest, HandoverForProbesCompletesAlthoughTheyPauseAndAClientIsMissing) {
+  RunningMatch match({.link_delay = 3ms});
+  Replica& standby = match.get_standby(1).replica;
+  standby.set_missing_clients(true);
+  standby.set_probed_by_clients(true);
+  ASSERT_TRUE(match.wait_for_event(kHandoverStarted));
+  standby.set_probed_by_clients(false);
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 100ms));
+}
+
 TEST(HandoverTest, ProbesThatOutlastAPromotionByARoundTripCauseNoSecondHandover) {
   RunningMatch match;
   Replica& first = match.get_standby(0).replica;
