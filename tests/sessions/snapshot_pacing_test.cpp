@@ -35,6 +35,16 @@ TEST(SnapshotPacingTest, WorkerLimitSetsTheRateButNotBelowTwenty) {
   }
 }
 
+TEST(SnapshotPacingTest, FirstSecondAfterTheFirstViewHasTheMinimumRate) {
+  for (int seed = 0; seed < 8; ++seed) {
+    SessionCluster cluster(make_spec(kBallCount), 1);
+    cluster.get_primary().sessions.set_snapshot_rate_limit(20);
+    SessionClient& client = cluster.add_client("alice", make_clean_link(60 + 20 * seed));
+    ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 2s));
+    EXPECT_GE(measure_downlink(cluster, client.address, 1s).snapshot_count, 20) << seed;
+  }
+}
+
 TEST(SnapshotPacingTest, SnapshotsThatALatePrimarySkipsAtTheMinimumRateAreMadeUp) {
   SessionCluster cluster;
   cluster.get_primary().sessions.set_snapshot_rate_limit(20);

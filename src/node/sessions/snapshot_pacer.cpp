@@ -96,8 +96,11 @@ bool SnapshotPacer::is_within_limit(const SessionContext& context) const {
 bool SnapshotPacer::is_below_min_rate(const SessionContext& context, const SnapshotPlan& plan,
                                       const ClientLink& link, TimePoint now) {
   if (link.get_estimator().was_interrupted(now) || !link.can_carry_min_rate(plan.is_recovery)) {
-    // The minimum does not apply, and what is skipped now is not made up later.
-    window_[0] = (window_tick_ + viewer_) * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
+    // The minimum does not apply, and what is skipped now is not made up later. A join under the
+    // worker's limit is the exception, because the rate that follows it has no slack.
+    const bool is_made_up = !has_had_baseline_ && context.snapshot_rate_limit < context.tick_rate;
+    window_[0] = !is_made_up &&
+                 (window_tick_ + viewer_) * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
     return false;
   }
   return (window_ << (kMaxTickRate - context.tick_rate)).count() < kMinSnapshotRate;
