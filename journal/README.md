@@ -21,7 +21,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Client sessions across replicas](client-sessions.md)
 - [The send budget: no spiral, and no reaction to random loss](link-budget.md)
 - [Cellular and thin links: deltas against snapshots in flight](cellular-links.md)
+- [Thin links and short queues](thin-links.md)
 - [When to send events](event-lane.md)
+- [A backlog of events](event-backlog.md)
 - [The input buffer](input-buffer.md)
 - [Prediction and interpolation](prediction-and-interpolation.md)
 - [The cost of a client, and of a bot](client-cpu.md)

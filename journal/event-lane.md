@@ -41,6 +41,7 @@ Small blocks are the start of the snapshot's payload, within its first shard. Th
 shards equal for segmentation offload, are covered by parity, and are readable if the other shards are lost. A
 copy in each shard was not built: outages take all shards together.
 
+[event-backlog.md](event-backlog.md) has since replaced the next rule.
 A backlog larger than that takes datagrams of its own, up to 70% of the client's budget per tick, and a round
 that does not fit continues in the next tick. With 200 events in one tick at a 200 ms round trip
 (`event_storm`), event lag is 67.6 ms at p99 and 84.2 ms at p99.9 (simulated).

@@ -96,6 +96,8 @@ the longest gap of six simulated seeds was 1.3 to 2.9 s before, and is 0.9 to 1.
 
 ### Misses that remain
 
+[event-backlog.md](event-backlog.md) has since fixed the first and the last.
+
 - **A client lost during event storms.** With the tightened rules, 18 of 19 runs at 88d6e29 passed. In the other,
   bursts of events and a kill of the primary every 2 s left one client without a view, and it timed out. An
   earlier run of that kind had a gap of 5.9 s. The simulator reproduces it on six of six seeds: five nodes, eight
