@@ -63,15 +63,18 @@ void clear_residuals(std::span<std::uint8_t> dirty_flags, std::int32_t* residual
 
 // Adds the masks of `record` to `changes`, and sets `ages` to `age` for the objects that had no
 // public change yet.
-void add_changes(const TickRecord& record, std::int32_t age, MaskBuffer* changes, std::int32_t* ages) {
+void add_changes(const TickRecord& record, std::int32_t age, MaskBuffer* changes,
+                 std::int32_t* ages) {
   const ConstMaskSpan changed = record[kPublicChanges];
   MaskBuffer added;
   for (std::size_t block = 0; block < changed.size(); ++block) {
     added[block] = changed[block] & ~changes[kPublicChanges][block];
   }
-  for_each_rare_bit(std::span(added).first(changed.size()), [=](std::size_t index) { ages[index] = age; });
+  for_each_rare_bit(std::span(added).first(changed.size()),
+                    [=](std::size_t index) { ages[index] = age; });
   for (std::size_t section = 0; section <= kChangedColumns; ++section) {
-    std::ranges::transform(record[section], changes[section], changes[section].begin(), std::bit_or());
+    std::ranges::transform(record[section], changes[section], changes[section].begin(),
+                           std::bit_or());
   }
 }
 
@@ -112,7 +115,14 @@ void ChangeWindow::start_tick(const TickHistory& history) {
 void ChangeWindow::extend_to(std::size_t age) {
   scan_ticks(age);
   for (; age_ < age; ++age_) {
+    if (age_ + 1 < age) {
+      history_->get_log().prefetch_residuals(age_ + 1);
+    }
     add_record(history_->get_log().get_record(age_));
+  }
+  // The next age is usually one more, and its residuals arrive while this one is encoded.
+  if (age < scanned_age_) {
+    history_->get_log().prefetch_residuals(age);
   }
 }
 
@@ -129,7 +139,8 @@ void ChangeWindow::scan_ticks(std::size_t age) {
       spawn_ages[index] = std::min(spawn_ages[index], scanned_age);
       set_bit(replaced, index);
     }
-    std::ranges::transform(record[kPrivateChanges], scanned_private_changes_, scanned_private_changes_.begin(), std::bit_or());
+    std::ranges::transform(record[kPrivateChanges], scanned_private_changes_,
+                           scanned_private_changes_.begin(), std::bit_or());
   }
 }
 
@@ -137,7 +148,8 @@ void ChangeWindow::add_record(const TickRecord& record) {
   const auto age = static_cast<Word>(age_);
   HWY_DYNAMIC_DISPATCH(add_residuals)
   (record, history_->get_plan().couplings.data(), age + 1, residuals_.data(), dirty_flags_.data());
-  HWY_DYNAMIC_DISPATCH(add_changes)(record, static_cast<std::int32_t>(age), changes_.data(), change_ages_.data());
+  HWY_DYNAMIC_DISPATCH(add_changes)(record, static_cast<std::int32_t>(age), changes_.data(),
+                                    change_ages_.data());
   restore_viewers(record, viewers_);
 }
 

@@ -37,6 +37,7 @@ class CodeColumns {
 
   template <class Visitor>
   HWY_INLINE void for_each_column(std::size_t row, Visitor visit) const {
+#pragma GCC unroll 2
     for (const std::int32_t* codes = begin_ + row; codes < end_; codes += 2 * row_count_) {
       visit(Codes{load_words(codes), load_words(codes + row_count_)});
     }

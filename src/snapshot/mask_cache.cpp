@@ -109,11 +109,11 @@ void MaskCache::select_objects(std::span<ClientView> views, std::size_t record_c
     }
     prefetch_bytes(log.departures.data(), 4 * kCacheLineBytes);
     if (record_age < record_count) {
-      history_.get_log().prefetch_record(record_age++);
+      history_.get_log().prefetch_masks(record_age++);
     }
   }
   for (; record_age < record_count; ++record_age) {
-    history_.get_log().prefetch_record(record_age);
+    history_.get_log().prefetch_masks(record_age);
   }
 }
 

@@ -18,7 +18,7 @@ class MaskCache {
   explicit MaskCache(const TickHistory& history);
 
   // Sets `visible` of each view by the relevance rule. Meanwhile it prefetches what `update_view`
-  // reads, and the history's records of the newest `record_count` ticks.
+  // reads, and the history's masks of the newest `record_count` ticks.
   void select_objects(std::span<ClientView> views, std::size_t record_count,
                       RadiusSelector& selector);
 

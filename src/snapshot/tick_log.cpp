@@ -23,11 +23,17 @@ void TickLog::append(const TickDraft& draft) {
   ++record_count_;
 }
 
-void TickLog::prefetch_record(std::size_t age) const {
+void TickLog::prefetch_masks(std::size_t age) const {
   constexpr std::size_t kExtentLookAhead = 3;
   prefetch_object(extents_[locate_extent((age + kExtentLookAhead) % kMaxBaselineAge)]);
   const TickRecord record = get_record(age);
-  prefetch_elements(std::span(record.entries, record.section_offsets[kSparseRewindResiduals]));
+  prefetch_elements(std::span(record.entries, record.section_offsets[kSparseResiduals]));
+}
+
+void TickLog::prefetch_residuals(std::size_t age) const {
+  const TickRecord record = get_record(age);
+  prefetch_elements(
+      std::span(record[kSparseResiduals].data(), record[kSparseRewindResiduals].data()));
 }
 
 void TickLog::prefetch_end() const {

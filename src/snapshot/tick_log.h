@@ -95,8 +95,9 @@ class TickLog {
     const Extent& extent = extents_[locate_extent(age)];
     return {ring_.data() + extent.offset, extent.section_offsets.data()};
   }
-  // Prefetches the sections that snapshots are made of.
-  void prefetch_record(std::size_t age) const;
+  // These two prefetch the sections that snapshots are made of.
+  void prefetch_masks(std::size_t age) const;
+  void prefetch_residuals(std::size_t age) const;
   // Prefetches the memory that `append` will probably use.
   void prefetch_end() const;
   [[nodiscard]] std::size_t get_capacity_bytes() const { return ring_.size() * sizeof ring_[0]; }
