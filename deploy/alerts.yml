@@ -46,6 +46,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The events or the result of a finished match could not be stored or read.
+      - alert: TickwireResultsUnacknowledged
+        expr: tickwire_unacknowledged_results > 200
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The backend does not acknowledge results, so they accumulate on disk and in etcd.
       - alert: TickwireJournalSlow
         expr: histogram_quantile(0.99, rate(tickwire_journal_commit_seconds_bucket[2m])) > 0.025
         for: 5m

@@ -68,6 +68,14 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
+      - {series: 'tickwire_unacknowledged_results{instance="healthy"}', values: 5x20}
+      - {series: 'tickwire_unacknowledged_results{instance="failing"}', values: 200+2x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireResultsUnacknowledged",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
       - {series: 'tickwire_journal_commit_seconds_bucket{instance="healthy",le="0.025"}', values: 0+999x20}
       - {series: 'tickwire_journal_commit_seconds_bucket{instance="healthy",le="1"}', values: 0+1000x20}
       - {series: 'tickwire_journal_commit_seconds_bucket{instance="healthy",le="+Inf"}', values: 0+1000x20}

@@ -242,8 +242,11 @@ void Worker::start_drain(TimePoint now) {
 }
 
 bool Worker::is_ready() const {
-  return implementation_->registration.is_registered() && !implementation_->is_cordoned &&
-         !implementation_->is_draining;
+  // The store of a standalone node starts empty, and gets its records back from the disk.
+  const bool has_records =
+      !implementation_->context.options.is_standalone || implementation_->keeper.is_recovered();
+  return has_records && implementation_->registration.is_registered() &&
+         !implementation_->is_cordoned && !implementation_->is_draining;
 }
 
 bool Worker::is_stopped() const { return implementation_->is_stopped; }
@@ -268,6 +271,7 @@ void Worker::send_stall_notice() {
 
 WorkerStats Worker::get_stats() const {
   WorkerStats stats = implementation_->matches.get_stats();
+  stats.archive_copy_count = implementation_->keeper.get_copy_count();
   const PeerLinkStats& link = implementation_->context.link.get_stats();
   stats.malformed_datagram_count +=
       link.malformed_datagram_count + implementation_->malformed_message_count;

@@ -14,7 +14,8 @@ struct WorkerStats {
   double load = 0;                          // The measured busy share of the worker's time.
   double spare_capacity = 0;                // The share that is left for new matches.
   int snapshot_rate_limit = 0;
-  // These two are from the LatencyMonitor, and are not sent to other workers.
+  // These three are not sent to other workers.
+  std::size_t archive_copy_count = 0;
   Duration peer_latency{};
   bool is_slow = false;  // Now or recently.
   // Counters.

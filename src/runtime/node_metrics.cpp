@@ -87,6 +87,8 @@ void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& sta
   set_gauge("tickwire_sessions", "Client sessions", stats.session_count);
   set_gauge("tickwire_unprotected_matches", "Primaries without a promotable standby",
             stats.unprotected_match_count);
+  set_gauge("tickwire_unacknowledged_results", "Finished matches whose copy waits for the backend",
+            stats.archive_copy_count);
   set_gauge("tickwire_worker_load_ratio", "Busy share of the worker's time", stats.load);
   set_gauge("tickwire_worker_spare_capacity_ratio",
             "Share of the worker's time that is left for new matches", stats.spare_capacity);

@@ -18,6 +18,7 @@
 namespace tickwire {
 namespace {
 
+constexpr Duration kMaxRecoveryWait = 60s;
 constexpr unsigned kShutdownTimeoutSeconds = 10;
 // glibc keeps free pages in the middle of a heap, so resident memory would rise with each new peak
 // and with fragmentation. A trim locks each heap for about a millisecond; see journal/soak.md.
@@ -94,6 +95,7 @@ class NodeProcess {
   Status start_api();
   void add_node_routes();
   Status start_workers();
+  void wait_for_workers();
 
   void submit_control_request(ControlRequest request, HttpResponder responder);
   void change_mode(NodeMode mode);
@@ -155,6 +157,9 @@ Status NodeProcess::start() {
   TICKWIRE_RETURN_IF_ERROR(start_journal());
   start_store();
   TICKWIRE_RETURN_IF_ERROR(start_workers());
+  if (config_.is_standalone) {
+    wait_for_workers();
+  }
   TICKWIRE_RETURN_IF_ERROR(start_api());
 
   Json fields = describe_node();
@@ -256,6 +261,16 @@ Status NodeProcess::start_workers() {
                        faults_.get()}));
   }
   return {};
+}
+
+// Until a standalone node has restored its records, it would deny that their matches exist, and a
+// new match with the same id would replace a result. Connections wait in the listen queue
+// meanwhile.
+void NodeProcess::wait_for_workers() {
+  const TimePoint deadline = read_monotonic_clock() + kMaxRecoveryWait;
+  while (!are_all_workers_in_state(WorkerState::kReady) && wakeup_.wait_until(deadline)) {
+    collect_output();
+  }
 }
 
 Status NodeProcess::start_api() {

@@ -92,6 +92,32 @@ TEST_F(CommandLineTest, StandaloneNodeHostsAMatchFromCreationToResult) {
   EXPECT_THAT(*read_file(get_path("output")), HasSubstr("no failover"));
 }
 
+TEST_F(CommandLineTest, RestartedStandaloneNodeKnowsEveryResultFromItsFirstAnswer) {
+  constexpr int kMatchCount = 60;
+  const auto call_node = [&](const Json& started, const ControlRequest& request) {
+    ApiClient client(
+        {.credentials = *load_api_credentials(started["key_directory"]), .timeout = kTestTimeout});
+    return client.call("http://" + started["api_address"].get<std::string>(), request);
+  };
+  Json started = start_in_background(get_standalone_arguments());
+  for (int index = 0; index < kMatchCount; ++index) {
+    const std::string match_id = fmt::format("m{}", index);
+    ASSERT_TRUE(call_node(started, CreateMatchRequest{{.match_id = match_id, .player_capacity = 1}})
+                    .status.is_ok());
+    ASSERT_TRUE(call_node(started, EndMatchRequest{match_id}).status.is_ok());
+  }
+  ASSERT_TRUE(
+      call_node(started, GetResultRequest{fmt::format("m{}", kMatchCount - 1)}).status.is_ok());
+  process->send_signal(SIGTERM);
+  ASSERT_EQ(process->wait_for_exit(kTestTimeout), 0);
+  std::filesystem::remove(get_path("output"));
+
+  started = start_in_background(get_standalone_arguments());
+
+  const ControlResponse response = call_node(started, ListMatchesRequest{.limit = 1000});
+  EXPECT_EQ(std::get<MatchPage>(response.body).matches.size(), kMatchCount);
+}
+
 TEST_F(CommandLineTest, SecondNodeIsRefusedTheDataDirectoryAndThePortOfTheFirst) {
   const std::string api_address = start_in_background(get_standalone_arguments())["api_address"];
   std::vector<std::string> arguments = get_standalone_arguments();

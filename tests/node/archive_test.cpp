@@ -131,6 +131,7 @@ TEST_F(ArchiveTest, AcknowledgementDeletesEveryCopyEvenOnANodeThatWasDown) {
   play_match();
   end_match();
   SimulatedNode* const stopped_holder = find_holders().at(0);
+  EXPECT_EQ(stopped_holder->get_worker_stats().archive_copy_count, 1U);
   stopped_holder->kill();
   const int node_index = find_uninvolved_node(match);
   const auto is_listed_as_acknowledged = [&] {

@@ -25,32 +25,35 @@ constexpr Duration kEvacuationTimeout = 10s;
 ArchiveKeeper::ArchiveKeeper(WorkerContext& context, WorkerDirectory& directory)
     : context_(context), directory_(directory) {
   if (context_.options.worker_index == 0) {
+    unchecked_match_ids_.reset();
     ++pending_write_count_;
     context_.scheduler.run_after(0s, [this] { recover_copies(); });
   }
 }
 
 void ArchiveKeeper::recover_copies() {
-  context_.archive.submit([](ArchiveStore& store) { return store.recover_copies(); },
-                          [this](const Result<ArchiveRecovery>& recovery) {
-                            if (!recovery.is_ok()) {
-                              report_error({}, recovery.get_status().get_message());
-                              context_.scheduler.run_after(kMinProbeInterval,
-                                                           [this] { recover_copies(); });
-                              return;
-                            }
-                            --pending_write_count_;
-                            for (const std::string& corruption : recovery->corruptions) {
-                              report_error({}, corruption);
-                            }
-                            Duration delay{};
-                            for (const std::string& match_id : recovery->match_ids) {
-                              schedule_check(match_id, std::exchange(delay, delay + kCheckSpacing));
-                            }
-                            context_.append_journal_record(
-                                serialize(JournalRecord{kEarlierRunsId, ReplicaCloseRecord{}}),
-                                /*is_urgent=*/false);
-                          });
+  context_.archive.submit(
+      [](ArchiveStore& store) { return store.recover_copies(); },
+      [this](const Result<ArchiveRecovery>& recovery) {
+        if (!recovery.is_ok()) {
+          report_error({}, recovery.get_status().get_message());
+          context_.scheduler.run_after(kMinProbeInterval, [this] { recover_copies(); });
+          return;
+        }
+        --pending_write_count_;
+        for (const std::string& corruption : recovery->corruptions) {
+          report_error({}, corruption);
+        }
+        unchecked_match_ids_.emplace(recovery->match_ids.begin(), recovery->match_ids.end());
+        const Duration spacing = context_.options.is_standalone ? 0s : kCheckSpacing;
+        Duration delay{};
+        for (const std::string& match_id : recovery->match_ids) {
+          schedule_check(match_id, std::exchange(delay, delay + spacing));
+        }
+        context_.append_journal_record(
+            serialize(JournalRecord{kEarlierRunsId, ReplicaCloseRecord{}}),
+            /*is_urgent=*/false);
+      });
 }
 
 void ArchiveKeeper::archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
@@ -218,6 +221,9 @@ void ArchiveKeeper::verify_file(const Check& check,
       [match_id = check.match_id](ArchiveStore& store) { return store.verify_copy(match_id); },
       [=, this](const Result<ArchiveSummary>& summary) {
         const StatusCode code = summary.get_status().get_code();
+        if (code != StatusCode::kOk) {
+          mark_checked(check.match_id);
+        }
         if (code != StatusCode::kOk && code != StatusCode::kNotFound) {
           report_error(check.match_id, summary.get_status().get_message());
         }
@@ -235,6 +241,9 @@ void ArchiveKeeper::verify_file(const Check& check,
 
 void ArchiveKeeper::handle_listing(const Check& check, const ArchiveSummary& summary,
                                    const ListingOutcome& outcome) {
+  if (outcome.kind != ListingOutcome::Kind::kUnknown) {
+    mark_checked(check.match_id);
+  }
   switch (outcome.kind) {
     case ListingOutcome::Kind::kListed: {
       const std::size_t required_count = is_evacuating_ ? 2 : 1;
@@ -297,6 +306,12 @@ void ArchiveKeeper::remove_copy(const Check& check, const ArchiveSummary& summar
                               finish_check(check, /*has_enough_copies=*/true);
                             }
                           });
+}
+
+void ArchiveKeeper::mark_checked(const std::string& match_id) {
+  if (unchecked_match_ids_) {
+    unchecked_match_ids_->erase(match_id);
+  }
 }
 
 ArchiveKeeper::Copy* ArchiveKeeper::find_copy(const Check& check) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "journal/record.h"
 #include "match/match.h"
@@ -31,6 +32,11 @@ class ArchiveKeeper {
   // If this worker looks after a copy of the match, compares it with `record`, or with the store's.
   void request_check(const std::string& match_id, std::optional<StoredConfig> record = {});
   [[nodiscard]] bool is_listing_copies(const std::string& match_id) const;
+  // True once the copies of earlier runs have been compared with their records.
+  [[nodiscard]] bool is_recovered() const {
+    return unchecked_match_ids_ && unchecked_match_ids_->empty();
+  }
+  [[nodiscard]] std::size_t get_copy_count() const { return copies_.size(); }
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   [[nodiscard]] bool is_accepting() const { return is_accepting_; }
@@ -73,6 +79,7 @@ class ArchiveKeeper {
                      const std::shared_ptr<CopySurvey>& survey);
   void remove_copy(const Check& check, const ArchiveSummary& summary);
 
+  void mark_checked(const std::string& match_id);
   // Returns null if the copy is gone or a later check has started.
   Copy* find_copy(const Check& check);
   void repeat_check(const Check& check, Duration delay, std::optional<StoredConfig> record = {});
@@ -83,6 +90,8 @@ class ArchiveKeeper {
   WorkerContext& context_;
   WorkerDirectory& directory_;
   std::map<std::string, Copy> copies_;
+  // Of earlier runs. Absent until the disk has been read.
+  std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
   std::size_t unevacuated_count_ = 0;  // Of the copies that the evacuation has given up.
