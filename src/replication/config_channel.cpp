@@ -13,9 +13,7 @@ constexpr Duration kMinRequestInterval = 5ms;
 constexpr Duration kUnreadableRecordInterval = 250ms;
 
 Result<StoredConfig> parse_response(const StoreResponse& response, Revision min_revision) {
-  if (!response.is_answered) {
-    return Status(StatusCode::kUnavailable, "the configuration store did not answer");
-  }
+  TICKWIRE_RETURN_IF_ERROR(response.get_status());
   const Revision revision = response.get_revision();
   if (revision < min_revision) {
     return make_error(StatusCode::kDataLoss,

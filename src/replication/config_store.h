@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "tickwire/status.h"
 #include "tickwire/types.h"
 
 namespace tickwire {
@@ -72,6 +73,11 @@ struct StoreResponse {
   // not exist. A writer recognises its own win by the value.
   std::vector<StoreEntry> entries;
 
+  // Returns kUnavailable unless `is_answered`.
+  [[nodiscard]] Status get_status() const {
+    return is_answered ? Status()
+                       : Status(StatusCode::kUnavailable, "the configuration store did not answer");
+  }
   // For one key: its revision, or 0 if it does not exist.
   [[nodiscard]] Revision get_revision() const {
     return entries.empty() ? 0 : entries.front().revision;

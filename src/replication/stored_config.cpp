@@ -6,9 +6,7 @@ namespace tickwire {
 
 Result<StoredConfig> parse_stored_config(const std::string& match_id,
                                          const StoreResponse& response) {
-  if (!response.is_answered) {
-    return Status(StatusCode::kUnavailable, "the configuration store did not answer");
-  }
+  TICKWIRE_RETURN_IF_ERROR(response.get_status());
   if (response.entries.empty()) {
     return make_error(StatusCode::kNotFound, R"(match "{}" does not exist)", match_id);
   }

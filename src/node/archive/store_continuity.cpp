@@ -57,7 +57,7 @@ void read_continuity(WorkerContext& context, WallTime time, Callback<Result<Cont
     if (response.is_answered) {
       callback(classify_time(parse_periods(response), time));
     } else {
-      callback(Status(StatusCode::kUnavailable, "the configuration store did not answer"));
+      callback(response.get_status());
     }
   });
 }

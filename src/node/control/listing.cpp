@@ -18,10 +18,6 @@ struct PendingWorkerPage {
   Callback<ControlResponse> callback;
 };
 
-ControlResponse describe_silent_store() {
-  return {{StatusCode::kUnavailable, "the configuration store did not answer"}};
-}
-
 ControlResponse describe_corrupt_entry(const StoreEntry& entry, const Status& error) {
   return {make_error(StatusCode::kDataLoss, R"(record "{}": {})", entry.key, error.get_message())};
 }
@@ -51,7 +47,7 @@ void add_health(WorkerContext& context, WorkerPage page,
 // `response` has one entry more than `limit` if another page follows.
 ControlResponse make_match_page(const StoreResponse& response, std::size_t limit) {
   if (!response.is_answered) {
-    return describe_silent_store();
+    return {response.get_status()};
   }
   MatchPage page{.has_more = response.entries.size() > limit};
   for (const StoreEntry& entry : response.entries | std::views::take(limit)) {
@@ -84,7 +80,7 @@ void list_workers(WorkerContext& context, const ListWorkersRequest& request,
        .limit = request.limit + 1},
       [&context, callback, limit = request.limit](const StoreResponse& response, TimePoint) {
         if (!response.is_answered) {
-          callback(describe_silent_store());
+          callback({response.get_status()});
           return;
         }
         WorkerPage page;

@@ -107,9 +107,8 @@ void RequestRouter::read_and_route(const OperationPointer& operation, bool has_c
       };
   configs_.read_config(get_match_id(operation->request), route_once);
   if (has_cached_members) {
-    context_.scheduler.run_after(kCachedRouteDelay, [route_once] {
-      route_once(Status(StatusCode::kUnavailable, "the configuration store did not answer"));
-    });
+    context_.scheduler.run_after(kCachedRouteDelay,
+                                 [route_once] { route_once(StoreResponse().get_status()); });
   } else if (std::holds_alternative<IssueTokenRequest>(operation->request)) {
     context_.scheduler.run_after(kCachedRouteDelay,
                                  [this, operation] { request_token_from_all_workers(operation); });
