@@ -70,7 +70,18 @@ Result<Scenario> load_scenario(const ScenarioInput& input, const Application& ap
   if (input.seed) {
     overrides.push_back("seed=" + *input.seed);
   }
-  return read_scenario_file(input.file, application.game.parameters, overrides);
+  Result<Scenario> scenario =
+      read_scenario_file(input.file, application.game.parameters, overrides);
+  TICKWIRE_RETURN_IF_ERROR(scenario);
+  // Not an error, because `--set duration_s` is the way to play only the start of a file.
+  for (const Fault& fault : scenario->faults) {
+    if (fault.at_s >= scenario->duration_s) {
+      fmt::print(stderr,
+                 "warning: the fault {} never starts: at_s ({}) is not below duration_s ({})\n",
+                 to_string(fault.action), fault.at_s, scenario->duration_s);
+    }
+  }
+  return scenario;
 }
 
 Status validate_output(const ReportOutput& output) {

@@ -116,6 +116,11 @@ int run_sweep_command(const SweepArguments& arguments, const Application& applic
   if (const Status status = validate_application(application); !status.is_ok()) {
     return report_status(status);
   }
+  if (!arguments.output_directory.empty()) {
+    if (const Status status = create_directory_tree(arguments.output_directory); !status.is_ok()) {
+      return report_status(status);
+    }
+  }
   SweepOptions options = arguments.options;
   options.handle_start = [](const Scenario& scenario) {
     crash_report = format_failure({.scenario = scenario, .messages = {"the process crashed"}});
@@ -125,7 +130,7 @@ int run_sweep_command(const SweepArguments& arguments, const Application& applic
     std::cerr << text;
     if (!arguments.output_directory.empty()) {
       report_status(
-          write_private_file(arguments.output_directory / (failure.scenario.name + ".toml"), text));
+          write_file(arguments.output_directory / (failure.scenario.name + ".toml"), text));
     }
   };
   for (const int signal_number : {SIGABRT, SIGSEGV, SIGFPE}) {
@@ -175,10 +180,8 @@ void add_sweep_command(CommandLine& command_line) {
   command.add_option("--max-failures", options.max_failure_count, "Stop after this many failures")
       ->check(CLI::Range(std::int64_t{1}, kMaxValue))
       ->capture_default_str();
-  command
-      .add_option("--output-directory", arguments->output_directory,
-                  "Also write each failed scenario to this directory")
-      ->check(CLI::ExistingDirectory);
+  command.add_option("--output-directory", arguments->output_directory,
+                     "Also write each failed scenario to this directory");
   command.add_flag("--json", arguments->prints_json, "Print the summary as JSON");
 }
 

@@ -211,7 +211,15 @@ class ScenarioReader {
 
   Result<Scenario> read_scenario() {
     visit_keys(root_, scenario_);
-    read_section("cluster", [&](TableReader& table) { visit_keys(table, scenario_.cluster); });
+    read_section("cluster", [&](TableReader& table) {
+      visit_keys(table, scenario_.cluster);
+      // Every match would be refused, and the run would pass without checking anything.
+      if (scenario_.cluster.nodes_per_machine >= scenario_.cluster.node_count) {
+        table.reject_value(
+            table.find_node("node_count") != nullptr ? "node_count" : "nodes_per_machine",
+            "a number that gives two or more machines, for a primary and a standby");
+      }
+    });
     read_section("match", [&](TableReader& table) {
       visit_keys(table, scenario_.match);
       read_parameters(table, true);

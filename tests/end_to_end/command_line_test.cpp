@@ -110,7 +110,6 @@ TEST_F(CommandLineTest, RestartedStandaloneNodeKnowsEveryResultFromItsFirstAnswe
       call_node(started, GetResultRequest{fmt::format("m{}", kMatchCount - 1)}).status.is_ok());
   process->send_signal(SIGTERM);
   ASSERT_EQ(process->wait_for_exit(kTestTimeout), 0);
-  std::filesystem::remove(get_path("output"));
 
   started = start_in_background(get_standalone_arguments());
 

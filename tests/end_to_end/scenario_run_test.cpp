@@ -189,6 +189,8 @@ TEST_F(ScenarioRunTest, ExitStatusTellsBadInputFromAFailedCheck) {
 
   EXPECT_THAT(run_with("--set=match.cuont=1"), testing::Pair(2, HasSubstr("match.cuont")));
   EXPECT_THAT(run_with("--set=fault.action=power_loss"), testing::Pair(2, HasSubstr("sim")));
+  EXPECT_THAT(run_with("--set=cluster.node_count=1"), testing::Pair(2, HasSubstr("two or more")));
+  EXPECT_THAT(run_with("--set=fault.at_s=2").second, HasSubstr("never starts"));
   EXPECT_THAT(run_with("--report=/nonexistent/a.json"), testing::Pair(2, HasSubstr("--report")));
   EXPECT_THAT(run_with("--set=expect.matches_aborted.min=9"),
               testing::Pair(1, HasSubstr("below the minimum of 9")));
