@@ -15,6 +15,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Snapshot bytes](snapshot-bytes.md)
 - [Encoder and decoder CPU](encoder-cpu.md)
 - [The encoder with cold caches](encoder-batches.md)
+- [The encoder and the decoder, by instruction count](encoder-instructions.md)
 
 ## Clients and links
 
