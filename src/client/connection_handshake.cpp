@@ -188,8 +188,10 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
       continue;
     }
     const bool is_primary = candidate.address == likely_primary_;
-    // A hello costs a server next to nothing, and a search must not wait long for a lost one.
-    const bool is_urgent = candidate.cookie ? is_primary_silent : request_.is_search;
+    // A hello costs a server next to nothing. The first is sent before the primary can answer.
+    const bool is_repeat = std::exchange(candidate.is_contacted, true);
+    const bool is_urgent =
+        (is_primary_silent && is_repeat) || (request_.is_search && !candidate.cookie);
     candidate.next_send_time = now + (is_primary  ? kPrimaryRetryInterval
                                       : is_urgent ? kSuccessorRetryInterval
                                                   : kStandbyRetryInterval);

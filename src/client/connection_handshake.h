@@ -39,6 +39,7 @@ class ConnectionHandshake {
   struct Candidate {
     Address address;
     TimePoint next_send_time;
+    bool is_contacted = false;
     std::optional<Cookie> cookie;
     // A refusal that another replica may still overrule by admitting the client.
     DisconnectReason refusal = DisconnectReason::kNone;

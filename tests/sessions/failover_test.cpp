@@ -152,6 +152,20 @@ TEST(FailoverTest, JoiningClientFollowsTheListOfAFormerPrimaryAtOnce) {
   EXPECT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 150ms));
 }
 
+TEST(FailoverTest, ClientRepeatsItsHelloToTheStandbysQuicklyWhileThePrimaryIsSilent) {
+  SessionCluster cluster;
+  LinkOptions link = make_clean_link();
+  link.rtt_ms = 4;
+  cluster.add_client("player", link);
+  for (SessionReplica& replica : cluster.replicas) {
+    replica.is_running = false;
+  }
+  cluster.run_for(260ms);
+  cluster.replicas[1].is_running = true;
+  cluster.promote(1);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.clients.back().is_connected(); }, 230ms));
+}
+
 TEST(FailoverTest, ClientIgnoresAnEarlierTerm) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice");
