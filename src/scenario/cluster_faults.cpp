@@ -34,6 +34,19 @@ bool has_fault_during(std::span<const AppliedFault> faults, const TimeInterval& 
 
 }  // namespace
 
+bool disables_replicas(const Fault& fault, const Scenario& scenario) {
+  constexpr double kMinOverload = 0.25;  // The share of a worker's time that the fault can take.
+  switch (fault.action) {
+    case FaultAction::kCpuOverload:
+      return fault.delay_ms / 1000 * scenario.match.tick_rate * scenario.match.count >=
+             kMinOverload;
+    case FaultAction::kSlowNetwork:
+      return fault.delay_ms >= scenario.simulation.failure_timeout_ms;
+    default:
+      return takes_replicas(fault.action) || fault.action == FaultAction::kIsolateFromClients;
+  }
+}
+
 ClusterFaults::ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers)
     : cluster_(cluster),
       host_(host),
@@ -119,9 +132,13 @@ bool ClusterFaults::had_store_fault(const TimeInterval& interval) const {
 }
 
 int ClusterFaults::count_healthy_machines(const TimeInterval& interval) const {
+  const auto is_unhealthy = [&](const AppliedFault& applied) {
+    return applied.fault.action != FaultAction::kClockJump &&
+           applied.fault.action != FaultAction::kSlowNetwork && applied.interval.overlaps(interval);
+  };
   std::set<int> faulty_machines;
   for (int node_index = 0; node_index < cluster_.node_count; ++node_index) {
-    if (has_fault_during(get_faults(node_index), interval) ||
+    if (std::ranges::any_of(get_faults(node_index), is_unhealthy) ||
         interval.overlaps_any(nodes_[node_index].drains)) {
       faulty_machines.insert(cluster_.get_machine_index(node_index));
     }

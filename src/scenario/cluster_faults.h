@@ -23,6 +23,9 @@ struct AppliedFault {
   return action <= FaultAction::kIsolateInbound;
 }
 
+// True if the node's replicas cannot serve, take over or acknowledge in time.
+[[nodiscard]] bool disables_replicas(const Fault& fault, const Scenario& scenario);
+
 // Faults may overlap: a node gets their combined effect, and restarts when the last has ended.
 class ClusterFaults {
  public:
@@ -42,7 +45,8 @@ class ClusterFaults {
   [[nodiscard]] bool is_serving(int node_index) const;
   [[nodiscard]] bool had_store_majority(const TimeInterval& interval) const;
   [[nodiscard]] bool had_store_fault(const TimeInterval& interval) const;
-  // Returns the number of machines without any fault during `interval`.
+  // Returns the number of machines with no fault during `interval`, other than of their clock or
+  // their network's latency.
   [[nodiscard]] int count_healthy_machines(const TimeInterval& interval) const;
 
  private:

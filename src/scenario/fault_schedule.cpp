@@ -66,7 +66,7 @@ void FaultSchedule::handle_promotion(TrackedMatch& match, int node_index) {
       continue;
     }
     if (fault.action == FaultAction::kCpuOverload) {
-      handle_primary_fault(match, fault.action, interval.end);
+      handle_primary_fault(match, fault, interval.end);
     } else if (fault.action == FaultAction::kIsolateFromClients &&
                now < interval.start + kPrimaryFaultTimeout) {
       roster_.exclude_match(match, {now, interval.start + kPrimaryFaultTimeout});
@@ -88,7 +88,7 @@ void FaultSchedule::handle_node_exit(int node_index) {
   }
   for (TrackedMatch& match : state_.matches) {
     if (is_running(match) && match.primary_node == node_index) {
-      handle_primary_fault(match, FaultAction::kKill, restart_time);
+      handle_primary_fault(match, {.action = FaultAction::kKill}, restart_time);
     }
   }
 }
@@ -153,7 +153,7 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
   }
   for (TrackedMatch& match : state_.matches) {
     if (is_running(match) && match.primary_node && hit_nodes.contains(*match.primary_node)) {
-      handle_primary_fault(match, fault.action, end_time);
+      handle_primary_fault(match, fault, end_time);
     } else if (is_running(match) && takes_replicas(fault.action) && !match.configurations.empty()) {
       const std::vector<PlacedReplica>& replicas = match.configurations.back().replicas;
       if (replicas.size() == 2 && hit_nodes.contains(replicas.back().node_index)) {
@@ -303,8 +303,9 @@ std::vector<int> FaultSchedule::list_standby_nodes() const {
   return nodes;
 }
 
-void FaultSchedule::handle_primary_fault(TrackedMatch& match, FaultAction action,
+void FaultSchedule::handle_primary_fault(TrackedMatch& match, const Fault& fault,
                                          TimePoint end_time) {
+  const FaultAction action = fault.action;
   const TimePoint now = state_.get_now();
   if (action == FaultAction::kCpuOverload) {
     roster_.exclude_match(match, TimeInterval{now, end_time}.extend_end(kOverloadRecoveryTime));
@@ -312,6 +313,19 @@ void FaultSchedule::handle_primary_fault(TrackedMatch& match, FaultAction action
     roster_.exclude_match(match, {now, now + kPrimaryFaultTimeout});
   }
   match.primary_fault_times.push_back(now);
+  const auto has_taken_primary = [&](const AppliedFault& earlier) {
+    return takes_replicas(earlier.fault.action) && earlier.interval.start < now &&
+           now <= earlier.interval.end;  // A kill has just ended a pause.
+  };
+  if (match.primary_node &&
+      std::ranges::none_of(state_.faults.get_faults(*match.primary_node), has_taken_primary)) {
+    if (action == FaultAction::kDrain || action == FaultAction::kDiskFull ||
+        action == FaultAction::kSlowDisk) {
+      match.stall_fault_times.push_back(now);
+    } else if (disables_replicas(fault, state_.scenario)) {
+      match.outage_times.push_back(now);
+    }
+  }
   expect_resume(match);
 }
 
@@ -328,7 +342,7 @@ void FaultSchedule::expect_resume(const TrackedMatch& match) {
 // that have not yet resumed after a fault of their own.
 void FaultSchedule::handle_only_standby_fault(TrackedMatch& match) {
   const TimePoint now = state_.get_now();
-  match.only_standby_fault_times.push_back(now);
+  match.stall_fault_times.push_back(now);
   for (const ClientIndex index : match.clients) {
     const TrackedClient& client = state_.clients[index];
     if (client.state == TrackedClient::State::kPlaying || now < client.resume_deadline) {

@@ -42,7 +42,7 @@ class FaultSchedule {
   void handle_promotion(TrackedMatch& match, int node_index);
   void expect_resume(const TrackedMatch& match);
   void handle_only_standby_fault(TrackedMatch& match);
-  void handle_primary_fault(TrackedMatch& match, FaultAction action, TimePoint end_time);
+  void handle_primary_fault(TrackedMatch& match, const Fault& fault, TimePoint end_time);
   [[nodiscard]] TimePoint get_end_time(const Fault& fault) const;
 
   RunState& state_;

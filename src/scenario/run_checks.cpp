@@ -18,21 +18,19 @@ constexpr Duration kSessionTimeout = 10s;
 // A machine or store that has come back may need this long until it serves again.
 constexpr Duration kRecoveryTime = 3s;
 
-using ActionFilter = bool (*)(FaultAction);
+using FaultFilter = bool (*)(const Fault&, const Scenario&);
 using Members = std::span<const PlacedReplica>;  // From the primary on.
 
-// Such a replica survives, but cannot take over or acknowledge in time.
-bool disables_replicas(FaultAction action) {
-  return takes_replicas(action) || action == FaultAction::kIsolateFromClients ||
-         action == FaultAction::kCpuOverload || action == FaultAction::kSlowNetwork;
+bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
+  return takes_replicas(fault.action);
 }
 
 // A killed replica stays lost when its node restarts.
 std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& replica,
-                                    ActionFilter filter) {
+                                    FaultFilter filter) {
   std::vector<TimeInterval> hits;
   for (const auto& [fault, interval] : state.faults.get_faults(replica.node_index)) {
-    if (!filter(fault.action)) {
+    if (!filter(fault, state.scenario)) {
       continue;
     }
     if (!is_kill(fault.action)) {
@@ -47,7 +45,7 @@ std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& 
 }
 
 bool has_two_hits(const RunState& state, Members replicas, const TimeInterval& interval,
-                  ActionFilter filter) {
+                  FaultFilter filter) {
   std::vector<TimeInterval> earlier_hits;
   for (const PlacedReplica& replica : replicas) {
     const std::vector<TimeInterval> hits = list_hits(state, replica, filter);
@@ -87,7 +85,7 @@ bool holds_in_any_configuration_or_proposal(const TrackedMatch& match, const Tim
 }
 
 bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
-                  ActionFilter filter) {
+                  FaultFilter filter) {
   return holds_in_any_configuration_or_proposal(
       match, interval, [&](Members replicas, const TimeInterval& part) {
         return has_two_hits(state, replicas, part, filter);
@@ -120,8 +118,8 @@ bool was_primary_hit(const RunState& state, const TrackedMatch& match,
                      const TimeInterval& interval) {
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
     return !replicas.empty() &&
-           part.overlaps_any(
-               list_hits(state, replicas.front(), [](FaultAction /*action*/) { return true; }));
+           part.overlaps_any(list_hits(state, replicas.front(),
+                                       [](const Fault&, const Scenario&) { return true; }));
   };
   return holds_in_any_configuration(match, interval, is_hit);
 }
@@ -208,8 +206,8 @@ bool had_refusing_nodes_lowest_rate(const RunState& state, const Incident& incid
   return !refusals.empty() && std::ranges::all_of(refusals, &NodeRefusal::had_lowest_rate);
 }
 
-// A later fault of the primary has its own deadline. So has one of the only standby, if the client
-// had resumed and was playing when it came.
+// A later outage of the primary has its own deadline. So has a fault that can stall the match, if
+// the client had resumed and was playing when it came.
 bool has_later_fault(const Incident& incident) {
   const TimeInterval& interval = incident.interval;
   const auto has_time_before = [&](const std::vector<TimePoint>& times, TimePoint end) {
@@ -219,9 +217,8 @@ bool has_later_fault(const Incident& incident) {
   const TimePoint play_end = incident.last_view_time > interval.start
                                  ? *incident.last_view_time + kObservationDelay
                                  : interval.start;
-  return has_time_before(incident.match->primary_fault_times, interval.end) ||
-         has_time_before(incident.match->only_standby_fault_times,
-                         std::min(play_end, interval.end));
+  return has_time_before(incident.match->outage_times, interval.end) ||
+         has_time_before(incident.match->stall_fault_times, std::min(play_end, interval.end));
 }
 
 bool is_excused(const RunState& state, const Incident& incident) {
@@ -281,7 +278,7 @@ bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
 
 bool has_lost_two_replicas(const RunState& state, const TrackedMatch& match,
                            const TimeInterval& interval) {
-  return has_two_hits(state, match, interval, takes_replicas);
+  return has_two_hits(state, match, interval, is_replica_loss);
 }
 
 std::vector<std::string> list_run_failures(const RunState& state) {

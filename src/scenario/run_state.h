@@ -51,7 +51,9 @@ struct TrackedMatch {
   bool has_crashed_game = false;
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};
-  std::vector<TimePoint> only_standby_fault_times{};
+  std::vector<TimePoint> outage_times{};  // Of the faults that disabled a working primary.
+  // Of the faults of the only standby, and of those that can make the primary hand over.
+  std::vector<TimePoint> stall_fault_times{};
   std::optional<TimePoint> replica_loss_time{};
   // Every member that a later observation names existed at this time.
   std::optional<TimePoint> last_proposal_time;

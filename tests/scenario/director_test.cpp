@@ -451,6 +451,29 @@ TEST_F(DirectorTest, AbortIsJudgedByMembersThatTheStoreNamesLate) {
   EXPECT_THAT(record.failures, IsEmpty());
 }
 
+TEST_F(DirectorTest, OnlyALaterOutageOfAWorkingPrimaryExcusesAClientThatNeverResumed) {
+  const auto count_failures = [&](double pause_s, std::string_view later_fault) {
+    now = kStartTime;
+    commands.clear();
+    start_run(
+        fmt::format("[[fault]]\nat_s = 2\naction = 'pause'\nduration_s = {}\n"
+                    "[[fault]]\nat_s = 3.5\n{}",
+                    pause_s, later_fault));
+    run_until(5s);
+    send_notice({.kind = Kind::kResumeMissed, .interval = {kStartTime + 2s, kStartTime + 4s}});
+    return finish_run().failures.size();
+  };
+  EXPECT_EQ(count_failures(0.1, "action = 'kill'"), 0);
+  EXPECT_EQ(count_failures(3, "action = 'kill'"), 1);
+  EXPECT_EQ(count_failures(0.1, "action = 'clock_jump'\ntarget = 'all_nodes'\noffset_ms = 1"), 1);
+  EXPECT_EQ(count_failures(0.1, "action = 'disk_full'"), 1);
+  for (const std::string action : {"slow_network", "cpu_overload"}) {
+    const std::string fault = fmt::format("action = '{}'\ntarget = 'standby'\ndelay_ms = ", action);
+    EXPECT_EQ(count_failures(3, fault + "1"), 1) << action;
+    EXPECT_EQ(count_failures(3, fault + "100"), 0) << action;
+  }
+}
+
 TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {
   for (const std::string reason : {"token_expired", "invalid_token"}) {
     now = kStartTime;
