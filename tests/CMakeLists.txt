@@ -28,7 +28,7 @@ tickwire_add_tests(world tickwire_world)
 # The two forms of `operator new`, for support/allocation_counter.h.
 set(allocation_wrappers -Wl,--wrap=_Znwm,--wrap=_ZnwmSt11align_val_t)
 tickwire_add_tests(snapshot tickwire_snapshot ${allocation_wrappers})
-tickwire_add_tests(transport tickwire_transport)
+tickwire_add_tests(transport tickwire_transport ${allocation_wrappers})
 tickwire_add_tests(client tickwire_client tickwire_runtime)
 tickwire_add_tests(c_api tickwire_c tickwire_client tickwire_node)
 tickwire_add_tests(match tickwire_match ${allocation_wrappers})

@@ -29,6 +29,7 @@ class Worker::Implementation final : private PeerReceiver {
     matches.finish_task_measurement();
     function();
     context.link.flush(context.io.get_peer_sink());
+    context.link.expire_peers(now);
     if (context.commit_pacer.poll_commit(now)) {
       context.io.start_journal_commit();
     }

@@ -67,7 +67,6 @@ class PeerLink::Implementation {
       writer.write_fixed(static_cast<std::uint16_t>(message.size()));
       writer.write_bytes(message);
     }
-    expire_peers(now);
   }
 
   void flush(DatagramSink& sink) {
@@ -95,14 +94,31 @@ class PeerLink::Implementation {
     }
     if (const std::optional<ByteSpan> body = open_datagram(*header, datagram, now)) {
       stats_.malformed_datagram_count += deliver_body(*header, *body, receiver) ? 0 : 1;
-      expire_peers(now);
     }
+  }
+
+  void expire_peers(TimePoint now) {
+    if (now < next_expiry_time_) {
+      return;
+    }
+    next_expiry_time_ = now + kExpiryInterval;
+    std::erase_if(peers_, [&](const auto& entry) {
+      const PeerState& state = entry.second;
+      const bool is_idle =
+          now - state.last_use_time >= kPeerIdleTimeout && state.pending_count == 0;
+      if (is_idle) {
+        retire_peer(state);
+      }
+      return is_idle;
+    });
   }
 
   void set_keyring(std::shared_ptr<const Keyring> keyring) {
     keyring_ = std::move(keyring);
     for (auto& [id, state] : peers_) {
-      state.send_cipher.reset();
+      if (state.send_cipher) {
+        derive_send_cipher(state);
+      }
       state.receive_cipher.reset();
     }
   }
@@ -128,22 +144,6 @@ class PeerLink::Implementation {
   [[nodiscard]] std::uint64_t get_first_fresh_sequence(WorkerId id) const {
     const auto entry = retired_sequences_.find(id);
     return entry == retired_sequences_.end() ? 0 : entry->second + 1;
-  }
-
-  void expire_peers(TimePoint now) {
-    if (now < next_expiry_time_) {
-      return;
-    }
-    next_expiry_time_ = now + kExpiryInterval;
-    std::erase_if(peers_, [&](const auto& entry) {
-      const PeerState& state = entry.second;
-      const bool is_idle =
-          now - state.last_use_time >= kPeerIdleTimeout && state.pending_count == 0;
-      if (is_idle) {
-        retire_peer(state);
-      }
-      return is_idle;
-    });
   }
 
   // Keeps the highest accepted sequence number, so that expiry does not allow a replay.
@@ -197,10 +197,14 @@ class PeerLink::Implementation {
     }
   }
 
+  void derive_send_cipher(PeerState& state) const {
+    state.send_cipher = {keyring_->get_current_id(),
+                         make_peer_cipher(keyring_->get_current_key(), self_.id, state.peer.id)};
+  }
+
   void seal_datagram(PeerState& state, const PendingDatagram& pending, DatagramSink& sink) {
     if (!state.send_cipher) {
-      state.send_cipher = {keyring_->get_current_id(),
-                           make_peer_cipher(keyring_->get_current_key(), self_.id, state.peer.id)};
+      derive_send_cipher(state);
     }
     const PeerHeader header{pending.kind, state.send_cipher->key_id, self_, state.peer.id,
                             state.next_sequence++};
@@ -362,6 +366,8 @@ void PeerLink::handle_datagram(std::span<std::byte> datagram, TimePoint now,
                                PeerReceiver& receiver) {
   implementation_->handle_datagram(datagram, now, receiver);
 }
+
+void PeerLink::expire_peers(TimePoint now) { implementation_->expire_peers(now); }
 
 void PeerLink::set_keyring(std::shared_ptr<const Keyring> keyring) {
   implementation_->set_keyring(std::move(keyring));

@@ -48,6 +48,8 @@ class PeerLink {
 
   // Queues a copy of `message`, of at most kMaxPeerMessageBytes. Small messages to one peer share
   // datagrams; a large one arrives whole or not at all. `destination` may be this worker.
+  // A small message to a peer that has had one before allocates and frees nothing, here or in
+  // `flush`, so a signal handler can send it.
   void send(const Peer& destination, ByteSpan message, TimePoint now);
   // Seals everything that is queued into `sink`. Call it after `handle_datagram` too, which may
   // queue a reply. Cheap if nothing is queued.
@@ -56,9 +58,11 @@ class PeerLink {
   // Decrypts `datagram` in place. An invalid datagram is counted and changes no other state.
   void handle_datagram(std::span<std::byte> datagram, TimePoint now, PeerReceiver& receiver);
 
+  // Drops the state of the peers that have been idle for a minute. Cheap; call it often.
+  void expire_peers(TimePoint now);
   void set_keyring(std::shared_ptr<const Keyring> keyring);
   [[nodiscard]] const PeerLinkStats& get_stats() const;
-  // Returns the number of peers with cipher and reassembly state, which expires after a minute.
+  // Returns the number of peers with cipher and reassembly state.
   [[nodiscard]] std::size_t count_active_peers() const;
 
  private:

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/time.h"
+#include "support/allocation_counter.h"
 #include "support/peer_link_fixture.h"
 #include "transport/peer_datagram.h"
 
@@ -23,9 +24,10 @@ Bytes make_message(std::size_t size) {
 
 class PeerLinkTest : public testing::Test {
  protected:
-  // Makes `worker` run its expiry at `now`.
+  // Leaves `worker` with the third as its only active peer.
   void send_to_third_worker(RecordingPeer& worker, TimePoint now) {
     worker.send(third.peer, message, now);
+    worker.link.expire_peers(now);
   }
 
   std::shared_ptr<const Keyring> keyring = test::make_seeded_keyring(1);
@@ -125,6 +127,26 @@ TEST_F(PeerLinkTest, ExpiryAllowsNeitherAReplayNorARepeatedNonce) {
   }
   EXPECT_EQ(nonces.size(), 5);
   EXPECT_EQ(receiver.messages.size(), 5);
+}
+
+// A stall notice is sent from a signal handler, which may have interrupted malloc.
+TEST_F(PeerLinkTest, MessageToAKnownPeerAllocatesNothingAfterAKeyReloadOrBesideAnIdlePeer) {
+  struct DiscardingSink final : DatagramSink {
+    std::span<std::byte> add_datagram(const Address& /*destination*/, std::size_t size) override {
+      return std::span(buffer).first(size);
+    }
+    std::array<std::byte, kMaxDatagramBytes> buffer{};
+  } sink;
+  sender.receive(third.send(sender.peer, message));
+  sender.send(receiver.peer, message);
+  sender.link.set_keyring(keyring);
+
+  const std::size_t byte_count = measure_allocation([&] {
+    sender.link.send(receiver.peer, message, TimePoint(2min));
+    sender.link.flush(sink);
+  });
+
+  EXPECT_EQ(byte_count, 0);
 }
 
 TEST_F(PeerLinkTest, DirectionsAndRestartsUseDifferentKeys) {
