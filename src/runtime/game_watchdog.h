@@ -31,7 +31,8 @@ class GameWatchdog {
   Duration timeout_;
   Handlers handlers_;
   std::atomic<bool> is_same_task_ = false;  // As at the previous check.
-  Duration task_start_time_{};              // The thread's CPU time at the task's first check.
+  Duration check_time_{};                   // The thread's CPU time at the previous check.
+  Duration task_duration_{};                // Since the task's first check.
   bool has_timed_out_ = false;
   ThreadCpuTimer timer_;
 };

@@ -38,6 +38,21 @@ TEST_F(GameWatchdogTest, LongTaskOfTheGameStallsAndThenTimesOutOnce) {
   EXPECT_EQ(timeout_count, 1);
 }
 
+// Blocking the signal stands for a pause of a virtual machine that counts as CPU time.
+TEST_F(GameWatchdogTest, OneJumpOfTheCpuTimeIsNoTimeout) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGVTALRM);
+  run_game_task([&] {
+    use_cpu_time(50ms);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    use_cpu_time(1100ms);
+    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+    use_cpu_time(30ms);
+  });
+  EXPECT_EQ(timeout_count, 0);
+}
+
 TEST_F(GameWatchdogTest, ShortTasksPausesAndOtherCodeAreNotReported) {
   for (int count = 0; count < 100; ++count) {
     run_game_task([] { use_cpu_time(1ms); });
