@@ -315,6 +315,17 @@ class ExpiredRecordTest : public ArchiveTest {
     return !get_store_data().execute({.key = get_match_key("m")}).entries.empty();
   }
 
+  // Returns the node of that primary, which stays down.
+  SimulatedNode& end_match_without_its_first_primary() {
+    play_match_on_cluster();
+    SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+    primary.lose_power();
+    cluster->run_for(2s);
+    call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
+    cluster->run_for(1s);
+    return primary;
+  }
+
   void acknowledge_and_wait_for_deletion() {
     call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
     ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 90s));
@@ -361,12 +372,7 @@ TEST_F(ExpiredRecordTest, HolderThatReturnsAfterTheRetentionDeletesItsCopy) {
 }
 
 TEST_F(ExpiredRecordTest, PrimaryThatReturnsAfterTheRetentionDoesNotReportAnAbort) {
-  play_match_on_cluster();
-  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
-  primary.lose_power();
-  cluster->run_for(2s);
-  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
-  cluster->run_for(1s);
+  SimulatedNode& primary = end_match_without_its_first_primary();
   acknowledge_and_wait_for_deletion();
   primary.restart();
   cluster->run_for(5s);
@@ -418,12 +424,7 @@ TEST_F(ExpiredRecordTest, ResultIsRestoredIntoAnEmptyStoreEvenAfterTheRetention)
 }
 
 TEST_F(ExpiredRecordTest, RecordRestoredFromAPartialCopyEndsOnceTheCompleteOneReturns) {
-  play_match_on_cluster();
-  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
-  primary.lose_power();
-  cluster->run_for(2s);
-  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
-  cluster->run_for(1s);
+  SimulatedNode& primary = end_match_without_its_first_primary();
   stop_cluster();
   get_store_data() = {};
   primary.restart();
