@@ -28,12 +28,12 @@ NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
 }  // namespace
 
 HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
-                         ArchiveKeeper& keeper, MatchSpec spec,
+                         ArchiveManager& archives, MatchSpec spec,
                          std::function<double()> get_worker_load)
     : context_(context),
       gateway_(gateway),
       directory_(directory),
-      keeper_(keeper),
+      archives_(archives),
       get_worker_load_(std::move(get_worker_load)),
       id_(context.io.get_entropy().draw_id()),
       spec_(std::move(spec)),
@@ -289,8 +289,8 @@ void HostedMatch::close() {
   runner_->get_backend_queue().cancel_requests();
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
-  keeper_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(), get_age(),
-                          {config, replica_.get_revision()});
+  archives_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(), get_age(),
+                            {config, replica_.get_revision()});
   runner_->get_sessions().close(
       has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
       context_.get_now());

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "node/archive/archive_keeper.h"
+#include "node/archive/archive_manager.h"
 #include "node/control/placement.h"
 #include "node/load_controller.h"
 #include "node/match_runner.h"
@@ -34,7 +34,7 @@ class HostedMatch final : private ReplicaHost {
   // An empty replica that waits for its seed. `get_worker_load` serves
   // ReplicaHost::get_takeover_load.
   HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
-              ArchiveKeeper& keeper, MatchSpec spec, std::function<double()> get_worker_load);
+              ArchiveManager& archives, MatchSpec spec, std::function<double()> get_worker_load);
 
   // Makes this the first primary. `choose_start_time` staggers the match when it has been created,
   // and `callback` then gets the outcome.
@@ -127,7 +127,7 @@ class HostedMatch final : private ReplicaHost {
   WorkerContext& context_;
   ClientGateway& gateway_;
   WorkerDirectory& directory_;
-  ArchiveKeeper& keeper_;
+  ArchiveManager& archives_;
   std::function<double()> get_worker_load_;
   MatchTask next_task_;
   ReplicaId id_;

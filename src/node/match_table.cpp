@@ -26,11 +26,11 @@ WorkPriority get_priority(const ReplicaDescription& replica) {
 
 }  // namespace
 
-MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper,
+MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveManager& archives,
                        MachineTraffic& machine_traffic)
     : context_(context),
       directory_(directory),
-      keeper_(keeper),
+      archives_(archives),
       machine_traffic_(machine_traffic),
       gateway_(context.game, context.options.keyring, context.io),
       load_(context.get_now()),
@@ -195,7 +195,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     latency_.restart_schedule();
   }
   HostedMatch& match = *matches_.emplace_back(
-      std::make_unique<HostedMatch>(context_, gateway_, directory_, keeper_, replica.spec,
+      std::make_unique<HostedMatch>(context_, gateway_, directory_, archives_, replica.spec,
                                     [this] { return get_takeover_load(); }));
   match.set_snapshot_rate_limit(snapshot_rate_limit_);
   match.set_seeder_machine(replica.primary_machine);

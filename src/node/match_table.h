@@ -15,7 +15,7 @@ enum class HostingPolicy : std::uint8_t {
 class MatchTable {
  public:
   // Serves the placement calls of other workers.
-  MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveKeeper& keeper,
+  MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveManager& archives,
              MachineTraffic& machine_traffic);
 
   void set_hosting_policy(HostingPolicy policy);
@@ -62,7 +62,7 @@ class MatchTable {
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
-  ArchiveKeeper& keeper_;
+  ArchiveManager& archives_;
   MachineTraffic& machine_traffic_;
   ClientGateway gateway_;
   LoadController load_;

@@ -14,9 +14,9 @@ class Worker::Implementation final : private PeerReceiver {
         registration(context, WorkerKeyRange::of_build(game.build), kVerificationInterval),
         machine_traffic(context),
         directory(context),
-        keeper(context, directory),
-        copy_service(context, keeper),
-        matches(context, directory, keeper, machine_traffic),
+        archives(context, directory),
+        copy_service(context, archives),
+        matches(context, directory, archives, machine_traffic),
         sweeper(context, registration, directory, matches),
         router(context, directory, matches, sweeper) {
     serve_primary_requests(context, directory, matches);
@@ -57,7 +57,7 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   void update_hosting_policy() {
-    keeper.set_accepting(is_disk_healthy && !is_draining && !is_cordoned);
+    archives.set_accepting(is_disk_healthy && !is_draining && !is_cordoned);
     if (is_draining || !is_disk_healthy) {
       matches.set_hosting_policy(HostingPolicy::kNone);
     } else {
@@ -80,11 +80,11 @@ class Worker::Implementation final : private PeerReceiver {
     // A steady flow of requests would otherwise keep the router busy forever.
     is_refusing_requests |= matches.is_vacated();
     if (matches.get_matches().empty()) {
-      keeper.start_evacuation();
+      archives.start_evacuation();
     }
-    if (matches.is_vacated() && router.is_idle() && keeper.is_evacuated()) {
+    if (matches.is_vacated() && router.is_idle() && archives.is_evacuated()) {
       start_stopping(is_draining);  // No further replica may arrive.
-      keeper.report_remaining_copies();
+      archives.report_remaining_copies();
       machine_traffic.deregister(
           [this] { registration.deregister([this] { is_stopped = true; }); });
     } else {
@@ -96,7 +96,7 @@ class Worker::Implementation final : private PeerReceiver {
   WorkerRegistration registration;
   MachineTraffic machine_traffic;
   WorkerDirectory directory;
-  ArchiveKeeper keeper;
+  ArchiveManager archives;
   CopyService copy_service;
   MatchTable matches;
   MatchSweeper sweeper;
@@ -245,7 +245,7 @@ void Worker::start_drain(TimePoint now) {
 bool Worker::is_ready() const {
   // The store of a standalone node starts empty, and gets its records back from the disk.
   const bool has_records =
-      !implementation_->context.options.is_standalone || implementation_->keeper.is_recovered();
+      !implementation_->context.options.is_standalone || implementation_->archives.is_recovered();
   return has_records && implementation_->registration.is_registered() &&
          !implementation_->is_cordoned && !implementation_->is_draining;
 }
@@ -272,7 +272,7 @@ void Worker::send_stall_notice() {
 
 WorkerStats Worker::get_stats() const {
   WorkerStats stats = implementation_->matches.get_stats();
-  stats.archive_copy_count = implementation_->keeper.get_copy_count();
+  stats.archive_copy_count = implementation_->archives.get_copy_count();
   const PeerLinkStats& link = implementation_->context.link.get_stats();
   stats.malformed_datagram_count +=
       link.malformed_datagram_count + implementation_->malformed_message_count;

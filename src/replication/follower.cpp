@@ -81,7 +81,7 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
   record_send(now);
 }
 
-// Silence counts from the first unanswered message, so a sender that is late accuses no one.
+// Silence counts from the first unanswered message, so a late sender causes no timeout.
 void Follower::record_send(TimePoint now) {
   send_time_ = now;
   if (!unanswered_since_) {

@@ -101,10 +101,10 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
   } else if (const auto* const chunk = std::get_if<SeedChunkMessage>(&message.body)) {
     handle_seed_chunk(sender, message.revision, *chunk, now);
   } else if (!dispatch_to_role(sender, message, now)) {
-    const bool is_stranger =
+    const bool is_unknown_sender =
         !state_.config.has_member(sender.id) && followers_.find(sender.id) == nullptr;
-    if (is_stranger || message.revision < state_.revision) {
-      state_.send(sender, ConfigNotice{.is_dismissal = is_stranger}, message.revision);
+    if (is_unknown_sender || message.revision < state_.revision) {
+      state_.send(sender, ConfigNotice{.is_dismissal = is_unknown_sender}, message.revision);
     }
   }
 }

@@ -19,7 +19,7 @@ class ProgressPrinter {
         step_(get_timeline_step(scenario)),
         bin_end_time_(start_time + step_) {}
 
-  void print_news(const Director& director, BotThreads& bots, TimePoint now) {
+  void print_updates(const Director& director, BotThreads& bots, TimePoint now) {
     for (const FaultMark& mark : director.get_fault_marks().subspan(printed_fault_count_)) {
       print_line(mark.time, "fault: " + mark.description);
       ++printed_fault_count_;
@@ -76,7 +76,7 @@ Result<RunRecord> RealTimeHost::play_scenario(const DirectorOptions& director_op
       director.handle_player_notice(notice, read_monotonic_clock());
     }
     director.handle_timeout(read_monotonic_clock());
-    progress.print_news(director, *bots_, read_monotonic_clock());
+    progress.print_updates(director, *bots_, read_monotonic_clock());
   }
   PlayerRecord players = bots_->finish();
   for (const PlayerNotice& notice : bots_->take_notices()) {

@@ -48,6 +48,7 @@ void fuzz_peer_link(FuzzedDataProvider& input) {
   TimePoint now;
   while (input.remaining_bytes() > 0) {
     now += std::chrono::seconds(input.ConsumeIntegralInRange(0, 63));
+    receiver.link.expire_peers(now);
     const bool is_sealed = input.ConsumeBool();
     Bytes datagram = is_sealed ? make_sealed_datagram(input, *keyring) : Bytes();
     if (!is_sealed) {

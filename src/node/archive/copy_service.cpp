@@ -59,8 +59,8 @@ CopyChunk read_chunk(const ArchiveStore& store, const ReadCopyChunkRequest& requ
 
 }  // namespace
 
-CopyService::CopyService(WorkerContext& context, ArchiveKeeper& keeper)
-    : context_(context), keeper_(keeper) {
+CopyService::CopyService(WorkerContext& context, ArchiveManager& archives)
+    : context_(context), archives_(archives) {
   Rpc& rpc = context_.rpc;
   rpc.serve<DescribeCopyRequest>(std::bind_front(&CopyService::describe_copy, this));
   rpc.serve<ReadCopyRequest>(std::bind_front(&CopyService::read_copy, this));
@@ -72,11 +72,11 @@ CopyService::CopyService(WorkerContext& context, ArchiveKeeper& keeper)
       });
   rpc.serve<IsListingCopiesRequest>(
       [this](const IsListingCopiesRequest& request, const Callback<bool>& respond) {
-        respond(keeper_.is_listing_copies(request.match_id));
+        respond(archives_.is_listing_copies(request.match_id));
       });
   rpc.serve<CheckCopyRequest>(
       [this](const CheckCopyRequest& request, const Callback<std::monostate>& respond) {
-        keeper_.request_check(request.match_id, request.record);
+        archives_.request_check(request.match_id, request.record);
         respond({});
       });
 }
@@ -89,7 +89,7 @@ void CopyService::describe_copy(const DescribeCopyRequest& request,
         return reader.is_ok() ? std::optional(reader->get_summary().position) : std::nullopt;
       },
       [this, respond](std::optional<LogPosition> position) {
-        respond({position, keeper_.is_evacuating(), keeper_.is_accepting()});
+        respond({position, archives_.is_evacuating(), archives_.is_accepting()});
       });
 }
 
@@ -98,14 +98,14 @@ void CopyService::read_copy(const ReadCopyRequest& request,
   context_.archive.submit([request](ArchiveStore& store) { return answer_request(store, request); },
                           [this, respond, match_id = request.match_id](ControlResponse response) {
                             if (response.status.get_code() == StatusCode::kDataLoss) {
-                              keeper_.request_check(match_id);
+                              archives_.request_check(match_id);
                             }
                             respond(std::move(response));
                           });
 }
 
 void CopyService::start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond) {
-  if (!keeper_.is_accepting() || transfer_count_ >= kMaxTransferCount ||
+  if (!archives_.is_accepting() || transfer_count_ >= kMaxTransferCount ||
       !validate_identifier("match_id", request.match_id).is_ok()) {
     respond(false);
     return;
@@ -131,8 +131,8 @@ void CopyService::fetch_next_chunk(const std::shared_ptr<Transfer>& transfer) {
                       if (chunk->bytes.size() == kCopyChunkBytes) {
                         fetch_next_chunk(transfer);
                       } else {
-                        keeper_.add_copy(transfer->request.match_id, std::move(transfer->bytes),
-                                         transfer->respond);
+                        archives_.add_copy(transfer->request.match_id, std::move(transfer->bytes),
+                                           transfer->respond);
                       }
                     });
 }

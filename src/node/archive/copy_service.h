@@ -1,13 +1,13 @@
 // Answers the calls of archive_calls.h from this node's disk.
 #pragma once
 
-#include "node/archive/archive_keeper.h"
+#include "node/archive/archive_manager.h"
 
 namespace tickwire {
 
 class CopyService {
  public:
-  CopyService(WorkerContext& context, ArchiveKeeper& keeper);
+  CopyService(WorkerContext& context, ArchiveManager& archives);
 
  private:
   struct Transfer {
@@ -22,7 +22,7 @@ class CopyService {
   void fetch_next_chunk(const std::shared_ptr<Transfer>& transfer);
 
   WorkerContext& context_;
-  ArchiveKeeper& keeper_;
+  ArchiveManager& archives_;
   std::size_t transfer_count_ = 0;
 };
 

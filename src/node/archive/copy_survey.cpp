@@ -96,7 +96,7 @@ bool CopySurvey::has_copy_on(const std::string& machine) const {
          });
 }
 
-// The holder of a newer copy sees to the replication of that one.
+// The holder of a newer copy replicates that one.
 bool CopySurvey::has_enough_copies() const {
   return confirmed_copies_.size() >= required_count_ ||
          std::ranges::any_of(confirmed_copies_,

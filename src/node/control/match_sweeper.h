@@ -1,4 +1,4 @@
-// Looks after the records that no replica looks after: aborts a match whose replicas are all lost,
+// Maintains the records that no replica maintains: aborts a match whose replicas are all lost,
 // and deletes the record of a match that was acknowledged and whose retention has expired.
 #pragma once
 

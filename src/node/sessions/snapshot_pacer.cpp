@@ -98,8 +98,9 @@ bool SnapshotPacer::is_below_min_rate(const SessionContext& context, const Snaps
   if (link.get_estimator().was_interrupted(now) || !link.can_carry_min_rate(plan.is_recovery)) {
     // The minimum does not apply, and what is skipped now is not made up later. A join under the
     // worker's limit is the exception, because the rate that follows it has no slack.
-    const bool is_made_up = !has_had_baseline_ && context.snapshot_rate_limit < context.tick_rate;
-    window_[0] = !is_made_up &&
+    const bool is_compensated =
+        !has_had_baseline_ && context.snapshot_rate_limit < context.tick_rate;
+    window_[0] = !is_compensated &&
                  (window_tick_ + viewer_) * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
     return false;
   }
@@ -124,7 +125,7 @@ std::optional<SnapshotPlan> SnapshotPacer::plan_snapshot(const SessionContext& c
   }
   window_ <<= tick - std::exchange(window_tick_, tick);
   if (!sent_tick_) {
-    // A new session, or one that another replica has served, is owed nothing.
+    // A new session, or one that another replica has served, starts without a deficit.
     for (int age = 0; age < context.tick_rate; ++age) {
       window_[age] = age * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
     }

@@ -52,7 +52,7 @@ class Sweep {
     const Outcome outcome = simulate(failure.scenario);
     failure.messages = outcome.failures;
     if (!failure.messages.empty()) {
-      remove_needless_faults(failure);
+      minimize_faults(failure);
     }
     const std::scoped_lock lock(mutex_);
     add_to_totals(outcome.result);
@@ -75,7 +75,7 @@ class Sweep {
     return outcome;
   }
 
-  void remove_needless_faults(SweepFailure& failure) const {
+  void minimize_faults(SweepFailure& failure) const {
     for (std::size_t index = failure.scenario.faults.size(); index-- > 0;) {
       Scenario reduced = failure.scenario;
       reduced.faults.erase(reduced.faults.begin() + static_cast<std::ptrdiff_t>(index));

@@ -15,11 +15,11 @@
 
 namespace tickwire {
 
-// A worker looks after the copies that it wrote, and the first worker of a node also after those of
+// A worker manages the copies that it wrote, and the first worker of a node also those of
 // earlier runs. Per copy it holds a few hundred bytes; the events stay on disk.
-class ArchiveKeeper {
+class ArchiveManager {
  public:
-  ArchiveKeeper(WorkerContext& context, WorkerDirectory& directory);
+  ArchiveManager(WorkerContext& context, WorkerDirectory& directory);
 
   // Writes the copy of a replica of a finished match, and then closes the replica's log. Until
   // then the log stays open, so that a restart recovers the copy from it.
@@ -29,7 +29,7 @@ class ArchiveKeeper {
                        const StoredConfig& record);
   // Writes a copy that another node sent, and answers whether it is durable.
   void add_copy(const std::string& match_id, Bytes bytes, const Callback<bool>& callback);
-  // If this worker looks after a copy of the match, compares it with `record`, or with the store's.
+  // If this worker manages a copy of the match, compares it with `record`, or with the store's.
   void request_check(const std::string& match_id, std::optional<StoredConfig> record = {});
   [[nodiscard]] bool is_listing_copies(const std::string& match_id) const;
   // True once the copies of earlier runs have been compared with their records.

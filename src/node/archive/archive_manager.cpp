@@ -1,4 +1,4 @@
-#include "node/archive/archive_keeper.h"
+#include "node/archive/archive_manager.h"
 
 #include <algorithm>
 
@@ -22,7 +22,7 @@ constexpr Duration kEvacuationTimeout = 10s;
 
 }  // namespace
 
-ArchiveKeeper::ArchiveKeeper(WorkerContext& context, WorkerDirectory& directory)
+ArchiveManager::ArchiveManager(WorkerContext& context, WorkerDirectory& directory)
     : context_(context), directory_(directory) {
   if (context_.options.worker_index == 0) {
     unchecked_match_ids_.reset();
@@ -31,7 +31,7 @@ ArchiveKeeper::ArchiveKeeper(WorkerContext& context, WorkerDirectory& directory)
   }
 }
 
-void ArchiveKeeper::recover_copies() {
+void ArchiveManager::recover_copies() {
   context_.archive.submit(
       [](ArchiveStore& store) { return store.recover_copies(); },
       [this](const Result<ArchiveRecovery>& recovery) {
@@ -56,8 +56,8 @@ void ArchiveKeeper::recover_copies() {
       });
 }
 
-void ArchiveKeeper::archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
-                                    Duration age, const StoredConfig& record) {
+void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
+                                     Duration age, const StoredConfig& record) {
   const ArchiveSummary summary{.match_id = match.get_spec().match_id,
                                .build = match.get_spec().build,
                                .replica_id = replica_id,
@@ -74,9 +74,9 @@ void ArchiveKeeper::archive_replica(ReplicaId replica_id, const Match& match, Ti
                      replica_id, record);
 }
 
-void ArchiveKeeper::write_replica_copy(const std::string& match_id,
-                                       const std::shared_ptr<const Bytes>& bytes,
-                                       ReplicaId replica_id, const StoredConfig& record) {
+void ArchiveManager::write_replica_copy(const std::string& match_id,
+                                        const std::shared_ptr<const Bytes>& bytes,
+                                        ReplicaId replica_id, const StoredConfig& record) {
   context_.archive.submit(
       [match_id, bytes](ArchiveStore& store) { return store.write_copy(match_id, *bytes); },
       [=, this](const Status& status) {
@@ -107,7 +107,7 @@ void ArchiveKeeper::write_replica_copy(const std::string& match_id,
 }
 
 // While the store is slow, two more writers per match would slow it further.
-void ArchiveKeeper::wait_for_listing(const std::string& match_id, const WorkerEndpoint& primary) {
+void ArchiveManager::wait_for_listing(const std::string& match_id, const WorkerEndpoint& primary) {
   const Check check{match_id, copies_[match_id].check_id = ++last_check_id_};
   context_.scheduler.run_after(kStandbyListingDelay, [=, this] {
     if (find_copy(check) == nullptr) {
@@ -124,13 +124,13 @@ void ArchiveKeeper::wait_for_listing(const std::string& match_id, const WorkerEn
   });
 }
 
-bool ArchiveKeeper::is_listing_copies(const std::string& match_id) const {
+bool ArchiveManager::is_listing_copies(const std::string& match_id) const {
   const auto copy = copies_.find(match_id);
   return copy != copies_.end() && copy->second.is_listing_members;
 }
 
-void ArchiveKeeper::add_copy(const std::string& match_id, Bytes bytes,
-                             const Callback<bool>& callback) {
+void ArchiveManager::add_copy(const std::string& match_id, Bytes bytes,
+                              const Callback<bool>& callback) {
   context_.archive.submit([match_id, bytes = std::move(bytes)](
                               ArchiveStore& store) { return store.write_copy(match_id, bytes); },
                           [=, this](const Status& status) {
@@ -144,14 +144,15 @@ void ArchiveKeeper::add_copy(const std::string& match_id, Bytes bytes,
                           });
 }
 
-void ArchiveKeeper::request_check(const std::string& match_id, std::optional<StoredConfig> record) {
+void ArchiveManager::request_check(const std::string& match_id,
+                                   std::optional<StoredConfig> record) {
   if (const auto copy = copies_.find(match_id); copy != copies_.end()) {
     copy->second.partner.reset();
     schedule_check(match_id, {}, std::move(record));
   }
 }
 
-void ArchiveKeeper::start_evacuation() {
+void ArchiveManager::start_evacuation() {
   if (std::exchange(is_evacuating_, true)) {
     return;
   }
@@ -163,12 +164,12 @@ void ArchiveKeeper::start_evacuation() {
   evacuation_deadline_ = context_.get_now() + kEvacuationTimeout + delay;
 }
 
-bool ArchiveKeeper::is_evacuated() const {
+bool ArchiveManager::is_evacuated() const {
   return is_evacuating_ && (context_.get_now() >= evacuation_deadline_ ||
                             (pending_write_count_ == 0 && copies_.empty()));
 }
 
-void ArchiveKeeper::report_remaining_copies() {
+void ArchiveManager::report_remaining_copies() {
   if (const std::size_t count = unevacuated_count_ + pending_write_count_ + copies_.size();
       count > 0) {
     report_error({}, fmt::format("the node stops with {} unacknowledged results that may not be on "
@@ -177,15 +178,15 @@ void ArchiveKeeper::report_remaining_copies() {
   }
 }
 
-void ArchiveKeeper::report_error(const std::string& match_id, const std::string& message) {
+void ArchiveManager::report_error(const std::string& match_id, const std::string& message) {
   context_.io.report_event({.kind = NodeEventKind::kArchiveError,
                             .time = context_.get_now(),
                             .match_id = match_id,
                             .detail = message});
 }
 
-void ArchiveKeeper::schedule_check(const std::string& match_id, Duration delay,
-                                   std::optional<StoredConfig> record) {
+void ArchiveManager::schedule_check(const std::string& match_id, Duration delay,
+                                    std::optional<StoredConfig> record) {
   const std::uint64_t check_id = copies_[match_id].check_id = ++last_check_id_;
   copies_[match_id].is_listing_members = false;
   // A pointer keeps the timers of the many copies without a record small.
@@ -195,8 +196,8 @@ void ArchiveKeeper::schedule_check(const std::string& match_id, Duration delay,
   });
 }
 
-void ArchiveKeeper::probe_partner(const Check& check,
-                                  const std::optional<StoredConfig>& known_record) {
+void ArchiveManager::probe_partner(const Check& check,
+                                   const std::optional<StoredConfig>& known_record) {
   const Copy* const copy = find_copy(check);
   if (copy == nullptr) {
     return;
@@ -215,8 +216,8 @@ void ArchiveKeeper::probe_partner(const Check& check,
                     });
 }
 
-void ArchiveKeeper::verify_file(const Check& check,
-                                const std::optional<StoredConfig>& known_record) {
+void ArchiveManager::verify_file(const Check& check,
+                                 const std::optional<StoredConfig>& known_record) {
   context_.archive.submit(
       [match_id = check.match_id](ArchiveStore& store) { return store.verify_copy(match_id); },
       [=, this](const Result<ArchiveSummary>& summary) {
@@ -234,13 +235,13 @@ void ArchiveKeeper::verify_file(const Check& check,
         } else if (Copy* const copy = find_copy(check)) {
           copy->partner.reset();
           list_copy(context_, *summary, known_record,
-                    std::bind_front(&ArchiveKeeper::handle_listing, this, check, *summary));
+                    std::bind_front(&ArchiveManager::handle_listing, this, check, *summary));
         }
       });
 }
 
-void ArchiveKeeper::handle_listing(const Check& check, const ArchiveSummary& summary,
-                                   const ListingOutcome& outcome) {
+void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& summary,
+                                    const ListingOutcome& outcome) {
   if (outcome.kind != ListingOutcome::Kind::kUnknown) {
     mark_checked(check.match_id);
   }
@@ -272,9 +273,9 @@ void ArchiveKeeper::handle_listing(const Check& check, const ArchiveSummary& sum
   }
 }
 
-void ArchiveKeeper::repair_copies(const Check& check, const ArchiveSummary& summary,
-                                  const StoredConfig& record,
-                                  const std::shared_ptr<CopySurvey>& survey) {
+void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& summary,
+                                   const StoredConfig& record,
+                                   const std::shared_ptr<CopySurvey>& survey) {
   Copy* const copy = find_copy(check);
   if (copy == nullptr) {
     return;
@@ -287,7 +288,7 @@ void ArchiveKeeper::repair_copies(const Check& check, const ArchiveSummary& summ
     survey->offer_copy([=, this] { finish_check(check, survey->has_enough_copies()); });
   } else if (has_failure && !is_evacuating_) {
     unlist_copies(context_, check.match_id, record, survey->get_failed_nodes(),
-                  std::bind_front(&ArchiveKeeper::handle_listing, this, check, summary));
+                  std::bind_front(&ArchiveManager::handle_listing, this, check, summary));
   } else {
     if (!survey->get_confirmed_copies().empty()) {
       copy->partner = survey->get_confirmed_copies().front();
@@ -297,7 +298,7 @@ void ArchiveKeeper::repair_copies(const Check& check, const ArchiveSummary& summ
   }
 }
 
-void ArchiveKeeper::remove_copy(const Check& check, const ArchiveSummary& summary) {
+void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summary) {
   context_.archive.submit([summary](ArchiveStore& store) { return store.remove_copy(summary); },
                           [this, check](const Status& status) {
                             if (status.is_ok()) {
@@ -308,25 +309,25 @@ void ArchiveKeeper::remove_copy(const Check& check, const ArchiveSummary& summar
                           });
 }
 
-void ArchiveKeeper::mark_checked(const std::string& match_id) {
+void ArchiveManager::mark_checked(const std::string& match_id) {
   if (unchecked_match_ids_) {
     unchecked_match_ids_->erase(match_id);
   }
 }
 
-ArchiveKeeper::Copy* ArchiveKeeper::find_copy(const Check& check) {
+ArchiveManager::Copy* ArchiveManager::find_copy(const Check& check) {
   const auto copy = copies_.find(check.match_id);
   return copy == copies_.end() || copy->second.check_id != check.id ? nullptr : &copy->second;
 }
 
-void ArchiveKeeper::repeat_check(const Check& check, Duration delay,
-                                 std::optional<StoredConfig> record) {
+void ArchiveManager::repeat_check(const Check& check, Duration delay,
+                                  std::optional<StoredConfig> record) {
   if (find_copy(check) != nullptr) {
     schedule_check(check.match_id, delay, std::move(record));
   }
 }
 
-void ArchiveKeeper::finish_check(const Check& check, bool has_enough_copies) {
+void ArchiveManager::finish_check(const Check& check, bool has_enough_copies) {
   if (!is_evacuating_) {
     repeat_check(check, std::max(kMinProbeInterval, kProbeIntervalPerCopy * std::ssize(copies_)));
   } else if (find_copy(check) != nullptr) {
@@ -336,7 +337,7 @@ void ArchiveKeeper::finish_check(const Check& check, bool has_enough_copies) {
   }
 }
 
-void ArchiveKeeper::forget_copy(const Check& check) {
+void ArchiveManager::forget_copy(const Check& check) {
   if (find_copy(check) != nullptr) {
     copies_.erase(check.match_id);
   }
