@@ -38,14 +38,14 @@ Microseconds, before and after, for the functions concerned.
 | Dense types packed in place: selecting rows | 19 to 11 | 23 to 14 |
 | One loop per value instead of two, and no pass for the total length: packing | 51 to 50 | 77 to 78 |
 | Copying records, with separate loops for one piece and for two | 33 to 44 | 35 to 45 |
-| Then eight pairs of pieces at a time | 29 to 25 | |
+| The same from the release, after copying eight pairs at a time with AVX-512, and one loop for all remainders | 29 to 33 | 29 to 38 |
 | The anchors of additions tested and partitioned by vector | 16 to 11 | 16 to 12 |
 | Checksums with four sums, and masked loads | 9 to 7 | 11 to 8 |
 | Change ages marked per object | 4 to 4 | 8 to 5 |
 | Residuals prefetched one age ahead | 9 to 6 | 9 to 6 |
 
-Packing gained nothing: in-place batches have about 12% more rows. Copying lost, although it has fewer
-instructions for short records, and the cause was not found. Both stay, because the cheaper concatenation depends on
+Packing gained nothing: in-place batches have about 12% more rows. Copying lost: an absent second piece is no
+longer zero, so a record of up to two pieces takes 14 instructions instead of 10. Both stay, because the cheaper concatenation depends on
 their layout. The new format of the subsets also saves 8 bytes per snapshot, or 41 if all objects are relevant.
 
 A tick now has 2.33 million instructions. Alternately with the previous release, in us per match tick:

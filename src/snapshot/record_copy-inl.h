@@ -14,10 +14,26 @@ namespace tickwire::HWY_NAMESPACE {
 
 // In these three functions, `indices` count from the object `first_index`.
 
+// Copies two pieces of each record, and keeps the second if there is one.
 inline HWY_NOINLINE Piece* append_any_records(const PackedRecords& records, std::size_t first_index,
                                               Indices indices, Piece* output) {
+  const hn::CappedTag<Piece, 2> tag;
+  const auto content_mask = hn::Set(tag, ~kPieceContinuedBit);
+  const Piece* pieces = records.get_pieces(first_index);
+#pragma GCC unroll 4
   for (const std::size_t index : indices) {
-    records.for_each_piece(first_index + index, [&](Piece piece) { *output++ = piece; });
+    const Piece* pair = pieces + 2 * index;
+    // Single bytes take fewer instructions. The second means nothing unless the first is continued.
+    const auto* bytes = reinterpret_cast<const std::uint8_t*>(pair);
+    const std::size_t first_byte = bytes[0];
+    if (HWY_UNLIKELY(is_continued(first_byte & bytes[sizeof(Piece)]))) {
+      records.for_each_piece(first_index + index, [&](Piece piece) { *output++ = piece; });
+      continue;
+    }
+    for (std::size_t lane = 0; lane < 2; lane += hn::Lanes(tag)) {
+      hn::StoreU(hn::LoadU(tag, pair + lane) & content_mask, tag, output + lane);
+    }
+    output += 1 + first_byte / kPieceContinuedBit;
   }
   return output;
 }
@@ -52,14 +68,12 @@ HWY_INLINE hn::Vec512<Piece> load_four_pairs(const Piece* pieces, const std::uin
 }
 #endif
 
-// Suits records of up to two pieces. It copies both, and keeps the second if there is one.
+// Suits records of up to two pieces.
 inline HWY_NOINLINE Piece* append_long_records(const PackedRecords& records,
                                                std::size_t first_index, Indices indices,
                                                Piece* output) {
-  const hn::CappedTag<Piece, 2> tag;
-  const auto content_mask = hn::Set(tag, ~kPieceContinuedBit);
-  const Piece* pieces = records.get_pieces(first_index);
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  const Piece* pieces = records.get_pieces(first_index);
   constexpr std::size_t kGroupSize = 8;
   for (; indices.size() >= kGroupSize; indices = indices.subspan(kGroupSize)) {
     const std::array pairs{load_four_pairs(pieces, &indices[0]),
@@ -80,24 +94,8 @@ inline HWY_NOINLINE Piece* append_long_records(const PackedRecords& records,
       output += std::popcount(unsigned{bits});
     }
   }
-#else
-#pragma GCC unroll 4
 #endif
-  for (const std::uint16_t& index : indices) {
-    const Piece* pair = pieces + 2 * std::size_t{index};
-    // Single bytes take fewer instructions. The second means nothing unless the first is continued.
-    const auto* bytes = reinterpret_cast<const std::uint8_t*>(pair);
-    const std::size_t first_byte = bytes[0];
-    if (HWY_UNLIKELY(is_continued(first_byte & bytes[sizeof(Piece)]))) {
-      output = append_any_records(records, first_index, {&index, 1}, output);
-      continue;
-    }
-    for (std::size_t lane = 0; lane < 2; lane += hn::Lanes(tag)) {
-      hn::StoreU(hn::LoadU(tag, pair + lane) & content_mask, tag, output + lane);
-    }
-    output += 1 + first_byte / kPieceContinuedBit;
-  }
-  return output;
+  return append_any_records(records, first_index, indices, output);
 }
 
 }  // namespace tickwire::HWY_NAMESPACE

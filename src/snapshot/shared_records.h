@@ -41,6 +41,7 @@ class SharedRecords {
   [[nodiscard]] const PackedRecords& get_absolutes() const { return absolutes_; }
   [[nodiscard]] const PackedRecords& get_spawns() const { return spawns_; }
 
+  // The payload writer loads it as one Word, with the anchor in the low half.
   struct Addition {
     // The anchor's index if the object is newer than the baseline and its spawn record is shorter
     // than its absolute record, and otherwise WorldLayout::index_count.
