@@ -40,11 +40,11 @@ void install_fatal_signal_handlers() {
   }
 }
 
-thread_local std::atomic<const std::function<void()>*> thread_timer_handler = nullptr;
+thread_local std::atomic<const std::function<void()>*> thread_interrupt_handler = nullptr;
 
-void handle_timer_signal(int /*signal_number*/) {
+void handle_interrupt_signal(int /*signal_number*/) {
   const int interrupted_errno = errno;
-  if (const auto* const handler = thread_timer_handler.load()) {
+  if (const auto* const handler = thread_interrupt_handler.load()) {
     (*handler)();
   }
   errno = interrupted_errno;
@@ -94,24 +94,16 @@ ThreadCrashHandler::~ThreadCrashHandler() {
   sigaltstack(&previous_stack_, nullptr);
 }
 
-ThreadCpuTimer::ThreadCpuTimer(Duration interval, std::function<void()> handler)
-    : handler_(std::move(handler)) {
+ThreadInterrupter::ThreadInterrupter(std::function<void()> handler) : handler_(std::move(handler)) {
   struct sigaction action{};
-  action.sa_handler = handle_timer_signal;
+  action.sa_handler = handle_interrupt_signal;
   action.sa_flags = SA_RESTART;
   sigaction(SIGVTALRM, &action, nullptr);
-  thread_timer_handler = &handler_;
-  sigevent event{.sigev_signo = SIGVTALRM, .sigev_notify = SIGEV_THREAD_ID};
-  event._sigev_un._tid = gettid();  // glibc 2.36 has no sigev_notify_thread_id.
-  check(timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer_) == 0,
-        "timer_create failed: the user has reached RLIMIT_SIGPENDING");
-  const itimerspec times{to_timespec(interval), to_timespec(interval)};
-  timer_settime(timer_, 0, &times, nullptr);
+  thread_interrupt_handler = &handler_;
 }
 
-ThreadCpuTimer::~ThreadCpuTimer() {
-  timer_delete(timer_);
-  thread_timer_handler = nullptr;
-}
+ThreadInterrupter::~ThreadInterrupter() { thread_interrupt_handler = nullptr; }
+
+void ThreadInterrupter::interrupt() const { pthread_kill(thread_, SIGVTALRM); }
 
 }  // namespace tickwire

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <csignal>
-#include <ctime>
 #include <functional>
 #include <initializer_list>
 #include <optional>
@@ -43,18 +44,21 @@ class ThreadCrashHandler {
   stack_t previous_stack_{};
 };
 
-// While it exists, `handler` runs on the constructing thread, in a handler of SIGVTALRM, each time
-// that this thread has used `interval` of CPU time. One per thread.
-class ThreadCpuTimer {
+// Lets other threads run `handler` on the constructing thread, in a handler of SIGVTALRM. One per
+// thread.
+class ThreadInterrupter {
  public:
-  ThreadCpuTimer(Duration interval, std::function<void()> handler);
-  ThreadCpuTimer(const ThreadCpuTimer&) = delete;
-  ThreadCpuTimer& operator=(const ThreadCpuTimer&) = delete;
-  ~ThreadCpuTimer();
+  explicit ThreadInterrupter(std::function<void()> handler);
+  ThreadInterrupter(const ThreadInterrupter&) = delete;
+  ThreadInterrupter& operator=(const ThreadInterrupter&) = delete;
+  ~ThreadInterrupter();
+
+  // Thread-safe. Calls that the thread has not handled yet merge into one.
+  void interrupt() const;
 
  private:
   std::function<void()> handler_;
-  timer_t timer_{};
+  pthread_t thread_ = pthread_self();
 };
 
 }  // namespace tickwire

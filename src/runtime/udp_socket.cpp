@@ -169,6 +169,13 @@ std::span<std::byte> SendBatch::add_datagram(const Address& destination, std::si
   return std::span(payload_).subspan(payload_size_ - size, size);
 }
 
+void SendBatch::reserve(std::size_t datagram_count) {
+  payload_.reserve(2 * datagram_count * kMaxDatagramBytes);
+  messages_.reserve(datagram_count);
+  storage_.reserve(datagram_count);
+  headers_.reserve(datagram_count);
+}
+
 void SendBatch::prepare_headers(int family) {
   storage_.resize(std::max(storage_.size(), messages_.size()));
   headers_.resize(storage_.size());

@@ -99,6 +99,8 @@ class SendBatch final : public DatagramSink {
  public:
   std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override;
 
+  // Up to `datagram_count` datagrams then need no allocation, nor does their flush.
+  void reserve(std::size_t datagram_count);
   // Sends and removes all datagrams. Does not block.
   void flush(const UdpSocket& socket);
   void clear();

@@ -8,6 +8,9 @@ WorkerNetwork::WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket, std
     : client_{std::move(client_socket)}, peer_{std::move(peer_socket)}, random_(seed) {
   // A frame takes two datagrams, and a seed hundreds.
   peer_.socket.enable_gro();
+  // Crash notices leave from a signal handler: five to each standby of a worker's primaries.
+  constexpr std::size_t kMaxNoticeCount = 2048;
+  peer_.output.reserve(kMaxNoticeCount);
 }
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_peers(TimePoint now) {

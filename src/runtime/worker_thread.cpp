@@ -181,6 +181,7 @@ void WorkerThread::run_task() {
   is_running_task_ = true;
   worker_->run_next_task(now);
   is_running_task_ = false;
+  watchdog_->finish_task();
 }
 
 // Elapsed time, not CPU time: a worker that shares its core has that much less capacity.
@@ -218,10 +219,8 @@ void WorkerThread::publish_report(TimePoint now) {
 
 // Runs in a signal handler.
 void WorkerThread::send_notice(void (Worker::*send)()) {
-  if (is_running_task_) {
-    ((*worker_).*send)();
-    network_.flush_peer_output();
-  }
+  ((*worker_).*send)();
+  network_.flush_peer_output();
 }
 
 void WorkerThread::handle_crash() {

@@ -65,14 +65,14 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) 
   EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(0); }));
 }
 
-TEST_F(OperationsTest, InputThatLoopsForeverEvictsItsPlayerAndStallsOneWorker) {
+TEST_F(OperationsTest, InputThatBlocksForeverEvictsItsPlayerAndStallsOneWorker) {
   start_cluster({.node_count = 3});
   const std::size_t primary = get_node_index(create_match(0, "m").primary);
   const TestPlayer bystander(issue_token(0, "m", "bystander"));
   TestPlayer culprit(issue_token(0, "m", "culprit"));
   ASSERT_TRUE(culprit.wait_for_progress());
 
-  culprit.send_command("loop");
+  culprit.send_command("block");
   EXPECT_EQ(culprit.wait_for_disconnect(), DisconnectReason::kCrashedGame);
   EXPECT_TRUE(bystander.wait_for_progress());
   cluster->signal_node(primary, SIGKILL);

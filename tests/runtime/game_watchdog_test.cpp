@@ -12,15 +12,17 @@ namespace {
 
 class GameWatchdogTest : public testing::Test {
  protected:
-  static void use_cpu_time(Duration duration) {
-    for (const Duration end_time = read_thread_cpu_time() + duration;
-         read_thread_cpu_time() < end_time;) {
-    }
-  }
-
-  void run_game_task(const std::function<void()>& function) {
+  // Returns false if `is_done` does not hold within the timeout of a test.
+  bool run_game_task(const std::function<bool()>& is_done, bool blocks) {
+    const TimePoint deadline = read_monotonic_clock() + 60s;
     watchdog.start_task();
-    EXPECT_TRUE(match->call_game_code(function).is_ok());
+    std::ignore = match->call_game_code([&] {
+      while (!is_done() && read_monotonic_clock() < deadline) {
+        std::this_thread::sleep_for(blocks ? 5ms : 0ms);
+      }
+    });
+    watchdog.finish_task();
+    return is_done();
   }
 
   GameDefinition game = make_test_game();
@@ -30,36 +32,34 @@ class GameWatchdogTest : public testing::Test {
   GameWatchdog watchdog{100ms, {[this] { ++stall_count; }, [this] { ++timeout_count; }}};
 };
 
-TEST_F(GameWatchdogTest, LongTaskOfTheGameStallsAndThenTimesOutOnce) {
-  run_game_task([] { use_cpu_time(200ms); });
-  EXPECT_GT(stall_count, 1);
-  EXPECT_EQ(timeout_count, 0);
-  run_game_task([] { use_cpu_time(1200ms); });
-  EXPECT_EQ(timeout_count, 1);
+TEST_F(GameWatchdogTest, TaskThatLoopsOrBlocksInTheGameStallsAndThenTimesOut) {
+  for (const bool blocks : {false, true}) {
+    stall_count = timeout_count = 0;
+    const TimePoint start_time = read_monotonic_clock();
+    ASSERT_TRUE(run_game_task([&] { return timeout_count > 0; }, blocks));
+    EXPECT_GE(read_monotonic_clock() - start_time, 900ms);
+    EXPECT_GT(stall_count, 50);
+    EXPECT_EQ(timeout_count, 1);
+  }
 }
 
-// Blocking the signal stands for a pause of a virtual machine that counts as CPU time.
-TEST_F(GameWatchdogTest, OneJumpOfTheCpuTimeIsNoTimeout) {
+TEST_F(GameWatchdogTest, PauseOfTheThreadCountsOnce) {
   sigset_t signals;
   sigemptyset(&signals);
   sigaddset(&signals, SIGVTALRM);
-  run_game_task([&] {
-    use_cpu_time(50ms);
+  const auto pause_thread = [&] {
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-    use_cpu_time(1100ms);
+    std::this_thread::sleep_for(1200ms);
     pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-    use_cpu_time(30ms);
-  });
+  };
+  watchdog.start_task();
+  EXPECT_TRUE(match->call_game_code(pause_thread).is_ok());
   EXPECT_EQ(timeout_count, 0);
 }
 
-TEST_F(GameWatchdogTest, ShortTasksPausesAndOtherCodeAreNotReported) {
-  for (int count = 0; count < 100; ++count) {
-    run_game_task([] { use_cpu_time(1ms); });
-  }
-  run_game_task([] { std::this_thread::sleep_for(100ms); });
+TEST_F(GameWatchdogTest, LongTaskOutsideTheGameIsNotReported) {
   watchdog.start_task();
-  use_cpu_time(100ms);
+  std::this_thread::sleep_for(100ms);
   EXPECT_EQ(stall_count + timeout_count, 0);
 }
 

@@ -23,7 +23,7 @@ class DivergingGame : public tickwire::test::TestGame {
   }
 };
 
-// Never returns from the command "loop", of a player or of the backend.
+// Never returns from the commands "loop" and "block", of a player or of the backend.
 class LoopingGame : public tickwire::test::TestGame {
  public:
   using TestGame::TestGame;
@@ -43,6 +43,9 @@ class LoopingGame : public tickwire::test::TestGame {
   // ThreadSanitizer delivers signals only in calls that it intercepts.
   static void loop_if_asked(std::string_view command) {
     while (command == "loop" && std::clock() != -1) {
+    }
+    while (command == "block") {
+      pause();
     }
   }
 };
