@@ -19,7 +19,7 @@ fleet with default settings does when it applies.
 | `sudo tickwire keys add` left a file that only root could read, so the node's next start failed. | | A rewritten file keeps its owner. |
 | The unit named `/usr/local/bin/tickwire`, and the package installs `/usr/bin/tickwire`. | | The unit names no directory. |
 
-Not fixed: a game that loops forever on a player's input stalls each next primary too. The takeover starts
+Not fixed then, and [contained since](../docs/replication.md#crashes-and-endless-loops): a game that loops forever on a player's input stalls each next primary too. The takeover starts
 after 100 ms, long before a stall can be told from a slow tick, so no notice can name the player.
 
 A duplicate scan gave 107 pairs, nearly all lists of constants. The three real ones were found by reading:
@@ -39,6 +39,31 @@ snapshot decoder. The encoder's vector kernels and the simulator were not read.
   looked for GCC's `__SANITIZE_ADDRESS__` under Clang.
 - An arena journal and history that 0.1.0 wrote still replay and pass `check`. Changing the arena's build
   would have separated old nodes from new ones, but also ended that, so the changelog has a step instead.
+
+## The third reading
+
+It covered the control plane, the store dispatcher, replication, the simulator, the client, the C API, the
+snapshot decoder, and the changes after 4486df6 except for the encoder's vector kernels. Finished matches and
+the sweep have their own entries: [archive](archive.md), [record sweep](record-sweep.md).
+
+A cluster of five nodes with three workers each, TLS on the API and to three etcd members, and settings saved
+with CRLF and a byte order mark, played six matches through a key rotation, a certificate reload, a cordon, a
+kill, a drain and the loss of an etcd member. `check` found no violation in 91,482 inputs and 30,651 events
+(real, one run). The faults were elsewhere:
+
+| Found by | Finding | Choice |
+| --- | --- | --- |
+| Restarting a standalone node with 6,000 results | For 12 s it denied that they exist, and a creation with such an id deleted the result. | It answers once the records are restored. A 503 meanwhile would have broken scripts that start a node and create a match. |
+| Starting a node with another's name | The first vanished from placement without a word. | An event. Refusing to start is not possible: a restarted node also finds a record with its name. |
+| Reading the etcd client | Endpoints of separate clusters pass every check, and would each accept a takeover. | `doctor` and the start-up check compare the cluster and member ids. |
+| Writing a backend | `null`, `8.0` and `HEAD` were refused, `..` was a valid id that no URL reaches, and nothing showed which results were waiting. | Accepted, refused, and a field and a metric. |
+| A scenario with `node_count = 1` | It passed, because every refusal was excused. | Refused as bad input. |
+| Reading the stall notice | Its signal handler could expire peers or derive a cipher, and so enter `malloc` twice. | Both moved out of `PeerLink::send`. |
+
+Four tests passed only by their seed, which showed when one more request to the store changed the random
+stream. Run over 24 to 40 seeds, three of them were faults of the product: a slow worker gathered passive
+standbys (11 of 40 seeds), takeovers spread unevenly (5 of 40), and a client on a thin link resumed late (4 of
+24). The fourth assumed that the node that takes a request knows the match.
 
 ## A new user's machine
 
