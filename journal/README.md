@@ -66,6 +66,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The time and memory of the fleet simulation](fleet-simulation.md)
 - [The checker](checker.md)
 - [Fault testing](fault-testing.md)
+- [The last liveness misses of the sweep](last-liveness-misses.md)
 - [Faults on real machines](real-machine-faults.md)
 - [A second check of the promises](promise-check.md)
 - [Packaging and the C API](packaging.md)

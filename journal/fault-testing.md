@@ -141,6 +141,8 @@ reads divergence from the nodes' metrics, and `check` reads it from the journals
 
 ## The last sweeps
 
+The misses of this section were [fixed later](last-liveness-misses.md).
+
 Each range was new when it ran. None had a violation.
 
 | Seeds | Commit | Missed checks |
