@@ -17,3 +17,20 @@ its rate while another had room.
 A wrong guess: that the receiver's projection includes a primary as soon as it leads it. A worker without
 players has not measured what a snapshot costs, so it took three matches of 36% each. It now uses the
 sender's figure if that is higher, and waits a second before it takes another.
+
+## Results
+
+Simulated `density.toml`, as in [rate-limit.md](rate-limit.md), on seeds 31 to 33. Each cell is the time for which some
+worker had a lowered rate, with the handovers in brackets.
+
+| Case | Without | With |
+| --- | --- | --- |
+| A kill, at costs x0.745 | 0, 11 and 11 s | 0 (0), 0.5 (1) and 0.6 s (1) |
+| No kill; one of four nodes pays 100 us more per tick, at costs x0.64 | 9, 9.5 and 9.5 s | 0 (2), 0.5 (3) and 0.5 s (2) |
+
+Without handovers, the rate stayed lowered until the end of the run. On real processes, 44 and 48 matches each needed one
+handover after the kill, and had a mean of 59.9 snapshots/s (one run each, 9 s).
+
+The sweep's matches are too small to cause such handovers. A one-off sweep with three matches per node and 2 ms per snapshot
+had about 2,070 in 3,000 seeds, and no violation. One seed had seconds with 19 snapshots, after a power loss in a cluster that had admitted
+its matches before it had timed any snapshot.

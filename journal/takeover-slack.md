@@ -16,19 +16,35 @@ killed. Each cell is the players admitted, and the slowest client's snapshots/s 
 | A fixed slack | 172, 11 | 117, 15.5 | 167, 0 | 88, 18 |
 | The takeovers of the worst machine count | 92, 20 | 78, 20 | 120, 0 | 45, 20 |
 | And the replacement of an only standby | | | 100 to 125, below 19.5 on 5 of 12 seeds | |
-| And full standbys stop joins, and standbys are spread | 92, 20 | 78, 20 | 132, 20 | 55, 20 |
+| And standbys are spread | 92, 20 | 78, 20 | 132, 20 | 55, 20 |
 
-The last row holds on 20 seeds, with 19.5 in 9 of the 80 runs, which is the rounding of a 2 s window. The cost is
+With players admitted up to 0.95 with takeovers, 3 of 90 runs of the first three columns fell to 18.5 or 19; at the final
+0.91, none of 90. The heavy game still falls to 18.5 on 4 of 30 seeds at either limit, on a worker at 0.97 to 0.98;
+the cause was not found. The cost is
 capacity at the minimum rate: a quarter to a half with these costly snapshots on three or four machines. With the
 arena's costs, five machines and more are hardly affected, because the limit of 0.8 still applies.
 
 - The zeros were a fault of their own. The empty seats of new matches counted against the replacement of a standby,
   so a match with one standby stalled on a worker that was half idle. Replacements now see only the current load.
-- A local rule is not enough. A worker stops its own joins in time, but the matches that it stands by for go on
-  growing. So a standby reports that it is full. The primary acts on that only once it has lowered its own rate:
-  promise 5 forbids a refusal by a worker that is not overloaded.
+- A worker stops its own joins in time, but the matches that it stands by for can go on growing, past the seats
+  that were counted at their creation. "Keep slack for the takeovers of a failed machine" therefore let a standby report that
+  it is full, and its primary refuse joins. "Let only a worker's own load refuse a join" removed that. Promise 5 lets a worker
+  refuse only when it is overloaded itself, and with that condition the report changed no outcome on 30 seeds. The gain
+  that was first credited to it came from spreading the standbys. The failure model lists the case that remains.
 - Counting every standby as a certain takeover was not built. It doubles the slack, and the two standbys of a match
   already share the takeovers by load.
+
+## Bursts
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| `overload`, simulated, ended with 5, 8 and 9 primaries, and then handed three over | Two workers filled with primaries, and had no slack left for the third one's standbys | A new primary also counts the takeovers of the standbys that are about to come. Six seeds then end with 8 or 9 on each. |
+| Real: 224 and 288 players of admitted matches were refused | A snapshot costs more at 20/s than at 60/s | New matches stop at 0.85 instead of 0.9: 18 to 95 in five runs, and 60 without any slack for takeovers |
+| Real: 33 matches created within 1.5 s on three nodes had 1 and 10 refusals, though all fit at 60/s | During the joins a tick cost 129 us instead of 88, a snapshot 22 instead of 12.5, and a message 4.6 instead of 2.1 | A creation waits until the wave has passed, and nine tenths of its samples are discarded. No refusal in two alternating runs. |
+
+A wave that raises the sessions by half is exempt from the slack for its first 1.5 s. An exemption for every wave let repeated
+small ones fill a cluster to 15 snapshots/s after a kill. Leaving such joins unanswered until the costs have settled would be
+exact, but clients take an unanswered join for a failed primary.
 
 ## Even takeovers
 

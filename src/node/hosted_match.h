@@ -54,7 +54,6 @@ class HostedMatch final : private ReplicaHost {
   void handle_durable_records(std::uint64_t durable_record_count);
   void set_leaving(bool is_leaving);
   void request_handover(const HandoverRequest& request);
-  void set_full(bool is_full) { replica_.set_full(is_full); }
   void set_load(double load) { replica_.set_load(rank_load(load)); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }

@@ -16,6 +16,7 @@ constexpr Duration kLoweredRateDelay = 300ms;
 constexpr Duration kOfferTimeout = 200ms;
 constexpr Duration kHandoverTimeout = 3s;
 constexpr Duration kRetryInterval = 2s;
+constexpr Duration kFullClusterTime = 30s;
 // A worker that has handed a primary over takes none for this long.
 constexpr Duration kAcceptCooldown = 10s;
 // One that has taken a primary measures its cost for this long before it takes another.
@@ -40,6 +41,12 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
         }
         respond(is_accepted);
       });
+}
+
+// A full worker is asked for a replica only if no other has room. What room appears in such a
+// cluster goes to the matches that are waiting.
+void LoadBalancer::record_refusal() {
+  full_cluster_end_time_ = context_.get_now() + kFullClusterTime;
 }
 
 void LoadBalancer::update(const Demand& current) {
@@ -68,7 +75,7 @@ std::optional<LoadBalancer::Trigger> LoadBalancer::find_trigger(const Demand& cu
     return Trigger{.reason = "the machine is slower than its peers",
                    .worker_load = std::numeric_limits<double>::infinity()};
   }
-  if (load > kHighLoad) {
+  if (load > kHighLoad && context_.get_now() >= full_cluster_end_time_) {
     const bool is_lowered = load_.get_snapshot_rate_limit() < kMaxSnapshotRateLimit;
     return Trigger{"the worker's load is high", is_lowered ? kLoweredRateDelay : kHighLoadDelay,
                    /*is_at_min_rate=*/false, load};

@@ -31,6 +31,8 @@ class LoadBalancer {
                LatencyMonitor& latency);
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
+  // Call when this worker has refused a replica for its load.
+  void record_refusal();
   // Call after each update of the load.
   void update(const Demand& current);
 
@@ -67,6 +69,7 @@ class LoadBalancer {
   bool is_accepting_ = true;
   TimePoint trigger_start_time_ = kNever;
   Transfer transfer_;
+  TimePoint full_cluster_end_time_ = TimePoint::min();
   TimePoint earliest_accept_time_ = TimePoint::min();
   std::map<WorkerId, TimePoint> retry_times_;  // Of the workers that have declined.
 };

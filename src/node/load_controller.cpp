@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tickwire {
 namespace {
@@ -12,7 +13,7 @@ constexpr double kMaxUnconfirmedLoad = 1.05;
 constexpr double kMaxLoad = 0.9;
 constexpr double kNormalLoad = 0.8;
 // The same with what the failure of another machine would add.
-constexpr double kMaxLoadAfterTakeover = 0.95;
+constexpr double kMaxLoadAfterTakeover = 0.91;
 constexpr double kNormalLoadAfterTakeover = 0.85;
 // A busy worker saves up to a quarter of its load, so the two thresholds are further apart than
 // that.
@@ -26,6 +27,15 @@ constexpr double kRefusalReleaseHeadroom = 0.15;
 constexpr double kAveragingSeconds = 1;
 // A longer sample is a pause of the process, not work.
 constexpr Duration kMaxSample = 50ms;
+// Joins of this share of the sessions within one update are a wave. Once their one-time work is
+// done, most samples are discarded, and new ones are taken for kSettleDuration.
+constexpr double kMinJoinWaveShare = 0.01;
+constexpr Duration kJoinDuration = 200ms;
+constexpr Duration kSettleDuration = 300ms;
+constexpr double kKeptShareAfterJoinWave = 0.1;
+// A wave that multiplies the sessions by this within that time consists mostly of one-time work.
+constexpr double kMinInflatingGrowth = 1.5;
+constexpr Duration kMaxInflatedTime = 1500ms;
 constexpr double kCalibrationTickCount = 6;
 // Messages and wake-ups of one replica tick, in units of one received client datagram.
 constexpr double kMessagesPerReplicaTick = 12;
@@ -72,8 +82,7 @@ Demand& Demand::operator+=(const Demand& other) {
 void LoadController::record_activity(Activity activity, Duration duration, std::size_t unit_count) {
   duration = std::min(duration, kMaxSample);
   UnitCost& cost = activity == Activity::kSimulation ? simulation_cost_ : snapshot_cost_;
-  cost.seconds += to_seconds(duration);
-  cost.unit_count += static_cast<double>(unit_count);
+  cost.add_samples(to_seconds(duration), static_cast<double>(unit_count));
   activity_time_ += duration;
 }
 
@@ -85,18 +94,20 @@ void LoadController::update(const Demand& current, const Demand& promised, TimeP
   if (current.session_ticks > 0 && now - last_update_time_ < 3 * kUpdateInterval) {
     // With few sessions this time is mostly the seeding of new matches, so it gets little weight.
     const double weight = current.session_ticks / count_messages(current);
-    message_cost_.seconds +=
-        weight * to_seconds(std::clamp(busy_time_ - activity_time_, Duration(0), kMaxSample));
-    message_cost_.unit_count += current.session_ticks * elapsed_seconds;
+    message_cost_.add_samples(
+        weight * to_seconds(std::clamp(busy_time_ - activity_time_, Duration(0), kMaxSample)),
+        current.session_ticks * elapsed_seconds);
   }
   const double decay = std::exp(-elapsed_seconds / kAveragingSeconds);
   if (elapsed_seconds > 0) {
     interval_loads_ = {std::min(to_seconds(busy_time_) / elapsed_seconds, 1.0), interval_loads_[0]};
     measured_load_ = std::lerp(interval_loads_[0], measured_load_, decay);
   }
+  const double kept_share = track_join_wave(current, now);
   for (UnitCost* cost : {&simulation_cost_, &snapshot_cost_, &message_cost_}) {
-    cost->seconds *= decay;
-    cost->unit_count *= decay;
+    cost->seconds *= decay * kept_share;
+    cost->unit_count *= decay * kept_share;
+    cost->measured_seconds *= decay;
   }
   busy_time_ = activity_time_ = {};
   last_update_time_ = now;
@@ -105,6 +116,23 @@ void LoadController::update(const Demand& current, const Demand& promised, TimeP
   is_busy_ = get_full_rate_load(current) > (is_busy_ ? kBusyEndLoad : kBusyStartLoad);
   lower_rate_to_fit(now);
   raise_rate_if_stable(now);
+}
+
+double LoadController::track_join_wave(const Demand& current, TimePoint now) {
+  const double joined_session_ticks = std::exchange(joined_session_ticks_, 0);
+  if (joined_session_ticks > kMinJoinWaveShare * current.session_ticks) {
+    if (now >= settle_time_) {
+      wave_start_time_ = now;
+      wave_start_session_ticks_ = current.session_ticks - joined_session_ticks;
+    }
+    discard_time_ = now + kJoinDuration;
+    settle_time_ = discard_time_ + kSettleDuration;
+  }
+  if (now < discard_time_) {
+    return 1;
+  }
+  discard_time_ = kNever;
+  return kKeptShareAfterJoinWave;
 }
 
 double LoadController::project_load(const Demand& demand, int rate_limit) const {
@@ -171,12 +199,18 @@ bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePo
 bool LoadController::admit_player(int tick_rate, TimePoint now, double takeover_load) {
   Demand demand = current_;
   demand.add_sessions(tick_rate, 1);
+  // A join cannot wait for the costs to settle, and inflated costs must not withdraw a seat.
+  if (!is_settled() && now - wave_start_time_ < kMaxInflatedTime &&
+      demand.session_ticks > kMinInflatingGrowth * wave_start_session_ticks_) {
+    takeover_load = 0;
+  }
   if (get_headroom(project_load(demand, kMinSnapshotRate), WorkPriority::kPromisedWork,
                    takeover_load) < 0) {
     refuse(now, takeover_load);
     return false;
   }
   current_ = demand;
+  joined_session_ticks_ += tick_rate;
   lower_rate_to_fit(now);
   return true;
 }

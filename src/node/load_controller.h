@@ -67,11 +67,11 @@ class LoadController {
              const LoadReserve& reserve = {});
   // The same for a player whose seat was promised, and so is not counted again.
   bool admit_player(int tick_rate, TimePoint now, double takeover_load = 0);
-  // Lowers the rate limit to its minimum, which must precede any refusal.
-  void refuse(TimePoint now, double takeover_load);
 
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
+  // False during and just after a wave of joins, whose one-time work can double the mean costs.
+  [[nodiscard]] bool is_settled() const { return last_update_time_ >= settle_time_; }
   [[nodiscard]] int get_snapshot_rate_limit() const { return rate_limit_; }
   // True while the worker cannot afford work that only shortens the event lag.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
@@ -96,17 +96,28 @@ class LoadController {
     double prior_weight = 0;
     double seconds = 0;
     double unit_count = 0;
+    double measured_seconds = 0;  // As `seconds`, but with the samples that were discarded.
 
     [[nodiscard]] double get_seconds() const {
-      const double weight = prior_weight * std::max(1 - seconds / kConclusiveSeconds, 0.0);
-      return (seconds + prior_seconds * weight) / std::max(unit_count + weight, 1.0);
+      const double kept_share = measured_seconds > 0 ? seconds / measured_seconds : 1;
+      const double weight =
+          prior_weight * kept_share * std::max(1 - measured_seconds / kConclusiveSeconds, 0.0);
+      return (seconds + prior_seconds * weight) / std::max(unit_count + weight, kept_share);
+    }
+    void add_samples(double sample_seconds, double sample_unit_count) {
+      seconds += sample_seconds;
+      measured_seconds += sample_seconds;
+      unit_count += sample_unit_count;
     }
   };
 
   // Returns the highest limit at which the current demand has at most `max_load`, or the minimum.
   [[nodiscard]] int find_rate_limit(double max_load) const;
+  // Returns the share of the samples so far that is to be kept.
+  double track_join_wave(const Demand& current, TimePoint now);
   void lower_rate_to_fit(TimePoint now);
   void raise_rate_if_stable(TimePoint now);
+  void refuse(TimePoint now, double takeover_load);
 
   UnitCost simulation_cost_{.prior_seconds = 100e-6, .prior_weight = 1};
   UnitCost snapshot_cost_{.prior_seconds = 10e-6, .prior_weight = 500};
@@ -115,6 +126,11 @@ class LoadController {
   Duration busy_time_{};      // Since the last update.
   Duration activity_time_{};  // Since the last update.
   TimePoint last_update_time_;
+  double joined_session_ticks_ = 0;  // Since the last update.
+  TimePoint wave_start_time_;
+  double wave_start_session_ticks_ = 0;
+  TimePoint discard_time_ = kNever;
+  TimePoint settle_time_ = TimePoint::min();
   double measured_load_ = 0;
   std::array<double, 2> interval_loads_{};  // Of the last update intervals, without averaging.
   bool is_busy_ = false;

@@ -11,18 +11,12 @@ namespace {
 constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
+// A cordoned worker waits for its matches to end, so it takes a standby only if no other has room.
+constexpr double kCordonedScore = 1e6;
 constexpr Duration kCalibrationPollInterval = 10ms;
-constexpr Duration kCalibrationTimeout = 1s;
+constexpr Duration kCalibrationTimeout = 1500ms;
 // A smaller change of the rate limit is an event only if it is to or from an end of the range.
 constexpr int kMinReportedRateChange = 10;
-
-WorkPriority get_priority(const ReplicaDescription& replica) {
-  if (replica.is_new_match) {
-    return WorkPriority::kNewWork;
-  }
-  return replica.spec.standby_count == 1 ? WorkPriority::kEssentialWork
-                                         : WorkPriority::kPromisedWork;
-}
 
 }  // namespace
 
@@ -91,7 +85,8 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
   return compute_placement_score(replica, machine_traffic_, correlated_traffic,
                                  load_.get_promised_load() +
                                      load_.get_full_rate_load(promotions) / kMaxStandbyCount +
-                                     latency_.get_load_penalty());
+                                     latency_.get_load_penalty()) +
+         (policy_ == HostingPolicy::kAll ? 0 : kCordonedScore);
 }
 
 // Unlike the load of the last update, this includes the takeovers that have just been claimed.
@@ -115,7 +110,7 @@ Demand MatchTable::get_demand(const ReplicaDescription& replica) const {
 
 // In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
 // all were full of primaries by then, every creation would fail.
-Demand MatchTable::get_standby_reserve(const ReplicaDescription& replica) const {
+int MatchTable::count_expected_standbys(const ReplicaDescription& replica) const {
   int unplaced_count = std::clamp(replica.spec.standby_count, 0, kMaxStandbyCount);
   int deficit = unplaced_count;
   for (const auto& match : matches_) {
@@ -127,37 +122,59 @@ Demand MatchTable::get_standby_reserve(const ReplicaDescription& replica) const 
       --deficit;
     }
   }
-  const int count = replica.is_primary ? std::max(std::min(deficit, unplaced_count), 0) : 0;
-  return {.replica_ticks = static_cast<double>(count) * replica.spec.tick_rate};
+  return replica.is_primary ? std::max(std::min(deficit, unplaced_count), 0) : 0;
+}
+
+// A standby cannot wait for the costs to settle, so it then relies on its primary's admission.
+WorkPriority MatchTable::get_priority(const ReplicaDescription& replica) const {
+  if (!replica.is_new_match) {
+    return replica.spec.standby_count == 1 ? WorkPriority::kEssentialWork
+                                           : WorkPriority::kPromisedWork;
+  }
+  return replica.is_primary || load_.is_settled() ? WorkPriority::kNewWork
+                                                  : WorkPriority::kPromisedWork;
 }
 
 // The replacement of a standby may use the slack, because a match without it has none at all.
 LoadReserve MatchTable::get_reserve(const ReplicaDescription& replica) const {
-  if (!replica.is_new_match) {
+  if (get_priority(replica) != WorkPriority::kNewWork) {
     return {};
   }
   TakeoverLoad takeovers(matches_, load_, directory_, TakeoverLoad::Seats::kPromised);
   if (!replica.is_primary) {
     takeovers.add_standby(replica);
   }
-  return {.standbys = get_standby_reserve(replica), .takeover_load = takeovers.get_max_load()};
+  const int expected_count = count_expected_standbys(replica);
+  takeovers.add_expected_standbys(replica.spec, expected_count);
+  return {
+      .standbys = {.replica_ticks = static_cast<double>(expected_count) * replica.spec.tick_rate},
+      .takeover_load = takeovers.get_max_load()};
+}
+
+bool MatchTable::has_capacity(const ReplicaDescription& replica) const {
+  return load_.has_capacity(get_demand(replica), get_priority(replica), get_reserve(replica));
 }
 
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
   return {.is_eligible = is_eligible(replica),
-          .has_capacity =
-              load_.has_capacity(get_demand(replica), get_priority(replica), get_reserve(replica)),
+          .has_capacity = has_capacity(replica),
           .score = get_placement_score(replica)};
 }
 
-// Declining instead would send a whole burst of requests to the first worker that is calibrated.
+// Declining instead would send a whole burst of requests to the first worker that is calibrated,
+// and refusing would trust costs that a wave of joins has inflated.
 void MatchTable::host_after_calibration(const HostReplicaRequest& request,
                                         const Callback<HostReplicaResponse>& respond,
                                         TimePoint deadline) {
-  if (!request.replica.is_primary || load_.is_calibrated() ||
-      std::ranges::count_if(matches_, &HostedMatch::is_primary) < kMaxUncalibratedPrimaryCount) {
+  const ReplicaDescription& replica = request.replica;
+  const bool is_late = context_.get_now() >= deadline;
+  const bool lacks_calibration =
+      !load_.is_calibrated() &&
+      std::ranges::count_if(matches_, &HostedMatch::is_primary) >= kMaxUncalibratedPrimaryCount;
+  if (!replica.is_primary ||
+      (!lacks_calibration && (is_late || load_.is_settled() || has_capacity(replica)))) {
     host_replica(request, respond);
-  } else if (context_.get_now() >= deadline) {
+  } else if (is_late) {
     respond({.outcome = HostReplicaResponse::Outcome::kDeclined});
   } else {
     context_.scheduler.run_after(kCalibrationPollInterval,
@@ -236,6 +253,7 @@ Status MatchTable::admit_replica(const ReplicaDescription& replica) {
   if (is_admitted) {
     return {};
   }
+  balancer_.record_refusal();
   Status refusal =
       make_error(StatusCode::kResourceExhausted,
                  R"(node "{}" is overloaded: its {} replicas leave no room for )"
@@ -248,17 +266,12 @@ Status MatchTable::admit_replica(const ReplicaDescription& replica) {
   return refusal;
 }
 
-// A worker that serves the full rate refuses nothing for the sake of other workers.
-DisconnectReason MatchTable::admit_join(ReplicaId primary_id, bool is_spectator) {
+DisconnectReason MatchTable::admit_join(bool is_spectator) {
   const TimePoint now = context_.get_now();
-  const Replica& replica = find_replica(primary_id)->get_replica();
   const auto seats = is_spectator ? TakeoverLoad::Seats::kPromised : TakeoverLoad::Seats::kOccupied;
   const double takeover_load = TakeoverLoad(matches_, load_, directory_, seats).get_max_load();
   bool is_admitted = false;
-  if (snapshot_rate_limit_ < kMaxSnapshotRateLimit &&
-      std::ranges::any_of(replica.list_successors(now), &Successor::is_full)) {
-    load_.refuse(now, takeover_load);
-  } else if (is_spectator) {
+  if (is_spectator) {
     Demand spectator;
     spectator.add_sessions(max_tick_rate_, 1);
     is_admitted =
@@ -298,12 +311,8 @@ void MatchTable::update_load() {
   balancer_.update(demand.current);
   context_.commit_pacer.set_busy(load_.is_busy());
   gateway_.set_busy(load_.is_busy());
-  const TakeoverLoad takeovers(matches_, load_, directory_, TakeoverLoad::Seats::kOccupied);
   for (const auto& match : matches_) {
     match->set_load(load_.get_promised_load() + latency_.get_load_penalty());
-    const LoadReserve reserve{.takeover_load = takeovers.get_load(match->get_primary_machine())};
-    match->set_full(!match->is_passive() &&
-                    !load_.has_capacity({}, WorkPriority::kPromisedWork, reserve));
   }
   apply_snapshot_rate_limit();
   update_traffic();

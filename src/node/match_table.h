@@ -45,7 +45,9 @@ class MatchTable {
   [[nodiscard]] double get_placement_score(const ReplicaDescription& replica) const;
   [[nodiscard]] double get_takeover_load() const;
   [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
-  [[nodiscard]] Demand get_standby_reserve(const ReplicaDescription& replica) const;
+  [[nodiscard]] int count_expected_standbys(const ReplicaDescription& replica) const;
+  [[nodiscard]] WorkPriority get_priority(const ReplicaDescription& replica) const;
+  [[nodiscard]] bool has_capacity(const ReplicaDescription& replica) const;
   [[nodiscard]] LoadReserve get_reserve(const ReplicaDescription& replica) const;
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
@@ -54,7 +56,7 @@ class MatchTable {
   void host_replica(const HostReplicaRequest& request,
                     const Callback<HostReplicaResponse>& respond);
   Status admit_replica(const ReplicaDescription& replica);
-  DisconnectReason admit_join(ReplicaId primary_id, bool is_spectator);
+  DisconnectReason admit_join(bool is_spectator);
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;
   void update_load();
   void update_traffic();

@@ -6,7 +6,7 @@ namespace tickwire {
 
 TakeoverLoad::TakeoverLoad(const HostedMatches& matches, const LoadController& load,
                            const WorkerDirectory& directory, Seats seats)
-    : load_(load), lacks_third_machine_(directory.lacks_third_machine()) {
+    : load_(load), machine_count_(directory.count_sampled_machines()) {
   for (const auto& match : matches) {
     if (!match->is_active() || match->is_primary() || match->get_replica().is_candidate()) {
       continue;
@@ -26,7 +26,7 @@ TakeoverLoad::TakeoverLoad(const HostedMatches& matches, const LoadController& l
     }
     const bool is_other_passive = !standbys.empty() && standbys.front().id == match->get_id() &&
                                   load.get_tick_cost() >= kPassiveStandbyTickCost;
-    add_sessions(match->get_primary_machine(), spec,
+    add_sessions(shares_[match->get_primary_machine()], spec,
                  seats == Seats::kPromised ? count_seats_when_leading(*match)
                                            : match->count_replicated_sessions(),
                  spec.standby_count > 1 && !is_other_passive);
@@ -34,16 +34,21 @@ TakeoverLoad::TakeoverLoad(const HostedMatches& matches, const LoadController& l
 }
 
 void TakeoverLoad::add_standby(const ReplicaDescription& standby) {
-  add_sessions(standby.primary_machine, standby.spec, standby.spec.player_capacity,
+  add_sessions(shares_[standby.primary_machine], standby.spec, standby.spec.player_capacity,
                standby.spec.standby_count > 1);
 }
 
-void TakeoverLoad::add_sessions(std::string_view machine, const MatchSpec& spec,
-                                std::size_t session_count, bool is_shared) {
+void TakeoverLoad::add_expected_standbys(const MatchSpec& spec, int count) {
+  for (int index = 0; index < count; ++index) {
+    add_sessions(expected_share_, spec, spec.player_capacity, spec.standby_count > 1);
+  }
+}
+
+void TakeoverLoad::add_sessions(MachineShare& share, const MatchSpec& spec,
+                                std::size_t session_count, bool is_shared) const {
   Demand sessions;
   sessions.add_sessions(spec.tick_rate, session_count);
   const double load = load_.project_load(sessions, kMinSnapshotRate);
-  MachineShare& share = shares_[machine];
   if (is_shared) {
     share.shared_load += load;
     share.max_shared_load = std::max(share.max_shared_load, load);
@@ -57,22 +62,20 @@ void TakeoverLoad::add_sessions(std::string_view machine, const MatchSpec& spec,
   }
 }
 
-double TakeoverLoad::get_load(std::string_view failed_machine) const {
-  const auto entry = shares_.find(failed_machine);
-  if (entry == shares_.end() || lacks_third_machine_) {
-    return 0;
-  }
-  const MachineShare& share = entry->second;
-  // The less loaded standby takes over, so each gets half, and one of them the odd match.
-  return share.certain_load + (share.shared_load + share.max_shared_load) / 2;
-}
-
+// The less loaded standby takes over, so each gets half, and one of them the odd match.
 double TakeoverLoad::get_max_load() const {
-  double max_load = 0;
-  for (const auto& [machine, share] : shares_) {
-    max_load = std::max(max_load, get_load(machine));
+  if (machine_count_ == 1 || machine_count_ == 2) {
+    return 0;  // A match needs two machines to play, so no takeover would help.
   }
-  return max_load;
+  double max_load = expected_share_.max_shared_load / 2;
+  for (const auto& [machine, share] : shares_) {
+    max_load =
+        std::max(max_load, share.certain_load + (share.shared_load + share.max_shared_load) / 2);
+  }
+  const auto other_machine_count =
+      static_cast<double>(std::max<std::size_t>(machine_count_, 3) - 1);
+  return max_load +
+         (expected_share_.certain_load + expected_share_.shared_load / 2) / other_machine_count;
 }
 
 }  // namespace tickwire

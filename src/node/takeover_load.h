@@ -16,7 +16,8 @@ class TakeoverLoad {
                const WorkerDirectory& directory, Seats seats);
 
   void add_standby(const ReplicaDescription& standby);
-  [[nodiscard]] double get_load(std::string_view failed_machine) const;
+  // Adds standbys whose primaries are spread evenly over the other machines.
+  void add_expected_standbys(const MatchSpec& spec, int count);
   // Returns the load for the machine whose failure adds most.
   [[nodiscard]] double get_max_load() const;
 
@@ -28,13 +29,13 @@ class TakeoverLoad {
     double max_shared_load = 0;
   };
 
-  void add_sessions(std::string_view machine, const MatchSpec& spec, std::size_t session_count,
-                    bool is_shared);
+  void add_sessions(MachineShare& share, const MatchSpec& spec, std::size_t session_count,
+                    bool is_shared) const;
 
   const LoadController& load_;
-  // A match needs two machines to play, so a cluster of two has no takeover to keep slack for.
-  bool lacks_third_machine_;
+  std::size_t machine_count_;  // At least this many, or 0 if unknown.
   std::map<std::string_view, MachineShare> shares_;
+  MachineShare expected_share_;  // Of all other machines together.
 };
 
 }  // namespace tickwire

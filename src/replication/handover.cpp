@@ -97,7 +97,7 @@ std::vector<Successor> Handover::list_successors(TimePoint now) const {
   for (const Follower& follower : followers_) {
     if (is_eligible(follower, now)) {
       const StandbyHealth& health = follower.get_progress().health;
-      successors.push_back({follower.get_endpoint(), health.load_percent / 100.0, health.is_full});
+      successors.push_back({follower.get_endpoint(), health.load_percent / 100.0});
     }
   }
   return successors;

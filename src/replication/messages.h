@@ -38,10 +38,9 @@ struct StandbyHealth {
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
   std::uint8_t load_percent = 0;    // Of its worker.
-  bool is_full = false;             // Its worker has no room to take over further players.
 
   TICKWIRE_FIELDS(is_diverged, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
-                  load_percent, is_full)
+                  load_percent)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

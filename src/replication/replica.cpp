@@ -122,8 +122,6 @@ void Replica::set_load(double load) {
       static_cast<std::uint8_t>(std::clamp(100 * load, 0.0, 255.0));
 }
 
-void Replica::set_full(bool is_full) { implementation_->get_state().is_full = is_full; }
-
 void Replica::set_leaving(bool is_leaving, TimePoint now) {
   if (std::exchange(implementation_->get_state().is_leaving, is_leaving) != is_leaving) {
     implementation_->report_and_update(now);

@@ -38,8 +38,7 @@ struct FrameFlags {
 // A standby to which the primary could hand over now.
 struct Successor {
   ReplicaEndpoint endpoint;
-  double load = 0;       // What it last passed to Replica::set_load.
-  bool is_full = false;  // And to Replica::set_full.
+  double load = 0;  // What it last passed to Replica::set_load.
 };
 
 struct HandoverRequest {
@@ -113,8 +112,6 @@ class Replica {
   void set_missing_clients(bool is_missing);
   // Reports the busy share of this worker. A handover prefers the standby with the lower one.
   void set_load(double load);
-  // Reports, on a standby, that this worker has no room to take over further players.
-  void set_full(bool is_full);
   // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a
   // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other
   // worker takes one. Passing false withdraws the request.

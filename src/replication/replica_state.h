@@ -78,7 +78,6 @@ class ReplicaState {
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;
   std::uint8_t load_percent = 0;
-  bool is_full = false;
   std::optional<Bytes> crash_notice;
 
  private:

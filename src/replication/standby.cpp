@@ -113,8 +113,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
                      .is_lagging = is_lagging,
                      .is_probed_by_clients = state_.is_probed_by_clients,
                      .is_missing_clients = state_.is_missing_clients,
-                     .load_percent = state_.load_percent,
-                     .is_full = state_.is_full}};
+                     .load_percent = state_.load_percent}};
 }
 
 // A report acknowledges frames, so it is sent only in a term whose primary this standby has heard.

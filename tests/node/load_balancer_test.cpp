@@ -40,6 +40,14 @@ class LoadBalancerTest : public ClusterTest {
     }
   }
 
+  void end_matches(int node_index) {
+    for (const MatchSummary& match : matches) {
+      if (match.primary.worker.node == SimulatedNode::make_name(node_index)) {
+        call<AppliedTick>(EndMatchRequest{match.match_id});
+      }
+    }
+  }
+
   WorkerStats get_stats(int node_index) { return cluster->get_node(node_index).get_worker_stats(); }
 
   std::vector<std::uint64_t> count_snapshots() {
@@ -89,11 +97,7 @@ TEST_F(LoadBalancerTest, MatchThatFillsAnyWorkerStays) {
 
 TEST_F(LoadBalancerTest, ManyOverloadedWorkersDoNotOverloadTheOnlyIdleOne) {
   start_matches({.node_count = 6}, 24, 6);
-  for (const MatchSummary& match : matches) {
-    if (match.primary.worker.node == SimulatedNode::make_name(0)) {
-      call<AppliedTick>(EndMatchRequest{match.match_id});  // Its empty seats would count as load.
-    }
-  }
+  end_matches(0);  // Their empty seats would count as load.
   add_players({1, 2, 3, 4, 5}, 6);
   EXPECT_FALSE(
       cluster->run_until([&] { return get_stats(0).snapshot_rate_limit < kMaxTickRate; }, 8s));
@@ -131,6 +135,36 @@ TEST_F(LoadBalancerTest, TwoMachinesKeepNoSlackForATakeover) {
   }
   EXPECT_EQ(get_stats(0).session_count, 40U);
   EXPECT_EQ(count_events(NodeEventKind::kJoinRefused), 0);
+}
+
+TEST_F(LoadBalancerTest, CreationWaitsForTheCostsOfAWaveOfJoinsToPass) {
+  start_matches({.node_count = 3}, 6, 2);
+  const auto set_tick_cost = [&](Duration cost) {
+    for (int index = 0; index < 3; ++index) {
+      cluster->get_node(index).set_conditions({.extra_tick_cost = cost});
+    }
+  };
+  set_tick_cost(2200us);
+  cluster->run_for(3s);
+  add_players({0, 1, 2}, 1);
+  cluster->run_for(150ms);
+  set_tick_cost({});
+  create_match("new");
+  EXPECT_EQ(count_events(NodeEventKind::kMatchRefused), 0);
+}
+
+TEST_F(LoadBalancerTest, FullClusterMovesNoPrimaryIntoTheRoomThatAppears) {
+  start_matches({.node_count = 3}, 15, 4);
+  add_players({0, 1, 2}, 4);
+  cluster->run_for(3s);
+  MatchSpec spec = make_test_spec("large");
+  spec.player_capacity = 64;
+  ASSERT_EQ(get_error(CreateMatchRequest{spec}).get_code(), StatusCode::kResourceExhausted);
+  end_matches(0);
+  cluster->run_for(25s);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+  cluster->run_for(10s);
+  EXPECT_GT(count_events(NodeEventKind::kHandoverStarted), 0);
 }
 
 struct FullCluster {

@@ -159,6 +159,22 @@ TEST_F(LoadControllerTest, RunningMatchesMayUseTheSlackThatNewMatchesMayNot) {
   EXPECT_FALSE(controller.admit_player(60, now));
 }
 
+TEST_F(LoadControllerTest, CostsOfAWaveOfJoinsAreForgottenOnceItHasSettled) {
+  snapshot_seconds = 30e-6;
+  for (int update = 0; update < 10; ++update) {
+    for (int join = 0; join < (update == 0 ? 5 * 64 : 20); ++join) {
+      ASSERT_TRUE(controller.admit_player(60, now, /*takeover_load=*/update == 0 ? 0 : 0.9));
+    }
+    run_matches(5, 100ms);
+    EXPECT_FALSE(controller.is_settled());
+  }
+  snapshot_seconds = 10e-6;
+  run_matches(5, 500ms);
+  EXPECT_TRUE(controller.is_settled());
+  EXPECT_NEAR(controller.get_promised_load(), 5 * 0.0558, 0.06);
+  EXPECT_FALSE(controller.admit_player(60, now, /*takeover_load=*/0.9));
+}
+
 TEST_F(LoadControllerTest, PauseOfTheProcessIsNotLoad) {
   run_matches(12, 3s);
   controller.record_activity(LoadController::Activity::kSimulation, 2s, 1);

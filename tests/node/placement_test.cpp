@@ -230,6 +230,20 @@ TEST_F(PlacementTest, CordonedNodeTakesNoNewMatchAndStopsAfterItsLast) {
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
 }
 
+TEST_F(PlacementTest, CordonedNodeTakesAStandbyOnlyIfNoOtherCan) {
+  start_cluster({.cluster = {.node_count = 5}});
+  SimulatedNode& cordoned = cluster->find_node(create_match("first").primary.worker.node);
+  cordoned.post_to_workers([](Worker& worker, TimePoint now) { worker.start_cordon(now); });
+  create_concurrently(8, 8);
+  const MatchSummary match = create_match("last");
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(2s);
+  EXPECT_EQ(cordoned.get_worker_stats().standby_count, 0U);
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(2s);
+  EXPECT_EQ(cordoned.get_worker_stats().standby_count, 9U);
+}
+
 TEST_F(PlacementTest, CreateNamesTheBuildThatNoNodeRuns) {
   start_cluster();
   MatchSpec spec = make_test_spec();

@@ -152,8 +152,7 @@ TEST(HandshakeTest, RaceForTheLastSeatHasOneWinnerAndOneReportPerLoser) {
 TEST(HandshakeTest, JoinFilterRefusesNewPlayersButNotReturningOnes) {
   SessionCluster cluster;
   cluster.join_client("alice").is_running = false;
-  cluster.get_primary().gateway.set_join_filter(
-      [](ReplicaId, bool) { return Reason::kOverloaded; });
+  cluster.get_primary().gateway.set_join_filter([](bool) { return Reason::kOverloaded; });
   EXPECT_EQ(connect_with(cluster, cluster.make_claims("bob")), Reason::kOverloaded);
   EXPECT_TRUE(cluster.join_client("alice").is_connected());
 }

@@ -142,17 +142,14 @@ WorkerDirectory::Sample WorkerDirectory::list_all_workers(const std::string& bui
   return workers.size() < kSampleSize ? std::move(workers) : Sample();
 }
 
-bool WorkerDirectory::lacks_third_machine() const {
-  const auto sample = samples_.find(context_.game.build);
-  if (sample == samples_.end() || sample->second.workers.empty() ||
-      sample->second.workers.size() == kSampleSize) {
-    return false;
-  }
+std::size_t WorkerDirectory::count_sampled_machines() const {
   std::set<std::string_view> machines;
-  for (const SampledWorker& worker : sample->second.workers) {
-    machines.insert(worker.endpoint.machine);
+  if (const auto sample = samples_.find(context_.game.build); sample != samples_.end()) {
+    for (const SampledWorker& worker : sample->second.workers) {
+      machines.insert(worker.endpoint.machine);
+    }
   }
-  return machines.size() < 3;
+  return machines.size();
 }
 
 void WorkerDirectory::deliver_sample(BuildSample& sample, Callback<Sample> callback) {

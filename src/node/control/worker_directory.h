@@ -37,8 +37,8 @@ class WorkerDirectory {
   [[nodiscard]] Sample list_cached_workers(const std::string& build) const;
   // The same, but empty if the build has too many workers for one sample.
   [[nodiscard]] Sample list_all_workers(const std::string& build) const;
-  // True if the last sample of this worker's build is complete, and has at most two machines.
-  [[nodiscard]] bool lacks_third_machine() const;
+  // Returns the machines in the last sample of this worker's build, or 0 if there is none.
+  [[nodiscard]] std::size_t count_sampled_machines() const;
   // Calls `callback` with some workers of builds other than this worker's.
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.

@@ -23,7 +23,7 @@ struct GatewayStats {
 
 // Called once for each new seat, just before it is reserved; kNone admits the client. A player that
 // has a seat can always return to it.
-using JoinFilter = std::function<DisconnectReason(ReplicaId primary_id, bool is_spectator)>;
+using JoinFilter = std::function<DisconnectReason(bool is_spectator)>;
 
 // What the configuration store says about a match: where it runs, or why it cannot be joined.
 struct MatchLocation {

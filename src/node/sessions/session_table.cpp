@@ -220,7 +220,7 @@ DisconnectReason SessionTable::check_seat(const JoinRequest& request) const {
     return DisconnectReason::kMatchFull;
   }
   const JoinFilter& filter = context_.gateway.join_filter;
-  return filter ? filter(context_.replica_id, is_spectator) : DisconnectReason::kNone;
+  return filter ? filter(is_spectator) : DisconnectReason::kNone;
 }
 
 void SessionTable::send_reply(JoinRequest& request, DisconnectReason refusal) {
