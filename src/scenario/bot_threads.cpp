@@ -1,5 +1,6 @@
 #include "scenario/bot_threads.h"
 
+#include <cmath>
 #include <thread>
 
 #include "common/error.h"
@@ -12,6 +13,8 @@ namespace {
 
 // At this load a thread is idle most of the time, so that its datagrams leave on time.
 constexpr std::size_t kClientsPerThread = 48;
+// The frames, inputs and snapshots per second that load a thread to about 70%.
+constexpr double kMaxTaskRate = 32'000;
 // Tasks that are closer together than this share one wake-up, which costs as much as several sends.
 constexpr Duration kMinSleep = 250us;
 // A late frame is only a later sample, so it may wait this long for the wake-up of a send.
@@ -134,9 +137,16 @@ class BotThreads::Thread final : private PlayerHost {
   std::jthread thread_;
 };
 
-std::size_t choose_bot_thread_count(std::size_t client_count, std::size_t core_count) {
-  return std::max<std::size_t>(
-      std::min((client_count + kClientsPerThread - 1) / kClientsPerThread, core_count), 1);
+// Bots on every core slow down the nodes of the same machine, so they leave a third of the cores
+// unused while they can (journal/tick-cost.md).
+std::size_t choose_bot_thread_count(const Scenario& scenario, std::size_t client_count,
+                                    std::size_t core_count) {
+  const double task_rate = static_cast<double>(client_count) *
+                           (scenario.players.frame_rate + 2.0 * scenario.match.tick_rate);
+  const auto required_count = static_cast<std::size_t>(std::ceil(task_rate / kMaxTaskRate));
+  return std::max<std::size_t>(std::min({(client_count + kClientsPerThread - 1) / kClientsPerThread,
+                                         std::max(core_count * 2 / 3, required_count), core_count}),
+                               1);
 }
 
 BotThreads::BotThreads(const Scenario& scenario, const Application& application,

@@ -17,7 +17,8 @@ struct BotThreadOptions {
 };
 
 // Returns how many threads `client_count` clients need, at most `core_count` and at least 1.
-[[nodiscard]] std::size_t choose_bot_thread_count(std::size_t client_count, std::size_t core_count);
+[[nodiscard]] std::size_t choose_bot_thread_count(const Scenario& scenario,
+                                                  std::size_t client_count, std::size_t core_count);
 
 // The threads inherit the affinity of the constructing thread. Call it from one thread only.
 class BotThreads {

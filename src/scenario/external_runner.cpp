@@ -172,11 +172,11 @@ Result<RunRecord> run_scenario_on_external_cluster(const Scenario& scenario,
   director.clock_offsets = nodes->clock_offsets;
   director.path_delay = nodes->round_trip_time / 2;
   const BotThreadOptions bots{
-      .thread_count =
-          options.thread_count > 0
-              ? options.thread_count
-              : choose_bot_thread_count(count_requested_players(adapted) / director.shard_count,
-                                        get_allowed_cores().size()),
+      .thread_count = options.thread_count > 0
+                          ? options.thread_count
+                          : choose_bot_thread_count(
+                                adapted, count_requested_players(adapted) / director.shard_count,
+                                get_allowed_cores().size()),
       .bind_address = options.bind_address,
       .players = {.has_external_faults = true}};
 

@@ -290,10 +290,10 @@ Result<CheckedRun> run_scenario_on_processes(const Scenario& scenario,
 
   const TimePoint start_time = read_monotonic_clock();
   ProcessHost host(scenario, application, **cluster, start_time);
-  const BotThreadOptions bot_options{
-      .thread_count = choose_bot_thread_count(
-          count_requested_players(scenario), count_bot_cores(scenario.cluster, spare_cores.size())),
-      .bind_address = Address::from_ipv4(kLoopbackIp, 0)};
+  const BotThreadOptions bot_options{.thread_count = choose_bot_thread_count(
+                                         scenario, count_requested_players(scenario),
+                                         count_bot_cores(scenario.cluster, spare_cores.size())),
+                                     .bind_address = Address::from_ipv4(kLoopbackIp, 0)};
   Result<RunRecord> record = host.play_scenario({}, bot_options, options.observer, start_time);
   TICKWIRE_RETURN_IF_ERROR(record);
   record->servers = host.stop_cluster();
