@@ -169,6 +169,17 @@ Considered and not built, with the gain that the profile allows:
 | One segment size per socket, in place of a control message per send | 15 | Parity needs equal shards, whose size varies |
 | Relevance on 8-bit coordinates, with an exact pass over the boundary | 14 | A second implementation of the rule, for 1% |
 
+### What was kept
+
+| Change | Without | With |
+| --- | --- | --- |
+| Under a rate limit, a match's clients skip the same ticks, so those need no encoder pass. Measured at 20 snapshots/s, two builds at a time | 1,021 / 1,088 / 1,012 / 990 us | 989 / 1,024 / 983 / 948 us |
+| The bots of `density` get 17 cores instead of 27. Alternately, on a family 25 VM | 1,344 / 1,353 / 1,348 / 1,368 us, at 42 / 56 / 54 / 47 snapshots/s | 1,306 / 1,338 / 1,255 / 1,303 us, at 59 / 52 / 59 / 57 |
+
+The second corrects the measurement, not the server. The bots do the same work and send as punctually, with a p99 delay of
+0.3 ms. The cause was not isolated: the VM's cores may be hyperthreads, and fewer receiving cores share fewer cache lines with a node.
+The bots now use two thirds of their cores unless they need more. A standby batch of 20 frames instead of 7 gained nothing.
+
 ### The second after a failover
 
 At a load near 0.9, that second sets the p99.9 of a whole run. In a profile of 38 matches, the four survivors did about

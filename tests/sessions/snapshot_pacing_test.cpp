@@ -1,3 +1,5 @@
+#include <set>
+
 #include "sessions/session_checks.h"
 
 namespace tickwire::test {
@@ -33,6 +35,24 @@ TEST(SnapshotPacingTest, WorkerLimitSetsTheRateButNotBelowTwenty) {
     cluster.get_primary().sessions.set_snapshot_rate_limit(limit);
     EXPECT_NEAR(measure_snapshot_rate(cluster, client), expected_rate, 0.5);
   }
+}
+
+TEST(SnapshotPacingTest, ClientsOfAMatchSkipTheSameTicks) {
+  SessionCluster cluster;
+  for (const char* const name : {"alice", "bob", "carol"}) {
+    cluster.join_client(name);
+  }
+  cluster.get_primary().sessions.set_snapshot_rate_limit(20);
+  cluster.run_for(2s);
+  const GatewayStats& stats = cluster.get_primary().gateway.get_stats();
+  std::multiset<std::uint64_t> counts;
+  for (int tick = 0; tick < 60; ++tick) {
+    const std::uint64_t previous_count = stats.snapshot_count;
+    cluster.run_for(get_tick_offset(1, 60));
+    counts.insert(stats.snapshot_count - previous_count);
+  }
+  EXPECT_GE(counts.count(3), 20);
+  EXPECT_EQ(counts.count(0) + counts.count(3), counts.size());
 }
 
 TEST(SnapshotPacingTest, FirstSecondAfterTheFirstViewHasTheMinimumRate) {

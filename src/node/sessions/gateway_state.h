@@ -48,6 +48,7 @@ struct GatewayState {
   WorkerIo& io;
   JoinFilter join_filter;
   bool is_busy = false;
+  Tick next_rate_phase = 0;
   GatewayStats stats;
   ScratchBuffers scratch;
 

@@ -102,6 +102,9 @@ void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint no
     apply_session_hints(self.hints, self.table);
     self.hints.clear();
     self.updates.emplace(self.context, self.table, self.history);
+    const Duration tick_period = get_tick_offset(1, self.context.tick_rate);
+    self.context.rate_phase = static_cast<Tick>(start_time.time_since_epoch() / tick_period) +
+                              self.context.gateway.next_rate_phase++;
   }
 }
 

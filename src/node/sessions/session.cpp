@@ -60,7 +60,7 @@ Session::Session(SessionContext& context, PlayerIndex player, TimePoint now)
       initial_input_offset_(get_input_offset(context, player)),
       inputs_(context.seats.get_seat(player).next_input_sequence, 0, context.tick_rate),
       events_(context.event_log, player, context.seats.get_seat(player).first_event),
-      pacer_(player, join_tick_),
+      pacer_(join_tick_),
       identity_(context.seats.get_seat(player).session),
       link_(context.gateway, derive_keys(context.gateway, identity_), context.replica_id,
             context.tick_rate) {

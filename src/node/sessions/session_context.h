@@ -25,6 +25,9 @@ struct SessionContext {
 
   Term term = 0;         // 0 on a standby.
   TimePoint start_time;  // Primary: the scheduled time of tick 0.
+  // Added to a tick to select those that a rate limit skips. A match's clients skip the same ticks,
+  // which then need no encoding at all, and the primaries of a worker take turns.
+  Tick rate_phase = 0;
   ReplicaList replicas;
   std::uint16_t replica_list_hash = 0;
   Tick replicated_tick = 0;

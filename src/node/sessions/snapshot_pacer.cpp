@@ -86,9 +86,9 @@ bool SnapshotPacer::is_within_limit(const SessionContext& context) const {
   if (!sent_tick_ || context.snapshot_rate_limit == context.tick_rate) {
     return true;
   }
-  // Each slot of time has one snapshot. The offset spreads a match's clients over the ticks.
+  // Each slot of time has one snapshot.
   const auto get_slot = [&](Tick tick) {
-    return (tick + viewer_) * context.snapshot_rate_limit / context.tick_rate;
+    return (tick + context.rate_phase) * context.snapshot_rate_limit / context.tick_rate;
   };
   return get_slot(*sent_tick_) != get_slot(context.match.get_tick());
 }
@@ -101,7 +101,8 @@ bool SnapshotPacer::is_below_min_rate(const SessionContext& context, const Snaps
     const bool is_compensated =
         !has_had_baseline_ && context.snapshot_rate_limit < context.tick_rate;
     window_[0] = !is_compensated &&
-                 (window_tick_ + viewer_) * kMinSnapshotRate % context.tick_rate < kMinSnapshotRate;
+                 (window_tick_ + context.rate_phase) * kMinSnapshotRate % context.tick_rate <
+                     kMinSnapshotRate;
     return false;
   }
   return (window_ << (kMaxTickRate - context.tick_rate)).count() < kMinSnapshotRate;

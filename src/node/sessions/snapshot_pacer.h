@@ -20,7 +20,7 @@ struct SnapshotPlan {
 
 class SnapshotPacer {
  public:
-  SnapshotPacer(PlayerIndex viewer, Tick join_tick) : viewer_(viewer), join_tick_(join_tick) {}
+  explicit SnapshotPacer(Tick join_tick) : join_tick_(join_tick) {}
 
   // Ignores a tick from before the session, when the seat's view was another player's.
   void set_baseline(std::optional<Tick> tick);
@@ -45,7 +45,6 @@ class SnapshotPacer {
   bool is_below_min_rate(const SessionContext& context, const SnapshotPlan& plan,
                          const ClientLink& link, TimePoint now);
 
-  PlayerIndex viewer_;
   bool has_had_baseline_ = false;
   bool was_recovery_ = false;  // The snapshot of `sent_tick_`.
   Tick join_tick_;
