@@ -9,8 +9,9 @@ constexpr Duration kSampleDuration = 100ms;
 // The silences after which a link gets less: one that loses datagrams, and one that stalls.
 constexpr Duration kOutageSilence = 200ms;
 constexpr Duration kStallSilence = 25ms;
-// What jitter and the interval between reports add to the round trip.
-constexpr Duration kBacklogThreshold = 20ms;
+// Most of what the interval between reports adds to the round trip. A false backlog skips a few
+// snapshots, and a late one adds to the queue that a stall holds back.
+constexpr Duration kBacklogThreshold = 14ms;
 // A link is interrupted if the client reports that nothing has arrived for the first duration, or
 // if nothing is known to have arrived for the second.
 constexpr Duration kReportedInterruption = 260ms;
@@ -24,6 +25,7 @@ constexpr Duration kInitialRoundTripTime = 250ms;
 // The fast rise would also absorb a standing queue, so it applies only while the link has room.
 constexpr int kSlowRiseDivisor = 4096;
 constexpr int kFastRiseDivisor = 128;
+constexpr Duration kMinLevelQueueDelay = 20ms;
 constexpr Duration kLevelTolerance = 10ms;
 constexpr Duration kMaxLevelQueueDuration = 1s;
 
@@ -207,8 +209,8 @@ void LinkEstimator::update_base_delay() {
     level_duration_ = {};
   }
   // Only a longer path, or a queue that overflows, keeps its delay level for this long.
-  if (level_duration_ > kMaxLevelQueueDuration && sample_delay_ - base_delay_ > kBacklogThreshold &&
-      stalls_.has_low_mean_loss()) {
+  if (level_duration_ > kMaxLevelQueueDuration &&
+      sample_delay_ - base_delay_ > kMinLevelQueueDelay && stalls_.has_low_mean_loss()) {
     rebase();
   }
 }
