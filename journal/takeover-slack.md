@@ -34,6 +34,10 @@ arena's costs, five machines and more are hardly affected, because the limit of 
 - Counting every standby as a certain takeover was not built. It doubles the slack, and the two standbys of a match
   already share the takeovers by load.
 
+The slack first applied at any load. Three real nodes then refused the 31st match, and dropped to 20/s, while all 30 held 60/s at
+a load of 0.87. It now counts only once the work no longer fits at the full rate. The arena, whose load at 20/s is
+about 60% of that at 60/s, loses no protection by that. A game whose cost is mostly simulation does.
+
 ## Bursts
 
 | Symptom | Cause | Change |

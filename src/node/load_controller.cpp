@@ -180,7 +180,14 @@ bool LoadController::has_capacity(const Demand& addition, WorkPriority priority,
   Demand demand = priority == WorkPriority::kNewWork ? promised_ : current_;
   demand += addition;
   demand += reserve.standbys;
-  return get_headroom(project_load(demand, kMinSnapshotRate), priority, reserve.takeover_load) >= 0;
+  return can_fit(demand, priority, reserve.takeover_load);
+}
+
+// A worker that can serve everything at the full rate is not overloaded, so it keeps no slack.
+bool LoadController::can_fit(const Demand& demand, WorkPriority priority,
+                             double takeover_load) const {
+  const double slack = get_full_rate_load(demand) > kMaxSustainedLoad ? takeover_load : 0;
+  return get_headroom(project_load(demand, kMinSnapshotRate), priority, slack) >= 0;
 }
 
 bool LoadController::admit(const Demand& addition, WorkPriority priority, TimePoint now,
@@ -204,8 +211,7 @@ bool LoadController::admit_player(int tick_rate, TimePoint now, double takeover_
       demand.session_ticks > kMinInflatingGrowth * wave_start_session_ticks_) {
     takeover_load = 0;
   }
-  if (get_headroom(project_load(demand, kMinSnapshotRate), WorkPriority::kPromisedWork,
-                   takeover_load) < 0) {
+  if (!can_fit(demand, WorkPriority::kPromisedWork, takeover_load)) {
     refuse(now, takeover_load);
     return false;
   }

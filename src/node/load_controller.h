@@ -115,6 +115,8 @@ class LoadController {
   [[nodiscard]] int find_rate_limit(double max_load) const;
   // Returns the share of the samples so far that is to be kept.
   double track_join_wave(const Demand& current, TimePoint now);
+  [[nodiscard]] bool can_fit(const Demand& demand, WorkPriority priority,
+                             double takeover_load) const;
   void lower_rate_to_fit(TimePoint now);
   void raise_rate_if_stable(TimePoint now);
   void refuse(TimePoint now, double takeover_load);

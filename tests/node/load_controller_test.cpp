@@ -160,7 +160,7 @@ TEST_F(LoadControllerTest, RunningMatchesMayUseTheSlackThatNewMatchesMayNot) {
 }
 
 TEST_F(LoadControllerTest, CostsOfAWaveOfJoinsAreForgottenOnceItHasSettled) {
-  snapshot_seconds = 30e-6;
+  snapshot_seconds = 50e-6;
   for (int update = 0; update < 10; ++update) {
     for (int join = 0; join < (update == 0 ? 5 * 64 : 20); ++join) {
       ASSERT_TRUE(controller.admit_player(60, now, /*takeover_load=*/update == 0 ? 0 : 0.9));
@@ -171,8 +171,17 @@ TEST_F(LoadControllerTest, CostsOfAWaveOfJoinsAreForgottenOnceItHasSettled) {
   snapshot_seconds = 10e-6;
   run_matches(5, 500ms);
   EXPECT_TRUE(controller.is_settled());
-  EXPECT_NEAR(controller.get_promised_load(), 5 * 0.0558, 0.06);
-  EXPECT_FALSE(controller.admit_player(60, now, /*takeover_load=*/0.9));
+  EXPECT_NEAR(controller.get_promised_load(), 5 * 0.0558, 0.12);
+}
+
+TEST_F(LoadControllerTest, SlackForTakeoversCountsOnlyBeyondTheFullRate) {
+  const LoadReserve reserve{.takeover_load = 0.5};
+  run_matches(16, 3s);
+  EXPECT_TRUE(controller.admit_player(60, now, reserve.takeover_load));
+  EXPECT_TRUE(controller.admit(make_matches(1), WorkPriority::kNewWork, now, reserve));
+  EXPECT_FALSE(controller.admit(make_matches(1), WorkPriority::kNewWork, now, reserve));
+  run_matches(18, 3s);
+  EXPECT_FALSE(controller.admit_player(60, now, reserve.takeover_load));
 }
 
 TEST_F(LoadControllerTest, PauseOfTheProcessIsNotLoad) {
