@@ -127,3 +127,22 @@ get 20 ticks/s, so the delay that they report drifts by up to 50 ms, which passe
 started chains on a link with outages. With 200 such matches (simulated): 177 ms before chains, 220 ms
 with them, and 181 ms without the queue signal; removing either other signal changed nothing. The
 signal now discounts the part of a tick that exceeds 1/60 s, and is unchanged at 60 ticks/s and above.
+
+## A second search for margin
+
+`scenario sim` on the AT&T trace, 128 clients, as the mean and the worst excess in ms of 16 seeds. The same seed varies by about
+5 ms between builds, so most of these differences are noise.
+
+| Change | AT&T | Verizon, 4 to 6 seeds |
+| --- | --- | --- |
+| None | 126, 146 | 94 |
+| A single chain at all times | 120, 140 | |
+| Probes every 250 ms in a backlog, instead of 60 ms | 120, 143 | |
+| Events are repeated only once a later snapshot has passed them | 120, 142, and event lag p99 19 ms higher | |
+| Longer intervals in a stall (0.85 of the time in flight; or up to 280 ms) | 122, 139; 122, 142 | |
+| No parity in a backlog | 129, 154 | |
+| A single chain, fewer probes and longer intervals together | 121, 137 | 114 |
+| A backlog begins at 10 ms instead of 20 ms | 120, 136 | 82, against 98 on those seeds |
+
+Over 48 seeds, thresholds of 20, 14 and 10 ms gave means of 120, 119 and 118 ms, and worst seeds of 151, 146 and 142 ms. At 12 ms
+and below, a link without a queue skips snapshots after a stall, which a test forbids, so 14 ms was kept. The margin remains small.

@@ -21,7 +21,10 @@ The thin ones had primary changes without any fault, and with a short queue a vi
 | Under a worker's limit of 20 per second, nothing replaced the snapshots that a join skips. | They are made up. |
 
 With the first two, which were measured together, view lag at 300 kbit/s fell from 888 to 433 ms. `failover` at 400 kbit/s now passes on 24 of 24 seeds.
-Its longest gap is 1.8 s, so that margin is small.
+Its longest gap is 1.8 s, so that margin is small: with other CPU costs in the simulator, one client missed the 2 s.
+
+**One handover remains on 2 of 8 seeds** when all 64 clients join at 300 kbit/s, where the release had three on every seed. At 400 and
+500 kbit/s, four seeds each had none. It was not traced; the pause between two full snapshots may still exceed the 380 ms.
 
 ## Queues shorter than a snapshot
 
