@@ -34,3 +34,13 @@ handover after the kill, and had a mean of 59.9 snapshots/s (one run each, 9 s).
 The sweep's matches are too small to cause such handovers. A one-off sweep with three matches per node and 2 ms per snapshot
 had about 2,070 in 3,000 seeds, and no violation. One seed had seconds with 19 snapshots, after a power loss in a cluster that had admitted
 its matches before it had timed any snapshot.
+
+A real run of `overload` on a disturbed host had one primary change, which that scenario forbids. Its trigger was not recorded.
+The likely one is the cost of the storm's joins, so a worker now waits until such a wave has passed.
+
+## Workers
+
+Real, with the command of `docs/capacity.md`, a warm-up of 7 s and 4 s measured. One worker held 26 matches at 60 snapshots/s
+in four of four runs, and refused the 28th. Eight workers had a mean of 60 with 192 matches (one run), and 60, 57.3 and 59.9
+with 208. Two further runs with 208, while other jobs used every core, refused matches. Placement over a node's workers needed
+no change.

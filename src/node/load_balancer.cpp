@@ -67,7 +67,9 @@ void LoadBalancer::update(const Demand& current) {
 
 std::optional<LoadBalancer::Trigger> LoadBalancer::find_trigger(const Demand& current) const {
   const double load = load_.get_full_rate_load(current);
-  if (load_.project_load(current, kMinSnapshotRate) > kMaxSustainedLoad) {
+  // The one-time work of a wave of joins ends by itself.
+  const bool is_settled = load_.is_settled();
+  if (is_settled && load_.project_load(current, kMinSnapshotRate) > kMaxSustainedLoad) {
     return Trigger{"the worker cannot keep the minimum snapshot rate", kLoweredRateDelay,
                    /*is_at_min_rate=*/true, load};
   }
@@ -75,7 +77,7 @@ std::optional<LoadBalancer::Trigger> LoadBalancer::find_trigger(const Demand& cu
     return Trigger{.reason = "the machine is slower than its peers",
                    .worker_load = std::numeric_limits<double>::infinity()};
   }
-  if (load > kHighLoad && context_.get_now() >= full_cluster_end_time_) {
+  if (is_settled && load > kHighLoad && context_.get_now() >= full_cluster_end_time_) {
     const bool is_lowered = load_.get_snapshot_rate_limit() < kMaxSnapshotRateLimit;
     return Trigger{"the worker's load is high", is_lowered ? kLoweredRateDelay : kHighLoadDelay,
                    /*is_at_min_rate=*/false, load};

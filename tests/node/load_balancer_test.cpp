@@ -79,6 +79,18 @@ TEST_F(LoadBalancerTest, OverloadedWorkerHandsOverOnlyAsManyPrimariesAsNeeded) {
   EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
+TEST_F(LoadBalancerTest, NoPrimaryMovesDuringAWaveOfJoins) {
+  start_matches({.node_count = 4}, 20, 6);
+  for (int round = 0; round < 6; ++round) {
+    add_players({0}, 1);
+    cluster->run_for(300ms);
+  }
+  EXPECT_LT(get_stats(0).snapshot_rate_limit, 60);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+  cluster->run_for(2s);
+  EXPECT_GT(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
 TEST_F(LoadBalancerTest, EquallyOverloadedWorkersKeepTheirPrimaries) {
   start_matches({.node_count = 3}, 15, 4);
   add_players({0, 1, 2}, 4);
