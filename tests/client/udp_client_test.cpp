@@ -27,13 +27,15 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
     };
   }
 
+  // The cluster's clock advances first, so that a pause of the test cannot shorten a round trip.
   void serve() {
-    for (const ReceivedDatagram& datagram : received.receive(socket)) {
+    const std::span<const ReceivedDatagram> datagrams = received.receive(socket);
+    cluster.run_for(test::SessionCluster::kStartTime + (read_monotonic_clock() - start_time) -
+                    cluster.now);
+    for (const ReceivedDatagram& datagram : datagrams) {
       cluster.get_primary().gateway.handle_datagram(datagram.source, datagram.bytes, cluster.now,
                                                     cluster.now);
     }
-    cluster.run_for(test::SessionCluster::kStartTime + (read_monotonic_clock() - start_time) -
-                    cluster.now);
     replies.flush(socket);
   }
 
