@@ -23,6 +23,8 @@ constexpr Duration kConfirmationInterval = 100ms;
 // Each such time of unacknowledged inputs adds a tick between datagrams, which are then large.
 constexpr Duration kBacklogStep = 400ms;
 constexpr std::size_t kMaxInputDatagramCount = 4;
+// Datagrams per second to a primary whose network is congested.
+constexpr int kCongestedSendRate = 30;
 constexpr int kClosingRoundCount = 3;
 constexpr Duration kClosingInterval = 50ms;
 
@@ -109,6 +111,8 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
   if (message.tick >= newest_message_tick_) {
     newest_message_tick_ = message.tick;
     inputs_.record_lead(std::chrono::milliseconds(message.input_lead_ms), now);
+    inputs_per_datagram_ =
+        message.is_congested ? std::max(admission_.tick_rate / kCongestedSendRate, 1) : 1;
     link_status_ = message.link_status.value_or(link_status_);
     if (message.replicas) {
       replicas_.replace_list(*message.replicas, now);
@@ -227,8 +231,10 @@ Duration ClientSession::get_min_input_interval() const {
 
 TimePoint ClientSession::get_send_time(const ReplicaPath& path) const {
   if (&path == &replicas_.get_primary()) {
-    // Without a new input, acknowledgements and repeats still leave.
-    const Duration interval = inputs_.get_submitted() > sent_input_ ? 0s : tick_period_ * 3 / 2;
+    // Without enough new inputs, acknowledgements and repeats still leave.
+    const Duration interval = inputs_.get_submitted() >= sent_input_ + inputs_per_datagram_
+                                  ? 0s
+                                  : tick_period_ * inputs_per_datagram_ + tick_period_ / 2;
     return path.get_send_time(std::max(interval, get_min_input_interval()));
   }
   const TimePoint keep_alive_time = path.get_send_time(

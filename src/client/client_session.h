@@ -58,7 +58,8 @@ class ClientSession {
   EventLane events_;
   ServerClock clock_;
   Bytes input_block_;
-  InputSequence sent_input_;  // The newest that has been sent to the primary.
+  InputSequence sent_input_;     // The newest that has been sent to the primary.
+  int inputs_per_datagram_ = 1;  // New ones.
 
   std::optional<Tick> newest_tick_;
   std::optional<Tick> baseline_tick_;

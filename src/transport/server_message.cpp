@@ -16,7 +16,8 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
   ByteWriter writer(output);
   const bool has_disconnect = message.disconnect_reason != DisconnectReason::kNone;
   write_flags(writer, message.link_status.has_value(), message.replicas.has_value(),
-              message.path_challenge.has_value(), has_disconnect, !message.event_block.empty());
+              message.path_challenge.has_value(), has_disconnect, !message.event_block.empty(),
+              message.is_congested);
   writer.write_varint(message.term);
   if (message.term != 0) {
     writer.write_varint(message.tick);
@@ -42,9 +43,9 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
 }
 
 ServerMessage read_server_message(ByteReader& reader) {
-  const auto [has_link_status, has_replicas, has_path_challenge, has_disconnect, has_events] =
-      read_flags<5>(reader);
-  ServerMessage message{.term = read_counter(reader)};
+  const auto [has_link_status, has_replicas, has_path_challenge, has_disconnect, has_events,
+              is_congested] = read_flags<6>(reader);
+  ServerMessage message{.term = read_counter(reader), .is_congested = is_congested};
   if (message.term != 0) {
     message.tick = read_counter(reader);
     message.applied_input = reader.read_fixed<std::uint16_t>();

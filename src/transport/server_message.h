@@ -25,7 +25,8 @@ struct ServerMessage {
   std::uint16_t applied_input = 0;
   // How much earlier than necessary the client's inputs arrive.
   std::int8_t input_lead_ms = 0;
-  Tick baseline_age = 0;  // 0 without a snapshot or without a baseline.
+  Tick baseline_age = 0;      // 0 without a snapshot or without a baseline.
+  bool is_congested = false;  // Asks the client to send fewer datagrams.
 
   std::optional<LinkStatus> link_status;
   std::optional<ReplicaList> replicas;

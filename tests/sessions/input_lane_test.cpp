@@ -35,6 +35,24 @@ TEST(InputLaneTest, AcknowledgementAndSnapshotsWaitForReplication) {
   expect_complete_history(cluster, client);
 }
 
+TEST(InputLaneTest, CongestedServerGetsHalfTheDatagramsAndEveryInput) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice");
+  int datagram_count = 0;
+  client.drops_uplink = [&](const Address&, ByteSpan) {
+    ++datagram_count;
+    return false;
+  };
+  for (const auto& [is_congested, expected_count] : {std::pair(true, 60), {false, 120}}) {
+    cluster.get_primary().gateway.set_congested(is_congested);
+    cluster.run_for(1s);
+    datagram_count = 0;
+    cluster.run_for(2s);
+    EXPECT_NEAR(datagram_count, expected_count, 12);
+  }
+  expect_complete_history(cluster, client);
+}
+
 TEST(InputLaneTest, BufferHidesJitter) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice", {.reorder_percent = 0, .loss_percent = 0});

@@ -55,6 +55,8 @@ class ClientGateway {
   // events therefore wait for the next tick's datagrams.
   void set_busy(bool is_busy);
   [[nodiscard]] bool is_busy() const;
+  // While the machine's network is congested, clients are asked to send fewer datagrams.
+  void set_congested(bool is_congested);
   void set_keyring(std::shared_ptr<const Keyring> keyring);
   void set_join_filter(JoinFilter filter);
   // Lets the gateway refer clients to matches that have no replica on this worker.

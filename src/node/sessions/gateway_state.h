@@ -49,6 +49,7 @@ struct GatewayState {
   JoinFilter join_filter;
   bool is_busy = false;
   Tick next_rate_phase = 0;
+  bool is_congested = false;
   GatewayStats stats;
   ScratchBuffers scratch;
 

@@ -240,7 +240,8 @@ ServerMessage Session::make_message() const {
   return {.term = context_.term,
           .tick = released_tick_,
           .applied_input = static_cast<std::uint16_t>(released_input_),
-          .input_lead_ms = static_cast<std::int8_t>(lead_ms)};
+          .input_lead_ms = static_cast<std::int8_t>(lead_ms),
+          .is_congested = context_.gateway.is_congested};
 }
 
 void Session::send_update(const TickUpdate& update, TimePoint now) {
