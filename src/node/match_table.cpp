@@ -214,7 +214,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   HostedMatch& match = *matches_.emplace_back(
       std::make_unique<HostedMatch>(context_, gateway_, directory_, archives_, replica.spec,
                                     [this] { return get_takeover_load(); }));
-  match.set_snapshot_rate_limit(snapshot_rate_limit_);
+  match.set_snapshot_rate_limit(applied_rate_limit_);
   match.set_seeder_machine(replica.primary_machine);
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + LoadController::kUpdateInterval);
@@ -310,7 +310,7 @@ void MatchTable::update_load() {
   load_.update(demand.current, demand.promised, context_.get_now());
   balancer_.update(demand.current);
   context_.commit_pacer.set_busy(load_.is_busy());
-  gateway_.set_busy(load_.is_busy());
+  context_.congestion.update(context_.get_now());
   for (const auto& match : matches_) {
     match->set_load(load_.get_promised_load() + latency_.get_load_penalty());
   }
@@ -325,12 +325,10 @@ void MatchTable::update_load() {
 }
 
 void MatchTable::apply_snapshot_rate_limit() {
-  if (snapshot_rate_limit_ == load_.get_snapshot_rate_limit()) {
+  const int previous_limit = std::exchange(snapshot_rate_limit_, load_.get_snapshot_rate_limit());
+  apply_send_limits();
+  if (snapshot_rate_limit_ == previous_limit) {
     return;
-  }
-  snapshot_rate_limit_ = load_.get_snapshot_rate_limit();
-  for (const auto& match : matches_) {
-    match->set_snapshot_rate_limit(snapshot_rate_limit_);
   }
   const auto [low, high] = std::minmax(reported_rate_limit_, snapshot_rate_limit_);
   if (high - low >= kMinReportedRateChange || low == kMinSnapshotRate ||
@@ -341,6 +339,23 @@ void MatchTable::apply_snapshot_rate_limit() {
          .detail = fmt::format("{} snapshots/s at load {:.2f}, was {}", snapshot_rate_limit_,
                                load_.get_measured_load(), reported_rate_limit_)});
     reported_rate_limit_ = snapshot_rate_limit_;
+  }
+}
+
+void MatchTable::apply_send_limits() {
+  const CongestionController& congestion = context_.congestion;
+  const bool is_congested = congestion.is_congested(context_.get_now());
+  gateway_.set_busy(load_.is_busy() || is_congested);
+  gateway_.set_congested(is_congested);
+  int limit = snapshot_rate_limit_;
+  if (congestion.get_rate_share() < 1) {
+    limit = std::clamp(static_cast<int>(congestion.get_rate_share() * max_tick_rate_),
+                       kMinSnapshotRate, limit);
+  }
+  if (std::exchange(applied_rate_limit_, limit) != limit) {
+    for (const auto& match : matches_) {
+      match->set_snapshot_rate_limit(limit);
+    }
   }
 }
 
@@ -365,7 +380,10 @@ bool MatchTable::run_next_task() {
   if (next == nullptr) {
     return false;
   }
-  primary_tick_count_ += next->get_next_task().kind == MatchTask::Kind::kTick ? 1 : 0;
+  if (next->get_next_task().kind == MatchTask::Kind::kTick) {
+    ++primary_tick_count_;
+    apply_send_limits();
+  }
   task_start_time_ = now;
   unmeasured_work_ = next->run_next_task();
   if (unmeasured_work_ && unmeasured_work_->activity == LoadController::Activity::kSnapshots &&
@@ -422,6 +440,7 @@ WorkerStats MatchTable::get_stats() const {
       .snapshot_rate_limit = snapshot_rate_limit_,
       .peer_latency = latency_.get_mean_latency(),
       .is_slow = latency_.was_slow_recently(),
+      .network_queue_count = context_.congestion.get_queue_count(),
       .primary_tick_count = primary_tick_count_,
       .snapshot_count = gateway.snapshot_count,
       .empty_baseline_count = gateway.empty_baseline_count,

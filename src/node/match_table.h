@@ -61,6 +61,7 @@ class MatchTable {
   void update_load();
   void update_traffic();
   void apply_snapshot_rate_limit();
+  void apply_send_limits();
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
@@ -72,7 +73,8 @@ class MatchTable {
   LatencyMonitor latency_;
   LoadBalancer balancer_;
   HostingPolicy policy_ = HostingPolicy::kAll;
-  int snapshot_rate_limit_ = kMaxSnapshotRateLimit;
+  int snapshot_rate_limit_ = kMaxSnapshotRateLimit;  // That the load allows.
+  int applied_rate_limit_ = kMaxSnapshotRateLimit;   // Lower while the network is congested.
   int reported_rate_limit_ = kMaxSnapshotRateLimit;
   int max_tick_rate_ = kMinTickRate;  // Of the matches at the last load update.
   TimePoint next_load_update_time_ = kNever;

@@ -4,6 +4,7 @@
 #include "match/frame.h"
 #include "node/archive/archive_dispatcher.h"
 #include "node/commit_pacer.h"
+#include "node/congestion_controller.h"
 #include "node/rpc.h"
 #include "node/store_dispatcher.h"
 #include "node/worker.h"
@@ -52,6 +53,7 @@ struct WorkerContext {
   PeerSender sender;
   Rpc rpc;
   CommitPacer commit_pacer;
+  CongestionController congestion;
   // The frame of the running task. All replicas share it, so that it stays in the cache.
   struct {
     Frame frame;

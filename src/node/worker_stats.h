@@ -19,6 +19,7 @@ struct WorkerStats {
   Duration peer_latency{};
   bool is_slow = false;  // Now or recently.
   // Counters.
+  std::uint64_t network_queue_count = 0;  // Not sent to other workers either.
   std::uint64_t primary_tick_count = 0;
   std::uint64_t snapshot_count = 0;
   std::uint64_t empty_baseline_count = 0;  // After the client's first acknowledgement.

@@ -99,6 +99,9 @@ void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& sta
             to_seconds(stats.peer_latency));
   set_gauge("tickwire_worker_slow",
             "1 while the worker is, or has just been, slower than its peers", stats.is_slow);
+  set_total(get_counter("tickwire_network_queues_total",
+                        "Standing queues that frames met in the machine's network", labels),
+            stats.network_queue_count);
   set_total(get_counter("tickwire_primary_ticks_total", "Ticks simulated as primary", labels),
             stats.primary_tick_count);
   set_total(get_counter("tickwire_snapshots_total", "Snapshots encoded", labels),

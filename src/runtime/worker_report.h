@@ -34,8 +34,8 @@ struct WorkerReport {
   std::uint64_t wakeup_count = 0;
 
   TICKWIRE_FIELDS(worker_id, time, events, tick_start_delays, stats, stats.archive_copy_count,
-                  stats.peer_latency, stats.is_slow, client_traffic, peer_traffic, busy_time,
-                  wakeup_count)
+                  stats.peer_latency, stats.is_slow, stats.network_queue_count, client_traffic,
+                  peer_traffic, busy_time, wakeup_count)
 };
 
 }  // namespace tickwire

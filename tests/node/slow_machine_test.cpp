@@ -79,6 +79,31 @@ TEST_F(SlowMachineTest, MachineThatRecoversAfterOneHandoverKeepsTheRest) {
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
 }
 
+TEST_F(SlowMachineTest, QueueInTheNetworkLowersTheSnapshotRateForItsDuration) {
+  start_matches({.node_count = 3}, 3);
+  join_every_match();
+  cluster->run_for(1s);
+  const auto count_snapshots = [&](Duration duration) {
+    const std::uint64_t start_count = get_stats(0).snapshot_count;
+    cluster->run_for(duration);
+    return get_stats(0).snapshot_count - start_count;
+  };
+  // With every machine delayed alike, none hands its match over.
+  const auto set_delay = [&](Duration delay) {
+    for (int index = 0; index < 3; ++index) {
+      cluster->get_node(index).set_conditions({.peer_delay = delay});
+    }
+  };
+  set_delay(15ms);
+  cluster->run_for(500ms);
+  EXPECT_NEAR(count_snapshots(1s), 30, 2);
+  set_delay(0ms);
+  cluster->run_for(1s);
+  EXPECT_NEAR(count_snapshots(1s), 60, 1);
+  EXPECT_EQ(get_stats(0).network_queue_count, 1U);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
 TEST_F(SlowMachineTest, MachineThatOftenLosesItsCpuIsSlow) {
   start_matches({.node_count = 4}, 8);
   for (int pause = 0; pause < 80; ++pause) {
