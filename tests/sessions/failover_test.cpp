@@ -116,6 +116,23 @@ TEST(FailoverTest, JoinThatWaitsAtAStandbyIsInItsFirstTick) {
   EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 1U);
 }
 
+TEST(FailoverTest, WaitingJoinOfAnAbandonedTokenDoesNotReplaceALaterSession) {
+  SessionCluster cluster;
+  LinkOptions link = make_clean_link();
+  link.rtt_ms = 4;
+  cluster.get_primary().is_running = false;
+  cluster.add_client("player", link);
+  cluster.run_for(400ms);
+  cluster.clients.clear();
+  cluster.run_for(10ms);
+  cluster.get_primary().is_running = true;
+  const SessionClient& client = cluster.add_client("player", link);
+  ASSERT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 100ms));
+  cluster.fail_over(10ms);
+  cluster.run_for(1s);
+  EXPECT_TRUE(client.is_connected());
+}
+
 TEST(FailoverTest, JoinGoesToTheMostAdvancedReplicaOfAWorker) {
   SessionCluster cluster;
   cluster.run_for(100ms);

@@ -332,6 +332,10 @@ void SessionTable::create_sessions(TimePoint now) {
       sessions_.resize(std::max(sessions_.size(), index + 1));
       sessions_[player] = std::make_unique<Session>(context_, player, now);
       join_ticks_[player] = seat.session_tick;
+      // An earlier token of this player must not replace the new session after a takeover.
+      std::erase_if(waiting_joins_, [&](const WaitingJoin& join) {
+        return join.request.claims.player_id == seat.player_id;
+      });
     }
   }
 }
