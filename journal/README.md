@@ -58,6 +58,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Many nodes on one machine, and many workers in one node](node-scale.md)
 - [From 12 to 50 machines](scale-runs.md)
 - [From 50 to 160 machines](largest-cluster.md)
+- [Machines that are slow but alive](slow-machines.md)
+- [Queues in a server's own network](machine-congestion.md)
 - [A soak with match turnover and faults](soak.md)
 
 ## Testing and packaging

@@ -79,6 +79,8 @@ in runs 10, 13, 15 and 18, where run 5 had 8 to 15. With two workers, whose load
 
 ## Left open
 
+[Later runs](machine-congestion.md) took these up.
+
 - Nothing moves a running match off a machine that is slow but alive. That would remove most of the tail here.
 - A snapshot takes about two datagrams, events included. One would cut the packet rate of a server by a third.
 
