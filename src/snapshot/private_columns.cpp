@@ -53,8 +53,8 @@ void write_object(const PayloadRequest& request, std::size_t index, bool is_kept
 
 }  // namespace
 
-void write_private_columns(const PayloadRequest& request,
-                                std::span<const std::uint16_t> candidates, BitCursor& cursor) {
+void write_private_columns(const PayloadRequest& request, std::span<const std::uint16_t> candidates,
+                           BitCursor& cursor) {
   for (const std::size_t index : candidates) {
     write_object(request, index, test_bit(request.view.kept, index), cursor);
   }

@@ -6,8 +6,7 @@
 namespace tickwire {
 
 // Writes those of the objects `candidates` whose private columns differ between the client's views.
-void write_private_columns(const PayloadRequest& request,
-                                              std::span<const std::uint16_t> candidates,
-                                              BitCursor& cursor);
+void write_private_columns(const PayloadRequest& request, std::span<const std::uint16_t> candidates,
+                           BitCursor& cursor);
 
 }  // namespace tickwire
