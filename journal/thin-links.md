@@ -23,8 +23,16 @@ The thin ones had primary changes without any fault, and with a short queue a vi
 With the first two, which were measured together, view lag at 300 kbit/s fell from 888 to 433 ms. `failover` at 400 kbit/s now passes on 24 of 24 seeds.
 Its longest gap is 1.8 s, so that margin is small: with other CPU costs in the simulator, one client missed the 2 s.
 
-**One handover remains on 2 of 8 seeds** when all 64 clients join at 300 kbit/s, where the release had three on every seed. At 400 and
-500 kbit/s, four seeds each had none. It was not traced; the pause between two full snapshots may still exceed the 380 ms.
+One handover remained on 2 of 8 seeds when all 64 clients joined at 300 kbit/s. A trace showed clients without a first view
+that heard new ticks every 30 ms, in datagrams with events, while the pause between two full snapshots passed 380 ms.
+
+| Attempt | Seeds with a handover, of 16 |
+| --- | --- |
+| New ticks count as progress if the link status says that the link is too slow | 1: a joining client has no such status yet |
+| A link status counts as progress, and is sent only while the primary hears the client | 1: datagrams with events displaced the probes that carry it |
+| And a status that is 60 ms overdue gets a datagram of its own | 0 |
+
+Counting every new tick was not tried: a primary that hears no client still sends them, and must hand over.
 
 ## Queues shorter than a snapshot
 

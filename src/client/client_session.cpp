@@ -108,6 +108,9 @@ void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessag
 
 void ClientSession::handle_primary_message(const ServerMessage& message, TimePoint now) {
   receive_time_ = now;
+  if (message.link_status && message.tick > newest_message_tick_) {
+    link_status_time_ = now;
+  }
   if (message.tick >= newest_message_tick_) {
     newest_message_tick_ = message.tick;
     inputs_.record_lead(std::chrono::milliseconds(message.input_lead_ms), now);
@@ -210,9 +213,10 @@ void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {
 }
 
 TimePoint ClientSession::get_probe_start_time() const {
-  // On a thin link, the shards of one snapshot can take longer than a failover.
+  // On a thin link, the shards of one snapshot, or the pause before it, can take longer than a
+  // failover.
   const TimePoint progress_time =
-      std::max(snapshot_time_, replicas_.get_primary().get_shard_time());
+      std::max({snapshot_time_, replicas_.get_primary().get_shard_time(), link_status_time_});
   const TimePoint snapshot_deadline = progress_time + snapshot_gap_ + kProbeDelay;
   const std::optional<TimePoint> wait_start_time = inputs_.get_wait_start_time();
   if (!wait_start_time) {

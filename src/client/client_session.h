@@ -69,6 +69,8 @@ class ClientSession {
   Duration snapshot_gap_;    // Smoothed.
   bool is_stalled_ = false;
   LinkStatus link_status_;
+  // A primary sends the status only while it hears the client.
+  TimePoint link_status_time_ = TimePoint::min();
 
   DisconnectReason end_reason_ = DisconnectReason::kNone;
   int closing_round_count_ = 0;  // How many more times to tell the replicas of the end.

@@ -259,9 +259,10 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   }
   const bool is_list_due = client_list_hash_ != context_.replica_list_hash &&
                            update.tick >= list_tick_ + context_.count_ticks(kReplicaListInterval);
-  // A backlog of events keeps the link busy, but does not tell the client where the replicas are.
+  // Events keep the link busy, but carry neither the replicas nor the link status.
   const bool must_send = has_snapshot || now - link_.get_send_time() >= kProbeInterval ||
-                         (is_list_due && events_.has_blocks());
+                         (is_list_due && events_.has_blocks()) ||
+                         is_link_status_due(update.tick, kLinkStatusInterval + kProbeInterval, now);
   const bool repeats = can_repeat_events(update.tick, must_send, now);
   const ByteSpan tail = write_event_tail(repeats ? TailMode::kAllAlways : get_first_tail_mode(now));
   const bool is_tail_inline =
@@ -284,10 +285,16 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   send_event_blocks(repeats, get_tick_offset(1, context_.tick_rate), now);
 }
 
+// The status also tells a client that the primary hears it.
+bool Session::is_link_status_due(Tick tick, Duration interval, TimePoint now) const {
+  const LinkEstimator& estimator = link_.get_estimator();
+  return tick >= status_tick_ + context_.count_ticks(interval) &&
+         estimator.get_round_trip_time() > 0s && !estimator.is_silent(now);
+}
+
 void Session::send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
                                 TimePoint now) {
-  if (update.tick >= status_tick_ + context_.count_ticks(kLinkStatusInterval) &&
-      link_.get_estimator().get_round_trip_time() > 0s) {
+  if (is_link_status_due(update.tick, kLinkStatusInterval, now)) {
     status_tick_ = update.tick;
     message.link_status = link_.get_status();
   }

@@ -88,6 +88,7 @@ class Session {
   void answer_on_standby(const ClientMessage& message, TimePoint now);
   void send_admission();
   [[nodiscard]] bool can_send() const;
+  [[nodiscard]] bool is_link_status_due(Tick tick, Duration interval, TimePoint now) const;
   [[nodiscard]] ServerMessage make_message() const;
   [[nodiscard]] EventSequence get_event_end() const;
   void send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
