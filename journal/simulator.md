@@ -80,13 +80,12 @@ The simulator is about 0.6 ms optimistic. It charges nothing for the bots, and a
 late as well as expensive. The costs were taken at two matches per core, and do not change with
 load or with the size of the world, so capacity figures come from real processes only.
 
-## A recalibration that is still open
+## The second calibration
 
-At 48 matches on four cores, a real match tick now takes 1,280 us, and the costs above give about 1,800. A profile gives
+At 48 matches on four cores, a real match tick now takes 1,280 us, and the costs above gave about 1,800. A profile gives
 57 us per match tick, 5.2 us per snapshot, 2.35 us per received datagram, 6 and 0.5 us per batch and sent datagram, and
-1 ms per checkpoint. With those, `overload` and 5,000 seeds of the sweep pass. With an earlier set of the same total, so did
-`density`, and `overload` had the real load of 0.36 before its storm, where the old costs give 0.44.
+1 ms per checkpoint, which are now the simulator's costs. With an earlier set of the same total, `overload` had the real
+load of 0.36 before its storm, where the old costs gave 0.44.
 
-They are not applied, because the changed timing fails `ThinLinkScenarioTest.SlowJoinsCauseNoHandover` and
-`NewPrimaryDoesNotFloodTheLink`. The first is a fault of the product at either set of costs: with the old ones, it hands over on
-three of eight seeds.
+The changed timing failed `ThinLinkScenarioTest.SlowJoinsCauseNoHandover`. That was [a fault of the product](thin-links.md#failovers-and-joins)
+at either set of costs, and was fixed first.

@@ -9,13 +9,13 @@ namespace tickwire {
 struct CpuCosts {
   Duration wakeup = 40us;  // After a wait.
   Duration task = 500ns;   // Each pass of the worker's loop.
-  Duration match_tick = 110us;
-  Duration snapshot_encode = 10us;
-  Duration checkpoint = 800us;
-  Duration datagram_receive = 2700ns;
-  Duration datagram_send = 1200ns;
+  Duration match_tick = 57us;
+  Duration snapshot_encode = 5200ns;
+  Duration checkpoint = 1ms;
+  Duration datagram_receive = 2350ns;
+  Duration datagram_send = 500ns;
   // For each run of datagrams to one destination, which leaves in one system call.
-  Duration send_batch = 6500ns;
+  Duration send_batch = 6us;
 };
 
 }  // namespace tickwire
