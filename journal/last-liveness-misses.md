@@ -102,9 +102,17 @@ Each range was new when it ran. None had a violation.
 | 9,100,001 to 9,400,000 | Crash notices and the first three checks | 3: the cancelled handover, and two slow searches of a client |
 | 9,400,001 to 9,600,000 | The earlier fallback | 0 |
 | 9,600,001 to 9,700,000 | Quicker hellos, stricter checks | 0 |
+| 20,000,001 to 20,200,000 | 972f5d3 | 1 |
+| 21,000,001 to 21,150,000, and 22,000,001 to 22,050,000 | b5f8b60 | 2. One is fixed: a waiting join of a client that had restarted replaced its new session. |
+| 23,000,001 to 23,400,000 | 0831e29 | 3, none in the first 100,000 |
 
-The old code also passes most ranges, so these alone do not prove a lower rate. The tables above are the evidence, for
-the kinds that were seen. These remain, each in under 1% of the runs of a scenario that was selected for it:
+The last 1,100,000 seeds had 6 misses, against 12 in the last 1,150,000 before. So the known kinds became much rarer, but the
+total only halved, and a range of 100,000 still fails about one time in two or three. These are not fixed. Their causes are read
+from the traces.
 
-- At 20 ticks/s and 70% load, with one standby left and 10% loss between nodes, a release can be 100 ms late (10154792).
-- A restarted client with a 200 ms round trip and 10% loss can miss its 1.5 s if an election of 850 ms stalls its match.
+| Seeds | Miss | Likely cause |
+| --- | --- | --- |
+| 20068110, 21107423 | No view after 2 s, in under 1 of 300 runs of each scenario | With one standby, the primary failed before the clients had heard of a new one. A referral and a path validation take about five round trips of 200 ms, at 8% loss. Repeating the path response might help. |
+| 23142384 | No view 2 s after a drain began | The wait for a quick etcd moved the handover to 1.1 s, and etcd's leader failed during it. This is a cost of that wait; a shorter one for drains would avoid it. |
+| 23273039 | A restarted client had no view after 1.5 s | Two primaries and the etcd leader failed, and the game needed 70% of a worker while it caught up. |
+| 23312003, 10154792 | 18 snapshots in a second | At 20 ticks/s and 70% load, with a standby lost, a release can be 100 ms late. |
