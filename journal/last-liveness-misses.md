@@ -105,9 +105,10 @@ Each range was new when it ran. None had a violation.
 | 20,000,001 to 20,200,000 | 972f5d3 | 1 |
 | 21,000,001 to 21,150,000, and 22,000,001 to 22,050,000 | b5f8b60 | 2. One is fixed: a waiting join of a client that had restarted replaced its new session. |
 | 23,000,001 to 23,400,000 | 0831e29 | 3, none in the first 100,000 |
+| 24,000,001 to 24,100,000 | 116e7ae, with the simulator's new CPU costs | 1: 24070931, a late resume that was not analysed |
 
-The last 1,100,000 seeds had 6 misses, against 12 in the last 1,150,000 before. So the known kinds became much rarer, but the
-total only halved, and a range of 100,000 still fails about one time in two or three. These are not fixed. Their causes are read
+The last 1,200,000 seeds had 7 misses, against 12 in the last 1,150,000 before. So the known kinds became much rarer, but the
+total fell by less than half, and a range of 100,000 still fails about one time in two or three. These are not fixed. Their causes are read
 from the traces.
 
 | Seeds | Miss | Likely cause |
