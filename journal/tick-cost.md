@@ -2,7 +2,7 @@
 
 The target is 1,000 us per match tick for all three replicas, which is 12 matches per core. Release
 0.1.0 took about 2,000 us and held 5 matches per core; [the second round](#the-second-round) reached about
-1,500 us. This entry has the profiles, what was tried, and what is left.
+1,500 us, and [the third](#the-third-round) about 1,300 us on a full worker. This entry has the profiles, what was tried, and what is left.
 
 All figures are real, from `density.toml`, on otherwise idle 32-core AMD EPYC VMs unless marked.
 
@@ -148,7 +148,7 @@ meet the same host, and pairs agree within about 3%, where consecutive runs diff
 | Profile-guided and link-time optimization, trained on `sim` of `peak` | 1,414 / 1,483 / 1,418 / 1,553 | 1,388 / 1,431 / 1,432 / 1,562 | Dropped: 1%, for two builds |
 | All code compiled for AVX2 and BMI2 | 1,498 / 1,538 / 1,536 / 1,553 | 1,570 / 1,512 / 1,559 / 1,567 | Dropped |
 | The same with Clang 19 | 1,498 / 1,538 / 1,536 | 1,392 / 1,565 / 1,601 | Dropped |
-| A busy worker asks its clients for 30 datagrams a second (e7660d1, removed in 595612d) | 1,481 / 1,481 | 1,473 / 1,430 | Dropped: 685 to 717 kbit/s, and input lag p50 25 to 34 ms, p99 72 to 98 |
+| A busy worker asks its clients for 30 datagrams a second (e7660d1, removed in 595612d) | 1,481 / 1,481 | 1,473 / 1,430 | Dropped: 685 to 717 kbit/s, and input lag p50 25 to 34 ms, p99 72 to 98. The congestion controller has since reused the mechanism for network queues |
 
 The guess behind the first three was that a flat profile of branchy code gains 10 to 20% from better code
 layout and selection. But no stage moved by more than the noise: the sessions wait for memory, and the encoder
@@ -198,6 +198,15 @@ The last run of the third row met a stall of the host. A worker above 60% load n
 replacements already had. Skipping was expected to win, from a model in which a skipped snapshot costs as much as 17 ms
 of delay for one match, and a backlog delays all of them. It did lower the mean tick start delay, from 1.0 to 0.7 ms
 in longer runs, but not the tail, in the simulator either.
+
+### Against 0.1.0
+
+Alternately, with 20 matches and `duration_s=10`, on an otherwise idle family 25 VM (AVX2).
+
+| | us per match tick | View lag p99.9, ms |
+| --- | --- | --- |
+| `v0.1.0` | 2,450 / 2,486 / 2,489 | 100.3 / 99.7 / 98.7 |
+| 038bc8a | 1,680 / 1,680 / 1,667 | 98.7 / 98.6 / 97.2 |
 
 ## What is left
 
