@@ -50,15 +50,22 @@ reproduces both. The holder must tell a deletion from a loss. Only the last opti
 | The periods in which etcd was written to without a gap | Chosen. A restore leaves a gap from the backup to the restart, and exactly the matches created in that gap are lost. |
 
 The sweeper extends the newest period every 5 s, which costs the fleet one write in that time and at most
-one read per page. A gap of over 15 s starts another. No match is created during an outage, so outages do no harm,
-except that a match from the last seconds before one looks like a match from the first seconds after a
-backup. Such a copy is neither served nor deleted.
+one read per page. A gap of over 15 s starts another. The match's creation time is in a block after the archive
+file's pages, where earlier releases do not read, so both directions of a rollout open each other's files.
 
-The match's creation time is in a block after the archive file's pages, where earlier releases do not
-read, so both directions of a rollout open each other's files. A file without it is restored, as before.
+The periods alone left four faults. Each has a case in `ExpiredRecordTest`.
 
-A wrong deletion needs all of: a restore that is complete within 15 s of its backup, a match from those
-seconds, and all its holders down for half the retention. The match's log is then still in their journals.
+| Fault | Fix | Rejected |
+| --- | --- | --- |
+| A restore within 15 s of its backup left no gap, so a result from those seconds was deleted. | A worker extends only a record whose revision is above that of its own registration. A restore stops all nodes, so none qualifies. | A shorter gap only narrows the window, and each slow write would end a period. |
+| A match from just before an outage looks like one from just after a backup. Its copy was neither served nor deleted, so after a restore the backend got no result. | The holder cannot tell, but the sweeper knows: it leaves a tombstone when the periods do not cover the match. Without either proof the holder restores. | Restoring without tombstones brings acknowledged matches back after each outage. |
+| A file of an earlier release has no creation time, and was always restored. | Tombstones too. The continuity record lists the builds that have written it, which the earlier release never did. | The file's modification time changes when a disk is copied. A tombstone for every other build adds a day of them per rollout. |
+| A backup from during the match listed none of its last members, which took their complete copies for those of removed replicas. | A copy with a later term than the record is kept. | |
+
+The record has no creation time, so the sweeper bounds it by the last tick at 20 ticks/s. A full region writes
+about 17,000 tombstones per etcd outage and 500,000 once for the upgrade (extrapolated from 350 ten-minute matches a
+minute). A record that the earlier release deleted itself has left no evidence: store and disk are then the same as after a
+restore, so that copy is restored.
 
 The same reading found two smaller faults. A record that was restored from a partial copy stayed *aborted*
 when the complete copy returned. And the copy of a deposed primary, which can end after the match's last

@@ -1,7 +1,9 @@
 #include <set>
 
 #include "journal/archive_file.h"
+#include "match/envelope.h"
 #include "match/fault_injection.h"
+#include "node/archive/record_expiry.h"
 #include "node/archive/store_continuity.h"
 #include "node/cluster_fixture.h"
 
@@ -353,6 +355,62 @@ class ExpiredRecordTest : public ArchiveTest {
     }
   }
 
+  void wait_for_continuity_write() {
+    const auto read_revision = [&] {
+      return get_store_data().execute({.key = std::string(kContinuityKey)}).get_revision();
+    };
+    const Revision revision = read_revision();
+    ASSERT_TRUE(cluster->run_until([&] { return read_revision() != revision; }, 10s));
+  }
+
+  bool has_tombstone() {
+    return !get_store_data()
+                .execute({.key = std::string(kTombstoneKeyPrefix) + "m"})
+                .entries.empty();
+  }
+
+  // Restores a backup that was taken just before the match, and whose continuity record is fresh.
+  void lose_match_in_restore(Duration restore_duration) {
+    wait_for_continuity_write();
+    const MemoryStore backup = get_store_data();
+    play_match_on_cluster();
+    end_match();
+    stop_cluster();
+    get_store_data() = backup;
+    cluster->run_for(restore_duration);
+  }
+
+  // Earlier releases wrote no trailer.
+  static void remove_creation_time(SimulatedNode& holder) {
+    MemoryFileSystem& disk = holder.get_disk();
+    const std::string name = make_archive_name("m");
+    const ArchiveSummary summary = ArchiveReader::open(disk, name)->get_summary();
+    Bytes bytes;
+    ASSERT_TRUE(disk.read_file(name, 0, 1 << 24, bytes).is_ok());
+    bytes.resize(bytes.size() -
+                 wrap_content(kArchiveFormatVersion, serialize(summary.creation_time)).size());
+    ASSERT_TRUE(disk.remove_file(name).is_ok());
+    ASSERT_TRUE(ArchiveStore(disk, {}).write_copy("m", bytes).is_ok());
+    ASSERT_EQ(ArchiveReader::open(disk, name)->get_summary().creation_time, WallTime());
+  }
+
+  // Leaves a holder stopped with a file of an earlier release, whose build has no continuity.
+  SimulatedNode& end_match_of_earlier_release() {
+    play_match_on_cluster();
+    end_match();
+    SimulatedNode& holder = *find_holders().at(0);
+    holder.shut_down();
+    remove_creation_time(holder);
+    const StoreEntry entry = get_store_data().execute({.key = get_match_key("m")}).entries.at(0);
+    MatchConfig config = *parse_match_config(entry.value);
+    config.build = "earlier";
+    get_store_data().execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                              .key = entry.key,
+                              .value = format_match_config(config),
+                              .expected_revision = entry.revision});
+    return holder;
+  }
+
   void expect_no_match() {
     EXPECT_THAT(get_error(GetResultRequest{"m"}), is_error(StatusCode::kNotFound, "not exist"));
     EXPECT_FALSE(has_record());
@@ -365,6 +423,7 @@ TEST_F(ExpiredRecordTest, HolderThatReturnsAfterTheRetentionDeletesItsCopy) {
   SimulatedNode* const holder = find_holders().at(0);
   holder->kill();
   acknowledge_and_wait_for_deletion();
+  EXPECT_FALSE(has_tombstone());
   holder->restart();
   cluster->run_for(5s);
   expect_no_match();
@@ -380,12 +439,8 @@ TEST_F(ExpiredRecordTest, PrimaryThatReturnsAfterTheRetentionDoesNotReportAnAbor
   EXPECT_THAT(find_holders(), IsEmpty());
 }
 
-TEST_F(ExpiredRecordTest, CopyFromJustBeforeAnOutageIsNeitherServedNorDeleted) {
-  const auto read_revision = [&] {
-    return get_store_data().execute({.key = std::string(kContinuityKey)}).entries.at(0).revision;
-  };
-  const Revision revision = read_revision();
-  ASSERT_TRUE(cluster->run_until([&] { return read_revision() != revision; }, 10s));
+TEST_F(ExpiredRecordTest, CopyFromJustBeforeAnOutageIsDeleted) {
+  wait_for_continuity_write();
   play_match_on_cluster();
   stop_cluster();
   cluster->run_for(1min);
@@ -397,8 +452,61 @@ TEST_F(ExpiredRecordTest, CopyFromJustBeforeAnOutageIsNeitherServedNorDeleted) {
   primary.restart();
   cluster->run_for(5s);
   expect_no_match();
-  EXPECT_THAT(find_holders(), SizeIs(1));
-  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 1);
+  EXPECT_THAT(find_holders(), IsEmpty());
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
+}
+
+TEST_F(ExpiredRecordTest, CopyOfAnEarlierReleaseIsDeleted) {
+  SimulatedNode& holder = end_match_of_earlier_release();
+  acknowledge_and_wait_for_deletion();
+  holder.restart();
+  cluster->run_for(5s);
+  expect_no_match();
+  EXPECT_THAT(find_holders(), IsEmpty());
+}
+
+TEST_F(ExpiredRecordTest, TombstoneDoesNotApplyToALaterMatchWithTheSameId) {
+  SimulatedNode& holder = end_match_of_earlier_release();
+  acknowledge_and_wait_for_deletion();
+  ASSERT_TRUE(has_tombstone());
+  holder.restart();
+  live_events.clear();
+  lose_match_in_restore(20s);
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  remove_creation_time(primary);
+  restart_members_late(2min);
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+  EXPECT_THAT(find_holders(), testing::Contains(&primary));
+}
+
+TEST_F(ExpiredRecordTest, ResultSurvivesARestoreSecondsAfterTheBackup) {
+  lose_match_in_restore(1s);
+  restart_members_late(2min);
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+}
+
+TEST_F(ExpiredRecordTest, ResultFromSecondsAfterTheBackupIsRestored) {
+  lose_match_in_restore(1min);
+  restart_members_late(2min);
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
+}
+
+TEST_F(ExpiredRecordTest, ResultSurvivesABackupThatListsNoneOfItsHolders) {
+  const MatchSummary first_members = create_match("m");
+  const MemoryStore backup = get_store_data();
+  for (const ReplicaEndpoint& member :
+       {first_members.primary, first_members.standbys.at(0), first_members.standbys.at(1)}) {
+    SimulatedNode& node = cluster->find_node(member.worker.node);
+    node.start_drain();
+    ASSERT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 10s));
+  }
+  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(first_members));
+  cluster->run_for(1s);
+  stop_cluster();
+  get_store_data() = backup;
+  restart_cluster_after_power_loss();
+  cluster->run_for(20s);
+  EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
 }
 
 TEST_F(ExpiredRecordTest, ResultThatABackupLacksIsRestoredEvenAfterTheRetention) {

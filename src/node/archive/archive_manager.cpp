@@ -261,12 +261,6 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
     case ListingOutcome::Kind::kObsolete:
       remove_copy(check, summary);
       break;
-    case ListingOutcome::Kind::kWithheld:
-      report_error(check.match_id,
-                   "the match has no record, and was probably acknowledged; its archive file is "
-                   "kept for `tickwire match export`, but not served");
-      forget_copy(check);
-      break;
     case ListingOutcome::Kind::kUnknown:
       repeat_check(check, outcome.retry_delay);
       break;

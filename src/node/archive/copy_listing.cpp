@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "node/archive/archive_calls.h"
-#include "node/archive/store_continuity.h"
+#include "node/archive/record_expiry.h"
 
 namespace tickwire {
 namespace {
@@ -12,7 +12,6 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
-constexpr const char* kRestoredEndReason = "the match's record was restored from a node's disk";
 
 void add_listing(MatchConfig& config, const ArchiveCopy& added) {
   std::vector<ArchiveCopy>& copies = config.archive_copies;
@@ -107,25 +106,19 @@ void restore_record(WorkerContext& context, const ArchiveSummary& summary,
                callback);
 }
 
-// Only the record of an acknowledged match is ever deleted, and only after the retention.
 void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary,
                            const Callback<ListingOutcome>& callback) {
   if (summary.position.tick == 0) {
     callback({Kind::kObsolete});  // The match's creation did not finish.
     return;
   }
-  // Half of the retention allows for differences between the clocks of nodes.
-  if (context.io.get_wall_time() - context.options.record_retention / 2 < summary.creation_time) {
-    restore_record(context, summary, callback);
-    return;
-  }
-  read_continuity(context, summary.creation_time, [=, &context](const Result<Continuity>& state) {
-    if (!state.is_ok()) {
+  check_record_deletion(context, summary, [=, &context](const Result<bool>& is_deleted) {
+    if (!is_deleted.is_ok()) {
       callback({.retry_delay = kReadRetryDelay});
-    } else if (*state == Continuity::kInterrupted) {
-      restore_record(context, summary, callback);
+    } else if (*is_deleted) {
+      callback({Kind::kObsolete});
     } else {
-      callback({*state == Continuity::kContinuous ? Kind::kObsolete : Kind::kWithheld});
+      restore_record(context, summary, callback);
     }
   });
 }
@@ -134,8 +127,10 @@ void compare_with_record(WorkerContext& context, const ArchiveSummary& summary,
                          const StoredConfig& record, const Callback<ListingOutcome>& callback) {
   const MatchConfig& config = record.config;
   const bool is_running = config.phase == MatchPhase::kRunning;
-  if (is_running && config.has_member(summary.replica_id)) {
-    // The node has restarted, and the match is about to fail over or to be aborted.
+  if (is_running &&
+      (config.has_member(summary.replica_id) || summary.position.term > config.term)) {
+    // The node has restarted, or the record is from a backup that is older than the copy. The match
+    // is about to fail over or to be aborted.
     callback({.retry_delay = kRetryDelay});
   } else if (is_running || config.is_result_acknowledged) {
     callback({Kind::kObsolete});

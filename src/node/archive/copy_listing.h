@@ -7,12 +7,14 @@
 
 namespace tickwire {
 
+inline constexpr const char* kRestoredEndReason =
+    "the match's record was restored from a node's disk";
+
 struct ListingOutcome {
   enum class Kind : std::uint8_t {
     kListed,    // `record` lists the copy.
     kWritten,   // `record` is the one after a write, whether or not its comparison held.
     kObsolete,  // The result is acknowledged, or the match has gone on without the copy.
-    kWithheld,  // The record is missing, and may have been either deleted or lost.
     kUnknown,   // Ask again after `retry_delay`.
   };
 

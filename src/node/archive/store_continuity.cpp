@@ -1,5 +1,7 @@
 #include "node/archive/store_continuity.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace tickwire {
@@ -7,42 +9,32 @@ namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr Duration kWriteInterval = 5s;
-// Without a write for longer than this, the store may have been restored from a backup.
 constexpr Duration kMaxWriteGap = 15s;
-// The oldest periods are dropped, which counts their time as interrupted.
-constexpr std::size_t kMaxPeriodCount = 256;
+// Of periods, and of builds. The oldest are dropped.
+constexpr std::size_t kMaxEntryCount = 256;
 
-struct Period {
-  WallTime start_time;
-  WallTime end_time;
-  TICKWIRE_FIELDS(start_time, end_time)
-};
-
-struct ContinuityRecord {
+struct StoredContinuity {
   std::uint8_t version = kFormatVersion;
-  std::vector<Period> periods;  // The oldest first.
-  TICKWIRE_FIELDS(version, periods)
+  ContinuityRecord record;
+  TICKWIRE_FIELDS(version, record)
 };
 
-// A missing or unreadable record has no periods.
-std::vector<Period> parse_periods(const StoreResponse& response) {
-  ContinuityRecord record;
+ContinuityRecord parse_record(const StoreResponse& response) {
+  StoredContinuity stored;
   const bool is_valid = !response.entries.empty() &&
-                        deserialize(to_byte_span(response.entries.front().value), record) &&
-                        record.version == kFormatVersion;
-  return is_valid ? std::move(record.periods) : std::vector<Period>();
+                        deserialize(to_byte_span(response.entries.front().value), stored) &&
+                        stored.version == kFormatVersion;
+  return is_valid ? std::move(stored.record) : ContinuityRecord();
 }
 
-Continuity classify_time(const std::vector<Period>& periods, WallTime time) {
-  const auto is_within = [&](Duration margin) {
-    return std::ranges::any_of(periods, [&](const Period& period) {
-      return time + margin >= period.start_time && time - margin <= period.end_time;
-    });
-  };
-  if (is_within(0s)) {
-    return Continuity::kContinuous;
+std::uint64_t hash_build(std::string_view build) { return XXH3_64bits(build.data(), build.size()); }
+
+template <class Entry>
+void append_entry(std::vector<Entry>& entries, const Entry& entry) {
+  entries.push_back(entry);
+  if (entries.size() > kMaxEntryCount) {
+    entries.erase(entries.begin());
   }
-  return is_within(kMaxWriteGap) ? Continuity::kUncertain : Continuity::kInterrupted;
 }
 
 StoreRequest make_read_request() {
@@ -51,43 +43,61 @@ StoreRequest make_read_request() {
 
 }  // namespace
 
-void read_continuity(WorkerContext& context, WallTime time, Callback<Result<Continuity>> callback) {
-  context.store.submit(make_read_request(), [time, callback = std::move(callback)](
-                                                const StoreResponse& response, TimePoint) {
-    if (response.is_answered) {
-      callback(classify_time(parse_periods(response), time));
-    } else {
-      callback(response.get_status());
-    }
+bool ContinuityRecord::covers(WallTime start_time, WallTime end_time) const {
+  return std::ranges::any_of(periods, [&](const Period& period) {
+    return period.start_time <= start_time && end_time <= period.end_time;
   });
+}
+
+bool ContinuityRecord::has_build(std::string_view build) const {
+  return std::ranges::count(build_hashes, hash_build(build)) > 0;
+}
+
+void read_continuity(WorkerContext& context, Callback<Result<ContinuityRecord>> callback) {
+  context.store.submit(make_read_request(),
+                       [callback = std::move(callback)](const StoreResponse& response, TimePoint) {
+                         if (response.is_answered) {
+                           callback(parse_record(response));
+                         } else {
+                           callback(response.get_status());
+                         }
+                       });
 }
 
 void ContinuityRecorder::record_progress() {
   // The time is taken before the read, so that a period does not grow during an outage.
-  const WallTime now = context_.io.get_wall_time();
-  if (now < next_write_time_) {
+  if (const WallTime now = context_.io.get_wall_time(); now >= next_write_time_) {
+    context_.store.submit(
+        make_read_request(),
+        [this, now](const StoreResponse& response, TimePoint) { update_record(response, now); });
+  }
+}
+
+void ContinuityRecorder::update_record(const StoreResponse& response, WallTime now) {
+  ContinuityRecord record = parse_record(response);
+  const WallTime end_time = record.periods.empty() ? WallTime() : record.periods.back().end_time;
+  next_write_time_ = std::min(end_time, now) + kWriteInterval;
+  const bool has_build = record.has_build(context_.game.build);
+  if (!response.is_answered || (now < next_write_time_ && has_build)) {
     return;
   }
-  context_.store.submit(make_read_request(), [this, now](const StoreResponse& response, TimePoint) {
-    std::vector<Period> periods = parse_periods(response);
-    const WallTime end_time = periods.empty() ? WallTime() : periods.back().end_time;
-    next_write_time_ = std::min(end_time, now) + kWriteInterval;
-    if (!response.is_answered || now < next_write_time_) {
-      return;
-    }
-    if (periods.empty() || now - end_time > kMaxWriteGap) {
-      periods.push_back({.start_time = now});
-    }
-    periods.back().end_time = now;
-    if (periods.size() > kMaxPeriodCount) {
-      periods.erase(periods.begin());
-    }
-    StoreRequest write = make_read_request();
-    write.kind = StoreRequest::Kind::kCompareAndSwap;
-    write.value = to_string_view(serialize(ContinuityRecord{.periods = std::move(periods)}));
-    write.expected_revision = response.get_revision();
-    context_.store.submit(std::move(write));
-  });
+  if (record.periods.empty() || now - end_time > kMaxWriteGap) {
+    append_entry(record.periods, {now, now});
+  } else if (response.get_revision() > registration_.get_first_revision()) {
+    record.periods.back().end_time = std::max(end_time, now);
+  } else {
+    // The record is older than this worker, so it may come from a backup, however recent. A restore
+    // stops all nodes, and then no worker continues the period.
+    return;
+  }
+  if (!has_build) {
+    append_entry(record.build_hashes, hash_build(context_.game.build));
+  }
+  StoreRequest write = make_read_request();
+  write.kind = StoreRequest::Kind::kCompareAndSwap;
+  write.value = to_string_view(serialize(StoredContinuity{.record = std::move(record)}));
+  write.expected_revision = response.get_revision();
+  context_.store.submit(std::move(write));
 }
 
 }  // namespace tickwire

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/archive/record_expiry.h"
 #include "node/control/match_scan.h"
 
 namespace tickwire {
@@ -86,9 +87,7 @@ void MatchSweeper::sweep_page(const StoreEntry& cursor, const StoreResponse& pag
                            .expected_revision = cursor.revision,
                            .priority = StorePriority::kBackground});
   }
-  for (const StoreEntry& entry : page.entries) {
-    sweep_record(entry);
-  }
+  sweep_records(page.entries);
   schedule_next_page(kMinPageInterval);
 }
 
@@ -111,19 +110,21 @@ void MatchSweeper::schedule_next_page(Duration min_interval) {
   });
 }
 
-void MatchSweeper::sweep_record(const StoreEntry& entry) {
-  Result<MatchConfig> config = parse_match_config(entry.value);
-  if (!config.is_ok()) {
-    return;  // A request for the match reports this.
+void MatchSweeper::sweep_records(const std::vector<StoreEntry>& entries) {
+  std::vector<ExpiredRecord> expired_records;
+  for (const StoreEntry& entry : entries) {
+    Result<MatchConfig> config = parse_match_config(entry.value);
+    if (!config.is_ok()) {
+      continue;  // A request for the match reports this.
+    }
+    std::string match_id = entry.key.substr(kMatchKeyPrefix.size());
+    if (config->phase == MatchPhase::kRunning) {
+      check_match(match_id, {*std::move(config), entry.revision});
+    } else if (is_expired(context_, *config)) {
+      expired_records.push_back({std::move(match_id), {*std::move(config), entry.revision}});
+    }
   }
-  if (config->phase == MatchPhase::kRunning) {
-    check_match(entry.key.substr(kMatchKeyPrefix.size()), {*std::move(config), entry.revision});
-  } else if (config->is_result_acknowledged &&
-             context_.io.get_wall_time() >
-                 std::max(config->end_time, config->acknowledgement_time) +
-                     context_.options.record_retention) {
-    context_.store.submit(make_delete_request(entry));
-  }
+  delete_expired_records(context_, std::move(expired_records));
 }
 
 void MatchSweeper::check_match(const std::string& match_id, const StoredConfig& stored) {

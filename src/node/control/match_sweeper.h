@@ -31,7 +31,7 @@ class MatchSweeper {
   void schedule_next_page(Duration min_interval);
   void read_next_page();
   void sweep_page(const StoreEntry& cursor, const StoreResponse& page);
-  void sweep_record(const StoreEntry& entry);
+  void sweep_records(const std::vector<StoreEntry>& entries);
   // Passes the best state of any member to `callback`.
   void probe_members(const std::vector<ReplicaEndpoint>& members, Callback<MemberState> callback);
   void run_probe_round(const std::string& match_id, const StoredConfig& stored, int round);
@@ -42,7 +42,7 @@ class MatchSweeper {
   const WorkerRegistration& registration_;
   WorkerDirectory& directory_;
   const MatchTable& matches_;
-  ContinuityRecorder continuity_{context_};
+  ContinuityRecorder continuity_{context_, registration_};
   std::set<std::string> checked_match_ids_;
 };
 

@@ -60,6 +60,7 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
     return;
   }
   is_registered_ = true;
+  first_revision_ = first_revision_ == 0 ? revision_ : first_revision_;
   retry_delay_ = {};
   read_after(verification_interval_);
   if (handle_verification_) {

@@ -15,6 +15,8 @@ class WorkerRegistration {
                      std::function<void()> handle_verification = {});
 
   [[nodiscard]] bool is_registered() const { return is_registered_; }
+  // Returns the revision of the first registration. Requires that there has been one.
+  [[nodiscard]] Revision get_first_revision() const { return first_revision_; }
   [[nodiscard]] const std::string& get_key() const { return key_; }
   // Makes one request to delete the record, and then calls `callback`.
   void deregister(std::function<void()> callback);
@@ -30,6 +32,7 @@ class WorkerRegistration {
   Duration verification_interval_;
   std::function<void()> handle_verification_;
   Revision revision_ = 0;
+  Revision first_revision_ = 0;
   Duration retry_delay_{};
   bool is_write_pending_ = false;
   bool is_registered_ = false;
