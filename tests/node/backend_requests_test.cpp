@@ -157,6 +157,22 @@ TEST_F(BackendRequestsTest, PlayersJoinThroughAStoreOutage) {
               is_error(StatusCode::kUnavailable, "store"));
 }
 
+TEST_F(BackendRequestsTest, NodeThatDoesNotKnowTheMatchAppliesACommandOnceDuringAStoreOutage) {
+  for (const StoreMemberState state : {StoreMemberState::kKilled, StoreMemberState::kPaused}) {
+    start_cluster({.cluster = {.node_count = 6}});
+    const int node_index = find_uninvolved_node(create_match("m"));
+    cluster->run_for(3s);
+    cluster->get_store().set_member_state(0, state);
+    call<AppliedTick>(SendCommandRequest{"m", "emit"}, node_index);
+    cluster->run_for(5s);
+    const auto is_echo = [](const SavedEvent& saved) {
+      return to_string_view(saved.event.payload) == "emit";
+    };
+    const auto page = call<EventPage>(ReadEventsRequest{"m", 1}, node_index);
+    EXPECT_EQ(std::ranges::count_if(page.events, is_echo), 1);
+  }
+}
+
 TEST_F(BackendRequestsTest, MatchIdThatNoUrlCanHoldIsRefused) {
   EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("..")}),
               is_error(StatusCode::kInvalidArgument, "HTTP clients"));

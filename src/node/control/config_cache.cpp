@@ -49,6 +49,14 @@ void ConfigCache::start_read(const std::string& match_id) {
       });
 }
 
+void ConfigCache::add_summary(const MatchSummary& summary) {
+  if (!configs_.contains(summary.match_id)) {
+    store_config(
+        summary.match_id,
+        {{.term = summary.term, .primary = summary.primary, .standbys = summary.standbys}});
+  }
+}
+
 void ConfigCache::store_config(const std::string& match_id, const StoredConfig& stored) {
   if (configs_.size() >= kMaxConfigCount && !configs_.contains(match_id)) {
     configs_.erase(std::ranges::min_element(

@@ -20,6 +20,8 @@ class ConfigCache {
   // Reads the record as of some time after this call. Simultaneous reads of one match share a store
   // request. The error is kNotFound, kUnavailable or kDataLoss.
   void read_config(const std::string& match_id, Callback<const Result<StoredConfig>&> callback);
+  // Records the members that the primary of an unknown match has reported.
+  void add_summary(const MatchSummary& summary);
 
  private:
   using Callbacks = std::vector<Callback<const Result<StoredConfig>&>>;

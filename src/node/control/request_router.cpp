@@ -109,24 +109,33 @@ void RequestRouter::read_and_route(const OperationPointer& operation, bool has_c
   if (has_cached_members) {
     context_.scheduler.run_after(kCachedRouteDelay,
                                  [route_once] { route_once(StoreResponse().get_status()); });
-  } else if (std::holds_alternative<IssueTokenRequest>(operation->request)) {
+  } else {
     context_.scheduler.run_after(kCachedRouteDelay,
-                                 [this, operation] { request_token_from_all_workers(operation); });
+                                 [this, operation] { query_all_workers(operation); });
   }
 }
 
-// Finds a match that this worker does not know without the store, if the cluster is small.
-void RequestRouter::request_token_from_all_workers(const OperationPointer& operation) {
-  if (operation->is_finished || configs_.find_config(get_match_id(operation->request)) != nullptr) {
+// Finds a match that this worker does not know without the store, if the cluster is small. Any
+// replica issues a token at once. Other requests use the members in their next attempt.
+void RequestRouter::query_all_workers(const OperationPointer& operation) {
+  const std::string& match_id = get_match_id(operation->request);
+  if (operation->is_finished || configs_.find_config(match_id) != nullptr) {
     return;
   }
+  const bool is_token_request = std::holds_alternative<IssueTokenRequest>(operation->request);
+  const ServeRequest query{is_token_request ? operation->request : GetMatchRequest{match_id}};
+  const auto handle_response = [this, operation](Result<ServeRequest::Response> response) {
+    if (!response.is_ok() || !*response || !(*response)->status.is_ok()) {
+      return;
+    }
+    if (const auto* const status = std::get_if<MatchStatus>(&(*response)->body)) {
+      configs_.add_summary(status->summary);
+    } else {
+      finish(operation, **std::move(response));
+    }
+  };
   for (const WorkerEndpoint& worker : directory_.list_all_workers(context_.game.build)) {
-    context_.rpc.call(worker, ServeRequest{operation->request}, {kQueryTimeout},
-                      [this, operation](Result<ServeRequest::Response> response) {
-                        if (response.is_ok() && *response && (*response)->status.is_ok()) {
-                          finish(operation, **std::move(response));
-                        }
-                      });
+    context_.rpc.call(worker, query, {kQueryTimeout}, handle_response);
   }
 }
 
