@@ -240,7 +240,7 @@ TEST_F(FailoverTest, ClientsFindAMatchAfterEveryMachineThatTheyKnewHasFailed) {
 }
 
 TEST_F(FailoverTest, LoneStandbyLeadsWithinASecondWhileStoreRequestsAreLost) {
-  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 400; ++seed) {
     events.clear();
     start_cluster(
         {.seed = seed, .cluster = {.node_count = 3}, .simulation = {.etcd_timeout_percent = 15}});

@@ -91,6 +91,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
     } else if (sample_age_ != SampleAge::kAny && sample_age_ != SampleAge::kCurrent) {
       request_sample(SampleAge::kCurrent);  // A node that has just started may be eligible.
     } else {
+      if (sample_age_ == SampleAge::kAny) {
+        directory_.expire_sample(replica_.spec.build);  // For the same reason, in the next search.
+      }
       callback_(make_error(StatusCode::kUnavailable, R"(no eligible node of build "{}" answered)",
                            replica_.spec.build));
     }

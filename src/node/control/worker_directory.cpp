@@ -53,6 +53,12 @@ void WorkerDirectory::get_sample(const std::string& build, SampleAge age, Callba
   }
 }
 
+void WorkerDirectory::expire_sample(const std::string& build) {
+  if (const auto sample = samples_.find(build); sample != samples_.end()) {
+    sample->second.expiry_time = context_.get_now();
+  }
+}
+
 // A small cluster is listed from its start, which takes one request instead of two. In a large one,
 // each sample continues the last, so that this worker's samples cover the fleet evenly.
 void WorkerDirectory::start_refresh(const std::string& build) {
@@ -229,7 +235,7 @@ void WorkerDirectory::record_call_outcome(const std::string& build, WorkerId wor
     return;
   }
   first_silence_times_.erase(worker);
-  sample->second.expiry_time = now;
+  expire_sample(build);
   for (const SampledWorker& sampled : sample->second.workers) {
     if (sampled.endpoint.id == worker) {
       delete_records(sampled);

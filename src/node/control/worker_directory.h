@@ -33,6 +33,7 @@ class WorkerDirectory {
   // a small cluster. Some may be dead. While the store is unavailable the last sample is reused.
   void get_sample(const std::string& build, SampleAge age, Callback<Sample> callback,
                   StorePriority priority = StorePriority::kInteractive);
+  void expire_sample(const std::string& build);
   // Returns the last sample of `build`, which may be old or empty.
   [[nodiscard]] Sample list_cached_workers(const std::string& build) const;
   // The same, but empty if the build has too many workers for one sample.
