@@ -8,6 +8,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Prometheus cannot scrape the node.
+      - alert: TickwireClusterKeyMismatch
+        expr: increase(tickwire_events_total{kind="cluster_key_mismatch"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The node has other cluster keys than its peers.
       - alert: TickwireNoPromotableStandby
         expr: sum by (instance) (tickwire_unprotected_matches) > 0
         for: 30s

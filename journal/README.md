@@ -60,6 +60,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [From 50 to 160 machines](largest-cluster.md)
 - [Machines that are slow but alive](slow-machines.md)
 - [Queues in a server's own network](machine-congestion.md)
+- [A node with other cluster keys](key-mismatch.md)
 - [A soak with match turnover and faults](soak.md)
 
 ## Testing and packaging

@@ -23,7 +23,8 @@ std::string_view to_string(NodeEventKind kind) {
                               "game_crashed",
                               "archive_error",
                               "snapshot_rate_changed",
-                              "duplicate_node_name"};
+                              "duplicate_node_name",
+                              "cluster_key_mismatch"};
   static_assert(kNames.size() == kNodeEventKindCount);
   return kNames.at(static_cast<std::size_t>(kind));
 }

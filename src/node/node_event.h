@@ -31,9 +31,10 @@ enum class NodeEventKind : std::uint8_t {
   kArchiveError,  // A finished match's copy or a journal could not be written, or is corrupt.
   kSnapshotRateChanged,
   kDuplicateNodeName,
+  kClusterKeyMismatch,
 };
 inline constexpr std::size_t kNodeEventKindCount =
-    static_cast<std::size_t>(NodeEventKind::kDuplicateNodeName) + 1;
+    static_cast<std::size_t>(NodeEventKind::kClusterKeyMismatch) + 1;
 
 // Returns the name of `kind` in snake case, such as "primary_changed".
 [[nodiscard]] std::string_view to_string(NodeEventKind kind);

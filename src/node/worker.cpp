@@ -1,6 +1,7 @@
 #include "node/worker.h"
 
 #include "node/archive/copy_service.h"
+#include "node/control/key_monitor.h"
 #include "node/control/listing.h"
 #include "node/control/primary_service.h"
 #include "node/control/request_router.h"
@@ -11,9 +12,11 @@ class Worker::Implementation final : private PeerReceiver {
  public:
   Implementation(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
       : context(std::move(options), game, io, now),
-        registration(context, WorkerKeyRange::of_build(game.build), kVerificationInterval),
+        registration(context, WorkerKeyRange::of_build(game.build), kVerificationInterval,
+                     [this] { check_keys_once(); }),
         machine_traffic(context),
         directory(context),
+        key_monitor(context, registration, directory),
         archives(context, directory),
         copy_service(context, archives),
         matches(context, directory, archives, machine_traffic),
@@ -35,8 +38,13 @@ class Worker::Implementation final : private PeerReceiver {
     }
   }
 
-  void handle_peer_datagram(std::span<std::byte> datagram) {
+  void handle_peer_datagram(const Address& source, std::span<std::byte> datagram) {
+    const PeerLinkStats& stats = context.link.get_stats();
+    const std::uint64_t forged_count = stats.forged_datagram_count;
     context.link.handle_datagram(datagram, context.get_now(), *this);
+    if (stats.forged_datagram_count != forged_count) {
+      key_monitor.handle_forged_datagram(source, datagram);
+    }
   }
 
   // Timers and match tasks take turns by due time, so that a burst of requests cannot delay ticks
@@ -96,6 +104,7 @@ class Worker::Implementation final : private PeerReceiver {
   WorkerRegistration registration;
   MachineTraffic machine_traffic;
   WorkerDirectory directory;
+  KeyMonitor key_monitor;
   ArchiveManager archives;
   CopyService copy_service;
   MatchTable matches;
@@ -112,6 +121,13 @@ class Worker::Implementation final : private PeerReceiver {
   static constexpr Duration kTimerSlack = 5ms;
   static constexpr Duration kVerificationInterval = 60s;
   static constexpr Duration kStopCheckInterval = 50ms;
+
+  // After the registration, so that of two workers that start together one finds the other.
+  void check_keys_once() {
+    if (!std::exchange(has_checked_keys_, true)) {
+      key_monitor.request_check();
+    }
+  }
 
   void handle_peer_message(const Peer& source, ByteSpan bytes) override {
     PeerMessage message;
@@ -153,6 +169,7 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   bool has_just_run_timer_ = false;
+  bool has_checked_keys_ = false;
 };
 
 Worker::Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
@@ -170,10 +187,9 @@ void Worker::handle_client_datagrams(std::span<const ReceivedDatagram> datagrams
       now, [&] { implementation_->matches.get_gateway().handle_datagrams(datagrams, now); });
 }
 
-// The link authenticates the sender's advertised address, so the source address is not needed.
-void Worker::handle_peer_datagram(const Address& /*source*/, std::span<std::byte> datagram,
+void Worker::handle_peer_datagram(const Address& source, std::span<std::byte> datagram,
                                   TimePoint now) {
-  implementation_->run_call(now, [&] { implementation_->handle_peer_datagram(datagram); });
+  implementation_->run_call(now, [&] { implementation_->handle_peer_datagram(source, datagram); });
 }
 
 void Worker::handle_store_response(std::uint64_t attempt_id, const StoreResponse& response,
@@ -226,10 +242,13 @@ void Worker::record_busy_time(Duration duration) {
   implementation_->matches.get_load_controller().record_busy_time(duration);
 }
 
-void Worker::set_keyring(std::shared_ptr<const Keyring> keyring) {
+void Worker::set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now) {
   implementation_->context.link.set_keyring(keyring);
   implementation_->matches.get_gateway().set_keyring(keyring);
   implementation_->context.options.keyring = std::move(keyring);
+  if (implementation_->registration.is_registered()) {
+    implementation_->run_call(now, [&] { implementation_->key_monitor.request_check(); });
+  }
 }
 
 void Worker::start_cordon(TimePoint now) {
@@ -247,7 +266,8 @@ bool Worker::is_ready() const {
   const bool has_records =
       !implementation_->context.options.is_standalone || implementation_->archives.is_recovered();
   return has_records && implementation_->registration.is_registered() &&
-         !implementation_->is_cordoned && !implementation_->is_draining;
+         implementation_->key_monitor.are_keys_accepted() && !implementation_->is_cordoned &&
+         !implementation_->is_draining;
 }
 
 bool Worker::is_stopped() const { return implementation_->is_stopped; }

@@ -66,12 +66,12 @@ class Worker {
   // Reports time that the driver spent not waiting. It is the measure of the worker's load.
   void record_busy_time(Duration duration);
 
-  void set_keyring(std::shared_ptr<const Keyring> keyring);
+  void set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now);
   // Takes no new matches, and stops when the last has ended.
   void start_cordon(TimePoint now);
   // Moves every replica to other nodes, and then stops.
   void start_drain(TimePoint now);
-  // True once the worker is registered and until a drain or cordon starts.
+  // True while the worker is registered and has the keys of its peers, until a drain or cordon.
   [[nodiscard]] bool is_ready() const;
   // True once a drain or cordon is complete.
   [[nodiscard]] bool is_stopped() const;

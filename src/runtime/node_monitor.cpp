@@ -20,6 +20,7 @@ LogLevel get_log_level(NodeEventKind kind) {
     case NodeEventKind::kGameCrashed:
     case NodeEventKind::kArchiveError:
     case NodeEventKind::kDuplicateNodeName:
+    case NodeEventKind::kClusterKeyMismatch:
       return LogLevel::kError;
     case NodeEventKind::kMatchRefused:
     case NodeEventKind::kJoinRefused:

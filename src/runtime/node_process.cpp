@@ -341,7 +341,7 @@ Status NodeProcess::reload_secrets() {
   router_->set_credentials(credentials_);
   for (const auto& worker : workers_) {
     worker->post_task(
-        [keyring = keyring_](Worker& target, TimePoint /*now*/) { target.set_keyring(keyring); });
+        [keyring = keyring_](Worker& target, TimePoint now) { target.set_keyring(keyring, now); });
   }
   const Result<HttpServerOptions> options = load_server_options(config_);
   TICKWIRE_RETURN_IF_ERROR(options);

@@ -137,6 +137,24 @@ TEST_F(OperationsTest, KeyRotatesWhileAPlayerPlaysAndFailsOver) {
   EXPECT_TRUE(new_player.wait_for_progress());
 }
 
+TEST_F(OperationsTest, NodeWithOtherClusterKeysLogsThemAndIsNotReady) {
+  start_cluster({.node_count = 3});
+  const auto is_ready = [&] {
+    return http.call({.url = get_url(0) + "/readyz"}).status_code == 200;
+  };
+  const std::filesystem::path key_file = cluster->get_key_directory() / "cluster.keys";
+  const std::string keys = *read_file(key_file);
+  SeededEntropy entropy(1);
+  ASSERT_TRUE(write_private_file(key_file, Keyring::generate(entropy).format()).is_ok());
+  cluster->signal_node(0, SIGHUP);
+  ASSERT_TRUE(wait_for_log_text(0, "cluster_key_mismatch"));
+  EXPECT_TRUE(wait_until([&] { return !is_ready(); }));
+
+  ASSERT_TRUE(write_private_file(key_file, keys).is_ok());
+  cluster->signal_node(0, SIGHUP);
+  EXPECT_TRUE(wait_until(is_ready));
+}
+
 TEST_F(OperationsTest, CredentialRotatesWithOverlapAndABrokenFileChangesNothing) {
   start_cluster({.node_count = 1});
   const auto is_old_credential_accepted = [&] { return !get_node_status(0).empty(); };

@@ -136,10 +136,13 @@ INSTANTIATE_TEST_SUITE_P(
     });
 
 TEST_F(SlowMachineTest, ExpensiveTicksAreNotSlowness) {
-  start_matches({.node_count = 3}, 1);
-  cluster->get_node(0).set_conditions({.extra_tick_cost = 16ms});
+  start_cluster({.cluster = {.node_count = 3}});
+  // A passive standby would run no tick.
+  SimulatedNode& primary = cluster->find_node(create_match("m").primary.worker.node);
+  cluster->run_for(1s);
+  primary.set_conditions({.extra_tick_cost = 16ms});
   cluster->run_for(10s);
-  EXPECT_GT(get_stats(0).peer_latency, 4ms);
+  EXPECT_GT(primary.get_worker_stats().peer_latency, 4ms);
   EXPECT_THAT(list_slow_nodes(), IsEmpty());
 }
 

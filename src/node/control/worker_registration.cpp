@@ -36,23 +36,47 @@ void WorkerRegistration::submit_request(Kind kind) {
          .value = record_,
          .expected_revision = revision_,
          .priority = is_registered_ ? StorePriority::kBackground : StorePriority::kUpkeep},
-        [this](const StoreResponse& response, TimePoint) { handle_response(response); });
+        [this, count = ++request_count_](const StoreResponse& response, TimePoint) {
+          if (count == request_count_) {
+            handle_response(response);
+          }
+        });
+  }
+}
+
+void WorkerRegistration::read_after(Duration mean_delay) {
+  context_.scheduler.run_after(context_.draw_delay(mean_delay), [this, count = request_count_] {
+    if (count == request_count_) {
+      submit_request(Kind::kGet);
+    }
+  });
+}
+
+void WorkerRegistration::set_suspended(bool is_suspended) {
+  if (std::exchange(is_suspended_, is_suspended) != is_suspended) {
+    is_registered_ = false;
+    submit_request(Kind::kGet);
   }
 }
 
 void WorkerRegistration::handle_response(const StoreResponse& response) {
   is_write_pending_ = false;
-  const auto read_after = [this](Duration mean_delay) {
-    context_.scheduler.run_after(context_.draw_delay(mean_delay),
-                                 [this] { submit_request(Kind::kGet); });
-  };
   if (!response.is_answered) {
     retry_delay_ = std::clamp(2 * retry_delay_, kMinRetryDelay, kMaxRetryDelay);
     read_after(retry_delay_);
     return;
   }
   revision_ = response.get_revision();
-  if (revision_ == 0 || response.entries.front().value != record_) {
+  const bool has_record = revision_ != 0 && response.entries.front().value == record_;
+  if (is_suspended_) {
+    if (has_record) {
+      submit_request(Kind::kCompareAndDelete);
+    } else {
+      read_after(verification_interval_);
+    }
+    return;
+  }
+  if (!has_record) {
     if (is_registered_ && revision_ != 0) {
       report_duplicate_name(response.entries.front());
     }

@@ -18,11 +18,14 @@ class WorkerRegistration {
   // Returns the revision of the first registration. Requires that there has been one.
   [[nodiscard]] Revision get_first_revision() const { return first_revision_; }
   [[nodiscard]] const std::string& get_key() const { return key_; }
+  // While suspended, the record is kept deleted instead.
+  void set_suspended(bool is_suspended);
   // Makes one request to delete the record, and then calls `callback`.
   void deregister(std::function<void()> callback);
 
  private:
   void submit_request(StoreRequest::Kind kind);
+  void read_after(Duration mean_delay);
   void handle_response(const StoreResponse& response);
   void report_duplicate_name(const StoreEntry& entry);
 
@@ -34,8 +37,10 @@ class WorkerRegistration {
   Revision revision_ = 0;
   Revision first_revision_ = 0;
   Duration retry_delay_{};
+  std::uint64_t request_count_ = 0;  // A request supersedes earlier ones and their timers.
   bool is_write_pending_ = false;
   bool is_registered_ = false;
+  bool is_suspended_ = false;
   bool is_deregistered_ = false;
 };
 
