@@ -11,6 +11,8 @@ namespace {
 
 // Keeps a flood of datagrams from stalling the caller's frame.
 constexpr int kMaxDatagramsPerReceive = 2048;
+// After a longer pause of the caller, what waits in the socket has already passed the added link.
+constexpr Duration kMaxReceiveInterval = 1s;
 
 TimePoint read_clock() { return std::chrono::steady_clock::now(); }
 
@@ -56,13 +58,15 @@ class UdpClient::Implementation {
 
   TimePoint receive() {
     const TimePoint now = read_clock();
+    const TimePoint arrival_time = now - receive_time > kMaxReceiveInterval ? receive_time : now;
+    receive_time = now;
     for (int count = 0; count < kMaxDatagramsPerReceive; ++count) {
       const auto datagram = socket.receive();
       if (!datagram) {
         break;
       }
       if (link) {
-        link->push_downlink(datagram->source, datagram->payload, now);
+        link->push_downlink(datagram->source, datagram->payload, arrival_time);
       } else {
         client.handle_datagram(datagram->source, datagram->payload, now);
       }
@@ -76,6 +80,7 @@ class UdpClient::Implementation {
   Client client;
   ClientSocket socket;
   std::optional<LinkModel> link;
+  TimePoint receive_time = read_clock();
 };
 
 Result<UdpClient> UdpClient::connect(ClientOptions options, std::string_view token,

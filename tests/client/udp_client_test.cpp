@@ -83,6 +83,20 @@ TEST_P(UdpClientTest, PlaysThroughAnAddedLinkAndGivesUpItsSeatWhenDestroyed) {
   EXPECT_LT(cluster.now - destruction_time, kSeatGracePeriod);
 }
 
+TEST_P(UdpClientTest, AddedLinkDoesNotDelayAKickThatArrivedDuringAPause) {
+  UdpClient client = *UdpClient::connect(options, token, test::make_clean_link(80));
+  ASSERT_TRUE(play_ten_inputs(client));
+  cluster.backend_commands = {"kick 0"};
+  const TimePoint pause_end_time = read_monotonic_clock() + 1100ms;
+  ASSERT_TRUE(serve_until([&] { return read_monotonic_clock() > pause_end_time; }));
+  const auto count_received_datagrams = [&](TimePoint now) {
+    return client.get_client().get_stats(now).connection.received_datagram_count;
+  };
+  const std::uint64_t previous_count = count_received_datagrams(read_monotonic_clock());
+  // The link itself holds those of 40 ms. After a longer pause, the client would time out.
+  EXPECT_GT(count_received_datagrams(client.receive()), previous_count + 10);
+}
+
 TEST_P(UdpClientTest, AnInvalidLinkIsRefused) {
   EXPECT_THAT(UdpClient::connect(options, token, LinkOptions{.loss_percent = 101})
                   .get_status()

@@ -101,6 +101,25 @@ TEST(SeatTest, KickReachesTheClientAcrossAFailover) {
   EXPECT_EQ(wait_for_disconnect(cluster, client), Reason::kKicked);
 }
 
+TEST(SeatTest, ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused) {
+  for (const Reason reason : {Reason::kKicked, Reason::kReplaced}) {
+    SessionCluster cluster;
+    cluster.step = 4ms;
+    SessionClient& client = cluster.join_client("alice");
+    client.is_frozen = true;
+    cluster.run_for(100ms);
+    client.is_running = false;  // Its socket is full.
+    if (reason == Reason::kKicked) {
+      cluster.backend_commands = {"kick 0"};
+    }
+    ASSERT_EQ(cluster.join_client(reason == Reason::kKicked ? "bob" : "alice").get_player(), 0);
+    cluster.run_for(kSessionTimeout);
+    client.is_frozen = false;
+    client.is_running = true;
+    EXPECT_EQ(wait_for_disconnect(cluster, client, 2s), reason);
+  }
+}
+
 TEST(SeatTest, SpectatorGetsViewsAndEventsButSubmitsNothing) {
   SessionCluster cluster;
   TokenClaims claims = cluster.make_claims("viewer");

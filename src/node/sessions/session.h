@@ -64,6 +64,9 @@ class Session {
   // The client has proved that it receives at an address.
   [[nodiscard]] bool has_address() const { return link_.get_address().has_value(); }
   [[nodiscard]] bool has_ended() const { return ending_.has_value(); }
+  [[nodiscard]] DisconnectReason get_end_reason() const {
+    return ending_ ? ending_->reason : DisconnectReason::kNone;
+  }
   [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
   [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }
   [[nodiscard]] std::optional<Tick> get_baseline() const { return pacer_.get_baseline(); }

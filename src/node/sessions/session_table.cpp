@@ -168,6 +168,11 @@ DisconnectReason SessionTable::find_end_reason(const SessionIdentity& identity) 
                                     make_connection_id(identity.token_id, context_.replica_id))) {
     return DisconnectReason::kNone;
   }
+  if (const auto record = std::ranges::find(end_records_, identity, &EndRecord::identity);
+      record != end_records_.end()) {
+    return record->tick <= context_.replicated_tick ? record->reason : DisconnectReason::kNone;
+  }
+  // The session may have ended before this replica's seed.
   const auto seats = context_.seats.get_seats();
   const auto seat = std::ranges::find(seats, identity, &Seat::session);
   if (seat == seats.end() || seat->state_tick > context_.replicated_tick) {
@@ -344,6 +349,12 @@ void SessionTable::retire_session(PlayerIndex player) {
   if (ended_sessions_.size() == kMaxEndedSessionCount) {
     ended_sessions_.erase(ended_sessions_.begin());
   }
+  if (end_records_.size() == kMaxEndedSessionCount) {
+    end_records_.erase(end_records_.begin());
+  }
+  const Session& session = *sessions_[player];
+  end_records_.push_back(
+      {session.get_identity(), session.get_end_reason(), context_.match.get_tick()});
   ended_sessions_.push_back(std::move(sessions_[player]));
 }
 

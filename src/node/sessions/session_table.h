@@ -54,6 +54,13 @@ class SessionTable {
     TimePoint time;
   };
 
+  // Outlives the session and its seat, for a client that was not listening when they ended.
+  struct EndRecord {
+    SessionIdentity identity;
+    DisconnectReason reason = DisconnectReason::kNone;
+    Tick tick = 0;  // The end is final once this is replicated.
+  };
+
   void record_waiting_join(JoinRequest request, TimePoint now);
   [[nodiscard]] bool is_connected(std::size_t player) const;
   [[nodiscard]] bool is_waiting(const WaitingJoin& join, TimePoint now) const;
@@ -70,6 +77,7 @@ class SessionTable {
   SessionContext& context_;
   std::vector<std::unique_ptr<Session>> sessions_;
   std::vector<std::unique_ptr<Session>> ended_sessions_;
+  std::vector<EndRecord> end_records_;      // The oldest first.
   std::vector<PendingJoin> pending_joins_;  // Until the next tick.
   std::vector<WaitingJoin> waiting_joins_;
   // By PlayerIndex: the join tick of the seat's last session. None is ever created twice.
