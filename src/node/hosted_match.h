@@ -58,9 +58,10 @@ class HostedMatch final : private ReplicaHost {
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }
   void set_game_heavy(bool is_heavy) { is_game_heavy_ = is_heavy; }
-  // Both may run in a signal handler.
+  // These three may run in a signal handler.
   void send_crash_notice();
   void send_stall_notice();
+  void send_exit_notice() { replica_.send_exit_notice(); }
 
   // Returns the runner if this is a primary whose ticks have recently been replicated, so that it
   // may answer for the match.

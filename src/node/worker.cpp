@@ -7,6 +7,12 @@
 #include "node/control/request_router.h"
 
 namespace tickwire {
+namespace {
+
+// Nothing can retransmit the notices of a process that crashes.
+constexpr int kFinalNoticeCopyCount = 5;
+
+}  // namespace
 
 class Worker::Implementation final : private PeerReceiver {
  public:
@@ -62,6 +68,15 @@ class Worker::Implementation final : private PeerReceiver {
       context.scheduler.run_next_timer();
     }
     return is_timer_due;
+  }
+
+  void send_notices(void (HostedMatch::*send_notice)(), int copy_count) {
+    for (int copy = 0; copy < copy_count; ++copy) {
+      for (const auto& match : matches.get_matches()) {
+        ((*match).*send_notice)();
+      }
+      context.link.flush(context.io.get_peer_sink());
+    }
   }
 
   void update_hosting_policy() {
@@ -273,21 +288,15 @@ bool Worker::is_ready() const {
 bool Worker::is_stopped() const { return implementation_->is_stopped; }
 
 void Worker::send_crash_notice() {
-  // Nothing can retransmit the notice, and without it the same input crashes the next primary.
-  constexpr int kCopyCount = 5;
-  for (int copy = 0; copy < kCopyCount; ++copy) {
-    for (const auto& match : implementation_->matches.get_matches()) {
-      match->send_crash_notice();
-    }
-    implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
-  }
+  implementation_->send_notices(&HostedMatch::send_crash_notice, kFinalNoticeCopyCount);
 }
 
 void Worker::send_stall_notice() {
-  for (const auto& match : implementation_->matches.get_matches()) {
-    match->send_stall_notice();
-  }
-  implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
+  implementation_->send_notices(&HostedMatch::send_stall_notice, 1);
+}
+
+void Worker::send_exit_notice() {
+  implementation_->send_notices(&HostedMatch::send_exit_notice, kFinalNoticeCopyCount);
 }
 
 WorkerStats Worker::get_stats() const {

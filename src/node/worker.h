@@ -82,6 +82,10 @@ class Worker {
   // failing over before then.
   void send_crash_notice();
   void send_stall_notice();
+  // Call on each worker's thread when the process crashes, send the peer output, and never pass
+  // this worker another datagram. It lets each match survive the loss of one more replica. It
+  // allocates for a peer that this worker has not sent to.
+  void send_exit_notice();
 
   [[nodiscard]] WorkerStats get_stats() const;
 

@@ -92,7 +92,7 @@ void Follower::record_send(TimePoint now) {
 void Follower::record_answer() {
   unanswered_since_.reset();
   unanswered_probe_count_ = 0;
-  is_silent_ = false;
+  is_overdue_ = is_silent_ = false;
 }
 
 void Follower::update(bool is_awaited, TimePoint now) {
@@ -101,11 +101,11 @@ void Follower::update(bool is_awaited, TimePoint now) {
       now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
     is_silent_ = true;
   }
+  const Duration half_timeout = state_->options.failure_timeout / 2;
+  is_overdue_ = unanswered_since_ && now - *unanswered_since_ > half_timeout + smoothed_round_trip_;
   // The removal of a standby needs a recent answer of the store, whose latency this hides.
-  if (const Duration interval = state_->options.failure_timeout / 2;
-      unanswered_since_ && !is_silent_ &&
-      now - *unanswered_since_ > interval + smoothed_round_trip_) {
-    state_->store.poll_availability(interval);
+  if (is_overdue_ && !is_silent_) {
+    state_->store.poll_availability(half_timeout);
   }
   if (seed_sender_) {
     while (const std::optional<SeedChunkMessage> chunk = seed_sender_->poll_chunk(now)) {

@@ -52,6 +52,8 @@ class Follower {
   [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
+  // True if its answer is half a failure timeout late.
+  [[nodiscard]] bool is_overdue() const { return is_overdue_; }
   // True if it is gone or silent, or needs frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
@@ -95,6 +97,7 @@ class Follower {
   std::optional<TimePoint> unanswered_since_;
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;
+  bool is_overdue_ = false;
   bool is_silent_ = false;
   bool is_gone_ = false;
 };

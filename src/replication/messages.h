@@ -130,9 +130,16 @@ struct StallNotice {
   TICKWIRE_FIELDS(term)
 };
 
+// From a member whose process is crashing. It acknowledges and releases no tick after `last_tick`.
+struct ExitNotice {
+  Tick last_tick = 0;
+
+  TICKWIRE_FIELDS(last_tick)
+};
+
 using MessageBody =
     std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage, TakeoverQuery,
-                 TakeoverReply, ConfigNotice, CrashNotice, StallNotice>;
+                 TakeoverReply, ConfigNotice, CrashNotice, StallNotice, ExitNotice>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;

@@ -74,7 +74,7 @@ bool Primary::can_append_frame() const {
   const LogPosition last = state_.log.get_last_position();
   return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
          !abort_reason_ && !handover_.is_active() && !is_replication_window_full(state_) &&
-         !is_sealed_out();
+         !is_sealed_out() && !is_cut_off();
 }
 
 bool Primary::has_following_standby() const {
@@ -91,6 +91,11 @@ bool Primary::is_sealed_out() const {
     return follower.get_progress().seal_time.has_value();
   };
   return std::ranges::any_of(followers_, has_sealed) && !has_following_standby();
+}
+
+// No standby would get its crash notice, so an input that crashes the game would take two nodes.
+bool Primary::is_cut_off() const {
+  return followers_.size() > 0 && std::ranges::all_of(followers_, &Follower::is_overdue);
 }
 
 void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now) {

@@ -150,6 +150,8 @@ void Replica::send_crash_notice(ByteSpan notice) { implementation_->send_crash_n
 
 void Replica::send_stall_notice() { implementation_->send_stall_notice(); }
 
+void Replica::send_exit_notice() { implementation_->send_exit_notice(); }
+
 std::optional<Bytes> Replica::take_crash_notice() {
   if (get_role() != ReplicaRole::kPrimary) {
     return std::nullopt;

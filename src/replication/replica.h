@@ -130,6 +130,9 @@ class Replica {
   // Keeps the standbys from taking over for one failure timeout, while the host is inside a tick.
   // Does not allocate, and does nothing unless this is the primary.
   void send_stall_notice();
+  // Tells the other members where this log ends, so that a standby can take over without sealing
+  // the other one. Requires that this replica handles no further message. Does not allocate.
+  void send_exit_notice();
   // Returns, once, the notice of a primary that this one has replaced. It may arrive at any time.
   std::optional<Bytes> take_crash_notice();
 

@@ -100,6 +100,11 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
     }
   } else if (const auto* const chunk = std::get_if<SeedChunkMessage>(&message.body)) {
     handle_seed_chunk(sender, message.revision, *chunk, now);
+  } else if (const auto* const exit = std::get_if<ExitNotice>(&message.body)) {
+    if (Standby* const standby = get_standby()) {
+      standby->handle_exit_notice(sender.id, *exit);
+    }
+    handle_gone([&](const ReplicaEndpoint& replica) { return replica.id == sender.id; });
   } else if (!dispatch_to_role(sender, message, now)) {
     const bool is_unknown_sender =
         !state_.config.has_member(sender.id) && followers_.find(sender.id) == nullptr;
@@ -212,6 +217,19 @@ void RoleMachine::send_stall_notice() {
       state_.send(standby, StallNotice{.term = state_.config.term}, kAnyRevision);
     }
   }
+}
+
+void RoleMachine::send_exit_notice() {
+  if (state_.revision == 0 || is_final()) {
+    return;
+  }
+  const auto notify_member = [&](const ReplicaEndpoint& member) {
+    if (member.id != state_.get_id()) {
+      state_.send(member, ExitNotice{.last_tick = state_.log.get_last_tick()}, kAnyRevision);
+    }
+  };
+  notify_member(state_.config.primary);
+  std::ranges::for_each(state_.config.standbys, notify_member);
 }
 
 void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, TimePoint now) {

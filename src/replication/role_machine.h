@@ -26,6 +26,7 @@ class RoleMachine {
   void handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate);
   void send_crash_notice(ByteSpan notice);
   void send_stall_notice();
+  void send_exit_notice();
 
   [[nodiscard]] ReplicaRole get_role() const { return static_cast<ReplicaRole>(role_.index()); }
   // Both return nullptr in another role.

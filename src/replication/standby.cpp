@@ -23,6 +23,7 @@ void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   const MatchConfig& config = state_.config;
   takeover_.reset();
   spares_.clear(now);
+  std::erase_if(exit_ticks_, [&](const auto& entry) { return !config.has_member(entry.first); });
   // What a spare has heard from its seeder, such as silence or a crash notice, still applies.
   const ReplicaId monitored_id = seeder_ ? seeder_->endpoint.id : previous.primary.id;
   // A primary can also re-elect itself and crash before this replica learns of the new term.
@@ -171,6 +172,20 @@ void Standby::handle_stall_notice(ReplicaId sender, const StallNotice& notice, T
   }
 }
 
+void Standby::handle_exit_notice(ReplicaId sender, const ExitNotice& notice) {
+  if (state_.config.has_member(sender)) {
+    exit_ticks_[sender] = notice.last_tick;
+  }
+}
+
+// Beyond min_tick, a tick is released only from the primary's log, after the acknowledgement of
+// this standby or the other one. So the end of either other member's log is a sufficient bound.
+bool Standby::holds_every_released_tick() const {
+  return std::ranges::any_of(exit_ticks_, [&](const auto& entry) {
+    return state_.log.get_last_tick() >= std::max(entry.second, state_.config.min_tick);
+  });
+}
+
 void Standby::handle_replica_gone(ReplicaId id) {
   if (!seeder_ && id == state_.config.primary.id) {
     primary_.set_gone();
@@ -204,6 +219,9 @@ void Standby::update(TimePoint now) {
   } else if (has_lost_primary(now)) {
     if (!takeover_) {
       takeover_.emplace(state_, spares_, now);
+    }
+    if (holds_every_released_tick() && !state_.is_diverged) {
+      takeover_->drop_lost_peer(now);
     }
     takeover_->update(primary_, now);
     for (Follower& spare : spares_) {

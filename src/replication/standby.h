@@ -1,6 +1,8 @@
 // The role of a seeded replica that follows a primary.
 #pragma once
 
+#include <map>
+
 #include "replication/schedule_tracker.h"
 #include "replication/takeover.h"
 
@@ -26,6 +28,7 @@ class Standby {
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_crash_notice(ReplicaId sender, ByteSpan notice);
   void handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now);
+  void handle_exit_notice(ReplicaId sender, const ExitNotice& notice);
   void handle_replica_gone(ReplicaId id);
   // Sends the primary the current durable tick and health, without waiting for its next message.
   void send_report(TimePoint now);
@@ -47,6 +50,7 @@ class Standby {
   void follow_schedule(const StreamMessage& stream, TimePoint now);
   [[nodiscard]] AckMessage make_ack(Term term, TimePoint now) const;
   [[nodiscard]] bool has_lost_primary(TimePoint now) const;
+  [[nodiscard]] bool holds_every_released_tick() const;
   [[nodiscard]] TimePoint get_suspicion_time() const;
 
   ReplicaState& state_;
@@ -54,6 +58,7 @@ class Standby {
   std::optional<Seeder> seeder_;
   PrimaryMonitor primary_;
   std::optional<Takeover> takeover_;
+  std::map<ReplicaId, Tick> exit_ticks_;  // Where the logs of members that have crashed end.
   ScheduleTracker schedule_;
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick heard_replicated_tick_ = 0;                 // It may be past the end of this log.

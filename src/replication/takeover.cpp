@@ -157,6 +157,13 @@ void Takeover::handle_replica_gone(ReplicaId id) {
   }
 }
 
+void Takeover::drop_lost_peer(TimePoint now) {
+  if (peer_ && !peer_->log &&
+      (peer_->is_gone || now - peer_->message_time >= state_.options.failure_timeout)) {
+    peer_.reset();
+  }
+}
+
 bool Takeover::has_sealed_all() const { return fetched_frames_ && (!peer_ || peer_->log); }
 
 Tick Takeover::get_longest_tick() const {

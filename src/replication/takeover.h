@@ -24,6 +24,9 @@ class Takeover {
   void handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now);
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_replica_gone(ReplicaId id);
+  // Continues as the only standby if the other one is gone or silent, and has not been sealed.
+  // Requires that this replica's log holds every tick that this configuration can release.
+  void drop_lost_peer(TimePoint now);
 
   [[nodiscard]] TakeoverBid::Decision get_decision() const { return selection_.get_decision(); }
   // True if this replica has claimed the match or has proposed itself.

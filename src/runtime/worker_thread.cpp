@@ -13,6 +13,8 @@ constexpr Duration kMaxPlausibleBusyTime = 50ms;
 // After a crash, the time that the other threads get to write the last report and its log lines.
 constexpr Duration kCrashFlushTime = 30ms;
 
+std::atomic<bool> is_process_crashing = false;
+
 }  // namespace
 
 WorkerThread::WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
@@ -105,6 +107,10 @@ void WorkerThread::run_loop(WorkerOptions options) {
                   read_monotonic_clock());
   WorkerNetwork::Readiness readiness;
   for (TimePoint start_time = read_monotonic_clock(); !is_stopping_;) {
+    if (is_process_crashing) {
+      send_notice(&Worker::send_exit_notice);
+      std::this_thread::sleep_until(kNever);
+    }
     faults_ = load_faults(services_.faults);
     network_.set_faults(faults_);
     if (readiness.has_peer_input || worker_->get_next_deadline() <= start_time) {
@@ -230,6 +236,8 @@ void WorkerThread::handle_crash() {
   send_notice(&Worker::send_crash_notice);
   publish_report(read_monotonic_clock());
   services_.supervisor_wakeup.notify();
+  is_process_crashing = true;
+  send_notice(&Worker::send_exit_notice);  // Last, because the game may hold the heap's lock.
   std::this_thread::sleep_for(kCrashFlushTime);
 }
 

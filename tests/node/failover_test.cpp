@@ -1,4 +1,5 @@
 // Whole workers and clients through divergence, late promotions, returning primaries and drains.
+#include "match/fault_injection.h"
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -183,6 +184,45 @@ TEST_F(FailoverTest, DrainedNodeExitsWhileRequestsKeepArriving) {
   EXPECT_THAT(get_error(GetMatchRequest{kMatchId}), is_error(StatusCode::kUnavailable, "stopping"));
   cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
   EXPECT_TRUE(cluster->run_until([&] { return !cluster->get_node(0).is_running(); }, 2s));
+}
+
+class CrashDuringPartitionTest : public FailoverTest {
+ protected:
+  static constexpr int kMatchCount = 12;
+
+  // Cuts the primary of the first match off, and sends it a crashing command `delay` later.
+  void crash_isolated_primary(Duration delay) {
+    start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
+    MatchSpec spec = make_test_spec(kMatchId);
+    spec.allows_fault_injection = true;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    Client& crashing_client = join_match({kMatchId, "crashing"}).get_client();
+    for (int number = 2; number <= kMatchCount; ++number) {
+      join_match({create_match("match-" + std::to_string(number)).match_id, "player"});
+    }
+    cluster->run_for(1s);
+    get_node(match.primary)
+        .set_conditions({.blocks_cluster_input = true, .blocks_cluster_output = true});
+    cluster->run_for(delay);
+    ASSERT_TRUE(
+        crashing_client.submit_command(to_byte_span(kCrashCommand), cluster->get_time()).is_ok());
+    cluster->run_for(1s);
+    EXPECT_EQ(crashing_client.get_disconnect_reason(), DisconnectReason::kCrashedGame);
+    players.pop_front();
+  }
+};
+
+TEST_F(CrashDuringPartitionTest, PrimaryThatHasNoticedThePartitionDoesNotRunTheInput) {
+  crash_isolated_primary(85ms);
+  EXPECT_TRUE(get_node(match.primary).is_running());
+}
+
+TEST_F(CrashDuringPartitionTest, OtherMatchesSurviveTheLossOfBothNodes) {
+  crash_isolated_primary(0ms);
+  ASSERT_FALSE(get_node(match.primary).is_running());
+  for (SimulatedClient& player : players) {
+    EXPECT_EQ(player.get_client().get_state(), ConnectionState::kConnected);
+  }
 }
 
 TEST_F(FailoverTest, KickIsNotRefusedBecauseOfALeaveThatAFailoverUndoes) {

@@ -222,8 +222,19 @@ TEST(WatermarkTest, PrimaryWithoutAcknowledgementsReleasesNothingAndStopsTicking
   const std::size_t released_count = match.released.size();
   match.run_for(5s);
   EXPECT_EQ(match.released.size(), released_count);
-  EXPECT_EQ(match.get_primary().history.size(), released_count + 30);
+  EXPECT_LE(match.get_primary().history.size(), released_count + 5);
   EXPECT_EQ(match.count_events(ReplicaEventKind::kNoPromotableStandby), 1);
+}
+
+TEST(WatermarkTest, PrimaryThatOnlyASpareAnswersStopsTickingAfterHalfASecond) {
+  RunningMatch match({.standby_count = 1});
+  match.is_store_up = false;
+  match.run_for(5ms);
+  match.kill_machine(match.get_standby_machine(0));
+  const std::size_t released_count = match.released.size();
+  match.run_for(5s);
+  EXPECT_EQ(match.released.size(), released_count);
+  EXPECT_EQ(match.get_primary().history.size(), released_count + 30);
 }
 
 TEST(WatermarkTest, StandaloneMatchReleasesFromItsOwnCopyAndSendsNothing) {

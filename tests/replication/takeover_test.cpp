@@ -235,6 +235,35 @@ TEST(TakeoverTest, CrashNoticeSurvivesTheReelectionOfItsSender) {
   EXPECT_TRUE(match.get_primary().replica.take_crash_notice());
 }
 
+TEST(TakeoverTest, ExitNoticeOfEitherMemberLetsTheLastStandbyTakeOver) {
+  for (const bool is_primary_crashing : {true, false}) {
+    RunningMatch match;
+    match.run_for(5ms);
+    const int standby_machine = match.get_standby_machine(0);
+    const ReplicaId survivor_id = match.config.standbys[1].id;
+    match.crash_machine(is_primary_crashing ? 0 : standby_machine);
+    match.kill_machine(is_primary_crashing ? standby_machine : 0);
+    ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 250ms)) << match.describe_state();
+    EXPECT_EQ(match.config.primary.id, survivor_id);
+    EXPECT_TRUE(match.wait_until_steady());
+  }
+}
+
+TEST(TakeoverTest, StandbyThatLacksTicksOfAnExitNoticeDoesNotTakeOverAlone) {
+  for (const bool is_primary_crashing : {true, false}) {
+    RunningMatch match;
+    const int standby_machine = match.get_standby_machine(0);
+    match.machines[0].unreachable_machines = {match.get_standby_machine(1)};
+    match.run_for(40ms);
+    match.machines[0].unreachable_machines = {};
+    match.crash_machine(is_primary_crashing ? 0 : standby_machine);
+    match.kill_machine(is_primary_crashing ? standby_machine : 0);
+    match.run_for(11s);
+    EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+    EXPECT_EQ(match.config.term, 1);
+  }
+}
+
 TEST(TakeoverTest, PrimaryRunsNoTickWhileItsStandbysAreSealed) {
   RunningMatch match;
   const Replica& primary = match.get_primary().replica;

@@ -197,6 +197,7 @@ void SimulatedNode::handle_exit_request() {
   const bool restarts = is_restart_pending_;
   const bool has_crashed = process_.has_crashed;
   if (has_crashed) {
+    std::ranges::for_each(workers_, &SimulatedWorker::handle_process_crash);
     kill();
   } else if (std::ranges::all_of(
                  workers_, [](const auto& worker) { return worker->get_worker().is_stopped(); })) {

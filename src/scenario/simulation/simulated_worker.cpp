@@ -156,7 +156,7 @@ void SimulatedWorker::send_from_sink(Sink& sink, const SimulatedSocket& socket,
         previous_destination != nullptr && *previous_destination == destination;
     previous_destination = &destination;
     cpu_time_ += costs.datagram_send + (continues_batch ? Duration{} : costs.send_batch);
-    if (!is_blocked && !has_crashed()) {
+    if (!is_blocked && !has_game_crashed_) {
       apply_effect([this, &socket, path, address = destination, bytes = std::move(payload),
                     time = cpu_time_]() mutable {
         environment_.network.send_datagram(socket.get_address(), address, std::move(bytes), time,
@@ -172,12 +172,21 @@ void SimulatedWorker::send_from_sink(Sink& sink, const SimulatedSocket& socket,
 void SimulatedWorker::handle_game_crash() {
   if (!has_crashed()) {
     worker_->send_crash_notice();
+    worker_->send_exit_notice();
     send_datagrams();
     has_game_crashed_ = true;
     apply_effect([this] {
       process_.has_crashed = true;
       process_.request_exit();
     });
+  }
+}
+
+void SimulatedWorker::handle_process_crash() {
+  if (!has_game_crashed_) {
+    cpu_time_ = std::max(cpu_time_, environment_.queue.get_time());
+    worker_->send_exit_notice();
+    send_datagrams();
   }
 }
 

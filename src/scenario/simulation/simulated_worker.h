@@ -43,6 +43,9 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
   // Call after a change of the conditions.
   void resume() { timer_.schedule(environment_.queue.get_time()); }
 
+  // Call just before the process ends, if the game has crashed on any of its workers.
+  void handle_process_crash();
+
   [[nodiscard]] const Worker& get_worker() const { return *worker_; }
 
  private:
