@@ -207,6 +207,7 @@ void BotPlayer::handle_primary_change(Term /*term*/) {
   meter_.record_primary_change();
   const std::optional<TimePoint> last_view_time = meter_.get_last_view_time();
   if (context_.options.has_external_faults && last_view_time) {
+    send_notice(PlayerNotice::Kind::kPrimaryChanged, TimeInterval::of_instant(now_));
     const TimePoint fault_time = *last_view_time - base_delay_;
     meter_.exclude({fault_time, fault_time + kPrimaryFaultTimeout});
     if (now_ > fault_time + kPrimaryFaultTimeout && monitor_.was_working({fault_time, now_})) {

@@ -77,7 +77,8 @@ class Director::Implementation {
     TrackedMatch& match = *state_.clients[notice.client].match;
     if (notice.kind == PlayerNotice::Kind::kMatchEnded) {
       matches_.mark_ended(match);
-    } else if (notice.kind == PlayerNotice::Kind::kDisconnected) {
+    } else if (notice.kind == PlayerNotice::Kind::kDisconnected ||
+               notice.kind == PlayerNotice::Kind::kPrimaryChanged) {
       matches_.refresh_match(match);
     }
   }

@@ -53,6 +53,7 @@ struct PlayerNotice {
   enum class Kind : std::uint8_t {
     kJoined,  // The client has its first view.
     kInputsDrained,
+    kPrimaryChanged,  // Only with an external cluster, whose nodes report nothing.
     kResumeMissed,
     kRateMissed,  // The server sent fewer than 20 snapshots per second on a link that carries them.
     // After each of the following, the client is gone.

@@ -95,7 +95,7 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
          notice.last_view_time});
     return;
   }
-  if (client.state == ClientState::kGone) {
+  if (client.state == ClientState::kGone || notice.kind == kPrimaryChanged) {
     return;
   }
   client.state = notice.kind == kJoined          ? ClientState::kPlaying

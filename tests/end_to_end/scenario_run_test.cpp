@@ -132,6 +132,12 @@ TEST_F(ScenarioRunTest, ShardsOfBotsSurviveAnExternalKillAndMergeIntoOneCheck) {
     options.api_urls.push_back(node.api_url);
     check.journals.push_back({node.journal_directory, node.machine});
   }
+  std::atomic<bool> has_printed_change = false;
+  options.observer.print_progress = [&](std::string_view line) {
+    if (line.find("primary changes 1") != std::string_view::npos) {
+      has_printed_change = true;
+    }
+  };
   std::vector<std::future<Result<RunRecord>>> shards;
   for (std::size_t index = 0; index < 2; ++index) {
     options.director.shard_index = index;
@@ -156,6 +162,7 @@ TEST_F(ScenarioRunTest, ShardsOfBotsSurviveAnExternalKillAndMergeIntoOneCheck) {
 
   const RunFile merged = *check_histories(application.game, check);
   expect_safe_failover(merged.record, *merged.check_result);
+  EXPECT_TRUE(has_printed_change);
   EXPECT_EQ(merged.record.players.matches.size(), 2);
   EXPECT_GT(to_seconds(merged.record.players.by_link.at("default").excluded_time), 1);
 }
