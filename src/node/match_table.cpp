@@ -337,7 +337,9 @@ void MatchTable::apply_snapshot_rate_limit() {
         {.kind = NodeEventKind::kSnapshotRateChanged,
          .time = context_.get_now(),
          .detail = fmt::format("{} snapshots/s at load {:.2f}, was {}", snapshot_rate_limit_,
-                               load_.get_measured_load(), reported_rate_limit_)});
+                               load_.get_measured_load(), reported_rate_limit_),
+         .snapshot_rate_limit = snapshot_rate_limit_,
+         .previous_snapshot_rate_limit = reported_rate_limit_});
     reported_rate_limit_ = snapshot_rate_limit_;
   }
 }

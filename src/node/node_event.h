@@ -49,8 +49,12 @@ struct NodeEvent {
   // For kStandbySeeded, the new replica. For a kReconfigurationStarted that is a proposal, its
   // members, from the primary on.
   std::vector<ReplicaId> replica_ids{};
+  // For kSnapshotRateChanged: the worker's limit now, and in its previous such event.
+  int snapshot_rate_limit = 0;
+  int previous_snapshot_rate_limit = 0;
 
-  TICKWIRE_FIELDS(kind, time, match_id, term, tick, detail, replica_ids)
+  TICKWIRE_FIELDS(kind, time, match_id, term, tick, detail, replica_ids, snapshot_rate_limit,
+                  previous_snapshot_rate_limit)
 };
 
 }  // namespace tickwire

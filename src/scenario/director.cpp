@@ -1,7 +1,5 @@
 #include "scenario/director.h"
 
-#include <charconv>
-
 #include "scenario/fault_schedule.h"
 #include "scenario/run_checks.h"
 #include "tickwire/connection_status.h"
@@ -18,17 +16,6 @@ constexpr Duration kStatusPollInterval = 1s;
 constexpr Duration kDrainTimeout = kMaxFaultOverrun + 15s;
 // Clients of an aborted match get this long to learn of it. Some never do.
 constexpr Duration kAbortNoticeTimeout = 500ms;
-
-// The detail of kSnapshotRateChanged starts with the new limit, and ends with the previous one.
-bool is_lowest_rate(const NodeEvent& event) {
-  int rate = 0;
-  std::from_chars(event.detail.data(), event.detail.data() + event.detail.size(), rate);
-  return rate > 0 && rate <= kMinTickRate;
-}
-
-bool was_lowest_rate(const NodeEvent& event) {
-  return event.detail.ends_with(" was " + std::to_string(kMinTickRate));
-}
 
 }  // namespace
 
@@ -101,7 +88,8 @@ class Director::Implementation {
   void track_overload(int node_index, const NodeEvent& event) {
     int& worker_count = lowest_rate_worker_counts_[node_index];
     if (event.kind == NodeEventKind::kSnapshotRateChanged) {
-      worker_count += int{is_lowest_rate(event)} - int{was_lowest_rate(event)};
+      worker_count += int{event.snapshot_rate_limit == kMinTickRate} -
+                      int{event.previous_snapshot_rate_limit == kMinTickRate};
     } else if (event.kind == NodeEventKind::kMatchRefused ||
                (event.kind == NodeEventKind::kJoinRefused &&
                 event.detail == to_string(DisconnectReason::kOverloaded))) {

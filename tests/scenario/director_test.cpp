@@ -492,9 +492,17 @@ TEST_F(DirectorTest, RefusalFailsUnlessTheRefusingNodeLoweredItsRateToTwenty) {
     creation_status = {};
     start_run(kKillPrimary, {"fault.action=join_storm"});
     run_until(1s);
-    report_event(0, NodeEventKind::kSnapshotRateChanged, fmt::format("{} snapshots/s", rate));
+    const auto report_rate = [&](int limit) {
+      director->handle_node_event(0,
+                                  {.kind = NodeEventKind::kSnapshotRateChanged,
+                                   .time = now,
+                                   .snapshot_rate_limit = limit,
+                                   .previous_snapshot_rate_limit = 128},
+                                  now);
+    };
+    report_rate(rate);
     // Another worker of the node does not change the outcome.
-    report_event(0, NodeEventKind::kSnapshotRateChanged, "45 snapshots/s at load 0.95, was 128");
+    report_rate(45);
     director->handle_node_event(
         refusing_node, {.kind = NodeEventKind::kMatchRefused, .time = now, .match_id = "match-1"},
         now);
