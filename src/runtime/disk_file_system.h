@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "journal/file_system.h"
-#include "runtime/node_faults.h"
+#include "runtime/fault_file.h"
 
 namespace tickwire {
 

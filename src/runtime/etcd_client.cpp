@@ -33,7 +33,7 @@ void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
     http_client_.schedule_task(
         deadline, [finish] { finish(Status(StatusCode::kUnavailable, "injected fault")); });
   };
-  if (load_faults(faults_).drops_cluster_output) {
+  if (load_faults(faults_).blocks_cluster_output) {
     time_out();
     return;
   }
@@ -43,7 +43,7 @@ void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
     call.url = options_.endpoints.at(attempt.member_index) + call.url;
     call.timeout = std::max<Duration>(attempt.timeout, 1ms);
     http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
-      if (load_faults(faults_).drops_cluster_input) {
+      if (load_faults(faults_).blocks_cluster_input) {
         time_out();
       } else {
         finish(decode_etcd_reply(reply, options_.key_prefix));

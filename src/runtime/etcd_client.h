@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "replication/config_store.h"
+#include "runtime/fault_file.h"
 #include "runtime/http_client.h"
-#include "runtime/node_faults.h"
 
 namespace tickwire {
 

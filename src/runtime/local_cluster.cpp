@@ -247,8 +247,8 @@ Status LocalCluster::wait_until_node_ready(std::size_t node_index) {
   });
 }
 
-void LocalCluster::set_node_faults(std::size_t node_index, const NodeFaults& faults) {
-  check(state_->options.enable_fault_injection, "set_node_faults needs enable_fault_injection");
+void LocalCluster::set_node_conditions(std::size_t node_index, const NodeConditions& faults) {
+  check(state_->options.enable_fault_injection, "set_node_conditions needs enable_fault_injection");
   state_->instrumentation.at(node_index).faults->store(faults);
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "runtime/api_client.h"
-#include "runtime/node_faults.h"
+#include "runtime/fault_file.h"
 #include "runtime/process_usage.h"
 #include "runtime/worker_report.h"
 
@@ -26,7 +26,7 @@ struct LocalClusterOptions {
   // Confines each node to `threads_per_node` cores of its own, and etcd to the spare cores. Fails
   // unless the caller's affinity mask leaves at least one spare core.
   bool pin_cores = false;
-  // Enables `set_node_faults`, `read_node_reports` and MatchSpec::allows_fault_injection.
+  // Enables `set_node_conditions`, `read_node_reports` and MatchSpec::allows_fault_injection.
   bool enable_fault_injection = false;
   std::uint16_t first_api_port = 0;  // Node N serves HTTP on this port plus N. 0 picks free ports.
   std::vector<std::string> node_arguments;  // Further flags for every `node` command.
@@ -71,7 +71,7 @@ class LocalCluster {
   Status add_node(const std::filesystem::path& executable);
   Status wait_until_node_ready(std::size_t node_index);
   // Takes effect at once, and stays in effect across restarts.
-  void set_node_faults(std::size_t node_index, const NodeFaults& faults);
+  void set_node_conditions(std::size_t node_index, const NodeConditions& faults);
   // Returns the reports that the node's workers have written since the previous call, also those of
   // a killed process. Cheap enough to call every millisecond.
   std::vector<WorkerReport> read_node_reports(std::size_t node_index);

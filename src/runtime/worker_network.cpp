@@ -16,11 +16,11 @@ WorkerNetwork::WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket, std
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_peers(TimePoint now) {
   std::span<const ReceivedDatagram> datagrams = peer_input_.receive(peer_.socket);
   peer_.received_count += datagrams.size();
-  if (faults_.drops_cluster_input) {
+  if (faults_.blocks_cluster_input) {
     datagrams = {};
   }
-  const bool has_link_faults = faults_.peer_input_delay > Duration::zero() ||
-                               faults_.peer_input_loss > 0 || !delayed_.empty();
+  const bool has_link_faults =
+      faults_.peer_delay > Duration::zero() || faults_.peer_input_loss > 0 || !delayed_.empty();
   return has_link_faults ? apply_link_faults(datagrams, now) : datagrams;
 }
 
@@ -30,7 +30,7 @@ std::span<const ReceivedDatagram> WorkerNetwork::apply_link_faults(
   released_.clear();
   for (const ReceivedDatagram& datagram : datagrams) {
     if (!random_.draw_bool(faults_.peer_input_loss)) {
-      delayed_.push_back({datagram.receive_time + faults_.peer_input_delay, datagram.source,
+      delayed_.push_back({datagram.receive_time + faults_.peer_delay, datagram.source,
                           Bytes(datagram.bytes.begin(), datagram.bytes.end())});
     }
   }
@@ -47,15 +47,15 @@ std::span<const ReceivedDatagram> WorkerNetwork::receive_from_clients(TimePoint 
   if (!datagrams.empty()) {
     last_client_input_time_ = now;
   }
-  return faults_.drops_client_input ? std::span<const ReceivedDatagram>() : datagrams;
+  return faults_.blocks_client_input ? std::span<const ReceivedDatagram>() : datagrams;
 }
 
 void WorkerNetwork::flush_output() {
   flush_peer_output();
-  client_.flush(faults_.drops_client_output);
+  client_.flush(faults_.blocks_client_output);
 }
 
-void WorkerNetwork::flush_peer_output() { peer_.flush(faults_.drops_cluster_output); }
+void WorkerNetwork::flush_peer_output() { peer_.flush(faults_.blocks_cluster_output); }
 
 WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint deadline,
                                                        const WakeupEvent& wakeup) {

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "runtime/node_faults.h"
+#include "runtime/node_conditions.h"
 #include "runtime/worker_report.h"
 #include "tickwire/random.h"
 
@@ -20,7 +20,7 @@ class WorkerNetwork {
 
   DatagramSink& get_client_sink() { return client_.output; }
   DatagramSink& get_peer_sink() { return peer_.output; }
-  void set_faults(const NodeFaults& faults) { faults_ = faults; }
+  void set_faults(const NodeConditions& faults) { faults_ = faults; }
 
   // Both return one batch, which is valid until the next call.
   std::span<const ReceivedDatagram> receive_from_peers(TimePoint now);
@@ -74,7 +74,7 @@ class WorkerNetwork {
   TimePoint last_client_poll_time_;
   TimePoint last_client_input_time_;
 
-  NodeFaults faults_;
+  NodeConditions faults_;
   Random random_;
   std::deque<DelayedDatagram> delayed_;
   std::vector<ReceivedDatagram> released_;  // Point into the first elements of `delayed_`.

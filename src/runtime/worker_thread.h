@@ -81,7 +81,7 @@ class WorkerThread final : private WorkerIo {
   // Used only on the worker's thread.
   SystemEntropy entropy_;
   WorkerNetwork network_;
-  NodeFaults faults_;
+  NodeConditions faults_;
   std::optional<Worker> worker_;
   std::optional<GameWatchdog> watchdog_;
   JournalProgress journal_progress_;

@@ -25,19 +25,12 @@ std::vector<std::string> list_api_urls(const LocalCluster& cluster) {
   return urls;
 }
 
-NodeFaults to_node_faults(const Scenario& scenario, const NodeConditions& conditions) {
-  return {.drops_cluster_input = conditions.blocks_cluster_input,
-          .drops_cluster_output = conditions.blocks_cluster_output,
-          .drops_client_input = conditions.blocks_client_input,
-          .drops_client_output = conditions.blocks_client_output,
-          .is_disk_full = conditions.is_disk_full,
-          .fsync_delay = conditions.fsync_delay,
-          .extra_tick_cost = conditions.extra_tick_cost +
-                             from_milliseconds(scenario.match.extra_tick_cost_us / 1000),
-          .wall_clock_offset = conditions.wall_clock_offset,
-          .peer_input_delay =
-              from_milliseconds(scenario.cluster.link_rtt_ms / 2) + conditions.peer_delay,
-          .peer_input_loss = scenario.cluster.link_loss_percent / 100};
+// Adds what the scenario imposes on every node.
+NodeConditions add_base_conditions(const Scenario& scenario, NodeConditions conditions) {
+  conditions.extra_tick_cost += from_milliseconds(scenario.match.extra_tick_cost_us / 1000);
+  conditions.peer_delay += from_milliseconds(scenario.cluster.link_rtt_ms / 2);
+  conditions.peer_input_loss = scenario.cluster.link_loss_percent / 100;
+  return conditions;
 }
 
 // The older copy of each data directory dates from halfway to the first `kill_stale`.
@@ -76,7 +69,7 @@ class ProcessHost final : public RealTimeHost {
         store_states_(scenario.cluster.etcd_member_count),
         backup_time_(get_backup_time(scenario, start_time)) {
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
-      cluster.set_node_faults(index, to_node_faults(scenario, {}));
+      cluster.set_node_conditions(index, add_base_conditions(scenario, {}));
     }
   }
 
@@ -123,7 +116,7 @@ class ProcessHost final : public RealTimeHost {
   }
 
   void set_node_conditions(int node_index, const NodeConditions& conditions) override {
-    cluster_.set_node_faults(node_index, to_node_faults(scenario_, conditions));
+    cluster_.set_node_conditions(node_index, add_base_conditions(scenario_, conditions));
     if (std::exchange(nodes_[node_index].is_paused, conditions.is_paused) != conditions.is_paused) {
       cluster_.signal_node(node_index, conditions.is_paused ? SIGSTOP : SIGCONT);
     }

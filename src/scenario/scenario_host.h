@@ -2,26 +2,11 @@
 #pragma once
 
 #include "node/control.h"
+#include "runtime/node_conditions.h"
 #include "scenario/player_messages.h"
 #include "scenario/scenario.h"
 
 namespace tickwire {
-
-// The combined effect of all active faults on one node. It outlasts a restart of the node.
-struct NodeConditions {
-  bool is_paused = false;
-  bool blocks_cluster_input = false;  // The cluster is the other nodes and the store.
-  bool blocks_cluster_output = false;
-  bool blocks_client_input = false;
-  bool blocks_client_output = false;
-  bool is_disk_full = false;
-  Duration fsync_delay{};
-  Duration extra_tick_cost{};  // In addition to MatchSection::extra_tick_cost_us.
-  Duration peer_delay{};       // Added to the round trip to other nodes.
-  Duration wall_clock_offset{};
-
-  bool operator==(const NodeConditions&) const = default;
-};
 
 // No function calls back into the Director.
 class ScenarioHost {

@@ -77,7 +77,7 @@ TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndNoticesAFullDisk)
 
   const std::string alert = R"(ALERTS{alertname="TickwireJournalUnhealthy"})";
   EXPECT_FALSE(has_samples(alert));
-  cluster->set_node_faults(0, {.is_disk_full = true});
+  cluster->set_node_conditions(0, {.is_disk_full = true});
   EXPECT_TRUE(wait_until([&] { return has_samples(alert); }));
   EXPECT_TRUE(wait_for_log_text(0, "No space left on device"));
 }

@@ -58,7 +58,7 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) 
   create_match(0, "m");
   EXPECT_EQ(http.call({.url = get_url(0) + "/healthz"}).status_code, 200);
 
-  cluster->set_node_faults(0, {.extra_tick_cost = 1h});
+  cluster->set_node_conditions(0, {.extra_tick_cost = 1h});
   EXPECT_TRUE(
       wait_until([&] { return http.call({.url = get_url(0) + "/healthz"}).status_code == 503; }));
   EXPECT_TRUE(wait_for_log_text(0, "worker_stalled"));

@@ -69,11 +69,11 @@ TEST_F(EtcdClientTest, RefusedConnectionFailsBeforeTheTimeout) {
 
 TEST_F(EtcdClientTest, InjectedFaultsDropTheRequestOrOnlyItsReply) {
   start_client({first.url});
-  faults->store({.drops_cluster_output = true});
+  faults->store({.blocks_cluster_output = true});
   EXPECT_FALSE(send_attempt(0, 1s));
   EXPECT_EQ(first.request_count, 0);
 
-  faults->store({.drops_cluster_input = true});
+  faults->store({.blocks_cluster_input = true});
   EXPECT_FALSE(send_attempt(0, 1s));
   EXPECT_EQ(first.request_count, 1);
 }

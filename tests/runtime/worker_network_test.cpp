@@ -54,7 +54,7 @@ TEST_F(WorkerNetworkTest, InputFaultsAffectOnlyTheirSocket) {
   std::uint64_t total = 0;
   for (const bool drops_clients : {false, true}) {
     network->set_faults(
-        {.drops_cluster_input = !drops_clients, .drops_client_input = drops_clients});
+        {.blocks_cluster_input = !drops_clients, .blocks_client_input = drops_clients});
     send_datagrams(peer_address, 3);
     send_datagrams(client_address, 3);
     total += 3;
@@ -64,7 +64,7 @@ TEST_F(WorkerNetworkTest, InputFaultsAffectOnlyTheirSocket) {
 }
 
 TEST_F(WorkerNetworkTest, DroppedOutputDoesNotLeaveAfterTheFault) {
-  network->set_faults({.drops_cluster_output = true});
+  network->set_faults({.blocks_cluster_output = true});
   network->get_peer_sink().add_datagram(remote.get_local_address(), 8);
   network->get_client_sink().add_datagram(remote.get_local_address(), 8);
   network->flush_output();
@@ -76,7 +76,7 @@ TEST_F(WorkerNetworkTest, DroppedOutputDoesNotLeaveAfterTheFault) {
 }
 
 TEST_F(WorkerNetworkTest, DelayedDatagramsAreDeliveredOnceAfterTheDelay) {
-  network->set_faults({.peer_input_delay = 1h});
+  network->set_faults({.peer_delay = 1h});
   send_datagrams(peer_address, 5);
 
   EXPECT_EQ(count_peer_input(5, start_time + 59min), 0);

@@ -1,4 +1,4 @@
-#include "runtime/node_faults.h"
+#include "runtime/fault_file.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -12,8 +12,9 @@
 namespace tickwire {
 namespace {
 
-using Words = std::array<std::uint64_t, sizeof(NodeFaults) / sizeof(std::uint64_t)>;
-static_assert(sizeof(Words) == sizeof(NodeFaults) && std::is_trivially_copyable_v<NodeFaults>);
+using Words = std::array<std::uint64_t, sizeof(NodeConditions) / sizeof(std::uint64_t)>;
+static_assert(sizeof(Words) == sizeof(NodeConditions) &&
+              std::is_trivially_copyable_v<NodeConditions>);
 
 }  // namespace
 
@@ -32,7 +33,7 @@ Result<std::unique_ptr<FaultFile>> FaultFile::open(const std::filesystem::path& 
 
 FaultFile::~FaultFile() { munmap(words_, sizeof(Words)); }
 
-void FaultFile::store(const NodeFaults& faults) {
+void FaultFile::store(const NodeConditions& faults) {
   Words words{};
   std::memcpy(words.data(), &faults, sizeof faults);
   for (std::size_t index = 0; index < words.size(); ++index) {
@@ -40,12 +41,12 @@ void FaultFile::store(const NodeFaults& faults) {
   }
 }
 
-NodeFaults FaultFile::load() const {
+NodeConditions FaultFile::load() const {
   Words words{};
   for (std::size_t index = 0; index < words.size(); ++index) {
     words[index] = words_[index];
   }
-  return std::bit_cast<NodeFaults>(words);
+  return std::bit_cast<NodeConditions>(words);
 }
 
 }  // namespace tickwire

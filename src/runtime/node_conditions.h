@@ -1,0 +1,29 @@
+#pragma once
+
+#include "common/time.h"
+
+namespace tickwire {
+
+// The combined effect of the faults that a test injects into one real or simulated node. It
+// outlasts a restart of the node, and the default value injects nothing.
+struct NodeConditions {
+  bool is_paused = false;  // Nothing else makes the HTTP API unreachable.
+  // The cluster is the other nodes and the store. With only its input blocked, a node's writes to
+  // the store commit, and it gets no answer.
+  bool blocks_cluster_input = false;
+  bool blocks_cluster_output = false;
+  bool blocks_client_input = false;
+  bool blocks_client_output = false;
+  bool is_disk_full = false;   // Journal writes fail with ENOSPC.
+  Duration fsync_delay{};      // Added to each fsync of the journal.
+  Duration extra_tick_cost{};  // CPU time added to each match tick of each replica.
+  Duration peer_delay{};       // Added to the round trip to other nodes.
+  Duration wall_clock_offset{};
+  // The share of datagrams from other nodes that is lost, 0 to 1. Only a real node reads it: the
+  // simulated network has a loss of its own.
+  double peer_input_loss = 0;
+
+  bool operator==(const NodeConditions&) const = default;
+};
+
+}  // namespace tickwire
