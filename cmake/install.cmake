@@ -31,8 +31,8 @@ install(DIRECTORY include/tickwire TYPE INCLUDE)
 install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire PATTERN build EXCLUDE)
 
-# Before 1.0, a minor version may change the API.
-write_basic_package_version_file(tickwireConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+# A release that breaks the source of a game needs a new major version.
+write_basic_package_version_file(tickwireConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/tickwireConfig.cmake cmake/dependencies.cmake
   ${PROJECT_BINARY_DIR}/tickwireConfigVersion.cmake DESTINATION ${package_directory})
 

@@ -94,7 +94,10 @@ test_deb() {
   dpkg-deb --extract package/tickwire-viewer_*.deb root
   run_quietly root/usr/bin/tickwire play --help
   diff -r "$source_directory/deploy" root/usr/share/tickwire/deploy
-  run_quietly root/usr/bin/tickwire --version
+  local version
+  version=$(dpkg-deb --field package/tickwire_*.deb Version)
+  [[ $(root/usr/bin/tickwire --version) == *"$version"* ]]
+  grep -q -x -F "## $version" "$source_directory/CHANGELOG.md"
   build_installed_example root/usr deb_hockey
   play_scenario deb_hockey/hockey
 }

@@ -44,6 +44,17 @@ TEST_F(JournalToolsTest, FixtureIsExportedFromItsLogAndFromItsArchiveFile) {
   EXPECT_EQ(read_json({"journal", "list", kFixture})["copies"].size(), 2U);
 }
 
+// Its archive file ends with the match's creation time. Never replace it either.
+TEST_F(JournalToolsTest, FixtureOfVersion020IsExportedAndReplayed) {
+  const std::string fixture = TICKWIRE_SOURCE_DIRECTORY "/tests/journal/fixture-0.2.0";
+  for (const char* directory : {"/log", "/archive"}) {
+    const Json output = read_json({"match", "export", "fixture", fixture + directory});
+    EXPECT_EQ(output["result"], "joins=0 inputs=0");
+    EXPECT_EQ(output["events"].size(), 20U);
+  }
+  EXPECT_EQ(read_json({"replay", "fixture", fixture})["verified_tick_count"], 95);
+}
+
 TEST_F(JournalToolsTest, FixtureReplaysAndShowsATick) {
   EXPECT_EQ(read_json({"replay", "fixture", kFixture})["verified_tick_count"], 120);
   const Json tick = read_json({"replay", "fixture", kFixture, "--tick=60", "--type=avatar"});
