@@ -108,11 +108,11 @@ bool Takeover::is_candidate() const {
 
 void Takeover::send_queries(TimePoint now) {
   query_time_ = now + std::clamp((now - start_time_) / 16, kMinQueryInterval, kMaxQueryInterval);
-  if (peer_) {
+  if (const std::optional<Peer>& peer = peer_ ? peer_ : dropped_peer_) {
     const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
                               .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
                               .bid = {get_decision(), state_.get_takeover_load_permille()}};
-    state_.send(peer_->endpoint, query, 0);
+    state_.send(peer->endpoint, query, 0);
   }
   // This finds out if the primary has restarted or knows a later revision, and tells a new primary
   // that has not learned of its election.
@@ -120,18 +120,16 @@ void Takeover::send_queries(TimePoint now) {
 }
 
 void Takeover::handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now) {
-  if (peer_ && sender == peer_->endpoint.id) {
-    peer_->message_time = now;
+  if (record_peer_message(sender, now)) {
     peer_->has_lost_primary = true;
     selection_.handle_peer_bid(query.bid);
   }
 }
 
 void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now) {
-  if (!peer_ || sender != peer_->endpoint.id) {
+  if (!record_peer_message(sender, now)) {
     return;
   }
-  peer_->message_time = now;
   peer_->has_lost_primary = reply.has_lost_primary;
   selection_.handle_peer_bid(reply.bid);
   if (!reply.is_sealed || !fetched_frames_) {
@@ -160,8 +158,20 @@ void Takeover::handle_replica_gone(ReplicaId id) {
 void Takeover::drop_lost_peer(TimePoint now) {
   if (peer_ && !peer_->log &&
       (peer_->is_gone || now - peer_->message_time >= state_.options.failure_timeout)) {
-    peer_.reset();
+    peer_.swap(dropped_peer_);
   }
+}
+
+// A dropped peer counts again when it answers, because no machine may be free for a spare.
+bool Takeover::record_peer_message(ReplicaId sender, TimePoint now) {
+  if (dropped_peer_ && sender == dropped_peer_->endpoint.id) {
+    peer_.swap(dropped_peer_);
+  }
+  if (!peer_ || sender != peer_->endpoint.id) {
+    return false;
+  }
+  peer_->message_time = now;
+  return true;
 }
 
 bool Takeover::has_sealed_all() const { return fetched_frames_ && (!peer_ || peer_->log); }

@@ -24,7 +24,7 @@ class Takeover {
   void handle_query(ReplicaId sender, const TakeoverQuery& query, TimePoint now);
   void handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePoint now);
   void handle_replica_gone(ReplicaId id);
-  // Continues as the only standby if the other one is gone or silent, and has not been sealed.
+  // Continues as the only standby while the other one is gone or silent, and has not been sealed.
   // Requires that this replica's log holds every tick that this configuration can release.
   void drop_lost_peer(TimePoint now);
 
@@ -51,6 +51,8 @@ class Takeover {
     std::optional<SealedLog> log;
   };
 
+  // Returns false if `sender` is not the other standby.
+  bool record_peer_message(ReplicaId sender, TimePoint now);
   [[nodiscard]] TimePoint get_oldest_read_time() const;
   [[nodiscard]] bool is_peer_answering(TimePoint now) const;
   [[nodiscard]] bool is_peer_reading(TimePoint now) const;
@@ -72,6 +74,7 @@ class Takeover {
   ReplicaState& state_;
   FollowerSet& spares_;
   std::optional<Peer> peer_;
+  std::optional<Peer> dropped_peer_;  // At most one of the two is set.
   CandidateSelection selection_;
   TimePoint start_time_;
   TimePoint query_time_;

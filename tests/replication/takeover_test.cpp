@@ -249,6 +249,17 @@ TEST(TakeoverTest, ExitNoticeOfEitherMemberLetsTheLastStandbyTakeOver) {
   }
 }
 
+TEST(TakeoverTest, StandbysThatFindNoSpareAfterAnExitNoticeTakeOverOnceTheyReachEachOther) {
+  RunningMatch match({.machine_count = 3});
+  match.run_for(5ms);
+  match.crash_machine(0);
+  match.machines[1].unreachable_machines = {2};
+  match.machines[2].unreachable_machines = {1};
+  match.run_for(500ms);
+  match.machines[1].unreachable_machines = match.machines[2].unreachable_machines = {};
+  EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 200ms)) << match.describe_state();
+}
+
 TEST(TakeoverTest, StandbyThatLacksTicksOfAnExitNoticeDoesNotTakeOverAlone) {
   for (const bool is_primary_crashing : {true, false}) {
     RunningMatch match;
