@@ -188,6 +188,21 @@ TEST_F(ArchiveTest, AbortedMatchIsServedFromTheLongestCopy) {
   expect_complete_archive();
 }
 
+TEST_F(ArchiveTest, AbortedResultHasTheHighestSavedTickOfItsCopies) {
+  play_match();
+  std::ignore = get_error(SendCommandRequest{"m", "throw"});
+  cluster->run_for(1s);
+  // Whichever copy is read first, one round has it below another.
+  for (const Tick saved_tick : {1, 2, 3}) {
+    MemoryFileSystem& disk = find_holders().at(saved_tick - 1)->get_disk();
+    ArchiveSummary summary = ArchiveReader::open(disk, make_archive_name("m"))->get_summary();
+    summary.saved_tick = 1000 + saved_tick;
+    ASSERT_TRUE(disk.remove_file(make_archive_name("m")).is_ok());
+    ASSERT_TRUE(ArchiveStore(disk, {}).write_copy("m", encode_archive(summary, {})).is_ok());
+    EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).saved_tick, summary.saved_tick);
+  }
+}
+
 TEST_F(ArchiveTest, AbortedResultNamesTheNodesThatAreStillDown) {
   play_match();
   restart_cluster_after_power_loss();

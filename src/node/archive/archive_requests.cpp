@@ -86,6 +86,43 @@ void complete_response(const MatchConfig& config, ControlResponse& response) {
   }
 }
 
+void read_copy(WorkerContext& context, const ArchiveCopy& copy, const ControlRequest& request,
+               const Callback<ControlResponse>& callback) {
+  const std::string& match_id = get_match_id(request);
+  const auto* const events = std::get_if<ReadEventsRequest>(&request);
+  context.rpc.call(
+      copy.worker,
+      ReadCopyRequest{match_id, copy.position,
+                      events == nullptr ? std::nullopt : std::optional(*events)},
+      {kReadTimeout}, [=](Result<ControlResponse> response) {
+        const Status status = response.is_ok() ? response->status : response.get_status();
+        callback(status.is_ok()
+                     ? *std::move(response)
+                     : ControlResponse{make_error(StatusCode::kUnavailable,
+                                                  R"(the copy of match "{}" on {}: {})", match_id,
+                                                  copy.worker.node, status.get_message())});
+      });
+}
+
+// The replicas of an aborted match learned different saved ticks. Passes the result with the
+// highest, or an error if no copy answers.
+void read_aborted_result(WorkerContext& context, const std::vector<ArchiveCopy>& copies,
+                         const ControlRequest& request, const Callback<ControlResponse>& callback) {
+  const auto get_saved_tick = [](const ControlResponse& response) {
+    const auto* const result = std::get_if<MatchResult>(&response.body);
+    return result == nullptr ? std::nullopt : std::optional(result->saved_tick);
+  };
+  const auto responses = std::make_shared<std::vector<ControlResponse>>();
+  for (const ArchiveCopy& copy : copies) {
+    read_copy(context, copy, request, [=, count = copies.size()](ControlResponse response) {
+      responses->push_back(std::move(response));
+      if (responses->size() == count) {
+        callback(std::ranges::max(*responses, {}, get_saved_tick));
+      }
+    });
+  }
+}
+
 }  // namespace
 
 bool is_archive_request(const ControlRequest& request) {
@@ -116,22 +153,15 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
                     R"(no running node has reported a complete copy of match "{}")", match_id)});
     return;
   }
-  const ArchiveCopy& copy = copies[attempt_index % copies.size()];
-  const auto* const events = std::get_if<ReadEventsRequest>(&request);
-  context.rpc.call(
-      copy.worker,
-      ReadCopyRequest{match_id, copy.position,
-                      events == nullptr ? std::nullopt : std::optional(*events)},
-      {kReadTimeout}, [=](Result<ControlResponse> response) {
-        if (const Status& status = response.is_ok() ? response->status : response.get_status();
-            !status.is_ok()) {
-          respond({make_error(StatusCode::kUnavailable, R"(the copy of match "{}" on {}: {})",
-                              match_id, copy.worker.node, status.get_message())});
-          return;
-        }
-        complete_response(config, *response);
-        respond(*std::move(response));
-      });
+  const auto complete = [=](ControlResponse response) {
+    complete_response(config, response);
+    respond(std::move(response));
+  };
+  if (config.phase == MatchPhase::kAborted && std::holds_alternative<GetResultRequest>(request)) {
+    read_aborted_result(context, copies, request, complete);
+  } else {
+    read_copy(context, copies[attempt_index % copies.size()], request, complete);
+  }
 }
 
 }  // namespace tickwire
