@@ -51,11 +51,14 @@ std::string format_counts(const Report& report) {
 }
 
 std::string format_load(const Report& report) {
-  std::string text = format_line(
-      "per player", fmt::format("{:.0f} kbit/s down, {:.0f} kbit/s up, {:.1f} snapshots/s",
-                                report["downlink_kbit_s"]["mean"].get<double>(),
-                                report["uplink_kbit_s"]["mean"].get<double>(),
-                                report["snapshot_rate_hz"]["mean"].get<double>()));
+  std::string text;
+  if (report["snapshot_rate_hz"]["count"] != 0) {
+    text = format_line("per player",
+                       fmt::format("{:.0f} kbit/s down, {:.0f} kbit/s up, {:.1f} snapshots/s",
+                                   report["downlink_kbit_s"]["mean"].get<double>(),
+                                   report["uplink_kbit_s"]["mean"].get<double>(),
+                                   report["snapshot_rate_hz"]["mean"].get<double>()));
+  }
   if (report.contains("server_cpu_us_per_match_tick")) {
     text += format_line("per match", fmt::format("{:.0f} us of server CPU per tick, {:.1f} MiB",
                                                  report.value("server_cpu_us_per_match_tick", 0.0),

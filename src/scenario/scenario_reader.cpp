@@ -398,6 +398,10 @@ Result<Scenario> read_scenario_file(const std::filesystem::path& path,
   if (!text.is_ok()) {
     return Status(StatusCode::kInvalidArgument, text.get_status().get_message());
   }
+  // It would play the default scenario, and pass.
+  if (text->empty()) {
+    return make_error(StatusCode::kInvalidArgument, "{} is empty", path.string());
+  }
   return parse_scenario(*text, path, parameter_specs, overrides);
 }
 

@@ -80,6 +80,16 @@ TEST(ReportTest, ViolationsAndFailedChecksFailTheRunAndAppearInTheSummary) {
               AllOf(HasSubstr("FAILED"), HasSubstr("event 7"), HasSubstr("a node exited?[2J")));
 }
 
+TEST(ReportTest, SummaryOmitsRatesWithoutSamples) {
+  RunRecord record = make_record();
+  const auto summarize = [&] {
+    return format_summary(build_report({}, RunMode::kReal, record, {}));
+  };
+  EXPECT_THAT(summarize(), Not(HasSubstr("snapshots/s")));
+  record.players.by_link["fast"].snapshot_rate_hz.record(60);
+  EXPECT_THAT(summarize(), HasSubstr("60.0 snapshots/s"));
+}
+
 TEST(ReportPageTest, PlotsTheTimelineAndKeepsNamesAsText) {
   const Scenario scenario{.name = "<script>"};
   RunRecord record = make_record();

@@ -190,7 +190,9 @@ TEST(ScenarioFileTest, TraceFileIsRelativeToTheScenarioFile) {
   EXPECT_THAT(*read_scenario_file(path, {})->links[0].options.trace, ElementsAre(1, 4));
 }
 
-TEST(ScenarioFileTest, MissingFileIsBadInput) {
+TEST(ScenarioFileTest, MissingOrEmptyFileIsBadInput) {
+  EXPECT_THAT(read_scenario_file("/dev/null", {}).get_status().get_message(),
+              HasSubstr("is empty"));
   EXPECT_EQ(read_scenario_file("/nonexistent.toml", {}).get_status().get_code(),
             StatusCode::kInvalidArgument);
 }
