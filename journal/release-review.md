@@ -65,6 +65,24 @@ stream. Over other seeds, each showed a fault of the product: a slow worker gath
 28 seeds), takeovers spread unevenly (5 of 28), a client on a thin link resumed late (4 of 24), and a node
 without a replica issued no token during an etcd outage (12 of 40). All four were fixed in the product.
 
+## Release 0.2.0
+
+The reading covered the encoder's vector kernels, and found no wrong result. Their four property tests, one of which
+compares the payloads of all instruction sets, passed with 3,000 cases each. The two known faults have their own entries:
+[archive](archive.md), [key mismatch](key-mismatch.md). Both fixes were also run on real processes and etcd 3.4.23, the
+first with a match that release 4486df6 had archived and with a restore 3 s after the backup.
+
+The key check changed the random stream again, and three tests failed.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| A command during an etcd outage | It worked only on a node that knew the match. | The node asks all workers, as it did for tokens. |
+| A lone standby leads within 1 s | Its sample of workers lacked a node that had just started, and stayed valid for up to 1 s: 10 of 1,500 seeds were late (simulated). | An exhausted sample expires. None is late, and the test has 400 seeds in place of 40. |
+| Expensive ticks are not slowness | The test loaded node 0, which can be a passive standby. | It loads the primary. |
+
+Of 55 rewritten scenario and settings files, none was misread, but an empty scenario played the defaults and passed. A
+duplicate scan gave 124 pairs, none of them repeated logic.
+
 ## A new user's machine
 
 Both in a `debootstrap --variant=minbase` root of Debian 12.

@@ -289,9 +289,11 @@ void NodeProcess::add_node_routes() {
   });
   router_->add_route("GET", "/readyz", std::nullopt, [this] {
     const std::string state = get_state_name();
-    return state == "ready"
-               ? make_json_response({{"state", state}})
-               : make_error_response({StatusCode::kUnavailable, "the node's state is " + state});
+    const char* const hint =
+        state == "starting" ? ": it waits for etcd, or for cluster keys that its peers accept" : "";
+    return state == "ready" ? make_json_response({{"state", state}})
+                            : make_error_response({StatusCode::kUnavailable,
+                                                   "the node's state is " + state + hint});
   });
   router_->add_route("GET", "/metrics", std::nullopt, [this] {
     monitor_.get_metrics().record_readiness(get_state_name() == "ready");
