@@ -11,8 +11,10 @@ namespace {
 constexpr Duration kPrimaryRetryInterval = 40ms;
 // A request costs a replica a key derivation, and a standby's answer is rarely needed.
 constexpr Duration kStandbyRetryInterval = 250ms;
-// While the primary has never answered, a standby is likely to replace it.
-constexpr Duration kSuccessorRetryInterval = 80ms;
+// For a hello, which costs a server next to nothing; between the first requests to a server; and
+// while the primary has never answered, because a standby is then likely to replace it.
+constexpr Duration kUrgentRetryInterval = 80ms;
+constexpr int kUrgentSendCount = 3;
 // A referral costs a read of etcd, and an ordinary join or failover needs none.
 constexpr Duration kFallbackDelay = 1s;
 // Without any reply by then, every replica that this client knows has probably gone.
@@ -71,8 +73,13 @@ DatagramFault ConnectionHandshake::handle_challenge(Candidate& candidate, ByteSp
   if (challenge->nonce != request_.nonce) {
     return DatagramFault::kForged;
   }
-  if (!candidate.cookie && (candidate.address == likely_primary_ || request_.is_search)) {
-    candidate.next_send_time = now;
+  if (!candidate.cookie) {
+    // A join that is this late probably needs the standby.
+    const bool is_late = std::exchange(candidate.send_count, 0) > kUrgentSendCount;
+    if (candidate.address == likely_primary_ || request_.is_search || is_late) {
+      candidate.send_time = now;
+      candidate.is_due = true;
+    }
   }
   candidate.cookie = challenge->cookie;
   return DatagramFault::kNone;
@@ -134,7 +141,8 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
 void ConnectionHandshake::set_likely_primary(const Address& address, TimePoint now) {
   const auto candidate = std::ranges::find(candidates_, address, &Candidate::address);
   if (std::exchange(likely_primary_, address) != address && candidate != candidates_.end()) {
-    candidate->next_send_time = now;
+    candidate->send_time = now;
+    candidate->is_due = true;
   }
 }
 
@@ -168,8 +176,21 @@ void ConnectionHandshake::add_candidates(std::span<const Address> addresses, Tim
 void ConnectionHandshake::add_candidate(const Address& address, TimePoint now) {
   if (candidates_.size() < kMaxCandidateCount &&
       std::ranges::count(candidates_, address, &Candidate::address) == 0) {
-    candidates_.push_back({.address = address, .next_send_time = now});
+    candidates_.push_back({.address = address, .send_time = now});
   }
+}
+
+TimePoint ConnectionHandshake::get_send_time(const Candidate& candidate) const {
+  if (candidate.is_due) {
+    return candidate.send_time;
+  }
+  if (candidate.address == likely_primary_) {
+    return candidate.send_time + kPrimaryRetryInterval;
+  }
+  const auto primary = std::ranges::find(candidates_, likely_primary_, &Candidate::address);
+  const bool is_urgent = !candidate.cookie || (primary != candidates_.end() && !primary->cookie) ||
+                         (candidate.send_count > 0 && candidate.send_count < kUrgentSendCount);
+  return candidate.send_time + (is_urgent ? kUrgentRetryInterval : kStandbyRetryInterval);
 }
 
 void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
@@ -181,20 +202,13 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
     fallback_time_ = kNever;
     add_candidates(token_.addresses, now);
   }
-  const auto primary = std::ranges::find(candidates_, likely_primary_, &Candidate::address);
-  const bool is_primary_silent = primary != candidates_.end() && !primary->cookie;
   for (Candidate& candidate : candidates_) {
-    if (candidate.next_send_time > now) {
+    if (get_send_time(candidate) > now) {
       continue;
     }
-    const bool is_primary = candidate.address == likely_primary_;
-    // A hello costs a server next to nothing. The first is sent before the primary can answer.
-    const bool is_repeat = std::exchange(candidate.is_contacted, true);
-    const bool is_urgent =
-        (is_primary_silent && is_repeat) || (request_.is_search && !candidate.cookie);
-    candidate.next_send_time = now + (is_primary  ? kPrimaryRetryInterval
-                                      : is_urgent ? kSuccessorRetryInterval
-                                                  : kStandbyRetryInterval);
+    candidate.send_time = now;
+    candidate.is_due = false;
+    ++candidate.send_count;
     if (candidate.cookie) {
       ++request_.attempt;
       request_.cookie = *candidate.cookie;
@@ -210,8 +224,11 @@ TimePoint ConnectionHandshake::get_next_deadline() const {
   if (!is_active()) {
     return kNever;
   }
-  return std::min({timeout_time_, fallback_time_,
-                   std::ranges::min(candidates_, {}, &Candidate::next_send_time).next_send_time});
+  TimePoint deadline = std::min(timeout_time_, fallback_time_);
+  for (const Candidate& candidate : candidates_) {
+    deadline = std::min(deadline, get_send_time(candidate));
+  }
+  return deadline;
 }
 
 }  // namespace tickwire

@@ -38,8 +38,9 @@ class ConnectionHandshake {
  private:
   struct Candidate {
     Address address;
-    TimePoint next_send_time;
-    bool is_contacted = false;
+    TimePoint send_time;  // Of the last datagram, or of the next if `is_due`.
+    bool is_due = true;
+    int send_count = 0;  // Of hellos, and from 0 again of requests.
     std::optional<Cookie> cookie;
     // A refusal that another replica may still overrule by admitting the client.
     DisconnectReason refusal = DisconnectReason::kNone;
@@ -49,6 +50,7 @@ class ConnectionHandshake {
   DatagramFault handle_rejection(Candidate& candidate, ByteSpan datagram);
   DatagramFault handle_reply(Candidate& candidate, ByteSpan datagram, TimePoint now);
   void set_likely_primary(const Address& address, TimePoint now);
+  [[nodiscard]] TimePoint get_send_time(const Candidate& candidate) const;
   void record_refusal(Candidate& candidate, DisconnectReason reason);
   void add_token_candidates(TimePoint now);
   void add_candidates(std::span<const Address> addresses, TimePoint now);

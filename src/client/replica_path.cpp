@@ -50,6 +50,7 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
     report_time_ = now;
   }
   unanswered_count_ = 0;
+  path_response_.reset();  // If this is a further challenge, the caller sets it again.
   return delivery;
 }
 
@@ -86,7 +87,7 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
     shard_meter_.fill_report(*report_);
   }
   message.report = report_;
-  message.path_response = std::exchange(path_response_, std::nullopt);
+  message.path_response = path_response_;
   body_.clear();
   write_client_message(message, body_);
   cipher_.send(PacketType::kClientData, body_, replica_.address, sink);

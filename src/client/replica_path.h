@@ -24,7 +24,8 @@ class ReplicaPath {
   // Adds the report and the path response to `message`, and sends it.
   void send(ClientMessage message, DatagramSink& sink, TimePoint now);
 
-  // Makes the next datagram, which answers `challenge`, due at once.
+  // Makes the next datagram due at once. Each one answers `challenge` until the replica sends
+  // again.
   void handle_challenge(std::uint64_t challenge);
   // Records whether the replica is known to have validated the client's current address.
   void set_confirmed(bool is_confirmed);

@@ -183,6 +183,47 @@ TEST(FailoverTest, ClientRepeatsItsHelloToTheStandbysQuicklyWhileThePrimaryIsSil
   EXPECT_TRUE(cluster.run_until([&] { return cluster.clients.back().is_connected(); }, 230ms));
 }
 
+TEST(FailoverTest, LateJoinAnswersAStandbysChallengeAtOnce) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.add_client("player", make_clean_link(20));
+  client.link.add_blackout(cluster.now, cluster.now + 300ms);
+  cluster.fail_over(0ms);
+  // The hello at 320 ms, two round trips and a tick.
+  EXPECT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 390ms));
+}
+
+TEST(FailoverTest, ClientRepeatsItsFirstSearchRequestsQuickly) {
+  SessionCluster cluster(make_test_spec(), 1);
+  SessionClient& client = cluster.join_client("alice");
+  int request_count = 0;
+  client.drops_uplink = [&](const Address& /*server*/, ByteSpan datagram) {
+    return get_packet_type(datagram) == PacketType::kConnect && ++request_count > 0;
+  };
+  cluster.is_replicating = false;
+  ASSERT_TRUE(cluster.run_until([&] { return request_count > 0; }, 1s));
+  cluster.run_for(170ms);
+  EXPECT_EQ(request_count, 3);
+  cluster.run_for(200ms);
+  EXPECT_EQ(request_count, 3);
+}
+
+TEST(FailoverTest, LostPathResponseNeedsNoFurtherChallenge) {
+  SessionCluster cluster(make_test_spec(), 1);
+  SessionClient& client = cluster.join_client("alice");
+  const SessionReplica& standby =
+      cluster.add_replica(*Match::load(cluster.game, *cluster.get_match().save_checkpoint()));
+  int challenge_count = 0;
+  int response_count = 0;
+  client.drops_downlink = [&](const Address& server, ByteSpan /*datagram*/) {
+    return server == standby.get_address() && ++challenge_count > 1;
+  };
+  client.drops_uplink = [&](const Address& server, ByteSpan /*datagram*/) {
+    return server == standby.get_address() && challenge_count > 0 && ++response_count == 1;
+  };
+  cluster.run_for(500ms);
+  EXPECT_FALSE(standby.sessions.is_missing_clients(cluster.now));
+}
+
 TEST(FailoverTest, ClientIgnoresAnEarlierTerm) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice");
