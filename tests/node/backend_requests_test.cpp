@@ -115,6 +115,20 @@ TEST_F(BackendRequestsTest, RequestFindsANewPrimaryWhileTheStoreIsSilent) {
   EXPECT_LT(cluster->get_time() - start_time, 600ms);
 }
 
+TEST_F(BackendRequestsTest, TokenRequestDoesNotWaitForEachFailedMemberInTurn) {
+  const MatchSummary match = create_match("m");
+  const int node_index = find_uninvolved_node(match);
+  call<MatchStatus>(GetMatchRequest{"m"}, node_index);
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  for (const ReplicaEndpoint& member : {match.primary, match.standbys.at(0)}) {
+    cluster->find_node(member.worker.node).set_conditions({.is_paused = true});
+  }
+  cluster->run_for(200ms);
+  const TimePoint start_time = cluster->get_time();
+  call<IssuedToken>(IssueTokenRequest{"m", "player"}, node_index);
+  EXPECT_LT(cluster->get_time() - start_time, 150ms);
+}
+
 TEST_F(BackendRequestsTest, EveryNodeIssuesTokensWhileAFailoverWaitsForTheStore) {
   cluster->run_for(5s);
   const MatchSummary match = create_match("m");

@@ -66,7 +66,28 @@ void RequestRouter::handle_request(std::uint64_t request_id, ControlRequest requ
       finish(unfinished, {unfinished->last_error});
     }
   });
+  if (std::holds_alternative<IssueTokenRequest>(operation->request)) {
+    schedule_token_hedge(operation);
+  }
   start_attempt(operation);
+}
+
+// Any member issues a token during a failover. Asked in turn, each failed one would cost a timeout.
+void RequestRouter::schedule_token_hedge(const OperationPointer& operation) {
+  const Duration delay =
+      std::max((context_.get_now() - operation->start_time) / 8, kCachedRouteDelay);
+  context_.scheduler.run_after(delay, [this, operation] {
+    if (operation->is_finished) {
+      return;
+    }
+    const MatchConfig* const cached = configs_.find_config(get_match_id(operation->request));
+    if (cached != nullptr && cached->phase == MatchPhase::kRunning) {
+      for (const ReplicaEndpoint& member : get_members(*cached)) {
+        query_worker(operation, member.worker);
+      }
+    }
+    schedule_token_hedge(operation);
+  });
 }
 
 void RequestRouter::start_attempt(const OperationPointer& operation) {
@@ -118,10 +139,17 @@ void RequestRouter::read_and_route(const OperationPointer& operation, bool has_c
 // Finds a match that this worker does not know without the store, if the cluster is small. Any
 // replica issues a token at once. Other requests use the members in their next attempt.
 void RequestRouter::query_all_workers(const OperationPointer& operation) {
-  const std::string& match_id = get_match_id(operation->request);
-  if (operation->is_finished || configs_.find_config(match_id) != nullptr) {
+  if (operation->is_finished || configs_.find_config(get_match_id(operation->request)) != nullptr) {
     return;
   }
+  for (const WorkerEndpoint& worker : directory_.list_all_workers(context_.game.build)) {
+    query_worker(operation, worker);
+  }
+}
+
+// Runs beside the operation's attempts, so an error is ignored.
+void RequestRouter::query_worker(const OperationPointer& operation, const WorkerEndpoint& worker) {
+  const std::string& match_id = get_match_id(operation->request);
   const bool is_token_request = std::holds_alternative<IssueTokenRequest>(operation->request);
   const ServeRequest query{is_token_request ? operation->request : GetMatchRequest{match_id}};
   const auto handle_response = [this, operation](Result<ServeRequest::Response> response) {
@@ -134,9 +162,7 @@ void RequestRouter::query_all_workers(const OperationPointer& operation) {
       finish(operation, **std::move(response));
     }
   };
-  for (const WorkerEndpoint& worker : directory_.list_all_workers(context_.game.build)) {
-    context_.rpc.call(worker, query, {kQueryTimeout}, handle_response);
-  }
+  context_.rpc.call(worker, query, {kQueryTimeout}, handle_response);
 }
 
 void RequestRouter::retry(const OperationPointer& operation, const Status& error) {

@@ -33,7 +33,9 @@ class RequestRouter {
   void create_match(const OperationPointer& operation, const Result<StoredConfig>& existing);
   void place_primary(const OperationPointer& operation);
   void read_and_route(const OperationPointer& operation, bool has_cached_members);
+  void schedule_token_hedge(const OperationPointer& operation);
   void query_all_workers(const OperationPointer& operation);
+  void query_worker(const OperationPointer& operation, const WorkerEndpoint& worker);
   void route_request(const OperationPointer& operation, const Result<StoredConfig>& stored);
   void call_replica(const OperationPointer& operation, const WorkerEndpoint& worker);
   void serve_finished_match(const OperationPointer& operation, const StoredConfig& stored);
