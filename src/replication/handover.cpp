@@ -21,8 +21,9 @@ constexpr std::uint64_t kLoadSpreadPercent = 20;
 // Below the 100 points of a passive standby, and above any usual difference in load.
 constexpr std::uint64_t kMissingClientsPenaltyPercent = 60;
 // A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
-// up to this long, and a requested one until the request lapses.
-constexpr Duration kMaxDeferral = 800ms;
+// up to this long, with its stagger, and a requested one until the request lapses. The rest of the
+// 2 s in which clients must resume covers an election of the store during the handover.
+constexpr Duration kMaxDeferral = 700ms;
 constexpr Duration kMaxShortStall = 50ms;  // One tick at the lowest tick rate.
 // From a standby's listing until distant clients have heard of it and have connected to it.
 constexpr Duration kClientHandshakeTime = 700ms;
@@ -40,7 +41,7 @@ bool Handover::is_active() const {
 
 void Handover::update(TimePoint now) {
   const std::string_view reason = update_reason(now);
-  reason_since_ = reason.empty() ? kNever : std::min(reason_since_, now);
+  reason_since_ = reason.empty() && !state_.is_leaving ? kNever : std::min(reason_since_, now);
   if (state_.store.get_proposal() == nullptr) {
     if (successor_id_ == 0 && !reason.empty() && now >= next_attempt_time_) {
       start(reason, now);

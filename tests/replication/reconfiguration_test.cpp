@@ -294,8 +294,10 @@ TEST(HandoverTest, LeavingPrimaryWaitsALimitedTimeForClientsOrAQuickStore) {
     match.min_store_delay = is_store_slow ? 60ms : 1ms;
     match.run_for(20ms);
     match.set_leaving(0, true);
-    EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 750ms));
-    EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 750ms));
+    EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 650ms));
+    // Any later, an election of the store could keep the clients waiting for over 2 s.
+    EXPECT_TRUE(match.wait_for_event(kHandoverStarted, 150ms));
+    EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 150ms));
   }
 }
 
