@@ -72,7 +72,6 @@ void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint
   pipeline_.emplace(context_, gateway_, replica_, *runner_);
   passive_standby_.emplace(context_, replica_, id_, batch_, *runner_, [this](const Status& status) {
     report_progress(status);
-    replica_.set_probed_by_clients(false);  // The first standby watches for that.
     poll_replica();
   });
   context_.io.record_work(WorkKind::kCheckpoint, 1);
@@ -222,7 +221,8 @@ void HostedMatch::poll_replica() {
     update_replica_list();
     passive_standby_->poll(is_game_heavy_ && !has_failed_);
     if (is_passive()) {
-      replica_.set_missing_clients(true);  // It lacks the sessions of recent joins.
+      replica_.set_missing_clients(true);     // It lacks the sessions of recent joins.
+      replica_.set_probed_by_clients(false);  // The first standby watches for that.
     }
     const bool is_new_term = is_active() && pipeline_->update_leadership();
     if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
@@ -352,12 +352,10 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   std::optional<TaskWork> work;
   switch (next_task_.kind) {
     case MatchTask::Kind::kTick:
-      simulation_time_ = context_.get_now();
       abort_on_error(pipeline_->run_tick());
       work = {Activity::kSimulation, 1};
       break;
     case MatchTask::Kind::kSimulate:
-      simulation_time_ = context_.get_now();
       simulate_next_frame();
       work = {Activity::kSimulation, 1};
       break;
@@ -385,6 +383,11 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   }
   poll_replica();
   return work;
+}
+
+void HostedMatch::record_simulation_end() {
+  simulation_time_ = context_.get_now();
+  select_next_task();
 }
 
 void HostedMatch::abort_on_error(const Status& status) {

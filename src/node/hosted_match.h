@@ -44,6 +44,8 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] const MatchTask& get_next_task() const { return next_task_; }
   // Requires that the next task is due.
   std::optional<TaskWork> run_next_task();
+  // Call when a task that has simulated a tick is over, with the context's time advanced past it.
+  void record_simulation_end();
   // True once the worker may destroy this object.
   [[nodiscard]] bool is_done() const;
 
@@ -144,7 +146,7 @@ class HostedMatch final : private ReplicaHost {
   int snapshot_rate_limit_ = kMaxTickRate;
 
   Revision known_revision_ = 0;
-  TimePoint simulation_time_;  // When the last tick or frame started to run.
+  TimePoint simulation_time_;  // When the last tick or frame finished running.
   bool is_game_heavy_ = false;
   bool has_failed_ = false;  // The match has diverged or thrown, and cannot be stepped again.
   bool is_closed_ = false;

@@ -387,6 +387,7 @@ bool MatchTable::run_next_task() {
     apply_send_limits();
   }
   task_start_time_ = now;
+  task_match_ = next;
   unmeasured_work_ = next->run_next_task();
   if (unmeasured_work_ && unmeasured_work_->activity == LoadController::Activity::kSnapshots &&
       next->count_sessions() == 0) {
@@ -400,6 +401,7 @@ void MatchTable::finish_task_measurement() {
     load_.record_activity(work->activity, context_.get_now() - task_start_time_, work->unit_count);
     if (work->activity == LoadController::Activity::kSimulation) {
       latency_.record_simulation(context_.get_now() - task_start_time_);
+      task_match_->record_simulation_end();
     }
   }
 }

@@ -80,6 +80,7 @@ class MatchTable {
   TimePoint next_load_update_time_ = kNever;
   TimePoint vacated_time_ = TimePoint::min();
   std::optional<TaskWork> unmeasured_work_;
+  HostedMatch* task_match_ = nullptr;  // Valid while `unmeasured_work_` is set.
   TimePoint task_start_time_;
   std::uint64_t primary_tick_count_ = 0;
 };

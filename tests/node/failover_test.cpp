@@ -309,6 +309,34 @@ TEST_F(FailoverTest, MatchThatCatchesUpDoesNotStallTheOthersOfItsWorkers) {
   EXPECT_EQ(count_events(kPrimaryChanged), 1);
 }
 
+TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
+  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 15ms});
+  const auto create_slow_match = [&](const char* match_id) {
+    MatchSpec spec = make_test_spec(match_id);
+    spec.tick_rate = 20;
+    return call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  };
+  match = create_slow_match(kMatchId);
+  cluster->run_for(500ms);
+  const MatchSummary other = create_slow_match("other");
+  ASSERT_NE(other.primary.worker.node, match.primary.worker.node);
+  const Client& client = join_match({"other", "player"}).get_client();
+  const TimePoint start_time =
+      call<MatchStatus>(GetMatchRequest{"other"}).progress.value_or(MatchProgress()).start_time;
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  get_node(match.primary).kill();
+  cluster->run_for(1500ms);
+  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  Duration total_lag{};
+  for (int count = 0; count < 40; ++count) {
+    const Tick tick = client.get_view().get_tick() + 1;
+    ASSERT_TRUE(cluster->run_until([&] { return client.get_view().get_tick() >= tick; }, 1s));
+    total_lag += cluster->get_time() - start_time - get_tick_offset(tick, 20);
+  }
+  // Its own tick, one that is catching up, and one that delays the acknowledgement.
+  EXPECT_LT(total_lag / 40, 3 * 15ms);
+}
+
 TEST_F(FailoverTest, StandbyThatReturnsDuringAStoreOutageStillProtectsTheMatch) {
   SimulatedClient& player = start_playing();
   cluster->get_store().set_member_state(0, StoreMemberState::kPaused);

@@ -71,6 +71,23 @@ TEST_F(PassiveStandbyTest, IsNotTheSuccessorInAHandover) {
   EXPECT_EQ(read_summary().primary.id, match.standbys[0].id);
 }
 
+TEST_F(PassiveStandbyTest, DoesNotKeepReportingAJoinThatWaitedDuringItsLastSimulatedTick) {
+  start_cluster({.cluster = {.node_count = 5}, .extra_tick_cost = 2ms});
+  match = create_match("m");
+  cluster->run_for(3s);
+  const std::string token = call<IssuedToken>(IssueTokenRequest{"m", "player"}).token;
+  get_node(match.primary).set_conditions({.blocks_client_input = true});
+  players.emplace_back(*cluster, ClientOptions{.schema = game.schema}, token);
+  cluster->run_for(150ms);
+  get_node(match.standbys[1]).set_conditions({.blocks_cluster_input = true});
+  cluster->run_for(70ms);  // The silence makes it simulate its backlog.
+  get_node(match.standbys[1]).set_conditions({});
+  get_node(match.primary).set_conditions({});
+  cluster->run_for(1s);
+  EXPECT_TRUE(players.back().get_client().has_view());
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
 TEST_F(PassiveStandbyTest, ArchivesTheWholeMatch) {
   start_match();
   const Tick last_tick = call<AppliedTick>(EndMatchRequest{"m"}).tick;
