@@ -494,6 +494,19 @@ TEST_F(ExpiredRecordTest, TombstoneDoesNotApplyToALaterMatchWithTheSameId) {
   EXPECT_THAT(find_holders(), testing::Contains(&primary));
 }
 
+TEST_F(ExpiredRecordTest, CopyIsNotListedForALaterMatchWithTheSameId) {
+  play_match_on_cluster();
+  end_match();
+  SimulatedNode* const holder = find_holders().back();
+  holder->kill();
+  acknowledge_and_wait_for_deletion();
+  create_match("m");
+  end_match();
+  holder->restart();
+  cluster->run_for(5s);
+  EXPECT_THAT(find_holders(), testing::AllOf(SizeIs(3), testing::Not(testing::Contains(holder))));
+}
+
 TEST_F(ExpiredRecordTest, ResultSurvivesARestoreSecondsAfterTheBackup) {
   lose_match_in_restore(1s);
   restart_members_late(2min);

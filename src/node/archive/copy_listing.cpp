@@ -132,7 +132,8 @@ void compare_with_record(WorkerContext& context, const ArchiveSummary& summary,
     // The node has restarted, or the record is from a backup that is older than the copy. The match
     // is about to fail over or to be aborted.
     callback({.retry_delay = kRetryDelay});
-  } else if (is_running || config.is_result_acknowledged) {
+  } else if (is_running || config.is_result_acknowledged ||
+             is_of_earlier_match(context, summary, config)) {
     callback({Kind::kObsolete});
   } else if (std::ranges::count(config.archive_copies,
                                 ArchiveCopy{context.options.endpoint, summary.position}) > 0) {

@@ -28,16 +28,20 @@ Duration get_clock_margin(const WorkerContext& context) {
   return std::min<Duration>(context.options.record_retention / 8, 5min);
 }
 
+// Returns a lower bound of the match's creation time, which only a normal end gives.
+std::optional<WallTime> bound_creation_time(const MatchConfig& config) {
+  if (config.phase != MatchPhase::kEnded || config.end_reason == kRestoredEndReason) {
+    return std::nullopt;
+  }
+  return config.end_time - get_tick_offset(config.min_tick, kMinTickRate);
+}
+
 // True if every copy of the match has a creation time that lies well inside a period.
 bool is_continuity_sufficient(const ContinuityRecord& continuity, const MatchConfig& config,
                               Duration clock_margin) {
-  if (config.phase != MatchPhase::kEnded || config.end_reason == kRestoredEndReason ||
-      !continuity.has_build(config.build)) {
-    return false;
-  }
-  const Duration max_match_duration = get_tick_offset(config.min_tick, kMinTickRate);
-  return continuity.covers(config.end_time - max_match_duration - 2 * clock_margin,
-                           config.end_time + 2 * clock_margin);
+  const std::optional<WallTime> creation_time = bound_creation_time(config);
+  return creation_time && continuity.has_build(config.build) &&
+         continuity.covers(*creation_time - 2 * clock_margin, config.end_time + 2 * clock_margin);
 }
 
 void delete_record(WorkerContext& context, const ExpiredRecord& record) {
@@ -83,10 +87,16 @@ bool is_tombstone_of(const StoreEntry& entry, const ArchiveSummary& summary,
 
 }  // namespace
 
-bool is_expired(WorkerContext& context, const MatchConfig& config) {
+bool is_expired(const WorkerContext& context, const MatchConfig& config) {
   return config.is_result_acknowledged &&
          context.io.get_wall_time() > std::max(config.end_time, config.acknowledgement_time) +
                                           context.options.record_retention;
+}
+
+bool is_of_earlier_match(const WorkerContext& context, const ArchiveSummary& summary,
+                         const MatchConfig& config) {
+  return !config.has_member(summary.replica_id) && summary.creation_time != WallTime() &&
+         summary.creation_time + context.options.record_retention / 2 < bound_creation_time(config);
 }
 
 void delete_expired_records(WorkerContext& context, std::vector<ExpiredRecord> records) {

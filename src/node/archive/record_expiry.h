@@ -17,7 +17,11 @@ struct ExpiredRecord {
 };
 
 // True if the result was acknowledged longer ago than the retention.
-[[nodiscard]] bool is_expired(WorkerContext& context, const MatchConfig& config);
+[[nodiscard]] bool is_expired(const WorkerContext& context, const MatchConfig& config);
+
+// True if the copy is of a match whose record expired before that of `config` took its id.
+[[nodiscard]] bool is_of_earlier_match(const WorkerContext& context, const ArchiveSummary& summary,
+                                       const MatchConfig& config);
 
 // Makes one attempt per record.
 void delete_expired_records(WorkerContext& context, std::vector<ExpiredRecord> records);
