@@ -166,6 +166,19 @@ TEST(EventLaneTest, ClientTooFarBehindIsDisconnectedWithoutAGap) {
   EXPECT_TRUE(cluster.join_client("alice").is_connected());
 }
 
+TEST(EventLaneTest, NewlySeededPrimaryOfAnOldMatchFindsNoClientBehind) {
+  SessionCluster cluster(make_spec(20, 1), /*replica_count=*/1);
+  cluster.step = 4ms;
+  SessionClient& client = cluster.join_client("alice");
+  cluster.run_for(31s);
+  cluster.add_replica(*Match::load(cluster.game, *cluster.get_primary().match->save_checkpoint()));
+  cluster.get_primary().sessions.become_standby();
+  cluster.promote(1);
+  cluster.run_for(3s);
+  EXPECT_TRUE(client.is_connected());
+  expect_complete_history(cluster, client);
+}
+
 TEST(EventLaneTest, EventsAreNotDelayedByTheSnapshotRateLimit) {
   SessionCluster cluster(make_spec(20, 1));
   SessionClient& client = cluster.join_client("alice");

@@ -134,6 +134,7 @@ bool Session::is_plausible(const ClientMessage& message) const {
 }
 
 void Session::handle_progress(const ClientMessage& message, TimePoint now) {
+  is_progress_current_ = true;
   has_client_closed_ = has_client_closed_ || message.is_closing;
   is_client_stalled_ = message.is_stalled;
   client_list_hash_ = message.replica_list_hash;
@@ -199,6 +200,7 @@ void Session::send_admission() {
 
 void Session::start_leading(TimePoint now) {
   link_.restart();
+  is_progress_current_ = false;
   is_client_stalled_ = false;
   if (ending_) {
     return;
@@ -358,6 +360,9 @@ EventSequence Session::get_event_end() const {
 }
 
 Tick Session::measure_event_backlog() {
+  if (!is_progress_current_) {
+    return 0;
+  }
   const Tick tick = context_.match.get_tick();
   return tick - events_.find_oldest_tick(get_event_end()).value_or(tick);
 }

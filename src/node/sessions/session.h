@@ -72,7 +72,9 @@ class Session {
   [[nodiscard]] std::optional<Tick> get_baseline() const { return pacer_.get_baseline(); }
   [[nodiscard]] double get_send_rate() const { return link_.get_budget().get_mean_rate(); }
   [[nodiscard]] EventSequence get_acknowledged_event() const { return events_.get_acknowledged(); }
-  // Returns how many ticks old the oldest unacknowledged saved event is, or 0.
+  // Returns how many ticks old the oldest unacknowledged saved event is. Returns 0 if there is
+  // none, and until the client has told this primary: a newly seeded one knows only its first
+  // event.
   Tick measure_event_backlog();
 
  private:
@@ -109,7 +111,8 @@ class Session {
 
   SessionContext& context_;
   PlayerIndex player_;
-  bool has_spoken_ = false;  // A datagram under the session's keys has arrived.
+  bool has_spoken_ = false;           // A datagram under the session's keys has arrived.
+  bool is_progress_current_ = false;  // The client has reported since this replica's promotion.
   bool has_client_closed_ = false;
   bool is_client_stalled_ = false;
   std::uint16_t client_list_hash_ = 0;

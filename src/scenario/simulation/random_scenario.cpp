@@ -39,6 +39,7 @@ class ScenarioGenerator {
     // Long enough to notice a client that does not resume within 2 s.
     scenario_.duration_s = round_number(time_s + choose<double>({{0.3, 2}, {2.2, 1}}));
     draw_tick_cost();
+    draw_match_age();
     return std::move(scenario_);
   }
 
@@ -108,6 +109,14 @@ class ScenarioGenerator {
     const double load = random_.draw_bool(0.5) ? draw_number(0.05, 0.3) : draw_number(0.69, 0.72);
     scenario_.match.extra_tick_cost_us =
         std::round(1e6 * load / scenario_.match.tick_rate / scenario_.match.count);
+  }
+
+  // Some state exists only in an old match: its first events are older than a client's backlog may
+  // be, and the memory of its creation has expired. Few scenarios have one, because they are slow.
+  void draw_match_age() {
+    if (random_.draw_bool(0.02)) {
+      scenario_.warmup_s = draw_number(31, 70);
+    }
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.
