@@ -75,7 +75,8 @@ std::optional<LoadBalancer::Trigger> LoadBalancer::find_trigger(const Demand& cu
   }
   if (latency_.is_slow()) {
     return Trigger{.reason = "the machine is slower than its peers",
-                   .worker_load = std::numeric_limits<double>::infinity()};
+                   .worker_load = std::numeric_limits<double>::infinity(),
+                   .is_optional = false};
   }
   if (is_settled && load > kHighLoad && context_.get_now() >= full_cluster_end_time_) {
     const bool is_lowered = load_.get_snapshot_rate_limit() < kMaxSnapshotRateLimit;
@@ -125,13 +126,14 @@ void LoadBalancer::send_offer(const Trigger& trigger, const Candidate& candidate
                context_.get_now() + kOfferTimeout + kHandoverTimeout};
   context_.rpc.call(candidate.standby.worker, offer, {kOfferTimeout, /*is_idempotent=*/false},
                     [this, primary_id = candidate.primary_id, standby = candidate.standby,
-                     reason = trigger.reason](const Result<bool>& is_accepted) {
+                     trigger](const Result<bool>& is_accepted) {
                       const TimePoint now = context_.get_now();
                       HostedMatch* const match = find_replica(matches_, primary_id);
                       if (match != nullptr && is_accepted.is_ok() && *is_accepted) {
                         earliest_accept_time_ = now + kAcceptCooldown;
                         latency_.record_handover();
-                        match->request_handover({standby.id, reason, now + kHandoverTimeout});
+                        match->request_handover({standby.id, trigger.reason, now + kHandoverTimeout,
+                                                 trigger.is_optional});
                       } else {
                         retry_times_[standby.worker.id] = now + context_.draw_delay(kRetryInterval);
                         transfer_ = {};

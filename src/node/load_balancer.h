@@ -42,7 +42,8 @@ class LoadBalancer {
     std::string_view reason;  // A literal.
     Duration delay{};         // For which there must have been a trigger.
     bool is_at_min_rate = false;
-    double worker_load = 0;  // At the full rate. A standby must stay below it.
+    double worker_load = 0;   // At the full rate. A standby must stay below it.
+    bool is_optional = true;  // See HandoverRequest.
   };
   struct Candidate {
     ReplicaId primary_id = 0;

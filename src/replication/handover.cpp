@@ -55,7 +55,7 @@ void Handover::update(TimePoint now) {
 
 bool Handover::is_deferrable(std::string_view reason, TimePoint now) const {
   const bool is_urgent = state_.is_diverged || reason == kProbeReason;
-  return is_requested_ || (!is_urgent && now - kMaxDeferral < reason_since_);
+  return is_optional() || (!is_urgent && now - kMaxDeferral < reason_since_);
 }
 
 std::string_view Handover::update_reason(TimePoint now) {
@@ -147,13 +147,15 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   if (successor.get_progress().health.is_missing_clients) {
     return false;
   }
-  if (!is_requested_ && state_.unsaved_events.is_delayed(now)) {
+  const Duration path_time = successor.get_round_trip_time() * 3 / 2;
+  // Waiting does not shorten the path to the successor.
+  if (!is_optional() && (state_.unsaved_events.is_delayed(now) || path_time > kMaxShortStall)) {
     return poll_store(now);
   }
   if (now < next_measurement_time_ || !poll_store(now)) {
     return false;
   }
-  if (state_.store.get_latency() + successor.get_round_trip_time() * 3 / 2 > kMaxShortStall) {
+  if (state_.store.get_latency() + path_time > kMaxShortStall) {
     // Reading on until one answer happens to be quick would predict nothing.
     next_measurement_time_ = now + kRetryInterval;
     return false;

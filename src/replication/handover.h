@@ -28,6 +28,7 @@ class Handover {
   std::string_view update_reason(TimePoint now);
   [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
   Follower* select_successor(TimePoint now);
+  [[nodiscard]] bool is_optional() const { return is_requested_ && request_.is_optional; }
   [[nodiscard]] bool is_deferrable(std::string_view reason, TimePoint now) const;
   [[nodiscard]] bool poll_store(TimePoint now);
   [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);

@@ -45,6 +45,8 @@ struct HandoverRequest {
   ReplicaId successor_id = 0;
   std::string_view reason;  // A literal, for the event.
   TimePoint deadline;       // The request lapses unless the handover has started by then.
+  // An optional handover starts only if it would cost no client a snapshot.
+  bool is_optional = true;
 };
 
 // Frames, hints, seeds and crash notices are opaque bytes. Performs no I/O and reads no clock;

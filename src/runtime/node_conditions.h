@@ -22,6 +22,9 @@ struct NodeConditions {
   // The share of datagrams from other nodes that is lost, 0 to 1. Only a real node reads it: the
   // simulated network has a loss of its own.
   double peer_input_loss = 0;
+  // The rate of a bottleneck that all datagrams of a worker pass, or 0. Only a simulated node reads
+  // it: a real one can be throttled with tc.
+  double egress_kbit_s = 0;
 
   bool operator==(const NodeConditions&) const = default;
 };

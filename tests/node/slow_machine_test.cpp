@@ -69,6 +69,23 @@ TEST_F(SlowMachineTest, SlowMachineHandsItsMatchesToSeveralOthers) {
   EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
+TEST_F(SlowMachineTest, MachineTooSlowForAShortHandoverStillHandsOver) {
+  for (const NodeConditions& conditions :
+       {NodeConditions{.peer_delay = 50ms}, NodeConditions{.egress_kbit_s = 300}}) {
+    players.clear();
+    start_cluster({.cluster = {.node_count = 4}});
+    SimulatedNode& primary = cluster->find_node(create_match("m").primary.worker.node);
+    for (int index = 0; index < 8; ++index) {
+      join_match({.match_id = "m", .player_id = std::to_string(index)});
+    }
+    cluster->run_for(1s);
+    primary.set_conditions(conditions);
+    EXPECT_TRUE(
+        cluster->run_until([&] { return primary.get_worker_stats().primary_count == 0; }, 2s));
+    EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+  }
+}
+
 TEST_F(SlowMachineTest, MachineThatRecoversAfterOneHandoverKeepsTheRest) {
   start_matches({.node_count = 4}, 16);
   join_every_match();

@@ -10,6 +10,7 @@ namespace {
 // The wall time at EventQueue::kStartTime: 2030-01-01.
 constexpr WallTime kStartWallTime{1'893'456'000s};
 constexpr Duration kApiLatency = 200us;
+constexpr Duration kMaxEgressQueueDelay = 40ms;
 
 }  // namespace
 
@@ -156,15 +157,26 @@ void SimulatedWorker::send_from_sink(Sink& sink, const SimulatedSocket& socket,
         previous_destination != nullptr && *previous_destination == destination;
     previous_destination = &destination;
     cpu_time_ += costs.datagram_send + (continues_batch ? Duration{} : costs.send_batch);
-    if (!is_blocked && !has_game_crashed_) {
+    if (!is_blocked && !has_game_crashed_ && enter_egress_queue(payload.size())) {
       apply_effect([this, &socket, path, address = destination, bytes = std::move(payload),
-                    time = cpu_time_]() mutable {
+                    time = std::max(cpu_time_, egress_end_time_)]() mutable {
         environment_.network.send_datagram(socket.get_address(), address, std::move(bytes), time,
                                            path);
       });
     }
   }
   sink.datagrams.clear();
+}
+
+bool SimulatedWorker::enter_egress_queue(std::size_t payload_size) {
+  if (egress_end_time_ > cpu_time_ + kMaxEgressQueueDelay) {
+    return false;
+  }
+  if (const double kbit_s = process_.conditions.egress_kbit_s; kbit_s > 0) {
+    egress_end_time_ = std::max(egress_end_time_, cpu_time_) +
+                       from_milliseconds(8.0 * static_cast<double>(payload_size) / kbit_s);
+  }
+  return true;
 }
 
 // Does what the runtime's signal handler does. The call then returns into the worker, whose

@@ -86,6 +86,8 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
   void send_datagrams();
   void send_from_sink(Sink& sink, const SimulatedSocket& socket, const PathOptions& path,
                       bool is_blocked);
+  // Returns false if the queue is full, which drops the datagram.
+  bool enter_egress_queue(std::size_t payload_size);
   void handle_game_crash();
   [[nodiscard]] TimePoint get_local_time() const { return process_.clock.to_local(cpu_time_); }
 
@@ -104,7 +106,8 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
   // The simulation time up to which the worker is busy. It runs ahead of the event queue by the
   // cost of the current task.
   TimePoint cpu_time_;
-  std::optional<TimePoint> batched_step_time_;  // Set while this worker is part of a batch.
+  TimePoint egress_end_time_ = TimePoint::min();  // When the last queued datagram has left.
+  std::optional<TimePoint> batched_step_time_;    // Set while this worker is part of a batch.
   std::vector<std::function<void()>> effects_;
   bool has_game_crashed_ = false;
   // Lets a callback that outlives the worker notice that it has.
