@@ -9,6 +9,7 @@
 namespace tickwire {
 namespace {
 
+constexpr Duration kMinWorkerSilence = 4 * kWorkerReportInterval;
 constexpr Duration kMaxWorkerSilence = 5s;
 constexpr Duration kStallConfirmationTime = 2s;
 
@@ -107,6 +108,11 @@ void NodeMonitor::log_etcd_findings(const EtcdOptions& options) const {
                   finding.check, {{"detail", finding.message}});
     }
   }
+}
+
+bool NodeMonitor::is_worker_silent(std::size_t worker_index, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return now - latest_reports_.at(worker_index).time > kMinWorkerSilence;
 }
 
 Status NodeMonitor::check_worker_liveness(TimePoint now) const {

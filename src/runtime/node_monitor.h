@@ -25,6 +25,8 @@ class NodeMonitor {
 
   // Thread-safe.
   [[nodiscard]] std::vector<WorkerReport> get_latest_reports() const;
+  // Thread-safe. True if the worker has not reported for 1 s.
+  [[nodiscard]] bool is_worker_silent(std::size_t worker_index, TimePoint now) const;
   // Fails if a worker has not reported for 5 s, as when the game is in an endless loop.
   Status check_worker_liveness(TimePoint now) const;
   // Returns true, and logs it once, when that check has failed in every call for 2 s. One failure

@@ -12,6 +12,7 @@
 #include "runtime/api_router.h"
 #include "runtime/disk_file_system.h"
 #include "runtime/node_monitor.h"
+#include "runtime/pending_responses.h"
 #include "runtime/signals.h"
 #include "runtime/worker_thread.h"
 
@@ -20,6 +21,7 @@ namespace {
 
 constexpr Duration kMaxRecoveryWait = 60s;
 constexpr unsigned kShutdownTimeoutSeconds = 10;
+constexpr unsigned kStalledShutdownTimeoutSeconds = 1;  // For the log's last lines.
 // glibc keeps free pages in the middle of a heap, so resident memory would rise with each new peak
 // and with fragmentation. A trim locks each heap for about a millisecond; see journal/soak.md.
 constexpr Duration kHeapTrimInterval = 10s;
@@ -85,6 +87,7 @@ class NodeProcess {
 
   Status start();
   Status supervise();
+  [[nodiscard]] bool has_stalled() const { return !monitor_.get_stall_error().is_ok(); }
 
  private:
   Status lock_data_directory();
@@ -102,6 +105,7 @@ class NodeProcess {
   Status reload_secrets();
   void collect_output();
   [[nodiscard]] bool are_all_workers_in_state(WorkerState state) const;
+  [[nodiscard]] bool are_all_workers_stopped_or_silent(TimePoint now) const;
   [[nodiscard]] std::string get_state_name() const;
   [[nodiscard]] Json describe_node() const;
 
@@ -126,9 +130,10 @@ class NodeProcess {
   std::unique_ptr<ArchiveThread> archive_;
   std::unique_ptr<StoreService> store_;
   std::jthread etcd_check_thread_;
-  std::size_t control_request_count_ = 0;  // Used on the HTTP server's thread.
+  std::uint64_t last_request_id_ = 0;  // Used on the HTTP server's thread.
   std::unique_ptr<ApiRouter> router_;
   std::unique_ptr<HttpServer> server_;
+  PendingResponses pending_responses_;
 };
 
 NodeProcess::~NodeProcess() {
@@ -312,14 +317,22 @@ void NodeProcess::add_node_routes() {
 }
 
 void NodeProcess::submit_control_request(ControlRequest request, HttpResponder responder) {
-  WorkerThread& worker = *workers_[control_request_count_++ % workers_.size()];
-  worker.submit_control_request(std::move(request),
-                                [this, responder = std::move(responder)](ControlResponse response) {
-                                  tasks_.push([responder, response = std::move(response)] {
-                                    responder(encode_control_response(response));
-                                  });
-                                  wakeup_.notify();
-                                });
+  const TimePoint now = read_monotonic_clock();
+  std::uint64_t id = ++last_request_id_;
+  for (std::size_t count = 1;
+       count < workers_.size() && monitor_.is_worker_silent(id % workers_.size(), now); ++count) {
+    id = ++last_request_id_;
+  }
+  tasks_.push([this, id, responder = std::move(responder), now] {
+    pending_responses_.add_request(id, responder, now);
+  });
+  workers_[id % workers_.size()]->submit_control_request(
+      std::move(request), [this, id](ControlResponse response) {
+        tasks_.push([this, id, response = std::move(response)] {
+          pending_responses_.send_response(id, encode_control_response(response));
+        });
+        wakeup_.notify();
+      });
 }
 
 // A drain overrides a cordon, and nothing overrides a drain. Thread-safe.
@@ -371,6 +384,7 @@ Status NodeProcess::supervise() {
           : logger.log(LogLevel::kError, "reload_failed", {{"detail", status.get_message()}});
     }
     const TimePoint now = read_monotonic_clock();
+    pending_responses_.expire_requests(now);
     if (now >= next_trim_time) {
       malloc_trim(0);
       next_trim_time = now + kHeapTrimInterval;
@@ -378,6 +392,9 @@ Status NodeProcess::supervise() {
     // The other workers hand their matches over, and the service manager then restarts the node.
     if (!config_.is_standalone && monitor_.detect_stall(now)) {
       change_mode(NodeMode::kDraining);
+      if (are_all_workers_stopped_or_silent(now)) {
+        break;
+      }
     }
     if (mode_ == NodeMode::kDraining) {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
@@ -405,6 +422,16 @@ void NodeProcess::collect_output() {
 bool NodeProcess::are_all_workers_in_state(WorkerState state) const {
   return std::ranges::all_of(workers_,
                              [&](const auto& worker) { return worker->get_state() == state; });
+}
+
+bool NodeProcess::are_all_workers_stopped_or_silent(TimePoint now) const {
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (workers_[index]->get_state() != WorkerState::kStopped &&
+        !monitor_.is_worker_silent(index, now)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 std::string NodeProcess::get_state_name() const {
@@ -441,7 +468,7 @@ Status run_node(NodeConfig config, const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(node->start());
   Status status = node->supervise();
   // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
-  alarm(kShutdownTimeoutSeconds);
+  alarm(node->has_stalled() ? kStalledShutdownTimeoutSeconds : kShutdownTimeoutSeconds);
   node.reset();
   alarm(0);
   return status;

@@ -53,12 +53,19 @@ TEST_F(OperationsTest, SigtermMovesTheMatchAndThenExits) {
 }
 
 TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) {
-  start_cluster(
-      {.node_count = 3, .enable_fault_injection = true, .node_arguments = {"--drain-timeout-s=1"}});
+  start_cluster({.node_count = 3,
+                 .enable_fault_injection = true,
+                 .node_arguments = {"--drain-timeout-s=3600"}});
   create_match(0, "m");
   EXPECT_EQ(http.call({.url = get_url(0) + "/healthz"}).status_code, 200);
 
   cluster->set_node_conditions(0, {.extra_tick_cost = 1h});
+  Status status;
+  EXPECT_TRUE(wait_until([&] {
+    status = api->call(get_url(0), GetMatchRequest{"m"}).status;
+    return !status.is_ok();
+  }));
+  EXPECT_THAT(status.get_message(), testing::HasSubstr("is stalled"));
   EXPECT_TRUE(
       wait_until([&] { return http.call({.url = get_url(0) + "/healthz"}).status_code == 503; }));
   EXPECT_TRUE(wait_for_log_text(0, "worker_stalled"));
