@@ -81,7 +81,12 @@ The key check changed the random stream again, and three tests failed.
 | Expensive ticks are not slowness | The test loaded node 0, which can be a passive standby. | It loads the primary. |
 
 Of 55 rewritten scenario and settings files, none was misread, but an empty scenario played the defaults and passed. A
-duplicate scan gave 124 pairs, none of them repeated logic.
+duplicate scan gave 124 pairs; the 70 longest were declarations and lists of constants.
+
+In a new minimal Debian 12 root, both scripts installed all that they needed. On 2 cores, `scripts/demo.sh` passed, and
+`scripts/test.sh release` passed in 337 s once built. A soak of 20 minutes with tombstones stayed between 3,228 and 3,367 etcd keys
+from its seventh minute on, about 650 more than without them. All real, one run each, beside other load. Three runs of
+`client_bench` at twice as many runnable threads as cores were slower than the manual's: 11 us per frame for the datagrams.
 
 ## A new user's machine
 
