@@ -103,9 +103,7 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
   if (!reply) {
     return DatagramFault::kForged;
   }
-  if (!std::exchange(has_reply_, true) && fallback_time_ != kNever) {
-    fallback_time_ += kFallbackDelay - kUnansweredFallbackDelay;
-  }
+  has_reply_ = true;
   if (request_.is_search) {
     referral_ = reply->is_search ? std::move(reply) : std::nullopt;
     return DatagramFault::kNone;
@@ -181,11 +179,14 @@ void ConnectionHandshake::add_candidate(const Address& address, TimePoint now) {
 }
 
 TimePoint ConnectionHandshake::get_send_time(const Candidate& candidate) const {
+  if (candidate.address == likely_primary_) {
+    return candidate.send_time + (candidate.is_due ? 0ms : kPrimaryRetryInterval);
+  }
+  if (candidate.cookie && candidate.send_time < candidate.min_request_time) {
+    return candidate.min_request_time;
+  }
   if (candidate.is_due) {
     return candidate.send_time;
-  }
-  if (candidate.address == likely_primary_) {
-    return candidate.send_time + kPrimaryRetryInterval;
   }
   const auto primary = std::ranges::find(candidates_, likely_primary_, &Candidate::address);
   const bool is_urgent = !candidate.cookie || (primary != candidates_.end() && !primary->cookie) ||
@@ -200,7 +201,13 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
   }
   if (is_active() && now >= fallback_time_) {
     fallback_time_ = kNever;
+    const std::size_t known_count = candidates_.size();
     add_candidates(token_.addresses, now);
+    // Their hellos need not wait, which saves the request a round trip.
+    for (Candidate& candidate : std::span(candidates_).subspan(known_count)) {
+      candidate.min_request_time =
+          has_reply_ ? now + kFallbackDelay - kUnansweredFallbackDelay : now;
+    }
   }
   for (Candidate& candidate : candidates_) {
     if (get_send_time(candidate) > now) {

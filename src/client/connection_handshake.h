@@ -39,6 +39,7 @@ class ConnectionHandshake {
   struct Candidate {
     Address address;
     TimePoint send_time;  // Of the last datagram, or of the next if `is_due`.
+    TimePoint min_request_time = TimePoint::min();  // Unless it is the likely primary.
     bool is_due = true;
     int send_count = 0;  // Of hellos, and from 0 again of requests.
     std::optional<Cookie> cookie;

@@ -207,6 +207,31 @@ TEST(FailoverTest, ClientRepeatsItsFirstSearchRequestsQuickly) {
   EXPECT_EQ(request_count, 3);
 }
 
+TEST(FailoverTest, SearchHasTheCookieOfAFallbackAddressBeforeItsRequestIsDue) {
+  SessionCluster cluster;
+  const std::array members{cluster.get_primary().endpoint};
+  const Address fallback_address =
+      cluster.add_replica(*Match::create(cluster.game, make_test_spec("other"))).get_address();
+  for (SessionReplica& replica : cluster.replicas) {
+    replica.sessions.set_replicas(members);
+  }
+  SessionClient& client = cluster.join_client("alice", make_clean_link(100));
+  TimePoint search_time = kNever;
+  TimePoint request_time = kNever;
+  client.drops_uplink = [&](const Address& server, ByteSpan datagram) {
+    if (get_packet_type(datagram) == PacketType::kHello) {
+      search_time = std::min(search_time, cluster.now);
+    }
+    if (get_packet_type(datagram) == PacketType::kConnect && server == fallback_address) {
+      request_time = cluster.now;
+    }
+    return false;
+  };
+  cluster.is_replicating = false;
+  ASSERT_TRUE(cluster.run_until([&] { return request_time != kNever; }, 2s));
+  EXPECT_EQ(request_time - search_time, 1s);
+}
+
 TEST(FailoverTest, LostPathResponseNeedsNoFurtherChallenge) {
   SessionCluster cluster(make_test_spec(), 1);
   SessionClient& client = cluster.join_client("alice");
