@@ -34,5 +34,5 @@ and p99 is the same for all four, because the outages decide it.
 A datagram repeats about ten inputs, of which the server usually lacks one. With the newest first and each a
 difference from its successor, the server decodes one input and stops. The uplink is 60 kbit/s on `peak`.
 
-After a blackout, 128 pending inputs at 60 datagrams per second would exceed a 256 kbit/s uplink. So each 400 ms of
-backlog adds a tick between datagrams.
+After a blackout, 128 pending inputs at 60 datagrams per second would exceed a 256 kbit/s uplink. So each 24 pending
+inputs add 17 ms between datagrams. That was first a tick per 400 ms, which [failed at 20 ticks/s](old-matches-and-long-faults.md).

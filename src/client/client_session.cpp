@@ -20,8 +20,10 @@ constexpr Duration kSlowProbeInterval = 100ms;
 // Five of them must be lost in a row before a NAT with a 15 s timeout forgets the mapping.
 constexpr Duration kKeepAliveInterval = 2500ms;
 constexpr Duration kConfirmationInterval = 100ms;
-// Each such time of unacknowledged inputs adds a tick between datagrams, which are then large.
-constexpr Duration kBacklogStep = 400ms;
+// Each such number of unacknowledged inputs adds the second constant between datagrams, which are
+// then large. Their size, and the silence that the server tolerates, are the same at any tick rate.
+constexpr std::size_t kBacklogStepCount = 24;
+constexpr Duration kBacklogStepInterval = Duration(1s) / 60;
 constexpr std::size_t kMaxInputDatagramCount = 4;
 // Datagrams per second to a primary whose network is congested.
 constexpr int kCongestedSendRate = 30;
@@ -229,8 +231,8 @@ TimePoint ClientSession::get_probe_start_time() const {
 }
 
 Duration ClientSession::get_min_input_interval() const {
-  const auto pending_count = static_cast<std::int64_t>(inputs_.get_pending_count());
-  return tick_period_ * (tick_period_ * pending_count / kBacklogStep);
+  return kBacklogStepInterval *
+         static_cast<std::int64_t>(inputs_.get_pending_count() / kBacklogStepCount);
 }
 
 TimePoint ClientSession::get_send_time(const ReplicaPath& path) const {

@@ -11,6 +11,13 @@ namespace {
 // After a longer hitch, the missed inputs are not made up.
 constexpr Duration kMaxCatchUpTime = 100ms;
 constexpr Duration kLeadLifetime = 250ms;
+// No input is due beyond this backlog. After a stall of the match, it would only delay later ones.
+constexpr Duration kMaxDueBacklog = 2200ms;
+// The reported lead saturates. If the backlog also exceeds any round trip, it is waiting on the
+// server, and the client produces inputs at a quarter of the pace.
+constexpr Duration kLargeLead = 120ms;
+constexpr Duration kLargeBacklog = 600ms;
+constexpr double kLargeBacklogDilation = 3;
 
 // A small lead decays with a time constant of 1 s, which is stable at any supported round trip. A
 // large one means that the server has lost ticks, and is worked off at up to two thirds of the
@@ -88,8 +95,11 @@ Result<InputSequence> InputLane::submit_command(ByteSpan command, TimePoint now)
 }
 
 TimePoint InputLane::get_next_input_time() const {
-  return pending_.size() < kMaxPendingInputCount ? next_input_time_ : kNever;
+  const bool has_room = pending_.size() < kMaxPendingInputCount && get_backlog() < kMaxDueBacklog;
+  return has_room ? next_input_time_ : kNever;
 }
+
+Duration InputLane::get_backlog() const { return tick_period_ * std::ssize(pending_); }
 
 std::optional<InputSequence> InputLane::expand_sequence(std::uint16_t truncated) const {
   const InputSequence sequence = expand_truncated(truncated, 16, acknowledged_);
@@ -112,7 +122,8 @@ void InputLane::restart_wait(TimePoint now) {
 }
 
 void InputLane::record_lead(Duration lead, TimePoint now) {
-  dilation_ = compute_dilation(lead);
+  dilation_ = lead >= kLargeLead && get_backlog() > kLargeBacklog ? kLargeBacklogDilation
+                                                                  : compute_dilation(lead);
   lead_time_ = now;
 }
 

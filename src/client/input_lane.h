@@ -50,6 +50,8 @@ class InputLane {
  private:
   InputSequence append_entry(InputEntry entry, TimePoint now);
   Status check_capacity() const;
+  // Returns the game time that the pending entries cover.
+  [[nodiscard]] Duration get_backlog() const;
 
   std::span<const InputFieldInfo> fields_;
   Duration tick_period_;
