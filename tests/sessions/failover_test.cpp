@@ -339,6 +339,21 @@ TEST(FailoverTest, StandbysSeeThatClientsHaveLostThePrimary) {
   EXPECT_EQ(standby.get_probing_share(cluster.now), 0);
 }
 
+TEST(FailoverTest, StandbysSeeThatASeatedClientHasNotReceivedItsAdmission) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.add_client("alice");
+  client.drops_downlink = [&](const Address& server, ByteSpan datagram) {
+    return server == cluster.get_primary().get_address() &&
+           get_packet_type(datagram) != PacketType::kChallenge;
+  };
+  const MatchSessions& standby = cluster.replicas[1].sessions;
+  cluster.run_for(1s);
+  EXPECT_EQ(standby.get_probing_share(cluster.now), 1);
+  client.drops_downlink = nullptr;
+  cluster.run_for(300ms);
+  EXPECT_EQ(standby.get_probing_share(cluster.now), 0);
+}
+
 TEST(FailoverTest, ClientProbesWhileSnapshotsArriveButInputsAreNotAcknowledged) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice", make_clean_link(100));

@@ -19,6 +19,8 @@ constexpr double kMinEventTailBytes = 300;
 constexpr int kMaxEventDatagramsPerSecond = 1200;
 // A standby leaves a client's last events to another replica until that is idle for this long.
 constexpr Duration kOtherSenderTimeout = 500ms;
+// A client that still asks to join this long after it got its seat does not hear the primary.
+constexpr Duration kMaxAdmissionDelay = 500ms;
 
 // Without the token's key, the keys are random: the session is unreachable and times out.
 SessionKeys derive_keys(GatewayState& gateway, const SessionIdentity& identity) {
@@ -171,6 +173,8 @@ void Session::handle_join_request(JoinRequest request, TimePoint now) {
     return;
   }
   receive_time_ = now;
+  is_client_stalled_ =
+      context_.match.get_tick() > join_tick_ + context_.count_ticks(kMaxAdmissionDelay);
   link_.set_address(request.address);
   handshake_cipher_ = std::move(request.handshake_cipher);
   if (context_.is_primary() && join_tick_ <= context_.replicated_tick) {
