@@ -7,7 +7,6 @@ namespace {
 
 // An observer that is always late is overloaded, not paused, and must still detect failures.
 constexpr int kMaxConsecutiveGraceCount = 2;
-constexpr int kStallTimeoutFactor = 3;
 
 }  // namespace
 

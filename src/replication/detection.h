@@ -7,6 +7,9 @@
 
 namespace tickwire::replication {
 
+// A primary has stalled if it replicates no tick for this many failure timeouts.
+inline constexpr int kStallTimeoutFactor = 3;
+
 // After this time without an answer, a replica counts as gone for good.
 inline constexpr Duration kUnreachableTimeout = 10s;
 // A replica lags if its simulation, or the fsync of an event, is behind by this time.

@@ -47,7 +47,8 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
   for (const Follower& follower : followers_) {
     if (follower.is_fit()) {
       request.retained_workers.push_back(follower.get_endpoint().worker);
-    } else {
+    } else if (!follower.is_gone() || search_backoff_ == Duration::zero()) {
+      // The worker of a replica that is gone may be running, and may be the only one that is free.
       request.excluded_workers.push_back(follower.get_endpoint().worker.id);
     }
   }

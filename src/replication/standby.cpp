@@ -17,7 +17,8 @@ Standby::Standby(ReplicaState& state, FollowerSet& spares, std::optional<Seeder>
     : state_(state),
       spares_(spares),
       seeder_(std::move(seeder)),
-      primary_(state.options.failure_timeout, now) {}
+      primary_(state.options.failure_timeout, now),
+      replication_time_(now) {}
 
 void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   const MatchConfig& config = state_.config;
@@ -75,6 +76,7 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   const bool is_complete = last.is_final && stream.replicated_tick == last.tick;
   primary_.record_message(stream.replicated_tick > heard_replicated_tick_ || is_complete || seeder_,
                           now);
+  replication_time_ = stream.replicated_tick > heard_replicated_tick_ ? now : replication_time_;
   heard_replicated_tick_ = std::max(heard_replicated_tick_, stream.replicated_tick);
   state_.advance_replicated_tick(std::min(stream.replicated_tick, last.tick), now);
   state_.saved_tick =
@@ -241,7 +243,10 @@ void Standby::update(TimePoint now) {
 
 TimePoint Standby::get_next_deadline() const {
   if (seeder_) {
-    return std::max(get_suspicion_time(), spare_poll_time_);
+    // A seeder that hears nothing keeps sending, and cannot tell this spare that it is listed.
+    const TimePoint stall_time =
+        replication_time_ + kStallTimeoutFactor * state_.options.failure_timeout;
+    return std::max(std::min(get_suspicion_time(), stall_time), spare_poll_time_);
   }
   if (takeover_) {
     return takeover_->get_next_deadline();

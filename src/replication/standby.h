@@ -57,6 +57,7 @@ class Standby {
   FollowerSet& spares_;
   std::optional<Seeder> seeder_;
   PrimaryMonitor primary_;
+  TimePoint replication_time_;  // When `heard_replicated_tick_` last advanced.
   std::optional<Takeover> takeover_;
   std::map<ReplicaId, Tick> exit_ticks_;  // Where the logs of members that have crashed end.
   ScheduleTracker schedule_;

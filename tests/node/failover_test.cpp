@@ -103,6 +103,77 @@ TEST_F(FailoverTest, PromotionThatIsEightSecondsLateLosesNoEventAndNoSession) {
   expect_uninterrupted_play(player);
 }
 
+TEST_F(FailoverTest, InputBacklogOfALongStallDrainsWithinSeconds) {
+  for (const int tick_rate : {20, 60}) {
+    SCOPED_TRACE(tick_rate);
+    players.clear();
+    start_cluster({.cluster = {.node_count = 2, .standby_count = 1}});
+    MatchSpec spec = make_test_spec(kMatchId);
+    spec.tick_rate = tick_rate;
+    spec.standby_count = 1;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    SimulatedClient& player = join_match({kMatchId, "player"});
+    InputSequence input_count = 0;
+    player.set_input_source([&] {
+      ++input_count;
+      return Input{};
+    });
+    cluster->run_for(1s);
+    for (const bool is_paused : {true, false}) {
+      get_node(match.primary).set_conditions({.is_paused = is_paused});
+      get_node(match.standbys.at(0)).set_conditions({.is_paused = is_paused});
+      cluster->run_for(is_paused ? 7s : 1s);
+    }
+    const auto count_snapshots = [&] {
+      return get_node(match.primary).get_worker_stats().snapshot_count;
+    };
+    const std::uint64_t start_count = count_snapshots();
+    cluster->run_for(3s);
+    EXPECT_NEAR(count_snapshots() - start_count, 3 * tick_rate, 1);
+    EXPECT_LE(input_count - player.get_client().get_acknowledged_sequence(), tick_rate / 4);
+  }
+}
+
+class OneStandbyTest : public FailoverTest {
+ protected:
+  // Returns when the primary has proposed a new standby, or has only seeded it.
+  void start_replacing_standby(int node_count, bool waits_for_proposal) {
+    start_cluster({.cluster = {.node_count = node_count, .standby_count = 1, .link_rtt_ms = 20}});
+    MatchSpec spec = make_test_spec(kMatchId);
+    spec.standby_count = 1;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    cluster->run_for(1s);
+    events.clear();
+    get_node(match.standbys.at(0)).kill();
+    get_node(match.standbys.at(0)).restart();
+    ASSERT_TRUE(cluster->run_until(
+        [&] {
+          return waits_for_proposal ? count_events(kReconfigurationStarted) == 2
+                                    : count_events(kStandbySeeded) == 1;
+        },
+        3s));
+  }
+};
+
+TEST_F(OneStandbyTest, StandbyThatWasListedWithoutItsKnowledgeTakesOver) {
+  start_replacing_standby(4, /*waits_for_proposal=*/true);
+  get_node(match.primary).set_conditions({.blocks_cluster_input = true});
+  EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 1; }, 1500ms));
+}
+
+TEST_F(OneStandbyTest, StandbyThatIsGoneIsReplacedOnItsOwnWorker) {
+  start_replacing_standby(2, /*waits_for_proposal=*/false);
+  // The spare acknowledges frames, and discards itself during the pause. The primary then lists it.
+  cluster->run_for(25ms);
+  SimulatedNode& primary = get_node(match.primary);
+  primary.set_conditions({.is_paused = true});
+  cluster->run_for(12s);
+  primary.set_conditions({});
+  cluster->run_for(2s);
+  EXPECT_EQ(count_events(kStandbySeeded), 2);
+  EXPECT_EQ(primary.get_worker_stats().unprotected_match_count, 0U);
+}
+
 TEST_F(FailoverTest, PausedPrimaryThatResumesStepsDownAndDisturbsNoClient) {
   SimulatedClient& player = start_playing();
   SimulatedNode& old_primary = get_node(match.primary);
