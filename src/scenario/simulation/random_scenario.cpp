@@ -40,6 +40,7 @@ class ScenarioGenerator {
     scenario_.duration_s = round_number(time_s + choose<double>({{0.3, 2}, {2.2, 1}}));
     draw_tick_cost();
     draw_match_age();
+    draw_long_fault();
     return std::move(scenario_);
   }
 
@@ -116,6 +117,17 @@ class ScenarioGenerator {
   void draw_match_age() {
     if (random_.draw_bool(0.02)) {
       scenario_.warmup_s = draw_number(31, 70);
+    }
+  }
+
+  // One fault of a node lasts beyond the catch-up limit of 2 s, or beyond the timeouts of 10 s.
+  void draw_long_fault() {
+    Fault& fault = scenario_.faults[random_.draw_bits() % scenario_.faults.size()];
+    const auto is_node = [](FaultTarget target) { return target <= kAllNodes; };
+    if (random_.draw_bool(0.04) && fault.duration_s > 0 && fault.action != kBlackout &&
+        std::ranges::all_of(fault.targets, is_node)) {
+      fault.duration_s = draw_number(1.5, 14);
+      scenario_.duration_s = round_number(scenario_.duration_s + fault.duration_s + 2);
     }
   }
 
