@@ -15,7 +15,7 @@ A sweep stops after ten failures.
 | The match is 31 to 62 s old | 1,261 | 10 | 0 of 8,000 |
 | It is 12 to 23 minutes old | 400 | 4, all joins that met the end of the arena's ten minutes | |
 | A third of the faults last up to 14 s | 734 | 10 | 8 of 20,000, without long etcd faults, after the second fix |
-| A blackout of up to 13 s | 1,604 | 11; eight had silences of 10 s, of which the blackout was over 9.4 s or followed a failover | 1 of 8,000, up to 8 s |
+| A blackout of up to 13 s | 1,604 | 11; nine were timeouts, and the eight that were read had blackouts of over 9.4 s | 1 of 8,000, up to 8 s |
 | A machine's round trips are up to 150 ms longer | 4,000 | 9; six with a single standby that is further away than the failure timeout | 2 of 12,000, up to 70 ms |
 | A storm of 500 to 4,000 events | 3,000 | 0 | |
 | 16 to 128 players | 1,500 | 0 | |
@@ -31,7 +31,7 @@ much longer. With that fault in every seed, 5 of 30,000 failed before the last f
 | Fault | Cause | Fix |
 | --- | --- | --- |
 | A failover disconnects every client as `too_far_behind` | A newly seeded replica knows only each seat's first event, and judged the backlog at its first tick. | It waits for the client's report. |
-| After a stall of over 2 s, a match at 20 ticks/s has 17 snapshots a second and seconds of input lag | The schedule moves, so the server has no credit for the client's 128 inputs. With them the client sent only every 800 ms, which looked like an outage, and it drained one input in three ticks. | The send interval follows the count and not the time. No input is due beyond 2.2 s of backlog, and a client whose backlog waits on the server runs at a quarter of the pace. |
+| After a stall of over 2 s, a match at 20 ticks/s has 17 snapshots a second and seconds of input lag | The schedule moves, so the server has no credit for the client's 128 inputs. With them the client sent only every 600 to 800 ms, which looked like an outage, and it drained one input in three ticks. | The send interval follows the count and not the time. No input is due beyond 2.2 s of backlog, and a client whose backlog waits on the server runs at a quarter of the pace. |
 | A match with one standby stops for good | Its standby was gone from a worker that was still running. The search excluded that worker, and there was no other. | Only the first search does. |
 | No takeover for 6 s from a primary that hears nothing | It had listed a spare, but never learned that. Its messages counted as progress, so the spare never read the record. | A spare reads it after 300 ms without a replicated tick. |
 | A primary that is cut off from its clients keeps them until they time out | They had seats but no admission, and so were neither joining nor probing. | A repeated request, 500 ms after the seat, counts as a probe. |
