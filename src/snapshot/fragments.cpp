@@ -182,7 +182,6 @@ ShardOutcome Reassembler::add_shard(std::uint64_t payload_id, const ShardLayout&
   const ShardOutcome outcome = assembly->add_shard(index, shard);
   if (outcome == ShardOutcome::kCompleted) {
     payload_ = assembly->get_payload();
-    has_used_parity_ = assembly->has_parity();
   }
   return outcome;
 }

@@ -59,10 +59,8 @@ class Reassembler {
   // All arguments may be untrusted.
   ShardOutcome add_shard(std::uint64_t payload_id, const ShardLayout& layout, std::size_t index,
                          ByteSpan shard);
-  // After kCompleted, and until the next call of a non-const function: the payload, and whether a
-  // parity shard was needed for it.
+  // Valid after kCompleted, and until the next call of a non-const function.
   [[nodiscard]] ByteSpan get_payload() const { return payload_; }
-  [[nodiscard]] bool has_used_parity() const { return has_used_parity_; }
 
   // Drops the payloads with ids below `payload_id`, and their shards that arrive later.
   void discard_before(std::uint64_t payload_id);
@@ -78,7 +76,6 @@ class Reassembler {
   std::vector<Assembly> assemblies_;
   std::uint64_t first_payload_id_ = 0;
   ByteSpan payload_;
-  bool has_used_parity_ = false;
 };
 
 }  // namespace tickwire

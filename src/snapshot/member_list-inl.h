@@ -18,6 +18,9 @@ struct SubsetSizes {
   std::size_t member_count = 0;
 };
 
+// Either `list_members` stores the number of each bit of `members`, and its rank: the number of
+// bits of `set` below it. It requires kMaskPadding readable words after `members`, and room for
+// kListPadding more entries.
 #if HWY_TARGET == HWY_AVX3_DL
 
 using ListTag = hn::Full512<std::uint16_t>;
@@ -113,8 +116,6 @@ inline HWY_NOINLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint6
 
 #else
 
-// Stores the number of each bit of `members`, and its rank: the number of bits of `set` below it.
-// Requires kMaskPadding readable words after `members`, and room for kListPadding more entries.
 inline HWY_NOINLINE SubsetSizes list_members(ConstMaskSpan set, const std::uint64_t* members,
                                              std::uint16_t* HWY_RESTRICT indices,
                                              std::uint16_t* HWY_RESTRICT ranks) {

@@ -186,9 +186,8 @@ HWY_NOINLINE Piece* append_additions(const PayloadRequest& request, Indices indi
   }
   output = append_addition_flags({kinds, indices.size()}, request.view.age, output);
   output = append_long_records(records.get_spawns(), 0, {spawn_indices, spawn_count}, output);
-  output = append_long_records(records.get_absolutes(), 0,
-                               {absolute_indices, indices.size() - spawn_count}, output);
-  return output;
+  return append_long_records(records.get_absolutes(), 0,
+                             {absolute_indices, indices.size() - spawn_count}, output);
 }
 
 // Appends the sections from the added indices to their records.
@@ -202,8 +201,7 @@ HWY_NOINLINE Piece* append_objects(const PayloadRequest& request, WriterScratch&
   const Indices additions =
       append_index_subset(added, view.age == 0, scratch.additions, scratch.subset, output);
   if (view.age == 0) {
-    output = append_long_records(request.records.get_absolutes(), 0, additions, output);
-    return output;
+    return append_long_records(request.records.get_absolutes(), 0, additions, output);
   }
   output = append_removals(request, scratch, output);
   const bool has_outliers = request.records.get_updated(UpdateClass::kOutlier).types.any();

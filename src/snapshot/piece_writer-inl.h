@@ -87,14 +87,17 @@ HWY_INLINE Piece* append_short_codes(std::size_t count, Piece* output, GetCodes 
   return output;
 }
 
+// Either `write_pieces` concatenates `pieces`, which are not continued, and returns the number of
+// bits. It may overwrite the pieces, 48 words after them, 8 bytes before `output` and 64 bytes
+// after the result.
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
 
 using PieceTag = hn::Full512<Piece>;
 using PieceVector = hn::Vec<PieceTag>;
 
 // A step is a long chain of dependent instructions, so each is applied to several vectors in turn.
-inline constexpr std::size_t kGroupSize = 4;
-using PieceGroup = std::array<PieceVector, kGroupSize>;
+inline constexpr std::size_t kGroupVectorCount = 4;
+using PieceGroup = std::array<PieceVector, kGroupVectorCount>;
 
 template <int Distance, std::size_t Size>
 HWY_INLINE void add_lower_lanes(std::array<PieceVector, Size>& group) {
@@ -125,22 +128,22 @@ HWY_INLINE std::array<PieceVector, Size> accumulate_lanes(std::array<PieceVector
 // at the pieces that complete it and the word before it.
 inline HWY_NOINLINE std::size_t write_pieces(std::span<Piece> pieces, std::byte* output) {
   const PieceTag tag;
-  for (std::size_t index = 0; index < kGroupSize; ++index) {
+  for (std::size_t index = 0; index < kGroupVectorCount; ++index) {
     hn::StoreU(hn::Zero(tag), tag, pieces.data() + pieces.size() + 8 * index);
   }
   PieceVector bit_count = hn::Zero(tag);
   PieceVector total = hn::Zero(tag);
   Piece* sums_end = pieces.data();
   for (const Piece* next = pieces.data(); next < pieces.data() + pieces.size();
-       next += 8 * kGroupSize) {
+       next += 8 * kGroupVectorCount) {
     PieceGroup lengths;
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
+    for (std::size_t index = 0; index < kGroupVectorCount; ++index) {
       lengths[index] = hn::LoadU(tag, next + 8 * index) & hn::Set(tag, kPieceContinuedBit - 1);
     }
     PieceGroup parts = accumulate_lanes(lengths, bit_count);
     PieceGroup overflows;
-    std::array<__mmask8, kGroupSize> completes_word;
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
+    std::array<__mmask8, kGroupVectorCount> completes_word;
+    for (std::size_t index = 0; index < kGroupVectorCount; ++index) {
       const PieceVector contents{_mm512_maskz_srlv_epi64(0xff, hn::LoadU(tag, next + 8 * index).raw,
                                                          (hn::Set(tag, 64) - lengths[index]).raw)};
       const PieceVector shifts = (parts[index] - lengths[index]) & hn::Set(tag, 63);
@@ -150,7 +153,7 @@ inline HWY_NOINLINE std::size_t write_pieces(std::span<Piece> pieces, std::byte*
       completes_word[index] = _mm512_cmpge_epu64_mask(lengths[index].raw, free_bits.raw);
     }
     parts = accumulate_lanes(parts, total);
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
+    for (std::size_t index = 0; index < kGroupVectorCount; ++index) {
       const PieceVector sums = parts[index] - overflows[index];
       _mm512_storeu_si512(sums_end,
                           _mm512_mask_compress_epi64(sums.raw, completes_word[index], sums.raw));
@@ -176,8 +179,6 @@ HWY_INLINE std::uint64_t hide_constant(std::uint64_t value) {
   return value;
 }
 
-// Concatenates `pieces`, which are not continued, and returns the number of bits. May overwrite the
-// pieces, 48 words after them, 8 bytes before `output` and 64 bytes after the result.
 inline HWY_NOINLINE std::size_t write_pieces(std::span<Piece> pieces, std::byte* output) {
   const std::uint64_t seven = hide_constant(7);
   const std::uint64_t three = hide_constant(3);

@@ -34,6 +34,9 @@ enum LogSection : std::uint8_t {
   kOldValues,  // For each OldIdentity that was alive, its columns as ValuePair entries.
   kLogSectionCount,
 };
+// A dense section is found by its distance from the sparse one.
+static_assert(kDenseResiduals32 == kSparseResiduals + 3 &&
+              kDenseRewindResiduals32 == kSparseRewindResiduals + 3);
 
 // The number of words of a section that is a mask, and otherwise 0.
 inline std::size_t get_mask_size(const CodecPlan& plan, std::size_t section) {

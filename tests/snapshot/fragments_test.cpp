@@ -45,17 +45,14 @@ TEST(FragmentsTest, AnySetOfDataCountShardsRestoresThePayload) {
     std::vector<std::size_t> indices(payload.layout.data_count +
                                      random.draw_int(0, id % 2 == 0 ? 3 : kMaxParityShardCount));
     std::iota(indices.begin(), indices.end(), 0);
-    bool has_parity = false;
     for (std::size_t count = 1; count <= payload.layout.data_count; ++count) {
       const auto index = indices.begin() + random.draw_int(0, static_cast<int>(indices.size()) - 1);
-      has_parity = has_parity || *index >= payload.layout.data_count;
       ASSERT_EQ(payload.deliver(reassembler, id, *index), count == payload.layout.data_count
                                                               ? ShardOutcome::kCompleted
                                                               : ShardOutcome::kStored);
       indices.erase(index);
     }
     ASSERT_TRUE(std::ranges::equal(reassembler.get_payload(), payload.bytes)) << "payload " << id;
-    ASSERT_EQ(reassembler.has_used_parity(), has_parity);
   }
 }
 
