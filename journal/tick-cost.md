@@ -210,7 +210,11 @@ Alternately, with 20 matches and `duration_s=10`, on an otherwise idle family 25
 
 ## What is left
 
-The kernel, the journal thread and the cipher take about 800 us, of which 540 are one send to each client.
-So 1,000 us needs all else to fall from about 700 to 200, and that profile is flat: no function has over 3%
-of the total. The remaining large step is to bypass the kernel's UDP stack, with AF_XDP, which needs privileges
-and a device of its own.
+A last profile, of 24 matches on three Zen 5 cores, has 48% of its samples in the kernel, 45% in Tickwire and the game, and 7% in
+libraries. No function of the server has over 1.6%. On a full worker, at about 1,300 us, the kernel and the cipher therefore take
+about 650 us, so 1,000 us needs all else to fall by half. Three rounds and about twenty approaches have not found that.
+
+About a tenth of all samples are the receivers' work, which loopback charges to the sender: the look-up of a bot's socket, its queue,
+and the deferred free of its buffers. A real device has other costs in their place, so that is not subtracted anywhere.
+The remaining large step is to bypass the kernel's UDP stack with AF_XDP, which needs privileges and a device of its own, and
+so cannot be measured by `density`.
