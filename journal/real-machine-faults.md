@@ -67,3 +67,21 @@ answer. That bounds the start on the local clock, whichever machine is the prima
 eight such bounds left 0.9 to 1.5 ms either way, about half of the round trip, which is the limit
 without assuming symmetric paths. A last sample after 128 s showed no drift beyond that.
 Under heavier load this was not enough; see [from 12 to 50 machines](scale-runs.md).
+
+## A second run
+
+At 7e6b572, with the same layout, but two workers per node, bot machines of 6 cores and 150 s. It was run once. The nine faults were two
+power losses, a cut from everything, a pause of 12 s, a cut from the cluster, a one-way cut, 45 ms of added delay, a destroyed
+machine, and a cut from the players. Two of them hit the etcd leader.
+
+| figure | value |
+| --- | --- |
+| inputs, event deliveries and views checked | 7,280,101; 2,430,883; 6,414,575 |
+| violations, aborted matches, disconnects | 0 |
+| primary changes | 33 |
+| failover gap: p50, p99, max | 151, 1,101, 1,232 ms |
+| view lag: p50, p99, p99.9 | 21.8, 97.6, 311.9 ms |
+
+The longest gaps followed the cut from the players and the loss of the etcd leader. The delayed machine began to hand over
+after 0.9 s, and had none of its six matches left after 3.3 s. The p99.9 comes from one bot machine, whose worst lag was 590 and 869 ms in two
+seconds without a fault. One server then had five of the twelve matches; whether its tunnel or the bot machine stalled is not known.
