@@ -107,13 +107,82 @@ Each range was new when it ran. None had a violation.
 | 23,000,001 to 23,400,000 | 0831e29 | 3, none in the first 100,000 |
 | 24,000,001 to 24,100,000 | 116e7ae, with the simulator's new CPU costs | 1: 24070931, a late resume that was not analysed |
 
-The last 1,200,000 seeds had 7 misses, against 12 in the last 1,150,000 before. So the known kinds became much rarer, but the
-total fell by less than half, and a range of 100,000 still fails about one time in two or three. These are not fixed. Their causes are read
-from the traces.
+Those 1,200,000 seeds had 7 misses, against 12 in the 1,150,000 before. So the known kinds had become much rarer, but the
+total fell by less than half. The next sections are about those seven, and about two findings on real processes.
 
-| Seeds | Miss | Likely cause |
+## A crash during another fault
+
+A crashing input on a primary that was cut off took two nodes, and in one of 11 real runs that aborted an unrelated match: the
+successor crashed before that match had replaced its replica on the first node. The wider cause is that a takeover had to seal
+both standbys, so any crash that met another failure aborted the matches with a replica on each.
+
+| Option | Outcome |
+| --- | --- |
+| Tell a standby about each input before it runs | Not built: a round trip in every tick. |
+| Clients relay the crash notice | Not built: it is slower than the takeover, and the culprit need not relay it. |
+| A successor holds inputs back until its worker's other matches are repaired | Not built: it delays every failover. |
+| A primary stops ticking once nothing has answered for half a failure timeout | Built. The second node is lost only for an input in about the first 70 ms, instead of 500 ms. A spare's answer counts, so a match with one standby ticks on while that is replaced. |
+| Each replica of a crashing process sends its last tick, and a standby that holds it needs no seal | Built. It covers every worker of the process. |
+
+Aborted matches with both changes, on four nodes of two workers with eight matches:
+
+| Faults | Runs | Before | After |
+| --- | --- | --- | --- |
+| The primary is cut off, and a player crashes the game | 300 simulated | 9 | 0 |
+| The same | 6 real | 0 | 0 |
+| A standby is killed, and a player crashes the game | 300 simulated | 869 | 0 |
+| The same | 5 real | 18 | 0 |
+
+The first version never counted a silent standby again. With no free machine for a spare, both standbys then waited forever, in 8 of the
+next 100,000 seeds. The watchdog sends no exit notice, because a tick that it has given up on may still return.
+
+## A kicked client that timed out
+
+Both causes need a client that does not poll for 10 s, after which the server has dropped its session. The reply to its search
+read the reason from the seat, which the next player had overwritten; a replica now keeps its last 384 reasons. One that was
+seeded after the kick still has only the seat. And an added link delayed what had waited in the socket once more, so the
+client's own timeout came first.
+
+## The seven seeds
+
+Misses of each seed's scenario with other seeds. The causes come from traces of each client's datagrams.
+
+| Seed | Cause | Change | Before | After |
+| --- | --- | --- | --- | --- |
+| 24070931 | A restarted client's token took 1.3 s. The node asked the cached members in turn, and each failed one cost a timeout and a growing delay. | From 100 ms on, all members are asked. | 0 of 1,500 | |
+| 23273039 | The same, and a join that asked the standby only every 250 ms once the old primary had sent a cookie. The guess that catching up was the cause was wrong. | The same | 35 of 3,000 | 7 of 3,000, with a quicker first request |
+| | | Hellos and the first three requests are 80 ms apart, and a late join answers a challenge at once. | | 0 of 6,000 |
+| 20068110, 21107423 | A lost search request cost 250 ms, and a lost path response 100 ms and a round trip. | The same intervals, and the response is repeated. | 5 of 3,000 | 0 of 12,000 |
+| 23142384 | The random delay and the wait for a quick etcd started a handover after 1.1 s, and an election took the rest of the 2 s. | Both together take at most 700 ms. | 174 of 3,000 | 2 of 6,000 |
+| 23312003 | A match that caught up was ahead of the others for 10 ms from the start of its last tick. With ticks of 17 ms, they waited for up to 45 ms. | It counts from the end. | 33 of 3,000 | 8 of 3,000 |
+| 10154792 | Not reproduced. Its seed no longer gives a heavy game. | | 0 of 1,500 | |
+
+One run of 23142384 showed another fault. A passive standby saw a waiting join in its last simulated tick, and reported it until its
+next state, 500 ms later. That is longer than the 400 ms after which a primary hands over.
+
+Filtered sweeps then found 34226283, where only a replaced standby answered a client, which made it wait 1 s before it contacted its
+token's other machines. Their hellos now leave after 0.5 s in any case: 7 misses in 4,000 before, 2 after. At 2a4aab7 it had 1, and
+163 aborted matches instead of 3.
+
+## What remains
+
+Each range was new when it ran, and none had a violation. A filtered range runs only its seeds of one kind.
+
+| Seeds | State | Missed checks |
 | --- | --- | --- |
-| 20068110, 21107423 | No view after 2 s, in under 1 of 300 runs of each scenario | With one standby, the primary failed before the clients had heard of a new one. A referral and a path validation take about five round trips of 200 ms, at 8% loss. Repeating the path response might help. |
-| 23142384 | No view 2 s after a drain began | The wait for a quick etcd moved the handover to 1.1 s, and etcd's leader failed during it. This is a cost of that wait; a shorter one for drains would avoid it. |
-| 23273039 | A restarted client had no view after 1.5 s | Two primaries and the etcd leader failed, and the game needed 70% of a worker while it caught up. |
-| 23312003, 10154792 | 18 snapshots in a second | At 20 ticks/s and 70% load, with a standby lost, a release can be 100 ms late. |
+| 30,000,001 to 30,100,000 | 479d88c | 8, all from the first version of the exit notice |
+| 30,100,001 to 30,200,000 | 2c52ae2, before a rebase | 0 |
+| 30,200,001 to 30,500,000 | 2c52ae2 | 0 |
+| 31,000,001 to 31,050,000, each with an added `game_crash` | 2c52ae2 | 0 |
+| 32,000,001 to 33,000,000, the 69,245 with 70% load | 2c52ae2 | 2; 1 at 2a4aab7 |
+| 33,000,001 to 33,700,000, the 69,830 at 20 ticks/s | 2c52ae2 | 3; 1 at 2a4aab7 |
+| 34,000,001 to 34,500,000, the 87,283 with distant clients and at least 5% loss | 2c52ae2 | 2 |
+| 30,500,001 to 31,000,000 | 030f93b | 0 |
+
+The replicas alone, where half of the kills send exit notices, kept their invariants on 32,000 seeds. These misses are not fixed:
+
+| Seeds | Miss | Cause |
+| --- | --- | --- |
+| 33204897, 33346325 | 17 or 18 snapshots in a second, in 11% and 4% of their runs | A full disk, a slow etcd and 20 ticks/s: the limit of [handovers](#handovers-at-20-tickss). The shorter wait moved the second one's stall onto the end of a second; it had 0.4% before. |
+| 23312003, 32899539, 33344519 | 18 snapshots in a second, in under 0.5% | At 20 ticks/s, a tick of 17 to 36 ms delays an acknowledgement on the standby and then its release on the primary. Only a second thread would avoid that. |
+| 32927953, 34170741 | A restarted client has no view at 1.5 s, in 58% and 1% of their runs; 30% and none before the shorter wait | It had resumed. Then a drain's handover met an etcd election, which has 2 s. The check requires a view in the last 500 ms, and excuses only a fault of the primary that starts after the restart. It was not changed. |
