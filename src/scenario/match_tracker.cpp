@@ -173,6 +173,11 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
     case NodeEventKind::kScheduleReset:
       ++state_.record.schedule_reset_count;
       return;
+    case NodeEventKind::kMatchEnded:
+      if (match.end_request_time == kNever) {
+        refresh_match(match);  // It may have no client that reports the end.
+      }
+      return;
     case NodeEventKind::kMatchAborted:
       refresh_match(match);  // For the last members.
       mark_aborted(match, event.detail);

@@ -53,6 +53,12 @@ TEST(AlwaysOnChecksTest, AbortDoesNotExcuseSilenceBeforeItsCause) {
               Contains(HasSubstr("fewer than 20 snapshots")));
 }
 
+TEST(AlwaysOnChecksTest, MatchThatEndsWhileItHasNoClientIsNoFailure) {
+  EXPECT_THAT(list_failures({"duration_s=120", "match.player_count=1", "world.match_duration_s=3",
+                             "players.churn_per_minute=120"}),
+              IsEmpty());
+}
+
 class GameWithoutLoad : public test::TestGame {
  public:
   using TestGame::TestGame;
