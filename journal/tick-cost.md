@@ -208,6 +208,18 @@ Alternately, with 20 matches and `duration_s=10`, on an otherwise idle family 25
 | `v0.1.0` | 2,450 / 2,486 / 2,489 | 100.3 / 99.7 / 98.7 |
 | 038bc8a | 1,680 / 1,680 / 1,667 | 98.7 / 98.6 / 97.2 |
 
+### Against 4486df6
+
+`density` unchanged, alternately, on a family 25 VM. The last column is the time for which the VM's cores waited for the host in a run of 36 s.
+
+| | us per match tick | Mean snapshots/s | View lag p99.9, ms | Wait, core-seconds |
+| --- | --- | --- | --- | --- |
+| 4486df6 | 1,095 / 1,181 / 1,266 | 27 / 32 / 35 | 165 / 156 / 169 | 55 / 16 / 212 |
+| ff2bb01 | 1,088 / 1,325 / 1,363 | 24 / 56 / 52 | 201 / 115 / 118 | 108 / 13 / 5 |
+
+Fewer snapshots cost less, so the CPU times do not compare. With the longest waits, 4486df6 refused 12 matches, and ff2bb01 refused 31 joins
+and sent some clients only 17 snapshots in a second.
+
 ## What is left
 
 A last profile, of 24 matches on three Zen 5 cores, has 48% of its samples in the kernel, 45% in Tickwire and the game, and 7% in
