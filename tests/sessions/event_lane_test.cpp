@@ -166,6 +166,21 @@ TEST(EventLaneTest, ClientTooFarBehindIsDisconnectedWithoutAGap) {
   EXPECT_TRUE(cluster.join_client("alice").is_connected());
 }
 
+TEST(EventLaneTest, ClientThatNeverTakesTheLastEventsOfItsMatchIsTooFarBehind) {
+  SessionCluster cluster;
+  cluster.step = 4ms;
+  SessionClient& client = cluster.join_client("alice");
+  client.reads_events = false;
+  for (int count = 0; count < 3; ++count) {
+    cluster.backend_commands = {make_event_storm_command(4000)};
+    cluster.run_for(100ms);
+  }
+  cluster.close(DisconnectReason::kMatchEnded);
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 12s), DisconnectReason::kTooFarBehind);
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.get_primary().sessions.is_closed());
+}
+
 TEST(EventLaneTest, NewlySeededPrimaryOfAnOldMatchFindsNoClientBehind) {
   SessionCluster cluster(make_spec(20, 1), /*replica_count=*/1);
   cluster.step = 4ms;

@@ -68,7 +68,7 @@ class MatchSessions {
   // each client with `reason`, kMatchEnded or kMatchAborted. Works in either role. Afterwards, only
   // the timer functions need to be called.
   void close(DisconnectReason reason, TimePoint now);
-  // True once every client has confirmed the `close`, or kSessionTimeout after it.
+  // True once every client has confirmed the `close`, or has stopped making progress.
   [[nodiscard]] bool is_closed() const;
 
   // Standby: returns the share of sessions whose clients have had no new tick for 300 ms and say so

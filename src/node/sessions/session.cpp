@@ -428,6 +428,15 @@ void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
 }
 
 void Session::send_ending(TimePoint now) {
+  // The client has stopped taking events. The end of its match would tell it that it has them all.
+  if (now - ending_->progress_time >= kSessionTimeout &&
+      events_.find_oldest_tick(ending_->event_end)) {
+    if (ending_->reason == DisconnectReason::kMatchEnded) {
+      ending_->reason = DisconnectReason::kTooFarBehind;
+    }
+    ending_->event_end = 0;
+    ending_->progress_time = now;
+  }
   if (context_.is_primary() && now - link_.get_send_time() >= kEndingInterval) {
     send_ending_messages(now);
   }

@@ -384,10 +384,10 @@ void SessionTable::end_sessions(DisconnectReason reason, bool is_abandoned, Time
 }
 
 void SessionTable::serve_ended_sessions(TimePoint now) {
-  std::erase_if(ended_sessions_, [&](const auto& session) { return session->is_finished(now); });
   for (const std::unique_ptr<Session>& session : ended_sessions_) {
     session->send_ending(now);
   }
+  std::erase_if(ended_sessions_, [&](const auto& session) { return session->is_finished(now); });
 }
 
 }  // namespace tickwire
