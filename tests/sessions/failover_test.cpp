@@ -232,6 +232,18 @@ TEST(FailoverTest, SearchHasTheCookieOfAFallbackAddressBeforeItsRequestIsDue) {
   EXPECT_EQ(request_time - search_time, 1s);
 }
 
+TEST(FailoverTest, PrimaryThatReplicatesNothingDoesNotRefuseAJoinAsFull) {
+  MatchSpec spec = make_test_spec();
+  spec.player_capacity = 1;
+  SessionCluster cluster(spec);
+  cluster.join_client("alice");
+  cluster.is_replicating = false;
+  SessionClient& client = cluster.add_client("bob");
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 500ms), DisconnectReason::kNone);
+  cluster.is_replicating = true;
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 200ms), DisconnectReason::kMatchFull);
+}
+
 TEST(FailoverTest, LostPathResponseNeedsNoFurtherChallenge) {
   SessionCluster cluster(make_test_spec(), 1);
   SessionClient& client = cluster.join_client("alice");

@@ -99,12 +99,24 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
       pending_joins_.push_back({std::move(request), seat.has_value()});
       return;
     }
+    // A successor of this primary may have freed a seat. The client repeats its request.
+    if (reason == DisconnectReason::kMatchFull && !poll_leadership(now)) {
+      return;
+    }
     refusal = {request.identity.nonce, request.identity.token_id, reason};
     context_.gateway.io.report_event({NodeEventKind::kJoinRefused, now, request.claims.match_id,
                                       context_.term, context_.match.get_tick(),
                                       std::string(to_string(reason))});
   }
   send_reply(request, refusal.reason);
+}
+
+bool SessionTable::poll_leadership(TimePoint now) {
+  if (leadership_check_time_ < now - kRecentTime) {
+    leadership_check_time_ = now;
+    leadership_check_tick_ = context_.match.get_tick() + 1;
+  }
+  return context_.replicated_tick >= leadership_check_tick_;
 }
 
 void SessionTable::record_waiting_join(JoinRequest request, TimePoint now) {

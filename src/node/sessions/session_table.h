@@ -61,6 +61,8 @@ class SessionTable {
     Tick tick = 0;  // The end is final once this is replicated.
   };
 
+  // Returns whether a tick that ran after a recent call has been replicated.
+  [[nodiscard]] bool poll_leadership(TimePoint now);
   void record_waiting_join(JoinRequest request, TimePoint now);
   [[nodiscard]] bool is_connected(std::size_t player) const;
   [[nodiscard]] bool is_waiting(const WaitingJoin& join, TimePoint now) const;
@@ -83,6 +85,8 @@ class SessionTable {
   // By PlayerIndex: the join tick of the seat's last session. None is ever created twice.
   std::vector<std::optional<Tick>> join_ticks_;
   std::uint64_t seat_change_count_ = 0;
+  TimePoint leadership_check_time_ = TimePoint::min();
+  Tick leadership_check_tick_ = 0;
   DisconnectReason closed_reason_ = DisconnectReason::kNone;
 };
 
