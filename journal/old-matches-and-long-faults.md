@@ -45,4 +45,14 @@ no client may get more inputs than ticks have elapsed.
 - **Checks.** A takeover or handover that an etcd outage interrupts waits for etcd, as documented. The rate check excuses only
   the first 2 s of that, so the sweep draws no long etcd fault.
 - **A throttled machine.** With its egress at about 40% of its traffic, one of four real runs took 4.5 s to hand over. The primary
-  had blamed a standby, and its write to etcd crossed the same link.
+  had blamed a standby, and its write to etcd crossed the same link. In the simulator, at 300 kbit/s, the mean of 300 seeds is 1.21 s,
+  and 20 take over 2 s. The first test of this allowed 2 s for one seed, and failed when other changes shifted its timing. It now bounds
+  the mean and the maximum of 20 seeds. These changes were tried and dropped:
+
+  | Change | Seeds over 2 s |
+  | --- | --- |
+  | Probe again sooner after a round without an answer | 21 |
+  | Keep waiting for a successor that is briefly unresponsive | 20 |
+  | Repeat a lost offer after 0.3 s instead of 2 s | 17 |
+  | Repeat an urgent handover after 0.1 s instead of 0.5 s | 17 |
+  | Count a round without an answer as slowness | 9, but the loss of a zone would then make its survivors look slow |
