@@ -186,7 +186,8 @@ void Handover::propose_when_caught_up(TimePoint now) {
   const Follower* const successor = followers_.find(successor_id_);
   if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
     successor_id_ = 0;
-    next_attempt_time_ = now + kRetryInterval;
+    // Clients that do not hear this primary lose little by another stall.
+    next_attempt_time_ = now + (probed_since_ ? state_.options.failure_timeout : kRetryInterval);
     return;
   }
   // Its simulated tick shows that it holds the last frame and has not diverged.
