@@ -179,12 +179,17 @@ Each range was new when it ran, and none had a violation. A filtered range runs 
 | 34,000,001 to 34,500,000, the 87,283 with distant clients and at least 5% loss | 2c52ae2 | 2 |
 | 30,500,001 to 31,000,000 | 030f93b | 0 |
 | 35,000,001 to 35,500,000 | 9e68f9f | 3. One is fixed: in 35441926 a replaced primary refused a join as full from its outdated seats. That refusal now needs a tick that ran in the last 300 ms and is replicated. Keeping that tick per client failed: two clients in one slot of the refusal cache evicted each other forever. |
+| 35,500,001 to 35,800,000 | 58f4ecf | 3 |
+| 35,800,001 to 35,900,000 | 297bd87 | 1 |
 
-The replicas alone, where half of the kills send exit notices, kept their invariants on 32,000 seeds. These misses are not fixed:
+The ranges from 35,000,001 on include the long faults of ef3710d. The replicas alone, where half of the kills send exit notices, kept their invariants on 32,000 seeds. These misses are not fixed:
 
 | Seeds | Miss | Cause |
 | --- | --- | --- |
-| 33204897, 33346325 | 17 or 18 snapshots in a second, in 11% and 4% of their runs | A full disk, a slow etcd and 20 ticks/s: the limit of [handovers](#handovers-at-20-tickss). The shorter wait moved the second one's stall onto the end of a second; it had 0.4% before. |
+| 35521852 | Three matches resume 4.7 s after their only other node is reachable again, in 11% of its runs, as at 2a4aab7 | That node had restarted while it heard nothing for 8 s. Probably its registration waits out a backoff; not traced. |
+| 35652318 | 18 snapshots in a second, in none of 200 other runs | Two false takeovers, at 14% loss between nodes and ticks of 35 ms. |
+| 35682003 | 18 snapshots in a second, in 2.5%; none of 200 at 2a4aab7 | Not traced. It comes over 1 s after the only standby was replaced, at 20 ticks/s. |
+| 33204897, 33346325, 35897728 | 17 or 18 snapshots in a second, in 11%, 4% and 1.5% of their runs | A full disk, a slow etcd and 20 ticks/s: the limit of [handovers](#handovers-at-20-tickss). The shorter wait moved the second one's stall onto the end of a second; it had 0.4% before. |
 | 35278971 | 19 snapshots in two seconds in a row, in 1.4%; 3.4% at 2a4aab7 | Not traced. The game needs 71% of a worker at 30 ticks/s, and has one standby left on a link with jitter. |
 | 23312003, 32899539, 33344519, 35475492 | 18 snapshots in a second, in up to 2% | At 20 ticks/s, a tick of 17 to 36 ms delays an acknowledgement on the standby and then its release on the primary. Only a second thread would avoid that. |
 | 32927953, 34170741 | A restarted client has no view at 1.5 s, in 58% and 1% of their runs; 30% and none before the shorter wait | It had resumed. Then a drain's handover met an etcd election, which has 2 s. The check requires a view in the last 500 ms, and excuses only a fault of the primary that starts after the restart. It was not changed. |
