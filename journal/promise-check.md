@@ -1,11 +1,11 @@
-# A second check of the promises
+# Independent checks of the promises
 
 ## Problem
 
 Every scenario relies on one recorder and one checker, which were written with the server and could
 share its mistakes. So the [promises](../docs/promises.md), the [failure model](../docs/failure-model.md)
-and the API documents were checked twice by programs written from them and the public headers, without
-reading `src/scenario`. Both were one-off programs and are not in the repository. All figures are from
+and the API documents were checked in three rounds, by programs written from them and the public headers, without
+reading `src/scenario`. Each round had new programs, and none is in the repository. All figures are from
 real processes on an AMD EPYC (Zen 5) VM with 32 cores, mostly at a load average of 20 to 60.
 
 ## Round 1: kills, pauses and drains
@@ -94,9 +94,10 @@ runs. The new primary started from the initial budget of 2 Mbit/s and overflowed
 baseline had expired. Standbys now learn the rates of slow links. With 32 such clients and a kill every 6 s,
 the longest gap of six simulated seeds was 1.3 to 2.9 s before, and is 0.9 to 1.8 s.
 
-### Misses that remain
+### Misses that remained
 
-[event-backlog.md](event-backlog.md) has since fixed the first and the last.
+[event-backlog.md](event-backlog.md) has since fixed the first and the last, and
+[takeover-slack.md](takeover-slack.md) the second.
 
 - **A client lost during event storms.** With the tightened rules, 18 of 19 runs at 88d6e29 passed. In the other,
   bursts of events and a kill of the primary every 2 s left one client without a view, and it timed out. An
@@ -120,6 +121,110 @@ delivered event remained. Each rule was narrowed to that case, except that undec
 only counted. A second reader found three of the narrowed rules too wide, and they were tightened: a session
 must have ended as replaced or kicked, a refusal needs a sample of the rate, and events up to the highest
 saved tick that any read has reported must remain.
+
+## An interim check, at b5f8b60
+
+This is as reported by a run whose programs and detailed counts were lost. Over 30 runs found no lost, duplicated or
+wrong input, event or view, and round 2's three misses were gone. It found three faults: a tick that blocks hung four
+of five nodes, a crashing input on a cut-off primary took two nodes, and a kicked client that did not poll its events
+ended as `timed_out`. Round 3 tests all three.
+
+## Round 3: method
+
+The game, the namespaces, the file systems and the links follow round 2's design, in new code. A quarter of the clients
+on the default link use the C API. One pass has 30 runs, seven at a time, and takes about six minutes.
+
+| area | new in this round |
+| --- | --- |
+| Workers | Two or three per node, under process faults, partitions, etcd faults and crashing inputs |
+| Secrets | TLS on the API and to etcd. Rotation of the cluster key, both credentials and the certificate, and a reload of corrupt files, between kills of primaries. |
+| Roll-out | Four nodes of a new build, a cordon of the four old ones, and a kill of a cordoned primary |
+| The game | An input or command that crashes, loops or blocks, also 0 to 300 ms after its primary is cut off |
+| Network | One machine's egress throttled to 1.5 to 6 Mbit/s for 8 s |
+| Takeovers | In a match over 30 s old, the standby pauses 0 to 40 ms after it has seeded its spare |
+| etcd | A holder returns after an acknowledged record has expired. etcd loses all its data. |
+
+These are the promises, with the checks that round 2's table does not already give.
+
+| promise | source | check |
+| --- | --- | --- |
+| 1. Inputs apply once, in order | [Promises](../docs/promises.md) | As in round 2, with commands, and across the sessions of one seat |
+| 2. Saved events are on two disks, and arrive once, in order | The same | As in round 2. A client's events start at its own join, and are complete if it ends as `match_ended`. |
+| 3. A view is one real tick, and never older than the last | The same | As in round 2, also through the C API |
+| 4. View lag of 100 ms; play resumes in 2 s | The same | As in round 2. A join gets 4 s. Overlapping faults count from the end of the last. |
+| 5. Overload degrades in order | The same | A refusal needs a worker at 20 snapshots/s. Every client gets 20, also after a kill. |
+| A crash or a stall costs one node and evicts one player; an exception aborts one match | [Failure model](../docs/failure-model.md) | The nodes that exit, and each disconnect reason and abort |
+| Prediction, interpolation, view changes, event timing | [Client](../docs/client.md) | The predicted world is the view plus the later inputs. The drawn time never goes back. The changes add up to the view. No event precedes its view unless it is `kImmediate`. |
+| Any node answers, in 5 s; roles, limits, errors, idempotence; a token starts one session | [HTTP API](../docs/http-api.md) | Every response, with 0.25 s of tolerance, and a list of bad requests |
+| Results survive until they are acknowledged, and are then deleted | [Journals](../docs/journals.md) | Equal answers before and after restarts, disk losses and the loss of etcd's data. No archive file remains. |
+| Rotations, drains and cordons interrupt no match; a match keeps its build | [Deployment](../docs/deployment.md) | All checks above, exit statuses, key ids and the served certificate |
+| Stored data of 4486df6 opens | [Formats](../docs/formats.md) | Both versions give the same list, export, replay and API answers from copies of the same disks and etcd data, and the same list, export and replay of an arena recording. |
+
+The checker detected all 34 corruptions of a record, and a game that applied input 200 twice.
+
+Not checked: clock jumps, IPv6, a client's change of address, `Client` with the caller's socket, predicted spawns,
+smoothing, rewind, diverging standbys, corrupt files, the journal quota, standalone mode, a restore of etcd from an
+older backup, random loss between nodes, and the figures for capacity, bandwidth and scale. Matches had at most 16 players.
+
+## Round 3: results
+
+| | 2a4aab7 to 58f4ecf, during the changes | f01ea86, after them |
+| --- | --- | --- |
+| Runs | 155 | 30 |
+| Faults | 1,592 | 363 |
+| Primary changes | 1,631 | 347 |
+| Acknowledged inputs and commands | 14,921,186 | 2,717,307 |
+| Saved events | 977,025 | 178,249 |
+| Events received by clients | 5,620,027 | 994,257 |
+| Views | 11,990,017 | 2,305,560 |
+| Of those, through the C API | 2,883,582 | 544,576 |
+| HTTP requests | 290,739 | 61,442 |
+| Matches checked after a power loss of the cluster | 123 | 24 |
+| Lost, repeated or wrong inputs, saved events or views | 0 | 0 |
+
+At f01ea86, on an otherwise quiet machine, 27 of the 30 runs passed. The other three are the first two misses below.
+The p99.9 view lag of 96 clients was 94.6 ms; it was 96.3 and 98.4 ms in two earlier runs beside other work. Overloaded workers sent 20.0
+snapshots/s before and after a kill. The longest gap between views was 413 ms in the runs of process faults, 894 ms
+in those of etcd faults, 1,025 ms in those of partitions, and 1,130 ms in those of crashing or looping inputs. Data of 4486df6
+gave the same answers, apart from the new `is_result_acknowledged`, and an aborted match's `saved_tick`, which had only
+to be that of a stored copy.
+
+### Faults that it found
+
+| fault | cause | after | commit |
+| --- | --- | --- | --- |
+| A failover ended every client of a 36 s old match with `too_far_behind` | A replica that was promoted just after its seed judged the backlog before the client had reported. [The sweep had no old matches.](old-matches-and-long-faults.md) | No disconnect | 6c0bc4a |
+| A primary with throttled egress never handed over, and clients had no view for 7 s | The handover waited without a limit for a short round trip. | Partly fixed; see below | 8827780 |
+| A client that did not poll its events ended as `timed_out` when its match ended, and once as `match_ended` without its last 496 events | The server gave up on the events without reporting that. | Passes in four of four runs | 7854373 |
+| A node with a looping tick exited after 47 s, and left API requests unanswered | It waited for its stalled worker. | Exits after 8 s; see below | f72b10c |
+| An aborted match's `saved_tick` fell by one across a restart | Its copies differ, and any one was served. | The highest is served | 30402f6 |
+| `UdpClient`'s added link adds half a frame of delay | It advances only when it is called. | Documented | 73b3f50 |
+
+Of the interim check's faults, a tick that blocks now takes one node, and the kicked client ends as `kicked`. A crashing
+input 75 to 300 ms after its primary is cut off took one node in six of six trials at f01ea86, and in 28 of 29 at
+4e0c56e. Straight after the cut it still takes two, as the failure model says.
+
+### Misses that remain
+
+- **A throttled machine can keep its matches.** At f01ea86, four of eight runs had clients without a view for over 2 s:
+  3.6, 4.3, 5.8 and 8.0 s. In the last, two primaries shared 2 Mbit/s. Two handovers of one did not complete, the
+  other started none, and both kept seeding spares through the same link until the throttle ended. Nothing was lost.
+- **A request to a node with a stalled worker** can wait up to 5.6 s, against the limit of 5 s. Those that were examined got
+  no response, and were cut off by the node's exit.
+- **Workers that are short of CPU miss the bounds.** Beside builds and sweeps, five overload runs had clients at 6 to 19
+  snapshots/s; in the three whose scheduler statistics were read, workers got about a quarter of a core. In one such pass, a
+  partition from the clients stopped acknowledgements for 3.1 s. Neither occurred on the quiet machine.
+
+### Where the checker was wrong
+
+- It expected a client to get all events of its join's tick. They start at its own join event.
+- It read a view lag of 99 to 102 ms, because the added link delayed each datagram from the next frame's start. The clients of
+  that run now also read their sockets between frames. Doing so every 250 us in three clusters at once, on a loaded machine, gave
+  over 500 ms, so the run now has no other cluster beside it.
+- It expected one `saved_tick` from both versions, and the same `end_reason` from a record that was restored from a disk.
+- It expected a stalled node to exit within 17 s, which no document promised, and then counted the later exit as unexplained.
+
+`src/scenario/check` and `src/scenario/run_checks.*` did not change between 2a4aab7 and f01ea86.
 
 ## Review of the run checks' exemptions, in round 1
 
