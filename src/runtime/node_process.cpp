@@ -393,6 +393,7 @@ Status NodeProcess::supervise() {
     if (!config_.is_standalone && monitor_.detect_stall(now)) {
       change_mode(NodeMode::kDraining);
       if (are_all_workers_stopped_or_silent(now)) {
+        pending_responses_.expire_requests(kNever);
         break;
       }
     }
