@@ -181,6 +181,21 @@ TEST(EventLaneTest, ClientThatNeverTakesTheLastEventsOfItsMatchIsTooFarBehind) {
   EXPECT_TRUE(cluster.get_primary().sessions.is_closed());
 }
 
+TEST(EventLaneTest, ClientThatWasSuspendedAtTheEndIsNotToldThatItHasEveryEvent) {
+  SessionCluster cluster;
+  cluster.step = 4ms;
+  SessionClient& client = cluster.join_client("alice");
+  client.is_frozen = true;
+  cluster.run_for(100ms);
+  client.is_running = false;  // Its socket is full.
+  cluster.run_for(200ms);
+  cluster.close(DisconnectReason::kMatchEnded);
+  cluster.run_for(kSessionTimeout);
+  client.is_frozen = false;
+  client.is_running = true;
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 3s), DisconnectReason::kTimedOut);
+}
+
 TEST(EventLaneTest, NewlySeededPrimaryOfAnOldMatchFindsNoClientBehind) {
   SessionCluster cluster(make_spec(20, 1), /*replica_count=*/1);
   cluster.step = 4ms;

@@ -365,8 +365,12 @@ void SessionTable::retire_session(PlayerIndex player) {
     end_records_.erase(end_records_.begin());
   }
   const Session& session = *sessions_[player];
-  end_records_.push_back(
-      {session.get_identity(), session.get_end_reason(), context_.match.get_tick()});
+  // A client that needs the record has outlived its session, and kMatchEnded would tell it that it
+  // has every event.
+  const DisconnectReason reason = session.get_end_reason() == DisconnectReason::kMatchEnded
+                                      ? DisconnectReason::kTimedOut
+                                      : session.get_end_reason();
+  end_records_.push_back({session.get_identity(), reason, context_.match.get_tick()});
   ended_sessions_.push_back(std::move(sessions_[player]));
 }
 
