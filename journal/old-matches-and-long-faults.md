@@ -44,10 +44,12 @@ no client may get more inputs than ticks have elapsed.
 
 - **Checks.** A takeover or handover that an etcd outage interrupts waits for etcd, as documented. The rate check excuses only
   the first 2 s of that, so the sweep draws no long etcd fault.
-- **A throttled machine.** With its egress at about 40% of its traffic, one of four real runs took 4.5 s to hand over. The primary
+- **A throttled machine.** With its egress at about 40% of its traffic, one of four real runs took 4.5 s to hand over, and four of
+  the independent check's eight had gaps of 3.6 to 8 s. A takeover by standbys that most clients probe would avoid that link, and is the next thing to try. The primary
   had blamed a standby, and its write to etcd crossed the same link. In the simulator, at 300 kbit/s, the mean of 300 seeds is 1.21 s,
-  and 20 take over 2 s. The first test of this allowed 2 s for one seed, and failed when other changes shifted its timing. It now bounds
-  the mean and the maximum of 20 seeds. These changes were tried and dropped:
+  and 20 take over 2 s. The first test of this allowed 2 s for one seed, and failed when other changes shifted its timing. It was
+  replaced by bounds on 20 seeds, which a second reader found weaker. A quicker repeat of the handover (297bd87) then made the
+  first seed pass, and the test has both. These changes were tried and dropped:
 
   | Change | Seeds over 2 s |
   | --- | --- |

@@ -217,7 +217,7 @@ Alternately, with 20 matches and `duration_s=10`, on an otherwise idle family 25
 | 4486df6 | 1,095 / 1,181 / 1,266 | 27 / 32 / 35 | 165 / 156 / 169 | 55 / 16 / 212 |
 | ff2bb01 | 1,088 / 1,325 / 1,363 | 24 / 56 / 52 | 201 / 115 / 118 | 108 / 13 / 5 |
 
-Fewer snapshots cost less, so the CPU times do not compare. With the longest waits, 4486df6 refused 12 matches, and ff2bb01 refused 31 joins
+A later run of 297bd87 with no such wait had 1,234 us, a median of 60 snapshots/s and a p99.9 of 105 ms. Fewer snapshots cost less, so the CPU times do not compare. With the longest waits, 4486df6 refused 12 matches, and ff2bb01 refused 31 joins
 and sent some clients only 17 snapshots in a second.
 
 ## What is left
