@@ -8,7 +8,7 @@
 #include "cli/parameter_option.h"
 #include "codec/cold_measurement.h"
 #include "common/error.h"
-#include "snapshot/tick_log.h"
+#include "snapshot/history/tick_log.h"
 
 namespace tickwire {
 namespace {

@@ -12,10 +12,10 @@
 #include <thread>
 
 #include "common/histogram.h"
-#include "runtime/etcd_gateway.h"
-#include "runtime/json_mapping.h"
-#include "runtime/local_cluster.h"
-#include "runtime/system.h"
+#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/http/json_mapping.h"
+#include "runtime/local/local_cluster.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {

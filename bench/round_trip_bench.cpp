@@ -13,7 +13,7 @@
 
 #include "common/error.h"
 #include "common/serialization.h"
-#include "runtime/udp_socket.h"
+#include "runtime/network/udp_socket.h"
 
 namespace tickwire {
 namespace {

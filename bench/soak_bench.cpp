@@ -6,11 +6,11 @@
 #include <thread>
 
 #include "arena/game.h"
-#include "runtime/api_codec.h"
-#include "runtime/disk_file_system.h"
-#include "runtime/local_cluster.h"
-#include "runtime/signals.h"
-#include "runtime/text_encoding.h"
+#include "runtime/disk/disk_file_system.h"
+#include "runtime/http/api_codec.h"
+#include "runtime/local/local_cluster.h"
+#include "runtime/system/signals.h"
+#include "runtime/system/text_encoding.h"
 #include "tickwire/udp_client.h"
 
 namespace tickwire {

@@ -7,8 +7,8 @@
 
 #include <functional>
 
-#include "runtime/port_reservation.h"
-#include "runtime/udp_socket.h"
+#include "runtime/local/port_reservation.h"
+#include "runtime/network/udp_socket.h"
 
 namespace tickwire {
 namespace {

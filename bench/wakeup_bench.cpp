@@ -4,7 +4,7 @@
 #include <sys/prctl.h>
 
 #include "common/histogram.h"
-#include "runtime/system.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {

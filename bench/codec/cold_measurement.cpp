@@ -4,7 +4,7 @@
 
 #include "codec/timing.h"
 #include "common/error.h"
-#include "snapshot/encoder.h"
+#include "snapshot/encoder/encoder.h"
 
 namespace tickwire {
 namespace {

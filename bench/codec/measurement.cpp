@@ -5,8 +5,8 @@
 #include "codec/plain_delta.h"
 #include "codec/timing.h"
 #include "common/error.h"
-#include "snapshot/bandwidth_breakdown.h"
-#include "snapshot/codec_loopback.h"
+#include "snapshot/measurement/bandwidth_breakdown.h"
+#include "snapshot/measurement/codec_loopback.h"
 #include "world/view.h"
 #include "world/world_access.h"
 

@@ -1,7 +1,7 @@
 #include "cli/api_options.h"
 
 #include "common/error.h"
-#include "runtime/text_encoding.h"
+#include "runtime/system/text_encoding.h"
 
 namespace tickwire {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command_line.h"
-#include "runtime/api_client.h"
+#include "runtime/http/api_client.h"
 
 namespace tickwire {
 

@@ -5,8 +5,8 @@
 #include "cli/commands.h"
 #include "cli/journal_output.h"
 #include "common/error.h"
-#include "snapshot/bandwidth_breakdown.h"
-#include "snapshot/codec_loopback.h"
+#include "snapshot/measurement/bandwidth_breakdown.h"
+#include "snapshot/measurement/codec_loopback.h"
 
 namespace tickwire {
 namespace {

@@ -5,11 +5,11 @@
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "common/error.h"
-#include "runtime/child_process.h"
-#include "runtime/journal_set.h"
-#include "runtime/text_encoding.h"
-#include "scenario/external_runner.h"
-#include "scenario/history_check.h"
+#include "runtime/disk/journal_set.h"
+#include "runtime/system/child_process.h"
+#include "runtime/system/text_encoding.h"
+#include "scenario/check/history_check.h"
+#include "scenario/runner/external_runner.h"
 
 namespace tickwire {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "cli/commands.h"
 #include "common/error.h"
-#include "runtime/json_mapping.h"
-#include "runtime/local_cluster.h"
-#include "runtime/signals.h"
+#include "runtime/http/json_mapping.h"
+#include "runtime/local/local_cluster.h"
+#include "runtime/system/signals.h"
 
 namespace tickwire {
 namespace {

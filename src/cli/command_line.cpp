@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "runtime/system.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 

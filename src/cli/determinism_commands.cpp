@@ -7,9 +7,9 @@
 #include "cli/parameter_option.h"
 #include "journal/journal_writer.h"
 #include "match/determinism.h"
-#include "runtime/journal_set.h"
-#include "runtime/json_mapping.h"
-#include "runtime/system.h"
+#include "runtime/disk/journal_set.h"
+#include "runtime/http/json_mapping.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {

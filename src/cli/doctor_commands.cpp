@@ -1,7 +1,7 @@
 #include "cli/commands.h"
 #include "cli/node_options.h"
 #include "cli/response_text.h"
-#include "runtime/diagnostics.h"
+#include "runtime/process/diagnostics.h"
 
 namespace tickwire {
 namespace {

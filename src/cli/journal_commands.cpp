@@ -5,9 +5,9 @@
 #include "cli/commands.h"
 #include "cli/journal_output.h"
 #include "journal/match_export.h"
-#include "runtime/api_fields.h"
-#include "runtime/journal_set.h"
-#include "runtime/system.h"
+#include "runtime/disk/journal_set.h"
+#include "runtime/http/api_fields.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {

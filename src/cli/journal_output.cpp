@@ -4,7 +4,7 @@
 
 #include "cli/response_text.h"
 #include "match/fault_injection.h"
-#include "runtime/api_fields.h"
+#include "runtime/http/api_fields.h"
 
 namespace tickwire {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "cli/command_line.h"
-#include "runtime/json_mapping.h"
+#include "runtime/http/json_mapping.h"
 #include "tickwire/replay.h"
 
 namespace tickwire {

@@ -2,8 +2,8 @@
 
 #include "cli/commands.h"
 #include "common/error.h"
-#include "runtime/json_mapping.h"
-#include "runtime/key_directory.h"
+#include "runtime/disk/key_directory.h"
+#include "runtime/http/json_mapping.h"
 
 namespace tickwire {
 namespace {

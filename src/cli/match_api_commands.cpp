@@ -3,7 +3,7 @@
 #include "cli/commands.h"
 #include "cli/parameter_option.h"
 #include "cli/response_text.h"
-#include "runtime/text_encoding.h"
+#include "runtime/system/text_encoding.h"
 
 namespace tickwire {
 namespace {

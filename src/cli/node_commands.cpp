@@ -1,7 +1,7 @@
 #include "cli/commands.h"
 #include "cli/node_options.h"
 #include "common/error.h"
-#include "runtime/node_process.h"
+#include "runtime/process/node_process.h"
 
 namespace tickwire {
 namespace {

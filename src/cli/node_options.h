@@ -2,7 +2,7 @@
 #pragma once
 
 #include "cli/command_line.h"
-#include "runtime/node_config.h"
+#include "runtime/process/node_config.h"
 
 namespace tickwire {
 

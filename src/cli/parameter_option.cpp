@@ -1,7 +1,7 @@
 #include "cli/parameter_option.h"
 
-#include "runtime/json_mapping.h"
-#include "runtime/text_encoding.h"
+#include "runtime/http/json_mapping.h"
+#include "runtime/system/text_encoding.h"
 
 namespace tickwire {
 namespace {

@@ -7,7 +7,7 @@
 #include "common/byte_stream.h"
 #include "common/overloaded.h"
 #include "match/field_value.h"
-#include "runtime/text_encoding.h"
+#include "runtime/system/text_encoding.h"
 
 namespace tickwire {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/error.h"
-#include "runtime/api_fields.h"
+#include "runtime/http/api_fields.h"
 
 namespace tickwire {
 namespace {

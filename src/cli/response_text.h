@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/api_codec.h"
+#include "runtime/http/api_codec.h"
 
 namespace tickwire {
 

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "common/error.h"
-#include "runtime/system.h"
-#include "scenario/report_page.h"
+#include "runtime/system/system.h"
+#include "scenario/report/report_page.h"
 
 namespace tickwire {
 namespace {

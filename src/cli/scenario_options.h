@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "cli/command_line.h"
-#include "scenario/real_time_host.h"
-#include "scenario/report.h"
+#include "scenario/report/report.h"
+#include "scenario/runner/real_time_host.h"
 
 namespace tickwire {
 

@@ -1,8 +1,8 @@
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "common/error.h"
-#include "scenario/process_runner.h"
-#include "scenario/run_directory.h"
+#include "scenario/runner/process_runner.h"
+#include "scenario/runner/run_directory.h"
 
 namespace tickwire {
 namespace {

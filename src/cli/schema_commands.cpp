@@ -6,7 +6,7 @@
 #include "client/schema_file.h"
 #include "common/byte_stream.h"
 #include "common/error.h"
-#include "runtime/system.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {

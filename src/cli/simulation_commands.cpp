@@ -8,9 +8,9 @@
 #include "cli/commands.h"
 #include "cli/scenario_options.h"
 #include "common/error.h"
-#include "runtime/child_process.h"
-#include "runtime/system.h"
-#include "scenario/run_directory.h"
+#include "runtime/system/child_process.h"
+#include "runtime/system/system.h"
+#include "scenario/runner/run_directory.h"
 #include "scenario/simulation/simulation.h"
 #include "scenario/simulation/sweep.h"
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "snapshot/decoder_workspace.h"
+#include "snapshot/decoder/decoder_workspace.h"
 #include "tickwire/client.h"
 
 namespace tickwire {

@@ -6,7 +6,7 @@
 #include "client/connection.h"
 #include "client/interpolator.h"
 #include "client/predictor.h"
-#include "snapshot/decoder.h"
+#include "snapshot/decoder/decoder.h"
 
 namespace tickwire {
 

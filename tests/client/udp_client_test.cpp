@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "runtime/udp_socket.h"
+#include "runtime/network/udp_socket.h"
 #include "support/player_network.h"
 
 namespace tickwire {

@@ -1,8 +1,8 @@
 #include <future>
 
 #include "replication/memory_store.h"
-#include "runtime/etcd_client.h"
-#include "runtime/local_etcd.h"
+#include "runtime/etcd/etcd_client.h"
+#include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {

@@ -1,7 +1,7 @@
 // The metrics and the files in deploy/, checked by the tools that read them.
 #include <regex>
 
-#include "runtime/port_reservation.h"
+#include "runtime/local/port_reservation.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {

@@ -7,12 +7,12 @@
 
 #include "arena/bot.h"
 #include "arena/game.h"
-#include "runtime/child_process.h"
-#include "runtime/local_cluster.h"
-#include "runtime/temporary_directory.h"
-#include "scenario/external_runner.h"
-#include "scenario/history_check.h"
-#include "scenario/process_runner.h"
+#include "runtime/local/local_cluster.h"
+#include "runtime/system/child_process.h"
+#include "runtime/system/temporary_directory.h"
+#include "scenario/check/history_check.h"
+#include "scenario/runner/external_runner.h"
+#include "scenario/runner/process_runner.h"
 #include "support/test_game.h"
 
 namespace tickwire {

@@ -1,6 +1,6 @@
 // A node between an https backend and an etcd that requires client certificates.
-#include "runtime/etcd_gateway.h"
-#include "runtime/local_etcd.h"
+#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {

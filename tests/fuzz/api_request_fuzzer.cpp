@@ -1,8 +1,8 @@
 // Decodes HTTP API requests and etcd replies. The input mutates a valid request of any route.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "runtime/api_codec.h"
-#include "runtime/etcd_gateway.h"
+#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/http/api_codec.h"
 
 namespace tickwire {
 namespace {

@@ -1,7 +1,7 @@
 // Mutates a valid history below its checksum, and checks what decodes against a valid journal.
 #include "match/compression.h"
 #include "match/envelope.h"
-#include "scenario/checker.h"
+#include "scenario/check/checker.h"
 #include "support/fuzz_bytes.h"
 #include "support/journaled_node.h"
 #include "support/scripted_match.h"

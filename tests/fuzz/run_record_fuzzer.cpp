@@ -1,6 +1,6 @@
 // The body of a run record, past its checksum, and the report and page that are built from it.
-#include "scenario/report_page.h"
-#include "scenario/run_directory.h"
+#include "scenario/report/report_page.h"
+#include "scenario/runner/run_directory.h"
 
 namespace tickwire {
 namespace {

@@ -1,7 +1,7 @@
 // Gives a decoder the valid snapshots of a random world, each preceded by a mutated copy.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "snapshot/codec_loopback.h"
+#include "snapshot/measurement/codec_loopback.h"
 #include "support/random_world.h"
 #include "world/view.h"
 

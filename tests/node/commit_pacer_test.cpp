@@ -1,4 +1,4 @@
-#include "node/commit_pacer.h"
+#include "node/services/commit_pacer.h"
 
 #include <gtest/gtest.h>
 

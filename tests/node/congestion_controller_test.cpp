@@ -1,4 +1,4 @@
-#include "node/congestion_controller.h"
+#include "node/capacity/congestion_controller.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/crash_notice.h"
+#include "node/replica/crash_notice.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/event_hold.h"
+#include "node/replica/event_hold.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/load_controller.h"
+#include "node/capacity/load_controller.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/rpc.h"
+#include "node/services/rpc.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/slowness_detector.h"
+#include "node/capacity/slowness_detector.h"
 
 #include <gtest/gtest.h>
 

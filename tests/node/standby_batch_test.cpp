@@ -1,4 +1,4 @@
-#include "node/standby_batch.h"
+#include "node/replica/standby_batch.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "node/store_dispatcher.h"
+#include "node/services/store_dispatcher.h"
 
 #include <gmock/gmock.h>
 

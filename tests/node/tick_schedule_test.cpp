@@ -1,4 +1,4 @@
-#include "node/tick_schedule.h"
+#include "node/worker/tick_schedule.h"
 
 #include <gtest/gtest.h>
 

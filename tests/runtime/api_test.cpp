@@ -1,9 +1,9 @@
 // The API's client, server, router and codec together, with a scripted worker.
 #include <future>
 
-#include "runtime/api_client.h"
-#include "runtime/api_router.h"
-#include "runtime/port_reservation.h"
+#include "runtime/http/api_client.h"
+#include "runtime/http/api_router.h"
+#include "runtime/local/port_reservation.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

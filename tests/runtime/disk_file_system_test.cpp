@@ -1,4 +1,4 @@
-#include "runtime/disk_file_system.h"
+#include "runtime/disk/disk_file_system.h"
 
 #include <sys/resource.h>
 

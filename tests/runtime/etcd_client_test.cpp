@@ -1,11 +1,11 @@
 // The client against scripted members. tests/end_to_end/etcd_test.cpp uses real ones.
-#include "runtime/etcd_client.h"
+#include "runtime/etcd/etcd_client.h"
 
 #include <future>
 
-#include "runtime/etcd_gateway.h"
-#include "runtime/http_server.h"
-#include "runtime/port_reservation.h"
+#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/http/http_server.h"
+#include "runtime/local/port_reservation.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

@@ -1,4 +1,4 @@
-#include "runtime/game_watchdog.h"
+#include "runtime/process/game_watchdog.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
-#include "runtime/journal_thread.h"
+#include "runtime/disk/journal_thread.h"
 
 #include "journal/record.h"
-#include "runtime/disk_file_system.h"
+#include "runtime/disk/disk_file_system.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

@@ -1,4 +1,4 @@
-#include "runtime/key_directory.h"
+#include "runtime/disk/key_directory.h"
 
 #include <sys/stat.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "runtime/mailbox.h"
+#include "runtime/system/mailbox.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/node_config.h"
+#include "runtime/process/node_config.h"
 
 #include "support/runtime_fixture.h"
 

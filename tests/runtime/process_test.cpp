@@ -3,10 +3,10 @@
 #include <fstream>
 #include <set>
 
-#include "runtime/port_reservation.h"
-#include "runtime/report_file.h"
-#include "runtime/restartable_process.h"
-#include "runtime/signals.h"
+#include "runtime/local/port_reservation.h"
+#include "runtime/local/restartable_process.h"
+#include "runtime/process/report_file.h"
+#include "runtime/system/signals.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

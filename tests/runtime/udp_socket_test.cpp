@@ -1,6 +1,6 @@
-#include "runtime/udp_socket.h"
+#include "runtime/network/udp_socket.h"
 
-#include "runtime/port_reservation.h"
+#include "runtime/local/port_reservation.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

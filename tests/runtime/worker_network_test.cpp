@@ -1,6 +1,6 @@
-#include "runtime/worker_network.h"
+#include "runtime/network/worker_network.h"
 
-#include "runtime/port_reservation.h"
+#include "runtime/local/port_reservation.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

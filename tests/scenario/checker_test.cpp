@@ -1,4 +1,4 @@
-#include "scenario/checker.h"
+#include "scenario/check/checker.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "scenario/client_meter.h"
+#include "scenario/bots/client_meter.h"
 
 #include <gtest/gtest.h>
 

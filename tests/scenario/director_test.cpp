@@ -1,4 +1,4 @@
-#include "scenario/director.h"
+#include "scenario/runner/director.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>

@@ -1,8 +1,8 @@
-#include "scenario/history_check.h"
+#include "scenario/check/history_check.h"
 
 #include <gmock/gmock.h>
 
-#include "runtime/temporary_directory.h"
+#include "runtime/system/temporary_directory.h"
 
 namespace tickwire {
 namespace {

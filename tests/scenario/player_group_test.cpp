@@ -1,4 +1,4 @@
-#include "scenario/player_group.h"
+#include "scenario/bots/player_group.h"
 
 #include <gtest/gtest.h>
 

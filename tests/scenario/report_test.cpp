@@ -1,10 +1,10 @@
-#include "scenario/report.h"
+#include "scenario/report/report.h"
 
 #include <gmock/gmock.h>
 
-#include "runtime/temporary_directory.h"
-#include "scenario/report_page.h"
-#include "scenario/run_directory.h"
+#include "runtime/system/temporary_directory.h"
+#include "scenario/report/report_page.h"
+#include "scenario/runner/run_directory.h"
 
 namespace tickwire {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "arena/bot.h"
 #include "arena/game.h"
-#include "scenario/report.h"
+#include "scenario/report/report.h"
 #include "scenario/simulation/simulation.h"
 #include "scenario/simulation/sweep.h"
 

@@ -6,8 +6,8 @@
 
 #include "arena/bot.h"
 #include "arena/game.h"
-#include "scenario/report.h"
-#include "scenario/scenario_keys.h"
+#include "scenario/file/scenario_keys.h"
+#include "scenario/report/report.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
 

@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "snapshot/decoder.h"
-#include "snapshot/encoder.h"
+#include "snapshot/decoder/decoder.h"
+#include "snapshot/encoder/encoder.h"
 #include "support/random_world.h"
 #include "support/simd_targets.h"
 #include "world/view.h"

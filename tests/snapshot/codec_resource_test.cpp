@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "snapshot/codec_loopback.h"
+#include "snapshot/measurement/codec_loopback.h"
 #include "support/allocation_counter.h"
 #include "support/unit_schema.h"
 #include "tickwire/random.h"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "snapshot/bandwidth_breakdown.h"
-#include "snapshot/codec_loopback.h"
+#include "snapshot/measurement/bandwidth_breakdown.h"
+#include "snapshot/measurement/codec_loopback.h"
 #include "support/unit_schema.h"
 #include "tickwire/random.h"
 #include "world/view.h"

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "snapshot/codec_loopback.h"
+#include "snapshot/measurement/codec_loopback.h"
 #include "support/random_world.h"
 #include "support/simd_targets.h"
 #include "support/unit_schema.h"

@@ -2,10 +2,10 @@
 
 #include <map>
 
-#include "snapshot/decoder.h"
-#include "snapshot/decoder_workspace.h"
-#include "snapshot/encoder.h"
-#include "snapshot/view_checksum.h"
+#include "snapshot/decoder/decoder.h"
+#include "snapshot/decoder/decoder_workspace.h"
+#include "snapshot/encoder/encoder.h"
+#include "snapshot/format/view_checksum.h"
 #include "support/simd_targets.h"
 #include "support/unit_schema.h"
 #include "tickwire/random.h"

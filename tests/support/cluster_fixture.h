@@ -5,10 +5,10 @@
 
 #include <csignal>
 
-#include "runtime/api_codec.h"
-#include "runtime/child_process.h"
-#include "runtime/local_cluster.h"
-#include "runtime/text_encoding.h"
+#include "runtime/http/api_codec.h"
+#include "runtime/local/local_cluster.h"
+#include "runtime/system/child_process.h"
+#include "runtime/system/text_encoding.h"
 #include "support/runtime_fixture.h"
 #include "support/test_game.h"
 #include "tickwire/udp_client.h"

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "client/connection.h"
-#include "snapshot/decoder.h"
+#include "snapshot/decoder/decoder.h"
 #include "support/recording_sink.h"
 #include "support/test_game.h"
 #include "tickwire/link_model.h"

@@ -1,8 +1,8 @@
 // The calls by which workers reach each other's copies of finished matches.
 #pragma once
 
-#include "node/control.h"
-#include "node/rpc.h"
+#include "node/control/control.h"
+#include "node/services/rpc.h"
 #include "replication/stored_config.h"
 
 namespace tickwire {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "node/worker_io.h"
+#include "node/services/worker_io.h"
 
 namespace tickwire {
 

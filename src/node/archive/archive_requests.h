@@ -1,7 +1,7 @@
 // Answers the backend's requests about a finished match, on any worker.
 #pragma once
 
-#include "node/worker_context.h"
+#include "node/services/worker_context.h"
 #include "replication/stored_config.h"
 
 namespace tickwire {

@@ -1,6 +1,6 @@
 #include "node/archive/copy_service.h"
 
-#include "node/event_page.h"
+#include "node/control/event_page.h"
 
 namespace tickwire {
 namespace {

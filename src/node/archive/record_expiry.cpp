@@ -4,7 +4,7 @@
 
 #include "node/archive/copy_listing.h"
 #include "node/archive/store_continuity.h"
-#include "node/control.h"
+#include "node/control/control.h"
 
 namespace tickwire {
 namespace {

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "journal/archive_file.h"
-#include "node/worker_context.h"
+#include "node/services/worker_context.h"
 #include "replication/stored_config.h"
 
 namespace tickwire {

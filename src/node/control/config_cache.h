@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "node/match_table.h"
+#include "node/worker/match_table.h"
 #include "replication/stored_config.h"
 
 namespace tickwire {

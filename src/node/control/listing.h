@@ -1,7 +1,7 @@
 // Pages through the matches and the workers of the cluster.
 #pragma once
 
-#include "node/worker_context.h"
+#include "node/services/worker_context.h"
 
 namespace tickwire {
 

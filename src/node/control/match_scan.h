@@ -5,7 +5,7 @@
 // journal/record-sweep.md has the measurements.
 #pragma once
 
-#include "node/worker_context.h"
+#include "node/services/worker_context.h"
 
 namespace tickwire {
 

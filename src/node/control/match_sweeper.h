@@ -6,7 +6,7 @@
 
 #include "node/archive/store_continuity.h"
 #include "node/control/config_cache.h"
-#include "node/match_table.h"
+#include "node/worker/match_table.h"
 
 namespace tickwire {
 

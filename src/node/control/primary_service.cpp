@@ -3,7 +3,7 @@
 #include <set>
 
 #include "common/overloaded.h"
-#include "node/event_page.h"
+#include "node/control/event_page.h"
 #include "transport/connect_token.h"
 
 namespace tickwire {

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "node/match_table.h"
+#include "node/worker/match_table.h"
 
 namespace tickwire {
 

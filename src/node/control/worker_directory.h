@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "node/control/worker_record.h"
-#include "node/worker_context.h"
+#include "node/services/worker_context.h"
 
 namespace tickwire {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/control/worker_record.h"
-#include "node/worker_context.h"
+#include "node/services/worker_context.h"
 
 namespace tickwire {
 

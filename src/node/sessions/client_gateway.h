@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "common/received_datagram.h"
-#include "node/worker_io.h"
+#include "node/services/worker_io.h"
 #include "tickwire/connection_status.h"
 #include "tickwire/game.h"
 #include "transport/keyring.h"

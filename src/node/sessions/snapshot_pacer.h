@@ -7,7 +7,7 @@
 #include "node/sessions/client_link.h"
 #include "node/sessions/session_context.h"
 #include "node/sessions/snapshot_chain.h"
-#include "snapshot/tick_history.h"
+#include "snapshot/history/tick_history.h"
 
 namespace tickwire {
 

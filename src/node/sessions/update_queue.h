@@ -3,7 +3,7 @@
 #pragma once
 
 #include "node/sessions/session_table.h"
-#include "snapshot/encoder.h"
+#include "snapshot/encoder/encoder.h"
 
 namespace tickwire {
 

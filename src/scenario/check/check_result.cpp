@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "scenario/checker.h"
+#include "scenario/check/checker.h"
 
 namespace tickwire {
 namespace {

@@ -1,8 +1,8 @@
 // Checks one client's inputs and events against a completed replay.
 #pragma once
 
+#include "scenario/check/checker.h"
 #include "scenario/check/session_tracker.h"
-#include "scenario/checker.h"
 
 namespace tickwire {
 

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "scenario/history.h"
+#include "scenario/check/history.h"
 #include "tickwire/relevance.h"
 
 namespace tickwire {

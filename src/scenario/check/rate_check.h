@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "scenario/client_meter.h"
+#include "scenario/bots/client_meter.h"
 
 namespace tickwire {
 

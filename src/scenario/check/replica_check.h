@@ -2,7 +2,7 @@
 #pragma once
 
 #include "journal/match_journal.h"
-#include "scenario/checker.h"
+#include "scenario/check/checker.h"
 
 namespace tickwire {
 

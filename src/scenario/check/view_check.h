@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "match/match.h"
+#include "scenario/check/checker.h"
 #include "scenario/check/content_hash.h"
-#include "scenario/checker.h"
 
 namespace tickwire {
 

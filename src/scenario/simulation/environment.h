@@ -5,8 +5,8 @@
 #include <memory>
 #include <optional>
 
-#include "node/node_event.h"
-#include "node/worker.h"
+#include "node/services/node_event.h"
+#include "node/worker/worker.h"
 #include "scenario/scenario.h"
 #include "scenario/simulation/batch_runner.h"
 #include "scenario/simulation/cpu_costs.h"

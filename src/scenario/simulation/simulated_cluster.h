@@ -11,7 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "scenario/player_group.h"
+#include "scenario/bots/player_group.h"
 #include "scenario/simulation/simulated_node.h"
 
 namespace tickwire {

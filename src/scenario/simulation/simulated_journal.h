@@ -8,8 +8,8 @@
 
 #include "journal/journal_writer.h"
 #include "journal/memory_file_system.h"
-#include "node/worker.h"
-#include "scenario/scenario_host.h"
+#include "node/worker/worker.h"
+#include "scenario/runner/scenario_host.h"
 #include "scenario/simulation/event_queue.h"
 
 namespace tickwire {

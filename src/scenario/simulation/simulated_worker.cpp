@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/worker_network.h"
+#include "runtime/network/worker_network.h"
 
 namespace tickwire {
 namespace {

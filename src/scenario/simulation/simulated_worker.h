@@ -6,7 +6,7 @@
 #include <map>
 #include <memory>
 
-#include "node/worker.h"
+#include "node/worker/worker.h"
 #include "scenario/simulation/environment.h"
 #include "scenario/simulation/machine_clock.h"
 #include "scenario/simulation/simulated_journal.h"

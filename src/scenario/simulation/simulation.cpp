@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <set>
 
-#include "scenario/director.h"
-#include "scenario/report.h"
-#include "scenario/run_schedule.h"
+#include "scenario/report/report.h"
+#include "scenario/runner/director.h"
+#include "scenario/runner/run_schedule.h"
 #include "scenario/simulation/random_duration.h"
 #include "scenario/simulation/simulated_cluster.h"
 

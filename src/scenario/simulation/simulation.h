@@ -3,8 +3,8 @@
 
 #include <ostream>
 
-#include "scenario/checker.h"
-#include "scenario/run_record.h"
+#include "scenario/check/checker.h"
+#include "scenario/runner/run_record.h"
 #include "scenario/scenario.h"
 #include "tickwire/server.h"
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <thread>
 
-#include "scenario/report.h"
+#include "scenario/report/report.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
 

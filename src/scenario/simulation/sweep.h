@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "scenario/checker.h"
+#include "scenario/check/checker.h"
 #include "scenario/scenario.h"
 #include "tickwire/server.h"
 

@@ -1,0 +1,111 @@
+#include "node/capacity/latency_monitor.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// Each wait is 0.5 to 1.5 times one of these, so that rounds meet every phase of a periodic stall.
+constexpr Duration kRoundInterval = 200ms;
+constexpr Duration kRoundIntervalWithEvidence = 35ms;
+constexpr int kProbesPerRound = 2;
+constexpr Duration kProbeTimeout = 150ms;
+constexpr int kMeanSampleCount = 16;
+
+}  // namespace
+
+struct LatencyMonitor::Probe {
+  struct Response {
+    std::optional<Duration> last_latency;
+    TICKWIRE_FIELDS(last_latency)
+  };
+
+  static constexpr RpcMethod kMethod = RpcMethod::kProbeLatency;
+};
+
+LatencyMonitor::LatencyMonitor(WorkerContext& context, const HostedMatches& matches)
+    : context_(context),
+      matches_(matches),
+      random_(context.options.endpoint.id),
+      round_time_(context.get_now()) {
+  context_.rpc.serve<Probe>(
+      [this](const Probe&, const Callback<Probe::Response>& respond) { respond({last_latency_}); });
+}
+
+void LatencyMonitor::restart_schedule() {
+  last_latency_.reset();
+  schedule_round();
+}
+
+std::vector<const WorkerEndpoint*> LatencyMonitor::list_peers() const {
+  std::vector<const WorkerEndpoint*> peers;
+  for (const auto& match : matches_) {
+    if (const Replica& replica = match->get_replica();
+        match->is_active() && replica.get_revision() != 0) {
+      peers.push_back(&replica.get_config().primary.worker);
+      for (const ReplicaEndpoint& standby : replica.get_config().standbys) {
+        peers.push_back(&standby.worker);
+      }
+    }
+  }
+  return peers;
+}
+
+void LatencyMonitor::start_round() {
+  ++round_count_;
+  std::vector<const WorkerEndpoint*> peers = list_peers();
+  const std::string* used_machine = &context_.options.endpoint.machine;
+  for (int probe = 0; probe < kProbesPerRound; ++probe) {
+    std::erase_if(peers,
+                  [&](const WorkerEndpoint* peer) { return peer->machine == *used_machine; });
+    if (peers.empty()) {
+      break;
+    }
+    const WorkerEndpoint& peer = *peers[random_.draw_bits() % peers.size()];
+    used_machine = &peer.machine;
+    is_probing_ = true;
+    send_probe(peer);
+  }
+  if (!is_probing_) {
+    schedule_round();
+  }
+}
+
+void LatencyMonitor::send_probe(const WorkerEndpoint& peer) {
+  context_.rpc.call(peer, Probe(), {kProbeTimeout},
+                    [this, round = round_count_](const Result<Probe::Response>& response) {
+                      if (!is_probing_ || round != round_count_) {
+                        return;
+                      }
+                      if (response.is_ok()) {
+                        record_sample(response->last_latency);
+                      }
+                      schedule_round();
+                    });
+}
+
+void LatencyMonitor::record_simulation(Duration duration) {
+  simulation_time_ += std::clamp(context_.get_now() - round_time_, Duration(), duration);
+}
+
+// Peers get the whole latency and the detector only its unexplained part, so a difference in load
+// makes neither side look slow.
+void LatencyMonitor::record_sample(std::optional<Duration> peer_latency) {
+  const Duration latency = std::min(context_.get_now() - round_time_, kProbeTimeout);
+  mean_latency_ += (latency - mean_latency_) / (last_latency_ ? kMeanSampleCount : 1);
+  last_latency_ = latency;
+  if (peer_latency) {
+    detector_.add_sample(context_.get_now() - round_time_ - simulation_time_,
+                         std::clamp(*peer_latency, Duration(), kProbeTimeout), context_.get_now());
+  }
+}
+
+void LatencyMonitor::schedule_round() {
+  is_probing_ = false;
+  simulation_time_ = {};
+  const Duration interval = detector_.has_evidence() ? kRoundIntervalWithEvidence : kRoundInterval;
+  round_time_ =
+      context_.get_now() + from_seconds(to_seconds(interval) * random_.draw_real(0.5, 1.5));
+}
+
+}  // namespace tickwire

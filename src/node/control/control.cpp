@@ -1,0 +1,106 @@
+#include "node/control/control.h"
+
+#include "common/error.h"
+#include "common/overloaded.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kMaxPageSize = 1000;
+constexpr std::size_t kMaxSpecBytes = 16 * 1024;
+constexpr std::size_t kMaxTokenLifetimeSeconds = 3600;
+
+Status validate_range(std::string_view name, double value, std::size_t min, std::size_t max) {
+  if (value < static_cast<double>(min) || value > static_cast<double>(max)) {
+    return make_error(StatusCode::kInvalidArgument, "{} ({}) must be from {} to {}", name, value,
+                      min, max);
+  }
+  return {};
+}
+
+Status validate_fields(const CreateMatchRequest& request) {
+  if (const std::string& id = request.spec.match_id; id == "." || id == "..") {
+    return make_error(StatusCode::kInvalidArgument,
+                      R"(match_id must not be "{}", which HTTP clients remove from a path)", id);
+  }
+  return validate_range("the size of the match's settings in bytes", serialize(request).size(), 0,
+                        kMaxSpecBytes);
+}
+
+Status validate_fields(const IssueTokenRequest& request) {
+  TICKWIRE_RETURN_IF_ERROR(validate_identifier("player_id", request.player_id));
+  TICKWIRE_RETURN_IF_ERROR(validate_range("the size of player_data in bytes",
+                                          request.player_data.size(), 0, kMaxPlayerDataBytes));
+  return validate_range("the token's lifetime in seconds", to_seconds(request.lifetime), 1,
+                        kMaxTokenLifetimeSeconds);
+}
+
+Status validate_fields(const ListMatchesRequest& request) {
+  if (!request.after_match_id.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(validate_identifier("the cursor", request.after_match_id));
+  }
+  return validate_range("limit", request.limit, 1, kMaxPageSize);
+}
+
+Status validate_fields(const ListWorkersRequest& request) {
+  TICKWIRE_RETURN_IF_ERROR(
+      validate_range("the size of the cursor", request.cursor.size(), 0, kMaxIdentifierBytes));
+  return validate_range("limit", request.limit, 1, kMaxPageSize);
+}
+
+Status validate_fields(const SendCommandRequest& request) {
+  return validate_range("the size of command in bytes", request.command.size(), 0,
+                        kMaxBackendCommandBytes);
+}
+
+Status validate_fields(const KickPlayerRequest& request) {
+  return validate_identifier("player_id", request.player_id);
+}
+
+Status validate_fields(const ReadEventsRequest& request) {
+  if (request.first_sequence == 0) {
+    return {StatusCode::kInvalidArgument, "first_sequence (0) must be at least 1"};
+  }
+  return validate_range("limit", request.limit, 1, kMaxPageSize);
+}
+
+// The other requests have only a match id.
+Status validate_fields(const auto& /*request*/) { return {}; }
+
+}  // namespace
+
+Status validate_control_request(const ControlRequest& request) {
+  if (!std::holds_alternative<ListMatchesRequest>(request) &&
+      !std::holds_alternative<ListWorkersRequest>(request)) {
+    TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", get_match_id(request)));
+  }
+  return std::visit([](const auto& fields) { return validate_fields(fields); }, request);
+}
+
+const std::string& get_match_id(const ControlRequest& request) {
+  static const std::string no_match_id;
+  return *std::visit(
+      Overloaded{[](const CreateMatchRequest& create) { return &create.spec.match_id; },
+                 [](const ListMatchesRequest&) { return &no_match_id; },
+                 [](const ListWorkersRequest&) { return &no_match_id; },
+                 [](const auto& other) { return &other.match_id; }},
+      request);
+}
+
+MatchSummary summarize_match(std::string match_id, const MatchConfig& config) {
+  return {.match_id = std::move(match_id),
+          .phase = config.phase,
+          .end_reason = config.end_reason,
+          .term = config.term,
+          .primary = config.primary,
+          .standbys = config.standbys,
+          .is_result_acknowledged = config.is_result_acknowledged};
+}
+
+std::vector<ReplicaEndpoint> get_members(const MatchConfig& config) {
+  std::vector<ReplicaEndpoint> members{config.primary};
+  members.insert(members.end(), config.standbys.begin(), config.standbys.end());
+  return members;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,213 @@
+// The backend's operations. Any worker accepts them for any match; the HTTP API maps onto them.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/endpoints.h"
+#include "common/serialization.h"
+#include "common/time.h"
+#include "match/match_spec.h"
+#include "node/worker/worker_stats.h"
+#include "replication/match_config.h"
+#include "tickwire/event.h"
+
+namespace tickwire {
+
+// Idempotent: the same spec again returns the existing match. Returns MatchStatus.
+struct CreateMatchRequest {
+  MatchSpec spec;
+  TICKWIRE_FIELDS(spec)
+};
+
+// Returns IssuedToken.
+struct IssueTokenRequest {
+  std::string match_id;
+  std::string player_id;
+  std::string player_data;
+  bool is_spectator = false;
+  Duration lifetime = 60s;
+  TICKWIRE_FIELDS(match_id, player_id, player_data, is_spectator, lifetime)
+};
+
+// Returns MatchStatus.
+struct GetMatchRequest {
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+// Returns MatchPage, in the order of match ids.
+struct ListMatchesRequest {
+  std::string after_match_id;
+  std::size_t limit = 100;
+  TICKWIRE_FIELDS(after_match_id, limit)
+};
+
+// The next three return AppliedTick once the frame that holds them is replicated.
+struct SendCommandRequest {
+  std::string match_id;
+  std::string command;
+  TICKWIRE_FIELDS(match_id, command)
+};
+
+struct KickPlayerRequest {
+  std::string match_id;
+  std::string player_id;
+  TICKWIRE_FIELDS(match_id, player_id)
+};
+
+struct EndMatchRequest {
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+// Returns EventPage: saved events of every audience.
+struct ReadEventsRequest {
+  std::string match_id;
+  EventSequence first_sequence = 1;
+  std::size_t limit = 1000;
+  TICKWIRE_FIELDS(match_id, first_sequence, limit)
+};
+
+// Returns MatchResult, or kFailedPrecondition while the match runs.
+struct GetResultRequest {
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+// Allows the cluster to delete the events and the result. Returns std::monostate.
+struct AcknowledgeResultRequest {
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+// Returns WorkerPage.
+struct ListWorkersRequest {
+  std::string cursor;  // WorkerPage::next_cursor, or empty for the first page.
+  std::size_t limit = 100;
+  TICKWIRE_FIELDS(cursor, limit)
+};
+
+using ControlRequest =
+    std::variant<CreateMatchRequest, IssueTokenRequest, GetMatchRequest, ListMatchesRequest,
+                 SendCommandRequest, KickPlayerRequest, EndMatchRequest, ReadEventsRequest,
+                 GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest>;
+
+// What the configuration store knows of a match.
+struct MatchSummary {
+  std::string match_id;
+  MatchPhase phase = MatchPhase::kRunning;
+  std::string end_reason;
+  Term term = 0;
+  ReplicaEndpoint primary;
+  std::vector<ReplicaEndpoint> standbys;
+  // Not in messages between workers, which summarize only running matches.
+  bool is_result_acknowledged = false;
+  TICKWIRE_FIELDS(match_id, phase, end_reason, term, primary, standbys)
+};
+
+// What only the primary knows.
+struct MatchProgress {
+  Tick replicated_tick = 0;
+  Tick saved_tick = 0;
+  std::size_t player_count = 0;
+  std::size_t spectator_count = 0;
+  int snapshot_rate_limit = 0;
+  // On the monotonic clock of the primary's machine: the scheduled time of tick 0, and the time of
+  // this report.
+  TimePoint start_time;
+  TimePoint report_time;
+  TICKWIRE_FIELDS(replicated_tick, saved_tick, player_count, spectator_count, snapshot_rate_limit,
+                  start_time, report_time)
+};
+
+struct MatchStatus {
+  MatchSummary summary;
+  std::optional<MatchProgress> progress;  // Absent if the match is over or its primary is silent.
+  TICKWIRE_FIELDS(summary, progress)
+};
+
+struct MatchPage {
+  std::vector<MatchSummary> matches;
+  bool has_more = false;
+  TICKWIRE_FIELDS(matches, has_more)
+};
+
+struct IssuedToken {
+  std::string token;  // For Client::connect. A secret of that player.
+  WallTime expiry_time;
+  TICKWIRE_FIELDS(token, expiry_time)
+};
+
+struct AppliedTick {
+  Tick tick = 0;
+  TICKWIRE_FIELDS(tick)
+};
+
+struct SavedEvent {
+  Event event;
+  Audience audience;
+  TICKWIRE_FIELDS(event.sequence, event.tick, event.type.index, event.payload, audience.kind,
+                  audience.target)
+};
+
+struct EventPage {
+  std::vector<SavedEvent> events;
+  bool is_last_page = false;  // The match is over and no event follows.
+  TICKWIRE_FIELDS(events, is_last_page)
+};
+
+struct MatchResult {
+  MatchPhase phase = MatchPhase::kEnded;
+  std::string end_reason;
+  std::string result;  // From TickContext::finish.
+  Tick last_tick = 0;
+  // Below `last_tick` only after an abort. Clients may or may not have received later events.
+  Tick saved_tick = 0;
+  // After an abort: replicas' nodes whose disks may hold further saved events. Not in messages,
+  // because the node that answers the backend derives it from the match's record.
+  std::vector<std::string> missing_nodes;
+  TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick)
+};
+
+// What a worker says about itself.
+struct WorkerHealth {
+  bool is_ready = false;
+  WorkerStats stats;
+  TICKWIRE_FIELDS(is_ready, stats)
+};
+
+struct WorkerStatus {
+  WorkerEndpoint endpoint;
+  std::string build;
+  std::optional<WorkerHealth> health;  // Absent if the worker did not answer.
+  TICKWIRE_FIELDS(endpoint, build, health)
+};
+
+struct WorkerPage {
+  std::vector<WorkerStatus> workers;
+  std::string next_cursor;  // Empty after the last page.
+  TICKWIRE_FIELDS(workers, next_cursor)
+};
+
+// kResourceExhausted means overload, and kUnavailable that the outcome is unknown; retry both.
+struct ControlResponse {
+  Status status;
+  std::variant<std::monostate, MatchStatus, MatchPage, IssuedToken, AppliedTick, EventPage,
+               MatchResult, WorkerPage>
+      body;
+  TICKWIRE_FIELDS(status, body)
+};
+
+// Checks the limits that do not depend on the game or on the state of the match.
+Status validate_control_request(const ControlRequest& request);
+
+// Returns the empty string for a request that concerns no single match.
+[[nodiscard]] const std::string& get_match_id(const ControlRequest& request);
+[[nodiscard]] MatchSummary summarize_match(std::string match_id, const MatchConfig& config);
+// Returns the primary and then the standbys.
+[[nodiscard]] std::vector<ReplicaEndpoint> get_members(const MatchConfig& config);
+
+}  // namespace tickwire

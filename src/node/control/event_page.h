@@ -1,0 +1,30 @@
+#pragma once
+
+#include "match/frame.h"
+#include "node/control/control.h"
+
+namespace tickwire {
+
+// Collects the events of one EventPage, up to a count and to a size that fits a peer message.
+class EventPageBuilder {
+ public:
+  explicit EventPageBuilder(std::size_t limit) : limit_(limit) {}
+
+  // Returns false if the page is now full.
+  bool add_event(const EventView& event) {
+    page_.events.push_back({event.to_event(), event.audience});
+    byte_count_ += event.payload.size() + kEventOverheadBytes;
+    return page_.events.size() < limit_ && byte_count_ < kMaxPageBytes;
+  }
+  EventPage take_page() { return std::move(page_); }
+
+ private:
+  static constexpr std::size_t kMaxPageBytes = 65536;
+  static constexpr std::size_t kEventOverheadBytes = 24;
+
+  std::size_t limit_;
+  std::size_t byte_count_ = 0;
+  EventPage page_;
+};
+
+}  // namespace tickwire

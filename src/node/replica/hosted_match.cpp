@@ -1,0 +1,453 @@
+#include "node/replica/hosted_match.h"
+
+#include <algorithm>
+#include <array>
+
+#include "node/replica/crash_notice.h"
+
+namespace tickwire {
+namespace {
+
+// A standby's simulation yields to the ticks of primaries for this long.
+constexpr Duration kStandbySlack = 30ms;
+// A replica that is catching up delays the due tasks of other matches by at most this.
+constexpr Duration kMaxCatchUpLead = 10ms;
+constexpr int kProbeChecksPerSecond = 15;
+
+NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
+  constexpr std::array kKinds{
+      NodeEventKind::kTakeoverStarted, NodeEventKind::kReconfigurationStarted,
+      NodeEventKind::kHandoverStarted, NodeEventKind::kPrimaryChanged,
+      NodeEventKind::kStandbyRemoved,  NodeEventKind::kStandbySetComplete,
+      NodeEventKind::kStandbyDiverged, NodeEventKind::kNoPromotableStandby,
+      NodeEventKind::kMatchEnded,      NodeEventKind::kMatchAborted};
+  static_assert(kKinds.size() == static_cast<std::size_t>(ReplicaEventKind::kMatchAborted) + 1);
+  return kKinds.at(static_cast<std::size_t>(kind));
+}
+
+}  // namespace
+
+HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
+                         ArchiveManager& archives, MatchSpec spec,
+                         std::function<double()> get_worker_load)
+    : context_(context),
+      gateway_(gateway),
+      directory_(directory),
+      archives_(archives),
+      get_worker_load_(std::move(get_worker_load)),
+      id_(context.io.get_entropy().draw_id()),
+      spec_(std::move(spec)),
+      replica_({.match_id = spec_.match_id,
+                .endpoint = {id_, context.options.endpoint},
+                .tick_rate = spec_.tick_rate,
+                .failure_timeout = context.options.failure_timeout},
+               *this, context.store, context.get_now()),
+      batch_(spec_.tick_rate) {
+  select_next_task();
+}
+
+void HostedMatch::create_match(std::uint64_t spec_hash,
+                               std::function<TimePoint()> choose_start_time,
+                               Callback<Status> callback) {
+  Result<std::unique_ptr<Match>> match = Match::create(context_.game, spec_);
+  const Result<Bytes> checkpoint =
+      match.is_ok() ? (*match)->save_checkpoint() : Result<Bytes>(match.get_status());
+  if (!checkpoint.is_ok()) {
+    is_closed_ = true;
+    callback(checkpoint.get_status());
+    return;
+  }
+  start_runner(*std::move(match), *checkpoint);
+  choose_start_time_ = std::move(choose_start_time);
+  creation_callback_ = std::move(callback);
+  replica_.create_match(
+      {.build = spec_.build, .spec_hash = spec_hash, .standby_count = spec_.standby_count},
+      context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint) {
+  runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(match), checkpoint);
+  runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
+  pipeline_.emplace(context_, gateway_, replica_, *runner_);
+  passive_standby_.emplace(context_, replica_, id_, batch_, *runner_, [this](const Status& status) {
+    report_progress(status);
+    poll_replica();
+  });
+  context_.io.record_work(WorkKind::kCheckpoint, 1);
+}
+
+bool HostedMatch::handle_message(const Peer& source, ByteSpan message) {
+  const Tick previous_tick = replica_.get_last_tick();
+  const bool is_valid = replica_.handle_message({.id = source.id, .peer_address = source.address},
+                                                message, context_.get_now());
+  batch_.record_message(replica_.get_last_tick() > previous_tick, context_.get_now());
+  poll_replica();
+  return is_valid;
+}
+
+void HostedMatch::handle_replica_gone(ReplicaId id) {
+  replica_.handle_replica_gone(id, context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::handle_worker_gone(WorkerId id) {
+  replica_.handle_worker_gone(id, context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::handle_durable_records(std::uint64_t durable_record_count) {
+  if (!runner_ || is_closed_) {
+    return;
+  }
+  if (const auto tick = runner_->get_journal().take_durable_tick(durable_record_count)) {
+    replica_.set_durable_tick(*tick, context_.get_now());
+    poll_replica();
+  }
+}
+
+void HostedMatch::set_leaving(bool is_leaving) {
+  replica_.set_leaving(is_leaving, context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::request_handover(const HandoverRequest& request) {
+  replica_.request_handover(request, context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
+  snapshot_rate_limit_ = snapshots_per_second;
+  if (runner_) {
+    runner_->get_sessions().set_snapshot_rate_limit(snapshots_per_second);
+  }
+}
+
+void HostedMatch::send_crash_notice() {
+  if (runner_) {
+    replica_.send_crash_notice(make_crash_notice(runner_->get_match()));
+  }
+}
+
+void HostedMatch::send_stall_notice() {
+  if (runner_ && runner_->get_match().is_executing()) {
+    replica_.send_stall_notice();
+  }
+}
+
+// A notice that `is_late` comes from a primary that had been replaced. It may have crashed on ticks
+// that never became part of the match, so the match goes on.
+void HostedMatch::handle_crash_notice(ByteSpan notice, bool is_late) {
+  const SeatTable& seats = runner_->get_match().get_seat_table();
+  const auto [kind, player] = find_crash_cause(notice, seats);
+  if (kind == CrashCause::Kind::kPlayer) {
+    report_node_event(NodeEventKind::kGameCrashed,
+                      fmt::format(R"(evicting player "{}")", seats.get_seat(player).player_id));
+    runner_->evict_player(player);
+  } else if (kind == CrashCause::Kind::kUnknown && !is_late) {
+    report_node_event(NodeEventKind::kGameCrashed, "no seated player was executing");
+    replica_.abort_match("the game crashed its primary", context_.get_now());
+  }
+}
+
+void HostedMatch::send_message(const ReplicaEndpoint& destination, ByteSpan message) {
+  context_.sender.send(to_peer(destination.worker), ReplicaMessage{id_, destination.id, message});
+}
+
+void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback callback) {
+  place_replica(
+      context_, directory_,
+      {.spec = spec_,
+       .is_new_match = request.is_new_match,
+       .primary_machine = context_.options.endpoint.machine},
+      request,
+      [&context = context_, callback = std::move(callback)](
+          const Result<ReplicaEndpoint>& standby) { callback(standby, context.get_now()); });
+}
+
+// An empty seed is refused by the standby, and reported there.
+Bytes HostedMatch::create_seed() {
+  context_.io.record_work(WorkKind::kCheckpoint, 1);
+  Result<Bytes> checkpoint = runner_->get_match().save_checkpoint();
+  return checkpoint.is_ok() ? *std::move(checkpoint) : Bytes();
+}
+
+Status HostedMatch::load_seed(ByteSpan seed, Tick tick) {
+  Result<std::unique_ptr<Match>> match = Match::load(context_.game, seed);
+  if (match.is_ok() && ((*match)->get_tick() != tick || (*match)->get_spec() != spec_)) {
+    match = make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
+  }
+  if (!match.is_ok()) {
+    report_node_event(NodeEventKind::kStandbyDiverged, match.get_status().get_message());
+    return match.get_status();
+  }
+  start_runner(*std::move(match), seed);
+  report_node_event(NodeEventKind::kStandbySeeded, {}, {id_});
+  return {};
+}
+
+void HostedMatch::handle_hints(ByteSpan hints, Tick /*tick*/) {
+  runner_->get_sessions().apply_hints(hints);
+}
+
+void HostedMatch::schedule_poll() {
+  next_task_ = {MatchTask::Kind::kPoll, context_.get_now(), TimePoint::min()};
+}
+
+void HostedMatch::report_event(ReplicaEventKind kind, std::string_view detail) {
+  report_node_event(to_node_event_kind(kind), std::string(detail));
+}
+
+void HostedMatch::report_proposal(const MatchConfig& proposal, std::string_view detail) {
+  std::vector<ReplicaId> member_ids;
+  std::ranges::transform(get_members(proposal), std::back_inserter(member_ids),
+                         &ReplicaEndpoint::id);
+  report_node_event(NodeEventKind::kReconfigurationStarted, std::string(detail),
+                    std::move(member_ids));
+}
+
+void HostedMatch::report_node_event(NodeEventKind kind, std::string detail,
+                                    std::vector<ReplicaId> replica_ids) {
+  context_.io.report_event({kind, context_.get_now(), spec_.match_id, replica_.get_term(),
+                            replica_.get_last_tick(), std::move(detail), std::move(replica_ids)});
+}
+
+void HostedMatch::poll_replica() {
+  if (creation_callback_ && replica_.get_role() != ReplicaRole::kCreating) {
+    finish_creation();
+  }
+  if (runner_ && !is_closed_) {
+    journal_new_frames();
+    update_replica_list();
+    passive_standby_->poll(is_game_heavy_ && !has_failed_);
+    if (is_passive()) {
+      replica_.set_missing_clients(true);     // It lacks the sessions of recent joins.
+      replica_.set_probed_by_clients(false);  // The first standby watches for that.
+    }
+    const bool is_new_term = is_active() && pipeline_->update_leadership();
+    if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
+      handle_crash_notice(*notice, /*is_late=*/!is_new_term);
+    }
+  }
+  // The copy of a finished match is made from the state after its last frame.
+  const bool is_catching_up =
+      replica_.get_role() == ReplicaRole::kFinished && has_unsimulated_frame();
+  if (!is_closed_ && !is_active() && !is_catching_up) {
+    close();
+  }
+  select_next_task();
+}
+
+void HostedMatch::finish_creation() {
+  Status status;
+  if (replica_.get_role() == ReplicaRole::kPrimary) {
+    replica_.set_start_time(choose_start_time_());
+    report_node_event(NodeEventKind::kMatchStarted, {});
+  } else if (status = replica_.get_discard_reason(); status.is_ok()) {
+    status = {StatusCode::kUnavailable, "the match changed its primary during its creation"};
+  }
+  std::exchange(creation_callback_, {})(status);
+}
+
+// A standby journals a frame before it simulates it, because an event may be waiting for the fsync.
+void HostedMatch::journal_new_frames() {
+  ReplicaJournal& journal = runner_->get_journal();
+  while (!has_failed_ && replica_.get_role() != ReplicaRole::kDiscarded &&
+         journal.get_last_tick() < replica_.get_last_tick()) {
+    const ByteSpan frame = replica_.get_frame(journal.get_last_tick() + 1);
+    const FrameHeader header = peek_frame(frame).value_or(FrameHeader());
+    journal.append_frame(frame, header.has_events || header.is_last);
+    if (header.has_seat_changes || header.is_last) {
+      batch_.start();  // A client that has joined is about to connect to this replica.
+    }
+  }
+  journal.record_saved_tick(replica_.get_saved_tick());
+}
+
+void HostedMatch::update_replica_list() {
+  if (std::exchange(known_revision_, replica_.get_revision()) != replica_.get_revision()) {
+    runner_->get_sessions().set_replicas(get_members(replica_.get_config()));
+  }
+}
+
+void HostedMatch::close() {
+  is_closed_ = true;
+  if (!runner_) {
+    return;
+  }
+  pipeline_->cancel();
+  if (replica_.get_role() == ReplicaRole::kDiscarded) {
+    runner_->get_backend_queue().cancel_requests();
+    runner_->get_journal().append_close(CloseKind::kDiscarded,
+                                        replica_.get_discard_reason().get_message());
+    passive_standby_.reset();
+    pipeline_.reset();
+    runner_.reset();
+    return;
+  }
+  pipeline_->release_output();
+  runner_->get_backend_queue().cancel_requests();
+  const MatchConfig& config = replica_.get_config();
+  const bool has_ended = config.phase == MatchPhase::kEnded;
+  archives_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(), get_age(),
+                            {config, replica_.get_revision()});
+  runner_->get_sessions().close(
+      has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
+      context_.get_now());
+}
+
+bool HostedMatch::has_unsimulated_frame() const {
+  return runner_ && !has_failed_ && runner_->get_tick() < replica_.get_last_tick();
+}
+
+void HostedMatch::select_next_task() {
+  using Kind = MatchTask::Kind;
+  const TimePoint now = context_.get_now();
+  // A tick that has been simulated is sent before any match starts another.
+  if (pipeline_ && pipeline_->is_encode_pending()) {
+    next_task_ = {Kind::kEncode, now, TimePoint::min()};
+    return;
+  }
+  const TimePoint deadline =
+      std::min(is_closed_ ? kNever : replica_.get_next_deadline(),
+               runner_ ? runner_->get_sessions().get_next_deadline() : kNever);
+  next_task_ = {Kind::kTimeout, deadline, deadline};
+  if (const TimePoint release_time = pipeline_ ? pipeline_->poll_release_time() : kNever;
+      release_time != kNever) {
+    if (release_time <= std::max(deadline, now)) {
+      next_task_ = {Kind::kRelease, release_time, TimePoint::min()};
+    }
+    return;
+  }
+  if (deadline <= now) {
+    return;
+  }
+  const TimePoint batch_time = batch_.poll_simulation_time(
+      has_unsimulated_frame() ? replica_.get_last_tick() - runner_->get_tick() : 0, now);
+  const auto limit_lead = [&](TimePoint time) {
+    return std::max(time, simulation_time_ - kMaxCatchUpLead);
+  };
+  if (has_unsimulated_frame()) {
+    const TimePoint tick_time = pipeline_->get_next_tick_time();
+    // A deferred backlog must not hold up the ticks of other matches.
+    const TimePoint standby_time =
+        (passive_standby_->has_backlog() ? now : tick_time + StandbyBatch::kMaxDelay) +
+        kStandbySlack;
+    const bool is_standby = replica_.get_role() == ReplicaRole::kStandby;
+    if (const TimePoint due_time =
+            std::max(passive_standby_->get_simulation_time(), is_standby ? batch_time : now);
+        due_time < deadline) {
+      next_task_ = {Kind::kSimulate, due_time,
+                    std::min(deadline, limit_lead(is_primary() ? tick_time : standby_time))};
+    }
+  } else if (pipeline_ && pipeline_->is_leading() && replica_.can_append_frame()) {
+    if (const TimePoint tick_time = pipeline_->get_next_tick_time(); tick_time < deadline) {
+      next_task_ = {Kind::kTick, tick_time, limit_lead(tick_time)};
+    }
+  }
+}
+
+std::optional<TaskWork> HostedMatch::run_next_task() {
+  using Activity = LoadController::Activity;
+  std::optional<TaskWork> work;
+  switch (next_task_.kind) {
+    case MatchTask::Kind::kTick:
+      abort_on_error(pipeline_->run_tick());
+      work = {Activity::kSimulation, 1};
+      break;
+    case MatchTask::Kind::kSimulate:
+      simulate_next_frame();
+      work = {Activity::kSimulation, 1};
+      break;
+    case MatchTask::Kind::kEncode: {
+      const Result<std::size_t> snapshot_count = pipeline_->encode_snapshots();
+      abort_on_error(snapshot_count.get_status());
+      work = {Activity::kSnapshots, snapshot_count.is_ok() ? *snapshot_count : 0};
+      break;
+    }
+    case MatchTask::Kind::kRelease:
+      pipeline_->release_output();
+      work = {Activity::kSnapshots, 0};
+      break;
+    case MatchTask::Kind::kTimeout:
+      if (!is_closed_ && replica_.get_next_deadline() <= context_.get_now()) {
+        replica_.handle_timeout(context_.get_now());
+      }
+      if (runner_ && runner_->get_sessions().get_next_deadline() <= context_.get_now()) {
+        runner_->get_sessions().handle_timeout(context_.get_now());
+      }
+      break;
+    case MatchTask::Kind::kNone:
+    case MatchTask::Kind::kPoll:
+      break;
+  }
+  poll_replica();
+  return work;
+}
+
+void HostedMatch::record_simulation_end() {
+  simulation_time_ = context_.get_now();
+  select_next_task();
+}
+
+void HostedMatch::abort_on_error(const Status& status) {
+  if (!status.is_ok()) {
+    has_failed_ = true;
+    replica_.abort_match(status.get_message(), context_.get_now());
+  }
+}
+
+void HostedMatch::simulate_next_frame() {
+  const SeatTable& seats = runner_->get_match().get_seat_table();
+  const std::uint64_t seat_change_count = seats.get_change_count();
+  if (report_progress(runner_->apply_frame(replica_.get_frame(runner_->get_tick() + 1))) &&
+      (runner_->get_tick() % (spec_.tick_rate / kProbeChecksPerSecond) == 0 ||
+       seats.get_change_count() != seat_change_count)) {
+    const MatchSessions& sessions = runner_->get_sessions();
+    replica_.set_probed_by_clients(sessions.get_probing_share(context_.get_now()) > 0.5);
+    replica_.set_missing_clients(sessions.is_missing_clients(context_.get_now()));
+  }
+}
+
+bool HostedMatch::report_progress(const Status& status) {
+  if (status.is_ok()) {
+    replica_.set_simulated_tick(runner_->get_tick(), context_.get_now());
+  } else {
+    has_failed_ = true;
+    replica_.set_diverged(status.get_message(), context_.get_now());
+  }
+  return status.is_ok();
+}
+
+MatchRunner* HostedMatch::find_leading_runner() {
+  const bool is_leading = pipeline_ && pipeline_->is_replicating() && !is_closed_ && !has_failed_;
+  return is_leading ? runner_.get() : nullptr;
+}
+
+bool HostedMatch::is_done() const {
+  return is_closed_ && (!runner_ || runner_->get_sessions().is_closed());
+}
+
+bool HostedMatch::is_primary() const {
+  return replica_.get_role() == ReplicaRole::kPrimary ||
+         replica_.get_role() == ReplicaRole::kCreating;
+}
+
+bool HostedMatch::is_active() const {
+  return replica_.get_role() != ReplicaRole::kFinished &&
+         replica_.get_role() != ReplicaRole::kDiscarded;
+}
+
+std::size_t HostedMatch::count_sessions() const {
+  return is_primary() || replica_.is_candidate() ? count_replicated_sessions() : 0;
+}
+
+std::size_t HostedMatch::count_replicated_sessions() const {
+  return runner_ ? runner_->get_sessions().get_session_count() : 0;
+}
+
+Duration HostedMatch::get_age() const {
+  return creation_callback_ ? Duration() : context_.get_now() - replica_.get_start_time();
+}
+
+}  // namespace tickwire

@@ -1,0 +1,155 @@
+// One replica on a worker: joins the replication protocol to the match, and decides what is due.
+#pragma once
+
+#include <optional>
+
+#include "node/archive/archive_manager.h"
+#include "node/capacity/load_controller.h"
+#include "node/control/placement.h"
+#include "node/replica/match_runner.h"
+#include "node/replica/passive_standby.h"
+#include "node/replica/primary_pipeline.h"
+#include "node/replica/standby_batch.h"
+#include "replication/replica.h"
+
+namespace tickwire {
+
+struct MatchTask {
+  enum class Kind : std::uint8_t { kNone, kPoll, kEncode, kRelease, kSimulate, kTick, kTimeout };
+
+  Kind kind = Kind::kNone;
+  TimePoint due_time = kNever;
+  // Among the tasks that are due, the one with the earliest priority time runs first.
+  TimePoint priority_time = kNever;
+};
+
+// What a task did, for the load measurement.
+struct TaskWork {
+  LoadController::Activity activity{};
+  std::size_t unit_count = 0;
+};
+
+class HostedMatch final : private ReplicaHost {
+ public:
+  // An empty replica that waits for its seed. `get_worker_load` serves
+  // ReplicaHost::get_takeover_load.
+  HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
+              ArchiveManager& archives, MatchSpec spec, std::function<double()> get_worker_load);
+
+  // Makes this the first primary. `choose_start_time` staggers the match when it has been created,
+  // and `callback` then gets the outcome.
+  void create_match(std::uint64_t spec_hash, std::function<TimePoint()> choose_start_time,
+                    Callback<Status> callback);
+
+  [[nodiscard]] const MatchTask& get_next_task() const { return next_task_; }
+  // Requires that the next task is due.
+  std::optional<TaskWork> run_next_task();
+  // Call when a task that has simulated a tick is over, with the context's time advanced past it.
+  void record_simulation_end();
+  // True once the worker may destroy this object.
+  [[nodiscard]] bool is_done() const;
+
+  // Returns false if `message` is malformed.
+  bool handle_message(const Peer& source, ByteSpan message);
+  void handle_replica_gone(ReplicaId id);
+  void handle_worker_gone(WorkerId id);
+  void handle_durable_records(std::uint64_t durable_record_count);
+  void set_leaving(bool is_leaving);
+  void request_handover(const HandoverRequest& request);
+  void set_load(double load) { replica_.set_load(rank_load(load)); }
+  void set_snapshot_rate_limit(int snapshots_per_second);
+  void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }
+  void set_game_heavy(bool is_heavy) { is_game_heavy_ = is_heavy; }
+  // These three may run in a signal handler.
+  void send_crash_notice();
+  void send_stall_notice();
+  void send_exit_notice() { replica_.send_exit_notice(); }
+
+  // Returns the runner if this is a primary whose ticks have recently been replicated, so that it
+  // may answer for the match.
+  MatchRunner* find_leading_runner();
+  [[nodiscard]] ReplicaId get_id() const { return id_; }
+  [[nodiscard]] const MatchSpec& get_spec() const { return spec_; }
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  // The seeder's, until this replica knows a configuration.
+  [[nodiscard]] std::string_view get_primary_machine() const {
+    return replica_.get_revision() == 0 ? seeder_machine_
+                                        : replica_.get_config().primary.worker.machine;
+  }
+  // True for a primary, and while the match is being created.
+  [[nodiscard]] bool is_primary() const;
+  // False once the match is over or goes on without this replica.
+  [[nodiscard]] bool is_active() const;
+  [[nodiscard]] bool is_passive() const {
+    return passive_standby_ && passive_standby_->is_passive();
+  }
+  // The sessions that this replica serves, or is about to serve as a candidate.
+  [[nodiscard]] std::size_t count_sessions() const;
+  // The match's sessions as this replica knows them, in any role.
+  [[nodiscard]] std::size_t count_replicated_sessions() const;
+  // The time since tick 0 was scheduled, or 0 until the match has been created.
+  [[nodiscard]] Duration get_age() const;
+  [[nodiscard]] int get_snapshot_rate_limit() const { return snapshot_rate_limit_; }
+
+ private:
+  // ReplicaHost.
+  void send_message(const ReplicaEndpoint& destination, ByteSpan message) override;
+  void find_standby(const StandbyRequest& request, StandbyCallback callback) override;
+  Bytes create_seed() override;
+  Status load_seed(ByteSpan seed, Tick tick) override;
+  void handle_hints(ByteSpan hints, Tick tick) override;
+  void schedule_poll() override;
+  void report_event(ReplicaEventKind kind, std::string_view detail) override;
+  void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
+  EntropySource& get_entropy() override { return context_.io.get_entropy(); }
+  double get_takeover_load() override { return rank_load(get_worker_load_()); }
+  WallTime get_wall_time() override { return context_.io.get_wall_time(); }
+
+  // A handover or takeover prefers the less loaded standby, and must not choose a passive one.
+  [[nodiscard]] double rank_load(double load) const { return is_passive() ? load + 1 : load; }
+  void start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint);
+  void report_node_event(NodeEventKind kind, std::string detail,
+                         std::vector<ReplicaId> replica_ids = {});
+
+  // Acts on the replica's state, after every call into it.
+  void poll_replica();
+  void finish_creation();
+  void journal_new_frames();
+  void update_replica_list();
+  void handle_crash_notice(ByteSpan notice, bool is_late);
+  void close();
+  void select_next_task();
+  [[nodiscard]] bool has_unsimulated_frame() const;
+
+  void abort_on_error(const Status& status);
+  void simulate_next_frame();
+  // Returns false if `status` says that the replica has diverged.
+  bool report_progress(const Status& status);
+
+  WorkerContext& context_;
+  ClientGateway& gateway_;
+  WorkerDirectory& directory_;
+  ArchiveManager& archives_;
+  std::function<double()> get_worker_load_;
+  MatchTask next_task_;
+  ReplicaId id_;
+  MatchSpec spec_;
+  Replica replica_;
+  StandbyBatch batch_;
+  std::unique_ptr<MatchRunner> runner_;  // From the seed on.
+  // Both exist while there is a runner.
+  std::optional<PrimaryPipeline> pipeline_;
+  std::optional<PassiveStandby> passive_standby_;
+  std::function<TimePoint()> choose_start_time_;
+  Callback<Status> creation_callback_;
+  std::string seeder_machine_;
+  int snapshot_rate_limit_ = kMaxTickRate;
+
+  Revision known_revision_ = 0;
+  TimePoint simulation_time_;  // When the last tick or frame finished running.
+  bool is_game_heavy_ = false;
+  bool has_failed_ = false;  // The match has diverged or thrown, and cannot be stepped again.
+  bool is_closed_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,55 @@
+// The deterministic state of a seeded replica with its clients and its journal. It runs one tick at
+// a time, and knows nothing of the replication protocol or of when ticks are due.
+#pragma once
+
+#include <memory>
+
+#include "match/match.h"
+#include "node/replica/backend_queue.h"
+#include "node/replica/replica_journal.h"
+#include "node/sessions/match_sessions.h"
+
+namespace tickwire {
+
+class MatchRunner {
+ public:
+  // Journals `checkpoint`, which is the state of `match`.
+  MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
+              std::unique_ptr<Match> match, ByteSpan checkpoint);
+
+  // The primary's tick: gathers, simulates and encodes the next frame.
+  Status produce_frame(Term term, bool is_catching_up);
+  // These three describe the produced frame, until any runner of the worker steps again.
+  [[nodiscard]] const Frame& get_frame() const { return context_.scratch.frame; }
+  [[nodiscard]] ByteSpan get_frame_bytes() const { return context_.scratch.bytes; }
+  [[nodiscard]] ByteSpan get_hints() const { return context_.scratch.hints; }
+
+  // Simulates a frame that a primary produced. After an error the replica has diverged.
+  Status apply_frame(ByteSpan frame_bytes);
+  // The same for a jump to the state of Match::save_update.
+  Status apply_update(ByteSpan update);
+
+  // Removes `player` in the next frame, before the game sees another of its inputs.
+  void evict_player(PlayerIndex player) { evicted_player_ = player; }
+
+  // The last tick that was simulated without an error.
+  [[nodiscard]] Tick get_tick() const { return tick_; }
+  [[nodiscard]] const Match& get_match() const { return *match_; }
+  [[nodiscard]] const MatchSessions& get_sessions() const { return sessions_; }
+  MatchSessions& get_sessions() { return sessions_; }
+  ReplicaJournal& get_journal() { return journal_; }
+  BackendQueue& get_backend_queue() { return backend_queue_; }
+
+ private:
+  void finish_tick();
+
+  WorkerContext& context_;
+  std::unique_ptr<Match> match_;
+  MatchSessions sessions_;
+  ReplicaJournal journal_;
+  BackendQueue backend_queue_;
+  Tick tick_;
+  PlayerIndex evicted_player_ = kNoPlayer;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,130 @@
+#include "node/replica/primary_pipeline.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "transport/admission.h"
+
+namespace tickwire {
+namespace {
+
+// A longer stall moves the schedule instead of being caught up.
+constexpr Duration kMaxCatchUp = 2s;
+// A primary that is behind its schedule skips snapshots, but not for longer than this.
+constexpr Duration kMaxEncodeInterval = 25ms;
+constexpr Duration kMaxReplicationSilence = 500ms;
+
+}  // namespace
+
+bool PrimaryPipeline::update_leadership() {
+  if (replica_.get_role() != ReplicaRole::kPrimary ||
+      runner_.get_tick() < replica_.get_last_tick()) {
+    if (std::exchange(term_, 0) != 0) {
+      runner_.get_sessions().become_standby();
+      runner_.get_backend_queue().cancel_requests();
+      cancel();
+    }
+    return false;
+  }
+  const bool is_new_term = std::exchange(term_, replica_.get_term()) != replica_.get_term();
+  if (is_new_term) {
+    timed_tick_ = 0;
+    last_replication_time_ = last_encode_time_ = context_.get_now();
+    runner_.get_sessions().become_primary(term_, replica_.get_start_time(), context_.get_now());
+  }
+  finish_round_trip();
+  is_release_pending_ |= is_new_term || replica_.get_replicated_tick() > released_tick_ ||
+                         count_events_through(replica_.get_saved_tick()) > released_event_count_;
+  return is_new_term;
+}
+
+void PrimaryPipeline::finish_round_trip() {
+  if (timed_tick_ != 0 && replica_.get_replicated_tick() >= timed_tick_) {
+    timed_tick_ = 0;
+    context_.congestion.record_round_trip(context_.get_now() - timed_send_time_,
+                                          context_.get_now());
+  }
+}
+
+Status PrimaryPipeline::run_tick() {
+  const TimePoint now = context_.get_now();
+  if (const Duration stall = now - get_next_tick_time(); stall > kMaxCatchUp) {
+    replica_.set_start_time(replica_.get_start_time() + stall);
+    runner_.get_sessions().become_primary(term_, replica_.get_start_time(), now);
+    context_.io.report_event(
+        {NodeEventKind::kScheduleReset, now, runner_.get_match().get_spec().match_id, term_,
+         runner_.get_tick(),
+         fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(stall))});
+  }
+  const Duration delay = now - get_next_tick_time();
+  context_.io.record_tick_start_delay(delay);
+  const int tick_rate = runner_.get_match().get_spec().tick_rate;
+  const bool is_catching_up = replica_.get_tick_time(runner_.get_tick() + 2) <= now;
+  TICKWIRE_RETURN_IF_ERROR(runner_.produce_frame(term_, is_catching_up));
+  const Frame& frame = runner_.get_frame();
+  const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
+  runner_.get_journal().append_frame(runner_.get_frame_bytes(), flags.has_events || flags.is_last);
+  replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
+  const bool is_snapshot_required =
+      tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
+  is_encode_pending_ = !is_catching_up || is_snapshot_required || flags.is_last ||
+                       now - last_encode_time_ >= kMaxEncodeInterval;
+  last_encode_time_ = is_encode_pending_ ? now : last_encode_time_;
+  return {};
+}
+
+Result<std::size_t> PrimaryPipeline::encode_snapshots() {
+  is_encode_pending_ = false;
+  is_release_pending_ |= released_tick_ >= runner_.get_tick();
+  // The frame has just left. Timed from its tick's start, it would include the cost of the game.
+  if (timed_tick_ == 0) {
+    timed_tick_ = runner_.get_tick();
+    timed_send_time_ = context_.get_now();
+  }
+  Result<std::size_t> snapshot_count = runner_.get_sessions().encode_snapshots(context_.get_now());
+  if (snapshot_count.is_ok()) {
+    context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);
+  }
+  return snapshot_count;
+}
+
+void PrimaryPipeline::release_output() {
+  const Tick replicated_tick = std::min(replica_.get_replicated_tick(), runner_.get_tick());
+  const Tick saved_tick = std::min(replica_.get_saved_tick(), runner_.get_tick());
+  if (std::exchange(released_tick_, replicated_tick) < replicated_tick) {
+    last_replication_time_ = context_.get_now();
+  }
+  released_event_count_ = count_events_through(saved_tick);
+  is_release_pending_ = false;
+  runner_.get_sessions().release(replicated_tick, saved_tick, context_.get_now());
+  runner_.get_backend_queue().confirm_requests(replicated_tick);
+}
+
+bool PrimaryPipeline::is_replicating() const {
+  // A match whose end is saved has no more frames to replicate, and only waits for the store.
+  return is_leading() &&
+         (context_.get_now() - last_replication_time_ <= kMaxReplicationSilence ||
+          (runner_.get_match().is_over() && replica_.get_saved_tick() == runner_.get_tick()));
+}
+
+TimePoint PrimaryPipeline::poll_release_time() {
+  if (!is_release_pending_) {
+    return kNever;
+  }
+  if (gateway_.is_busy()) {
+    return context_.get_now();
+  }
+  const bool has_unsaved_events = count_events_through(replica_.get_replicated_tick()) >
+                                  count_events_through(replica_.get_saved_tick());
+  return event_hold_.get_release_time(has_unsaved_events, context_.get_now());
+}
+
+TimePoint PrimaryPipeline::get_next_tick_time() const {
+  return replica_.get_tick_time(runner_.get_tick() + 1);
+}
+
+EventSequence PrimaryPipeline::count_events_through(Tick tick) const {
+  return runner_.get_match().get_event_log().count_events_through(tick);
+}
+
+}  // namespace tickwire

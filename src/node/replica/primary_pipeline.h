@@ -1,0 +1,59 @@
+// The three steps of a primary's tick: simulate and replicate, encode, and release to the clients.
+#pragma once
+
+#include "node/replica/event_hold.h"
+#include "node/replica/match_runner.h"
+#include "replication/replica.h"
+
+namespace tickwire {
+
+class PrimaryPipeline {
+ public:
+  // The references must outlive this object.
+  PrimaryPipeline(WorkerContext& context, const ClientGateway& gateway, Replica& replica,
+                  MatchRunner& runner)
+      : context_(context), gateway_(gateway), replica_(replica), runner_(runner) {}
+
+  // Call whenever an active replica may have changed. Returns true if it has begun to lead a term.
+  bool update_leadership();
+  // Drops the pending steps.
+  void cancel() { is_encode_pending_ = is_release_pending_ = false; }
+
+  // After an error of either, the match cannot go on.
+  Status run_tick();
+  // Returns the number of snapshots.
+  Result<std::size_t> encode_snapshots();
+  // Works in either role.
+  void release_output();
+
+  // True for a primary that has simulated its whole log.
+  [[nodiscard]] bool is_leading() const { return term_ != 0; }
+  // True while it leads and its ticks are being replicated.
+  [[nodiscard]] bool is_replicating() const;
+  [[nodiscard]] bool is_encode_pending() const { return is_encode_pending_; }
+  // Returns when `release_output` is due, or kNever.
+  TimePoint poll_release_time();
+  // Returns the scheduled time of the tick after the last simulated one.
+  [[nodiscard]] TimePoint get_next_tick_time() const;
+
+ private:
+  void finish_round_trip();
+  [[nodiscard]] EventSequence count_events_through(Tick tick) const;
+
+  WorkerContext& context_;
+  const ClientGateway& gateway_;
+  Replica& replica_;
+  MatchRunner& runner_;
+  Term term_ = 0;  // In which the sessions act as primary, or 0.
+  Tick released_tick_ = 0;
+  EventSequence released_event_count_ = 0;
+  Tick timed_tick_ = 0;  // Whose round trip to the first standby is being measured, or 0.
+  TimePoint timed_send_time_;
+  EventHold event_hold_;
+  TimePoint last_replication_time_;
+  TimePoint last_encode_time_;  // When the last tick with snapshots started.
+  bool is_encode_pending_ = false;
+  bool is_release_pending_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,55 @@
+#include "node/replica/replica_journal.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr Tick kMaxSavedTickInterval = 60;
+
+}  // namespace
+
+std::uint64_t ReplicaJournal::append_record(decltype(JournalRecord::body) body, bool is_urgent) {
+  encode_record({replica_id_, std::move(body)}, buffer_);
+  return context_.append_journal_record(buffer_, is_urgent);
+}
+
+void ReplicaJournal::append_start(ByteSpan checkpoint, Tick tick) {
+  last_tick_ = tick;
+  const ReplicaStartRecord record{context_.io.get_wall_time(), checkpoint};
+  pending_ticks_.push_back({append_record(record, true), tick});
+  buffer_ = {};  // Frames need a small fraction of its capacity.
+}
+
+void ReplicaJournal::append_frame(ByteSpan frame, bool is_urgent) {
+  pending_ticks_.push_back({append_record(FrameRecord{frame}, is_urgent), ++last_tick_});
+  if (is_urgent) {
+    unsaved_urgent_ticks_.push_back(last_tick_);
+  }
+}
+
+void ReplicaJournal::record_saved_tick(Tick saved_tick) {
+  saved_tick = std::min(saved_tick, last_tick_);
+  if (std::erase_if(unsaved_urgent_ticks_, [&](Tick tick) { return tick <= saved_tick; }) > 0 ||
+      saved_tick >= recorded_saved_tick_ + kMaxSavedTickInterval) {
+    recorded_saved_tick_ = saved_tick;
+    append_record(SavedTickRecord{saved_tick}, false);
+  }
+}
+
+void ReplicaJournal::append_close(CloseKind kind, std::string reason) {
+  append_record(ReplicaCloseRecord{kind, std::move(reason)}, true);
+}
+
+std::optional<Tick> ReplicaJournal::take_durable_tick(std::uint64_t durable_record_count) {
+  const auto end = std::ranges::upper_bound(pending_ticks_, durable_record_count, {},
+                                            &PendingTick::record_number);
+  if (end == pending_ticks_.begin()) {
+    return std::nullopt;
+  }
+  const Tick durable_tick = std::prev(end)->tick;
+  pending_ticks_.erase(pending_ticks_.begin(), end);
+  return durable_tick;
+}
+
+}  // namespace tickwire

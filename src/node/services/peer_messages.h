@@ -1,0 +1,83 @@
+// The messages that workers exchange over their PeerLinks.
+#pragma once
+
+#include <variant>
+
+#include "common/endpoints.h"
+#include "node/services/scheduler.h"
+#include "transport/peer_link.h"
+
+namespace tickwire {
+
+struct ReplicaMessage {
+  ReplicaId source = 0;
+  ReplicaId destination = 0;
+  ByteSpan body;
+  TICKWIRE_FIELDS(source, destination, body)
+};
+
+// Answers a ReplicaMessage whose destination does not exist.
+struct ReplicaGoneMessage {
+  ReplicaId gone = 0;
+  ReplicaId destination = 0;
+  TICKWIRE_FIELDS(gone, destination)
+};
+
+// The values are sent on the wire, so they may only be appended.
+enum class RpcMethod : std::uint8_t {
+  kProbeLoad,
+  kHostReplica,
+  kServeRequest,
+  kFindReplica,
+  kProbeMembers,
+  kGetHealth,
+  kDescribeCopy,
+  kCheckCopy,
+  kFetchCopy,
+  kReadCopyChunk,
+  kReadCopy,
+  kFetchState,
+  kReportTraffic,
+  kIsListingCopies,
+  kOfferPrimary,
+  kProbeLatency,
+};
+
+struct RpcRequestMessage {
+  std::uint64_t call_id = 0;
+  RpcMethod method{};
+  bool is_idempotent = false;
+  ByteSpan body;
+  TICKWIRE_FIELDS(call_id, method, is_idempotent, body)
+};
+
+struct RpcResponseMessage {
+  std::uint64_t call_id = 0;
+  ByteSpan body;
+  TICKWIRE_FIELDS(call_id, body)
+};
+
+using PeerMessage =
+    std::variant<ReplicaMessage, ReplicaGoneMessage, RpcRequestMessage, RpcResponseMessage>;
+
+inline Peer to_peer(const WorkerEndpoint& worker) { return {worker.id, worker.peer_address}; }
+
+// Encodes messages into a link without allocating.
+class PeerSender {
+ public:
+  PeerSender(PeerLink& link, const Scheduler& scheduler) : link_(link), scheduler_(scheduler) {}
+
+  void send(const Peer& destination, const PeerMessage& message) {
+    buffer_.clear();
+    ByteWriter writer(buffer_);
+    write_values(writer, message);
+    link_.send(destination, buffer_, scheduler_.get_now());
+  }
+
+ private:
+  PeerLink& link_;
+  const Scheduler& scheduler_;
+  Bytes buffer_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,93 @@
+// Calls between workers, with retransmission and at-most-once execution.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "common/error.h"
+#include "node/services/peer_messages.h"
+
+namespace tickwire {
+
+template <class Value>
+using Callback = std::function<void(Value)>;
+
+struct CallOptions {
+  Duration timeout{};
+  // Lets the server execute a retransmitted request again instead of retaining the response.
+  bool is_idempotent = true;
+};
+
+// A request type has TICKWIRE_FIELDS, `static constexpr RpcMethod kMethod` and `using Response`.
+class Rpc {
+ public:
+  Rpc(PeerSender& sender, Scheduler& scheduler) : sender_(sender), scheduler_(scheduler) {}
+
+  // Calls `callback` once, after returning: with the response, with kUnavailable after the timeout,
+  // or with kNotFound if `server` has restarted. After an error the request may have been executed.
+  template <class Request>
+  void call(const WorkerEndpoint& server, const Request& request, CallOptions options,
+            Callback<Result<typename Request::Response>> callback) {
+    start_call(server, Request::kMethod, serialize(request), options,
+               [callback = std::move(callback)](const Result<ByteSpan>& body) {
+                 typename Request::Response response{};
+                 if (!body.is_ok()) {
+                   callback(body.get_status());
+                 } else if (!deserialize(*body, response)) {
+                   callback(Status(StatusCode::kDataLoss, "a worker sent a malformed response"));
+                 } else {
+                   callback(std::move(response));
+                 }
+               });
+  }
+
+  // `handler` must call the callback that it is given exactly once, at any time.
+  template <class Request>
+  void serve(std::function<void(const Request&, Callback<typename Request::Response>)> handler) {
+    handlers_[Request::kMethod] = [handler = std::move(handler)](ByteSpan body,
+                                                                 Callback<Bytes> respond) {
+      Request request{};
+      if (!deserialize(body, request)) {
+        return false;
+      }
+      handler(request, [respond = std::move(respond)](const Request::Response& response) {
+        respond(serialize(response));
+      });
+      return true;
+    };
+  }
+
+  // Returns false if the request is malformed or has an unknown method.
+  bool handle_request(const Peer& client, const RpcRequestMessage& request);
+  void handle_response(const Peer& server, const RpcResponseMessage& response);
+  void handle_peer_gone(const Peer& server);
+
+ private:
+  struct Call {
+    Peer server;
+    RpcMethod method{};
+    Bytes body;
+    bool is_idempotent = false;
+    TimePoint deadline;
+    Callback<const Result<ByteSpan>&> callback;
+  };
+  using ExecutionKey = std::pair<WorkerId, std::uint64_t>;
+
+  void start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body, CallOptions options,
+                  Callback<const Result<ByteSpan>&> callback);
+  void transmit_request(std::uint64_t call_id, Duration interval);
+  void finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome);
+  void finish_execution(const Peer& client, std::uint64_t call_id, bool is_idempotent,
+                        Bytes response);
+
+  PeerSender& sender_;
+  Scheduler& scheduler_;
+  std::uint64_t last_call_id_ = 0;
+  std::map<std::uint64_t, Call> calls_;
+  std::map<RpcMethod, std::function<bool(ByteSpan, Callback<Bytes>)>> handlers_;
+  // Requests in progress, and the retained responses of those that are not idempotent.
+  std::map<ExecutionKey, std::optional<Bytes>> executions_;
+};
+
+}  // namespace tickwire

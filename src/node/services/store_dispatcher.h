@@ -1,0 +1,97 @@
+// All of a worker's traffic to the configuration store: which request is sent when, and to which
+// member. A fleet shares one store, and thousands of its workers need it at the same moment when a
+// zone fails. journal/store-congestion.md has the measurements behind the rules.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "node/services/scheduler.h"
+#include "node/services/worker_io.h"
+#include "replication/store_client.h"
+
+namespace tickwire {
+
+struct StoreOptions {
+  std::size_t member_count = 1;
+  // After this long without an answer, a failover's request is repeated at another member.
+  Duration resend_delay = 200ms;
+};
+
+// Silence can mean a dead member, an election, or a queue. So a request is repeated at the next
+// member, but its earlier attempts stay valid: the first answer to any of them completes it.
+class StoreDispatcher final : public StoreClient {
+ public:
+  StoreDispatcher(WorkerIo& io, Scheduler& scheduler, const StoreOptions& options);
+
+  void submit(StoreRequest request, Callback callback) override;
+  // For a write whose outcome does not matter to the caller.
+  void submit(StoreRequest request) {
+    submit(std::move(request), [](const StoreResponse&, TimePoint) {});
+  }
+  bool poll_availability(Duration max_age) override;
+  void handle_response(std::uint64_t attempt_id, const StoreResponse& response);
+
+ private:
+  struct Call {
+    StoreRequest request;
+    Callback callback;  // Empty once the call has finished.
+    bool is_started = false;
+    TimePoint deadline;
+    std::size_t resend_id = 0;  // Of the one repeat that is planned.
+    std::size_t attempt_count = 0;
+    std::size_t error_count = 0;
+  };
+  using CallPointer = std::shared_ptr<Call>;
+  struct Attempt {
+    CallPointer call;
+    std::size_t member_index = 0;
+    TimePoint send_time;
+  };
+  struct Queue {
+    std::deque<CallPointer> waiting_calls;
+    std::size_t started_count = 0;
+  };
+
+  void start_waiting_calls(StorePriority priority);
+  void start_call(const CallPointer& call);
+  void send_attempt(const CallPointer& call, std::size_t member_index);
+  void resend_after(const CallPointer& call, Duration delay, std::size_t member_index);
+  void handle_error(const Attempt& attempt);
+  void resend_failover_writes(std::size_t member_index);
+  void record_answer(const Attempt& attempt);
+  void finish_call(const CallPointer& call, const StoreResponse& response);
+  void fail_call_at(const CallPointer& call, TimePoint time);
+  [[nodiscard]] std::size_t select_next_member(const Call& call, std::size_t failed_index) const;
+  [[nodiscard]] Duration get_resend_delay(const Call& call) const;
+  [[nodiscard]] std::size_t get_call_limit(StorePriority priority) const;
+  [[nodiscard]] Duration get_latency() const { return latency_.value_or(Duration()); }
+  [[nodiscard]] Duration get_queueing_delay(Duration latency) const;
+  [[nodiscard]] Duration get_silence() const;
+  Duration draw_duration(Duration min, Duration max);
+
+  WorkerIo& io_;
+  Scheduler& scheduler_;
+  StoreOptions options_;
+  std::array<Queue, kStorePriorityCount> queues_;
+  std::map<std::uint64_t, Attempt> attempts_;
+  std::uint64_t last_attempt_id_ = 0;
+  std::size_t preferred_member_index_;
+
+  // Of the answered attempt that was sent last, at `sample_send_time_`.
+  std::optional<Duration> latency_;
+  TimePoint sample_send_time_ = TimePoint::min();
+  // The latency before the first answer, at `sample_answer_time_`, of the latest round trip.
+  Duration earlier_latency_{};
+  TimePoint sample_answer_time_ = TimePoint::min();
+  Duration min_latency_ = Duration::max();
+  std::optional<TimePoint> silence_start_;  // The first send after the last answer.
+  TimePoint answer_time_ = TimePoint::min();
+  bool is_polling_availability_ = false;
+  TimePoint activity_time_;  // Of the last send or finished call.
+};
+
+}  // namespace tickwire

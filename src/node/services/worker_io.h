@@ -1,0 +1,46 @@
+// Everything that a Worker asks of its environment: the runtime, or the simulator.
+#pragma once
+
+#include "common/datagram_sink.h"
+#include "common/entropy.h"
+#include "journal/archive_store.h"
+#include "node/control/control.h"
+#include "node/services/node_event.h"
+#include "replication/config_store.h"
+
+namespace tickwire {
+
+inline constexpr Duration kBackgroundCommitInterval = 100ms;
+
+// Units of work for which the simulator charges virtual time. It charges datagrams at the sinks.
+enum class WorkKind : std::uint8_t { kMatchTick, kSnapshotEncode, kCheckpoint };
+
+// No function blocks or calls back into the Worker.
+class WorkerIo {
+ public:
+  virtual ~WorkerIo() = default;
+
+  virtual DatagramSink& get_client_sink() = 0;
+  virtual DatagramSink& get_peer_sink() = 0;
+  virtual EntropySource& get_entropy() = 0;
+  virtual WallTime get_wall_time() = 0;
+
+  // Answered through Worker::handle_store_response.
+  virtual void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) = 0;
+  // Appends one encoded record to the node's journal. Answered through
+  // Worker::handle_journal_progress, without delay after its fsync if `is_urgent`.
+  virtual void append_journal_record(ByteSpan record, bool is_urgent) = 0;
+  // Starts the fsync of the appended records now, instead of within kBackgroundCommitInterval.
+  virtual void start_journal_commit() = 0;
+  // Runs `task` on another thread, after the node's earlier tasks. Answered through
+  // Worker::handle_archive_completion.
+  virtual void submit_archive_task(std::uint64_t task_id, ArchiveTask task) = 0;
+  virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
+
+  virtual void report_event(const NodeEvent& event) = 0;
+  virtual void record_tick_start_delay(Duration delay) = 0;
+  // Called after the work is done. Fault injection adds the cost of a heavier game here.
+  virtual void record_work(WorkKind kind, std::size_t count) = 0;
+};
+
+}  // namespace tickwire

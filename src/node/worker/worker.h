@@ -1,0 +1,97 @@
+// One worker's share of a node: its match replicas, their clients and the control plane.
+#pragma once
+
+#include <memory>
+
+#include "common/endpoints.h"
+#include "common/received_datagram.h"
+#include "match/fault_injection.h"
+#include "node/control/control.h"
+#include "node/services/store_dispatcher.h"
+#include "node/services/worker_io.h"
+#include "node/worker/worker_stats.h"
+#include "tickwire/game.h"
+
+namespace tickwire {
+
+class Keyring;
+
+struct WorkerOptions {
+  // `id` is random. The addresses are the advertised ones.
+  WorkerEndpoint endpoint;
+  std::size_t worker_index = 0;  // With the node's name, it identifies the worker across restarts.
+  std::shared_ptr<const Keyring> keyring;
+  StoreOptions store;
+  Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
+  bool is_standalone = false;        // Matches get no standby.
+  // A record outlives its acknowledgement by this time, so that a late create request cannot start
+  // the match again.
+  Duration record_retention = 24h;
+  bool allows_fault_injection = false;
+  CrashHook crash_hook = raise_segmentation_fault;  // What an injected game crash does.
+};
+
+struct JournalProgress {
+  // The first `durable_record_count` records that this worker appended are fsynced, without a gap.
+  std::uint64_t durable_record_count = 0;
+  // False while writes fail or the disk is short of space. Failed writes are retried, in order.
+  bool is_healthy = true;
+};
+
+// Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
+//
+// The driver repeats: deliver what has arrived, peer datagrams first; call `run_next_task` and send
+// what it produced; wait for `get_next_deadline` or an arrival if it returned false. Client
+// datagrams need not wake the driver, but must be delivered before a task if `is_tick_due`.
+class Worker {
+ public:
+  // `game` and `io` must outlive the worker.
+  Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now);
+  ~Worker();
+
+  // Both may overwrite the datagrams' bytes.
+  void handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
+  void handle_peer_datagram(const Address& source, std::span<std::byte> datagram, TimePoint now);
+  void handle_store_response(std::uint64_t attempt_id, const StoreResponse& response,
+                             TimePoint now);
+  void handle_journal_progress(const JournalProgress& progress, TimePoint now);
+  void handle_archive_completion(std::uint64_t task_id, TimePoint now);
+  // Answered exactly once, within 5 s, through WorkerIo::complete_control_request.
+  void handle_control_request(std::uint64_t request_id, ControlRequest request, TimePoint now);
+
+  // Runs the most urgent task that is due, such as one match tick. Returns false if none was due.
+  bool run_next_task(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+  [[nodiscard]] bool is_tick_due(TimePoint now) const;
+  // Reports time that the driver spent not waiting. It is the measure of the worker's load.
+  void record_busy_time(Duration duration);
+
+  void set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now);
+  // Takes no new matches, and stops when the last has ended.
+  void start_cordon(TimePoint now);
+  // Moves every replica to other nodes, and then stops.
+  void start_drain(TimePoint now);
+  // True while the worker is registered and has the keys of its peers, until a drain or cordon.
+  [[nodiscard]] bool is_ready() const;
+  // True once a drain or cordon is complete.
+  [[nodiscard]] bool is_stopped() const;
+
+  // Call these on this worker's thread, from a signal handler that has interrupted the game inside
+  // `run_next_task`, and then send the peer output. The first tells the standbys which match and
+  // player were executing when the game crashed or was given up. The second keeps that match from
+  // failing over before then.
+  void send_crash_notice();
+  void send_stall_notice();
+  // Call on each worker's thread when the process crashes, send the peer output, and never pass
+  // this worker another datagram. It lets each match survive the loss of one more replica. It
+  // allocates for a peer that this worker has not sent to.
+  void send_exit_notice();
+
+  [[nodiscard]] WorkerStats get_stats() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tickwire

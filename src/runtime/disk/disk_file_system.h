@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+
+#include "journal/file_system.h"
+#include "runtime/process/fault_file.h"
+
+namespace tickwire {
+
+// The files of a real directory, which must exist.
+class DiskFileSystem final : public FileSystem {
+ public:
+  // `faults` may be null, and must otherwise outlive this object and its files.
+  explicit DiskFileSystem(std::filesystem::path directory, const FaultFile* faults = nullptr)
+      : directory_(std::move(directory)), faults_(faults) {}
+
+  [[nodiscard]] Result<std::vector<FileInfo>> list_files() const override;
+  Status read_file(const std::string& name, std::uint64_t offset, std::size_t size,
+                   Bytes& output) const override;
+  [[nodiscard]] Result<std::uint64_t> get_free_bytes() const override;
+  [[nodiscard]] std::string get_path(const std::string& name) const override;
+  Result<std::unique_ptr<WritableFile>> create_file(const std::string& name) override;
+  Result<std::unique_ptr<WritableFile>> create_log_file(const std::string& name) override;
+  Status rename_file(const std::string& name, const std::string& new_name) override;
+  Status remove_file(const std::string& name) override;
+  Status sync_directory() override;
+
+ private:
+  template <class File>
+  Result<std::unique_ptr<WritableFile>> open_new_file(const std::string& name, int flags);
+
+  std::filesystem::path directory_;
+  const FaultFile* faults_;
+};
+
+}  // namespace tickwire

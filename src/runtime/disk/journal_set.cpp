@@ -1,0 +1,89 @@
+#include "runtime/disk/journal_set.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "common/error.h"
+#include "common/parallel.h"
+#include "journal/archive_file.h"
+
+namespace tickwire {
+namespace {
+
+constexpr int kMaxSearchDepth = 4;
+// Each thread holds one segment in memory.
+constexpr std::size_t kScanThreadCount = 8;
+
+Status search_directory(const std::filesystem::path& directory, int depth,
+                        std::set<std::filesystem::path>& found) {
+  const DiskFileSystem files(directory);
+  const auto segments = list_segments(files);
+  const auto archives = list_archives(files);
+  TICKWIRE_RETURN_IF_ERROR(segments);
+  TICKWIRE_RETURN_IF_ERROR(archives);
+  if (!segments->empty() || !archives->empty()) {
+    found.insert(directory);
+  }
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error), end;
+       depth < kMaxSearchDepth && entry != end; entry.increment(error)) {
+    // Only root can read the lost+found directory of a data volume.
+    if (entry->is_directory(error) && entry->path().filename() != "lost+found") {
+      TICKWIRE_RETURN_IF_ERROR(search_directory(entry->path(), depth + 1, found));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<std::filesystem::path>> find_journal_directories(
+    std::span<const std::filesystem::path> paths) {
+  std::set<std::filesystem::path> found;
+  for (const std::filesystem::path& path : paths) {
+    if (std::error_code error; !std::filesystem::is_directory(path, error)) {
+      return make_error(StatusCode::kInvalidArgument, "{} is not a directory", path.string());
+    }
+    TICKWIRE_RETURN_IF_ERROR(search_directory(path, 0, found));
+  }
+  return std::vector(found.begin(), found.end());
+}
+
+Result<std::unique_ptr<JournalSet>> JournalSet::open(std::span<const std::filesystem::path> paths,
+                                                     const ScanOptions& options) {
+  const auto directories = find_journal_directories(paths);
+  TICKWIRE_RETURN_IF_ERROR(directories);
+  if (directories->empty()) {
+    return make_error(StatusCode::kInvalidArgument, "there is no journal in or under {}",
+                      fmt::join(std::vector<std::string>(paths.begin(), paths.end()), ", "));
+  }
+  auto set = std::make_unique<JournalSet>();
+  set->match_id_ = options.match_id;
+  for (const std::filesystem::path& directory : *directories) {
+    set->directories_.push_back(&set->file_systems_.emplace_back(directory));
+  }
+  set->indices_.resize(directories->size());
+  run_in_parallel(directories->size(), kScanThreadCount, [&](std::size_t index) {
+    set->indices_[index] = scan_journal(*set->directories_[index], options);
+  });
+  for (const JournalIndex& index : set->indices_) {
+    for (const ReplicaLog& log : index.logs) {
+      set->logs_.push_back(&log);
+    }
+    set->corruptions_.insert(set->corruptions_.end(), index.corruptions.begin(),
+                             index.corruptions.end());
+    set->torn_bytes_ += index.torn_bytes;
+  }
+  return set;
+}
+
+Result<MatchJournal> JournalSet::assemble_match() const {
+  if (logs_.empty()) {
+    return make_error(StatusCode::kNotFound, R"(no journal has match "{}"{})", match_id_,
+                      corruptions_.empty() ? "" : "; " + corruptions_.front());
+  }
+  return MatchJournal(*find_newest_log(logs_), logs_);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,72 @@
+#include "runtime/disk/journal_thread.h"
+
+namespace tickwire {
+
+void JournalQueue::append_record(ByteSpan record, bool is_urgent) {
+  batches_.produce([&](Batch& batch) {
+    ByteWriter(batch.records).write_sized_bytes(record);
+    batch.has_urgent_record = batch.has_urgent_record || is_urgent;
+  });
+}
+
+JournalThread::JournalThread(std::unique_ptr<JournalWriter> writer, std::size_t worker_count,
+                             Observer observer)
+    : writer_(std::move(writer)), observer_(std::move(observer)) {
+  for (std::size_t index = 0; index < worker_count; ++index) {
+    queues_.emplace_back(wakeup_).is_healthy_ = writer_->is_healthy();
+  }
+  thread_ = std::thread([this] { run_loop(); });
+}
+
+JournalThread::~JournalThread() {
+  is_stopping_ = true;
+  wakeup_.notify();
+  thread_.join();
+}
+
+void JournalThread::run_loop() {
+  set_thread_name("journal");
+  for (bool is_last_commit = false; !is_last_commit;) {
+    std::ignore = wakeup_.wait_until(read_monotonic_clock() + kBackgroundCommitInterval);
+    is_last_commit = is_stopping_;
+    for (JournalQueue& queue : queues_) {
+      collect_records(queue);
+    }
+    const bool has_work = writer_->get_buffered_bytes() > 0 || !writer_->is_healthy();
+    // Each attempt after a failure starts a segment, so urgent records must not hasten it.
+    if (has_work && !commit_records().is_ok() && !is_last_commit) {
+      std::this_thread::sleep_for(kBackgroundCommitInterval);
+      wakeup_.notify();
+    }
+  }
+}
+
+void JournalThread::collect_records(JournalQueue& queue) {
+  JournalQueue::Batch& batch = queue.batches_.swap_buffers();
+  for (ByteReader reader(batch.records); !reader.is_complete(); ++queue.appended_count_) {
+    writer_->append(reader.read_sized_bytes());
+  }
+  batch.records.clear();
+  queue.awaits_notification_ |= std::exchange(batch.has_urgent_record, false);
+}
+
+Status JournalThread::commit_records() {
+  const TimePoint start_time = read_monotonic_clock();
+  Status status = writer_->commit();
+  const Duration latency = read_monotonic_clock() - start_time;
+  const bool is_healthy = writer_->is_healthy();
+  for (JournalQueue& queue : queues_) {
+    bool should_notify = queue.is_healthy_.exchange(is_healthy) != is_healthy;
+    if (status.is_ok()) {
+      queue.durable_count_ = queue.appended_count_;
+      should_notify |= std::exchange(queue.awaits_notification_, false);
+    }
+    if (should_notify) {
+      queue.worker_wakeup_.notify();
+    }
+  }
+  observer_({status, latency, writer_->get_health(), writer_->get_disk_bytes()});
+  return status;
+}
+
+}  // namespace tickwire

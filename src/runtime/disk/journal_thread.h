@@ -1,0 +1,74 @@
+// The thread that writes the journal records of all workers of a node, with one fsync per batch.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "journal/journal_writer.h"
+#include "node/worker/worker.h"
+#include "runtime/system/mailbox.h"
+#include "runtime/system/system.h"
+
+namespace tickwire {
+
+// One worker's end of the journal. Its functions do not block, lock or, in steady state, allocate.
+class JournalQueue {
+ public:
+  explicit JournalQueue(const WakeupEvent& journal_wakeup) : journal_wakeup_(journal_wakeup) {}
+
+  void append_record(ByteSpan record, bool is_urgent);
+  void start_commit() const { journal_wakeup_.notify(); }
+  [[nodiscard]] JournalProgress get_progress() const { return {durable_count_, is_healthy_}; }
+  // Notified when an urgent record is durable, and when the health changes. The worker may use it
+  // for its other notifications too.
+  [[nodiscard]] const WakeupEvent& get_worker_wakeup() const { return worker_wakeup_; }
+
+ private:
+  friend class JournalThread;
+  struct Batch {
+    Bytes records;
+    bool has_urgent_record = false;
+  };
+
+  const WakeupEvent& journal_wakeup_;
+  WakeupEvent worker_wakeup_;
+  DoubleBuffer<Batch> batches_;
+  std::atomic<std::uint64_t> durable_count_ = 0;
+  std::atomic<bool> is_healthy_ = true;
+  // The journal thread's.
+  std::uint64_t appended_count_ = 0;
+  bool awaits_notification_ = false;
+};
+
+struct JournalCommit {
+  Status status;
+  Duration latency{};
+  Status health;
+  std::uint64_t disk_bytes = 0;
+};
+
+class JournalThread {
+ public:
+  // Runs on the journal thread after each commit.
+  using Observer = std::function<void(const JournalCommit&)>;
+
+  JournalThread(std::unique_ptr<JournalWriter> writer, std::size_t worker_count, Observer observer);
+  // Tries once to commit what is queued.
+  ~JournalThread();
+
+  JournalQueue& get_queue(std::size_t worker_index) { return queues_.at(worker_index); }
+
+ private:
+  void run_loop();
+  void collect_records(JournalQueue& queue);
+  Status commit_records();
+
+  std::unique_ptr<JournalWriter> writer_;
+  Observer observer_;
+  WakeupEvent wakeup_;
+  std::deque<JournalQueue> queues_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tickwire

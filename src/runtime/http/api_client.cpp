@@ -1,0 +1,40 @@
+#include "runtime/http/api_client.h"
+
+#include "runtime/http/api_codec.h"
+
+namespace tickwire {
+
+ApiClient::ApiClient(ApiClientOptions options)
+    : options_(std::move(options)), http_client_({.ca_file = options_.ca_file}) {}
+
+void ApiClient::submit(const std::string& api_url, const ControlRequest& request,
+                       Callback callback) {
+  const ControlRoute& route = get_control_route(request);
+  http_client_.submit(complete_call(api_url, route.role, encode_control_request(request)),
+                      [&route, callback = std::move(callback)](const HttpReply& reply) {
+                        callback(decode_control_response(route, reply));
+                      });
+}
+
+ControlResponse ApiClient::call(const std::string& api_url, const ControlRequest& request) {
+  const ControlRoute& route = get_control_route(request);
+  return decode_control_response(route, http_client_.call(complete_call(
+                                            api_url, route.role, encode_control_request(request))));
+}
+
+HttpReply ApiClient::call_node(const std::string& api_url, const std::string& method,
+                               const std::string& path) {
+  return http_client_.call(
+      complete_call(api_url, ApiRole::kAdmin, {.method = method, .url = path}));
+}
+
+HttpCall ApiClient::complete_call(const std::string& api_url, ApiRole role, HttpCall call) const {
+  call.url = api_url.substr(0, api_url.find_last_not_of('/') + 1) + call.url;
+  call.timeout = options_.timeout;
+  if (const auto& credentials = options_.credentials.get_list(role); !credentials.empty()) {
+    call.headers.push_back("Authorization: Bearer " + credentials.back());
+  }
+  return call;
+}
+
+}  // namespace tickwire

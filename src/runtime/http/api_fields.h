@@ -1,0 +1,172 @@
+// The JSON fields of the HTTP API's messages. The path carries a request's `match_id`.
+#pragma once
+
+#include "node/control/control.h"
+#include "runtime/http/json_mapping.h"
+
+namespace tickwire {
+
+template <class Value>
+  requires std::same_as<Value, GetMatchRequest> || std::same_as<Value, EndMatchRequest> ||
+           std::same_as<Value, GetResultRequest> || std::same_as<Value, AcknowledgeResultRequest> ||
+           std::same_as<Value, std::monostate>
+void map_fields(JsonMapper& /*mapper*/, Value& /*value*/) {}
+
+inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
+  MatchSpec& spec = request.spec;
+  mapper.map_required("match_id", spec.match_id);
+  mapper.map("build", spec.build);
+  mapper.map("seed", spec.seed);
+  mapper.map("player_capacity", spec.player_capacity);
+  mapper.map("spectator_capacity", spec.spectator_capacity);
+  mapper.map("tick_rate", spec.tick_rate);
+  mapper.map("standby_count", spec.standby_count);
+  mapper.map("parameters", spec.parameters);
+  mapper.map("allows_fault_injection", spec.allows_fault_injection);
+}
+
+inline void map_fields(JsonMapper& mapper, IssueTokenRequest& request) {
+  mapper.map_required("player_id", request.player_id);
+  mapper.map_bytes("player_data", request.player_data);
+  mapper.map("is_spectator", request.is_spectator);
+  mapper.map_seconds("lifetime_s", request.lifetime);
+}
+
+inline void map_fields(JsonMapper& mapper, ListMatchesRequest& request) {
+  mapper.map("after_match_id", request.after_match_id);
+  mapper.map("limit", request.limit);
+}
+
+inline void map_fields(JsonMapper& mapper, SendCommandRequest& request) {
+  mapper.map_bytes("command", request.command, /*is_required=*/true);
+}
+
+inline void map_fields(JsonMapper& mapper, KickPlayerRequest& request) {
+  mapper.map_required("player_id", request.player_id);
+}
+
+inline void map_fields(JsonMapper& mapper, ReadEventsRequest& request) {
+  mapper.map("first_sequence", request.first_sequence);
+  mapper.map("limit", request.limit);
+}
+
+inline void map_fields(JsonMapper& mapper, ListWorkersRequest& request) {
+  mapper.map("cursor", request.cursor);
+  mapper.map("limit", request.limit);
+}
+
+inline const std::vector<std::string>& get_phase_names() {
+  static const std::vector<std::string> names{"running", "ended", "aborted"};
+  return names;
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerEndpoint& worker) {
+  mapper.map_id("worker_id", worker.id);
+  mapper.map("node", worker.node);
+  mapper.map("machine", worker.machine);
+  mapper.map("zone", worker.zone);
+  mapper.map("client_address", worker.client_address);
+  mapper.map("peer_address", worker.peer_address);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerStats& stats) {
+  mapper.map("primary_count", stats.primary_count);
+  mapper.map("standby_count", stats.standby_count);
+  mapper.map("session_count", stats.session_count);
+  mapper.map("unprotected_match_count", stats.unprotected_match_count);
+  mapper.map("load", stats.load);
+  mapper.map("spare_capacity", stats.spare_capacity);
+  mapper.map("snapshot_rate_limit", stats.snapshot_rate_limit);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerHealth& health) {
+  mapper.map("is_ready", health.is_ready);
+  map_fields(mapper, health.stats);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerStatus& status) {
+  map_fields(mapper, status.endpoint);
+  mapper.map("build", status.build);
+  mapper.map("health", status.health);
+}
+
+inline void map_fields(JsonMapper& mapper, WorkerPage& page) {
+  mapper.map_required("workers", page.workers);
+  mapper.map("next_cursor", page.next_cursor);
+}
+
+inline void map_fields(JsonMapper& mapper, ReplicaEndpoint& replica) {
+  mapper.map_id("replica_id", replica.id);
+  map_fields(mapper, replica.worker);
+}
+
+inline void map_fields(JsonMapper& mapper, MatchSummary& summary) {
+  mapper.map_required("match_id", summary.match_id);
+  mapper.map_enum("phase", summary.phase, get_phase_names());
+  mapper.map("end_reason", summary.end_reason);
+  mapper.map("term", summary.term);
+  mapper.map("primary", summary.primary);
+  mapper.map("standbys", summary.standbys);
+  mapper.map("is_result_acknowledged", summary.is_result_acknowledged);
+}
+
+inline void map_fields(JsonMapper& mapper, MatchProgress& progress) {
+  mapper.map("replicated_tick", progress.replicated_tick);
+  mapper.map("saved_tick", progress.saved_tick);
+  mapper.map("player_count", progress.player_count);
+  mapper.map("spectator_count", progress.spectator_count);
+  mapper.map("snapshot_rate_limit", progress.snapshot_rate_limit);
+  mapper.map_seconds("monotonic_start_time_s", progress.start_time);
+  mapper.map_seconds("monotonic_report_time_s", progress.report_time);
+}
+
+inline void map_fields(JsonMapper& mapper, MatchStatus& status) {
+  map_fields(mapper, status.summary);
+  mapper.map("progress", status.progress);
+}
+
+inline void map_fields(JsonMapper& mapper, MatchPage& page) {
+  mapper.map_required("matches", page.matches);
+  mapper.map("has_more", page.has_more);
+}
+
+inline void map_fields(JsonMapper& mapper, IssuedToken& token) {
+  mapper.map_required("token", token.token);
+  mapper.map_seconds("expiry_unix_time_s", token.expiry_time);
+}
+
+inline void map_fields(JsonMapper& mapper, AppliedTick& applied) {
+  mapper.map_required("tick", applied.tick);
+}
+
+inline void map_fields(JsonMapper& mapper, Audience& audience) {
+  mapper.map_enum("kind", audience.kind, {"all", "group", "player"});
+  mapper.map("target", audience.target);
+}
+
+inline void map_fields(JsonMapper& mapper, SavedEvent& saved) {
+  mapper.map("sequence", saved.event.sequence);
+  mapper.map("tick", saved.event.tick);
+  mapper.map("type", saved.event.type.index);
+  std::string payload(to_string_view(saved.event.payload));
+  mapper.map_base64("payload_base64", payload);
+  const ByteSpan payload_bytes = to_byte_span(payload);
+  saved.event.payload.assign(payload_bytes.begin(), payload_bytes.end());
+  mapper.map("audience", saved.audience);
+}
+
+inline void map_fields(JsonMapper& mapper, EventPage& page) {
+  mapper.map_required("events", page.events);
+  mapper.map("is_last_page", page.is_last_page);
+}
+
+inline void map_fields(JsonMapper& mapper, MatchResult& result) {
+  mapper.map_enum("phase", result.phase, get_phase_names());
+  mapper.map("end_reason", result.end_reason);
+  mapper.map_bytes("result", result.result);
+  mapper.map_required("last_tick", result.last_tick);
+  mapper.map("saved_tick", result.saved_tick);
+  mapper.map("missing_nodes", result.missing_nodes);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,117 @@
+#include "runtime/http/api_router.h"
+
+#include <fmt/format.h>
+#include <strings.h>
+
+#include "runtime/system/system.h"
+#include "runtime/system/text_encoding.h"
+
+namespace tickwire {
+namespace {
+
+// Returns "" unless `authorization` is "Bearer CREDENTIAL".
+std::string get_bearer_credential(const std::string& authorization) {
+  const std::string scheme = "Bearer ";
+  return strncasecmp(authorization.c_str(), scheme.c_str(), scheme.size()) == 0
+             ? authorization.substr(scheme.size())
+             : "";
+}
+
+}  // namespace
+
+ApiRouter::ApiRouter(ApiCredentials credentials, const ControlHandler& control_handler,
+                     Observer observer)
+    : observer_(std::move(observer)), credentials_(std::move(credentials)) {
+  for (const ControlRoute& route : get_control_routes()) {
+    const auto handler = [&route, control_handler](const HttpRequest& http_request,
+                                                   HttpResponder responder) {
+      Result<ControlRequest> request = decode_control_request(route, http_request);
+      if (request.is_ok()) {
+        control_handler(std::move(*request), std::move(responder));
+      } else {
+        responder(make_error_response(request.get_status()));
+      }
+    };
+    routes_.push_back({route.method, route.path, route.role, handler});
+  }
+}
+
+void ApiRouter::add_route(std::string method, std::string path, std::optional<ApiRole> role,
+                          std::function<HttpResponse()> handler) {
+  routes_.push_back(
+      {std::move(method), std::move(path), role,
+       [handler = std::move(handler)](const HttpRequest& /*request*/,
+                                      const HttpResponder& responder) { responder(handler()); }});
+}
+
+void ApiRouter::set_credentials(ApiCredentials credentials) {
+  const std::scoped_lock lock(credentials_mutex_);
+  credentials_ = std::move(credentials);
+}
+
+void ApiRouter::handle_request(const HttpRequest& request, HttpResponder responder) const {
+  // The server omits the body of the response to HEAD.
+  const std::string method = request.method == "HEAD" ? "GET" : request.method;
+  const auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
+    return candidate.method == method && match_path(candidate.path, request.path);
+  });
+  const bool has_route = route != routes_.end();
+  HttpResponder respond = [this, responder = std::move(responder),
+                           label = has_route ? route->method + " " + route->path : "unknown",
+                           start_time = read_monotonic_clock()](HttpResponse response) {
+    observer_(label, response.status_code, read_monotonic_clock() - start_time);
+    responder(std::move(response));
+  };
+  if (!has_route) {
+    respond(make_no_route_response(request));
+  } else if (std::optional<HttpResponse> refusal = find_refusal(*route, request)) {
+    respond(std::move(*refusal));
+  } else {
+    route->handler(request, std::move(respond));
+  }
+}
+
+HttpResponse ApiRouter::make_no_route_response(const HttpRequest& request) const {
+  std::vector<std::string> methods;
+  for (const Route& route : routes_) {
+    if (match_path(route.path, request.path)) {
+      methods.push_back(route.method);
+    }
+  }
+  if (methods.empty()) {
+    return make_error_response(make_error(StatusCode::kNotFound, "no operation has the path {}",
+                                          quote_text(request.path)));
+  }
+  const std::string allowed_methods = fmt::format("{}", fmt::join(methods, ", "));
+  HttpResponse response = make_error_response(
+      make_error(StatusCode::kInvalidArgument, "the path {} takes the methods {}, not {}",
+                 quote_text(request.path), allowed_methods, quote_text(request.method)),
+      405);
+  response.headers["Allow"] = allowed_methods;
+  return response;
+}
+
+std::optional<HttpResponse> ApiRouter::find_refusal(const Route& route,
+                                                    const HttpRequest& request) const {
+  const std::scoped_lock lock(credentials_mutex_);
+  const std::string credential = get_bearer_credential(request.authorization);
+  if (route.role && !credentials_.accepts_credential(*route.role, credential)) {
+    const bool has_other_role = credentials_.accepts_credential(ApiRole::kAdmin, credential) ||
+                                credentials_.accepts_credential(ApiRole::kIssuer, credential);
+    return make_error_response(
+        make_error(StatusCode::kUnauthenticated,
+                   "this operation requires the header \"Authorization: Bearer CREDENTIAL\" with "
+                   "a line of {}.credentials",
+                   to_string(*route.role)),
+        has_other_role ? 403 : 401);
+  }
+  if (request.is_body_too_large) {
+    return make_error_response(
+        make_error(StatusCode::kInvalidArgument, "the request body exceeds {} bytes",
+                   kMaxRequestBodyBytes),
+        413);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tickwire

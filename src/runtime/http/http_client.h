@@ -1,0 +1,75 @@
+// Concurrent HTTP requests on one thread, over libcurl.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "common/time.h"
+#include "runtime/system/mailbox.h"
+#include "tickwire/status.h"
+
+namespace tickwire {
+
+struct TlsClientOptions {
+  std::string ca_file;  // Verifies an https server. Empty means the system's certificates.
+  std::string certificate_file;
+  std::string key_file;
+};
+
+struct HttpCall {
+  std::string method = "GET";
+  std::string url;
+  std::string body;  // JSON.
+  std::vector<std::string> headers;
+  Duration timeout = 5s;
+};
+
+struct HttpReply {
+  Status transport_status;  // kUnavailable if no complete reply arrived.
+  bool was_sent = true;     // False only if the server cannot have received the request.
+  int status_code = 0;
+  std::map<std::string, std::string> headers;  // The names are in lower case.
+  std::string body;
+};
+
+// Returns `text` with every reserved character percent-encoded.
+std::string escape_url_component(std::string_view text);
+
+// Keeps connections alive, uses no proxy and follows no redirect. Thread-safe.
+class HttpClient {
+ public:
+  using Callback = std::function<void(HttpReply)>;
+
+  explicit HttpClient(TlsClientOptions tls = {}, int max_connections_per_host = 16);
+  // Pending tasks run at once, and pending requests fail, before it returns.
+  ~HttpClient();
+
+  // `callback` runs exactly once, on the client's thread.
+  void submit(HttpCall call, Callback callback);
+  HttpReply call(HttpCall call);
+  // Runs `task` on the client's thread, not before `time`.
+  void schedule_task(TimePoint time, std::function<void()> task);
+
+ private:
+  struct Transfer;
+
+  void run_loop();
+  void run_due_tasks(TimePoint now);
+  void start_transfer(HttpCall call, Callback callback);
+  void finish_transfer(void* handle, int curl_code);
+
+  TlsClientOptions tls_;
+  void* multi_handle_ = nullptr;
+  Mailbox<std::pair<TimePoint, std::function<void()>>> new_tasks_;
+  std::multimap<TimePoint, std::function<void()>> tasks_;
+  std::map<void*, std::unique_ptr<Transfer>> transfers_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,246 @@
+#include "runtime/http/http_server.h"
+
+#include <fcntl.h>
+#include <microhttpd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <cstdlib>
+#include <mutex>
+#include <optional>
+
+#include "common/error.h"
+#include "runtime/network/udp_socket.h"
+
+namespace tickwire {
+namespace {
+
+constexpr unsigned kMaxConnectionCount = 1024;
+constexpr unsigned kIdleTimeoutSeconds = 30;
+// A chunked body that continues past this size closes the connection without a response.
+constexpr std::size_t kMaxDiscardedBodyBytes = 16 * kMaxRequestBodyBytes;
+
+std::string get_header(MHD_Connection* connection, const char* name) {
+  const char* const value = MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name);
+  return value == nullptr ? "" : value;
+}
+
+HttpRequest read_request_head(MHD_Connection* connection, const char* method, const char* path) {
+  HttpRequest request{
+      .method = method, .path = path, .authorization = get_header(connection, "Authorization")};
+  const auto add_parameter = [](void* output, MHD_ValueKind, const char* key, const char* value) {
+    static_cast<HttpRequest*>(output)->query.emplace(key, value == nullptr ? "" : value);
+    return MHD_YES;
+  };
+  MHD_get_connection_values(connection, MHD_GET_ARGUMENT_KIND, add_parameter, &request);
+  const std::string content_length = get_header(connection, "Content-Length");
+  request.is_body_too_large =
+      std::strtoull(content_length.c_str(), nullptr, 10) > kMaxRequestBodyBytes;
+  return request;
+}
+
+// An encoded NUL would end the C string early, and so name another resource.
+std::size_t unescape_url(void* /*context*/, MHD_Connection* /*connection*/, char* text) {
+  const std::size_t size = MHD_http_unescape(text);
+  std::replace(text, text + size, '\0', '?');
+  return size;
+}
+
+MHD_Result queue_response(MHD_Connection* connection, HttpResponse& response) {
+  MHD_Response* const output = MHD_create_response_from_buffer(
+      response.body.size(), response.body.data(), MHD_RESPMEM_MUST_COPY);
+  for (const auto& [name, value] : response.headers) {
+    MHD_add_response_header(output, name.c_str(), value.c_str());
+  }
+  const MHD_Result result = MHD_queue_response(connection, response.status_code, output);
+  MHD_destroy_response(output);
+  return result;
+}
+
+}  // namespace
+
+// Collects each request, suspends its connection while the handler works, and resumes it.
+class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
+ public:
+  Dispatcher(HttpResponse shutdown_response, HttpHandler handler)
+      : shutdown_response_(std::move(shutdown_response)), handler_(std::move(handler)) {}
+
+  // The library calls this for the head, for each part of the body, at the end of the body, and
+  // again after the connection is resumed. `*context` starts as null.
+  static MHD_Result handle_access(void* self, MHD_Connection* connection, const char* path,
+                                  const char* method, const char* /*version*/, const char* data,
+                                  std::size_t* data_size, void** context) {
+    auto& dispatcher = *static_cast<Dispatcher*>(self);
+    const bool is_head = *context == nullptr;
+    if (is_head) {
+      *context = dispatcher.add_exchange(connection, read_request_head(connection, method, path));
+    }
+    Exchange& exchange = *static_cast<Exchange*>(*context);
+    if (exchange.is_dispatched) {
+      const std::scoped_lock lock(dispatcher.mutex_);
+      return queue_response(connection, *exchange.response);
+    }
+    if (*data_size > 0) {
+      return append_body(exchange, std::string_view(data, std::exchange(*data_size, 0)));
+    }
+    return is_head && !exchange.request.is_body_too_large ? MHD_YES : dispatcher.dispatch(exchange);
+  }
+
+  static void handle_completion(void* self, MHD_Connection* /*connection*/, void** context,
+                                MHD_RequestTerminationCode /*code*/) {
+    auto& dispatcher = *static_cast<Dispatcher*>(self);
+    if (const auto* const exchange = static_cast<Exchange*>(std::exchange(*context, nullptr))) {
+      const std::scoped_lock lock(dispatcher.mutex_);
+      dispatcher.exchanges_.erase(std::uint64_t{exchange->id});
+      dispatcher.exchange_completed_.notify_all();
+    }
+  }
+
+  // The library cannot stop while a connection is suspended.
+  void answer_pending_requests() {
+    std::unique_lock lock(mutex_);
+    is_stopping_ = true;
+    for (auto& [id, exchange] : exchanges_) {
+      set_response(exchange, shutdown_response_);
+    }
+    exchange_completed_.wait_for(lock, 200ms, [&] { return exchanges_.empty(); });
+  }
+
+ private:
+  struct Exchange {
+    std::uint64_t id = 0;
+    MHD_Connection* connection = nullptr;
+    HttpRequest request;
+    std::size_t received_bytes = 0;
+    bool is_dispatched = false;
+    // Guarded by `mutex_`.
+    bool is_suspended = false;
+    std::optional<HttpResponse> response;
+  };
+
+  Exchange* add_exchange(MHD_Connection* connection, HttpRequest request) {
+    const std::scoped_lock lock(mutex_);
+    const std::uint64_t id = ++last_exchange_id_;
+    return &(exchanges_[id] = {id, connection, std::move(request)});
+  }
+
+  static MHD_Result append_body(Exchange& exchange, std::string_view data) {
+    exchange.received_bytes += data.size();
+    exchange.request.is_body_too_large = exchange.received_bytes > kMaxRequestBodyBytes;
+    if (!exchange.request.is_body_too_large) {
+      exchange.request.body += data;
+    }
+    return exchange.received_bytes <= kMaxDiscardedBodyBytes ? MHD_YES : MHD_NO;
+  }
+
+  MHD_Result dispatch(Exchange& exchange) {
+    exchange.is_dispatched = true;
+    handler_(exchange.request,
+             [self = shared_from_this(), id = exchange.id](HttpResponse response) {
+               const std::scoped_lock lock(self->mutex_);
+               if (const auto entry = self->exchanges_.find(id); entry != self->exchanges_.end()) {
+                 set_response(entry->second, std::move(response));
+               }
+             });
+    const std::scoped_lock lock(mutex_);
+    if (is_stopping_) {
+      set_response(exchange, shutdown_response_);
+    }
+    if (exchange.response) {
+      return queue_response(exchange.connection, *exchange.response);
+    }
+    exchange.is_suspended = true;
+    MHD_suspend_connection(exchange.connection);
+    return MHD_YES;
+  }
+
+  static void set_response(Exchange& exchange, HttpResponse response) {
+    if (!exchange.response) {
+      exchange.response = std::move(response);
+    }
+    if (std::exchange(exchange.is_suspended, false)) {
+      MHD_resume_connection(exchange.connection);
+    }
+  }
+
+  HttpResponse shutdown_response_;
+  HttpHandler handler_;
+  std::mutex mutex_;
+  std::condition_variable exchange_completed_;
+  std::map<std::uint64_t, Exchange> exchanges_;
+  std::uint64_t last_exchange_id_ = 0;
+  bool is_stopping_ = false;
+};
+
+Result<std::unique_ptr<HttpServer>> HttpServer::bind(HttpServerOptions options) {
+  const int family = get_address_family(options.bind_address);
+  FileDescriptor listener(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  SocketAddress address = SocketAddress::from_address(options.bind_address, family);
+  socklen_t size = address.get_size();
+  if (!listener.is_open() || ::bind(listener.get(), &address.generic, size) != 0 ||
+      listen(listener.get(), SOMAXCONN) != 0 ||
+      getsockname(listener.get(), &address.generic, &size) != 0) {
+    return make_system_error("cannot listen on the TCP address " + to_string(options.bind_address));
+  }
+  std::unique_ptr<HttpServer> server(new HttpServer);
+  server->options_ = std::move(options);
+  server->options_.bind_address = address.to_address();
+  server->listener_ = std::move(listener);
+  return server;
+}
+
+HttpServer::~HttpServer() { stop_daemon(); }
+
+Status HttpServer::start(HttpHandler handler) {
+  handler_ = std::move(handler);
+  return start_daemon();
+}
+
+Status HttpServer::replace_certificate(const TlsIdentity& tls) {
+  if (tls == options_.tls) {
+    return {};
+  }
+  stop_daemon();
+  const TlsIdentity previous = std::exchange(options_.tls, tls);
+  Status status = start_daemon();
+  if (!status.is_ok()) {
+    options_.tls = previous;
+    TICKWIRE_RETURN_IF_ERROR(start_daemon());
+  }
+  return status;
+}
+
+Status HttpServer::start_daemon() {
+  dispatcher_ = std::make_shared<Dispatcher>(options_.shutdown_response, handler_);
+  const TlsIdentity& tls = options_.tls;
+  const bool uses_tls = tls != TlsIdentity();
+  // The library closes the descriptor that it gets. Without TLS, the option list ends early.
+  daemon_ = MHD_start_daemon(
+      MHD_USE_EPOLL_INTERNAL_THREAD | MHD_ALLOW_SUSPEND_RESUME | (uses_tls ? MHD_USE_TLS : 0), 0,
+      nullptr, nullptr, Dispatcher::handle_access, dispatcher_.get(),                  //
+      MHD_OPTION_LISTEN_SOCKET, fcntl(listener_.get(), F_DUPFD_CLOEXEC, 0),            //
+      MHD_OPTION_NOTIFY_COMPLETED, Dispatcher::handle_completion, dispatcher_.get(),   //
+      MHD_OPTION_UNESCAPE_CALLBACK, unescape_url, nullptr,                             //
+      MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                                //
+      MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,                              //
+      uses_tls ? MHD_OPTION_HTTPS_MEM_CERT : MHD_OPTION_END, tls.certificate.c_str(),  //
+      MHD_OPTION_HTTPS_MEM_KEY, tls.key.c_str(),                                       //
+      MHD_OPTION_HTTPS_PRIORITIES, "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2", MHD_OPTION_END);
+  if (daemon_ != nullptr) {
+    return {};
+  }
+  return uses_tls ? Status(StatusCode::kInvalidArgument,
+                           "the API's certificate and key are not a matching pair in PEM format")
+                  : make_system_error("cannot start the HTTP server");
+}
+
+void HttpServer::stop_daemon() {
+  if (daemon_ != nullptr) {
+    dispatcher_->answer_pending_requests();
+    MHD_stop_daemon(std::exchange(daemon_, nullptr));
+  }
+}
+
+}  // namespace tickwire

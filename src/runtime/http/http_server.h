@@ -1,0 +1,78 @@
+// An HTTP server on one thread, over libmicrohttpd. A request that waits for its response holds no
+// thread.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "runtime/system/system.h"
+#include "tickwire/address.h"
+#include "tickwire/status.h"
+
+struct MHD_Daemon;
+
+namespace tickwire {
+
+inline constexpr std::size_t kMaxRequestBodyBytes = 65536;
+
+struct HttpRequest {
+  std::string method;
+  std::string path;
+  std::multimap<std::string, std::string> query;
+  std::string authorization;
+  std::string body;
+  bool is_body_too_large = false;  // Over kMaxRequestBodyBytes; `body` is then incomplete.
+};
+
+struct HttpResponse {
+  int status_code = 200;
+  std::map<std::string, std::string> headers;
+  std::string body;
+};
+
+// Call it once, from any thread. It does nothing after the server is destroyed.
+using HttpResponder = std::function<void(HttpResponse)>;
+// Runs on the server's thread, and must not block.
+using HttpHandler = std::function<void(const HttpRequest&, HttpResponder)>;
+
+// The contents of PEM files. If empty, the server speaks plain HTTP.
+struct TlsIdentity {
+  std::string certificate;
+  std::string key;
+  bool operator==(const TlsIdentity&) const = default;
+};
+
+struct HttpServerOptions {
+  Address bind_address;
+  TlsIdentity tls;
+  HttpResponse shutdown_response;  // For the requests that are pending when the server ends.
+};
+
+class HttpServer {
+ public:
+  // Connections wait in the kernel until `start`.
+  static Result<std::unique_ptr<HttpServer>> bind(HttpServerOptions options);
+  ~HttpServer();
+
+  Status start(HttpHandler handler);
+  // If `tls` is new, closes the open connections and serves later ones with it. After an error, the
+  // old certificate stays.
+  Status replace_certificate(const TlsIdentity& tls);
+  [[nodiscard]] const Address& get_address() const { return options_.bind_address; }
+
+ private:
+  class Dispatcher;
+  HttpServer() = default;
+  Status start_daemon();
+  void stop_daemon();
+
+  HttpServerOptions options_;
+  HttpHandler handler_;
+  FileDescriptor listener_;
+  std::shared_ptr<Dispatcher> dispatcher_;
+  MHD_Daemon* daemon_ = nullptr;
+};
+
+}  // namespace tickwire

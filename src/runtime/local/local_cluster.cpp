@@ -1,0 +1,288 @@
+#include "runtime/local/local_cluster.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "common/error.h"
+#include "runtime/http/api_codec.h"
+#include "runtime/local/local_etcd.h"
+#include "runtime/process/node_config.h"
+#include "runtime/process/report_file.h"
+#include "runtime/system/temporary_directory.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kStopTimeout = 5s;
+
+// What a test needs of a node that runs with fault injection.
+struct NodeInstrumentation {
+  std::filesystem::path report_path;
+  std::unique_ptr<FaultFile> faults;
+  std::optional<ReportFileReader> report_reader;
+  std::vector<WorkerReport> unread_reports;
+
+  void collect_reports() {
+    if (report_reader) {
+      std::ranges::move(report_reader->read_new_reports(), std::back_inserter(unread_reports));
+    }
+  }
+
+  // Each run starts with an empty file, because a killed node may have left half a report.
+  Status reset_report_file() {
+    collect_reports();
+    Result<ReportFileReader> reader = ReportFileReader::create(report_path);
+    TICKWIRE_RETURN_IF_ERROR(reader);
+    report_reader = std::move(*reader);
+    return {};
+  }
+};
+
+ProcessUsage sum_usage(const std::vector<RestartableProcess>& processes) {
+  ProcessUsage usage;
+  for (const RestartableProcess& process : processes) {
+    usage += process.get_usage();
+  }
+  return usage;
+}
+
+}  // namespace
+
+struct LocalCluster::State {
+  Status prepare_directory();
+  Status divide_cores();
+  Status start_new_node(const std::filesystem::path& executable);
+  Status start_node(std::size_t index);
+  [[nodiscard]] std::vector<int> get_node_cores(std::size_t index) const;
+
+  LocalClusterOptions options;
+  std::unique_ptr<TemporaryDirectory> temporary_directory;
+  ApiCredentials credentials;
+  std::vector<int> pinned_cores;
+  std::vector<int> spare_cores;
+  PortReservation ports;
+  std::unique_ptr<LocalEtcd> etcd;
+  std::vector<LocalNode> nodes;
+  std::vector<NodeInstrumentation> instrumentation;
+  std::vector<RestartableProcess> processes;
+  HttpClient http_client;
+};
+
+Status LocalCluster::State::prepare_directory() {
+  if (options.directory.empty()) {
+    Result<std::unique_ptr<TemporaryDirectory>> directory = TemporaryDirectory::create();
+    TICKWIRE_RETURN_IF_ERROR(directory);
+    temporary_directory = std::move(*directory);
+    options.directory = temporary_directory->get_path();
+  }
+  options.directory = std::filesystem::absolute(options.directory);
+  // The old members' data names ports that this cluster does not have.
+  if (std::error_code error; std::filesystem::exists(options.directory / "etcd-0", error)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "the directory {} holds an earlier cluster; remove it or name another",
+                      options.directory.string());
+  }
+  TICKWIRE_RETURN_IF_ERROR(generate_key_directory_if_missing(options.directory / "keys"));
+  Result<ApiCredentials> loaded = load_api_credentials(options.directory / "keys");
+  TICKWIRE_RETURN_IF_ERROR(loaded);
+  credentials = std::move(*loaded);
+  return {};
+}
+
+Status LocalCluster::State::divide_cores() {
+  spare_cores = get_allowed_cores();
+  const std::size_t count = options.pin_cores ? options.node_count * options.threads_per_node : 0;
+  if (count >= spare_cores.size()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "pin_cores needs {} cores for the nodes and 1 more, but {} are available",
+                      count, spare_cores.size());
+  }
+  // A device with one queue usually interrupts the first or the last core, and the node there would
+  // handle the disk's completions for every process of the machine.
+  const auto first = spare_cores.begin() + 1;
+  pinned_cores.assign(first, first + static_cast<std::ptrdiff_t>(count));
+  spare_cores.erase(first, first + static_cast<std::ptrdiff_t>(count));
+  return {};
+}
+
+std::vector<int> LocalCluster::State::get_node_cores(std::size_t index) const {
+  if (index * options.threads_per_node >= pinned_cores.size()) {
+    return spare_cores;
+  }
+  const auto cores =
+      std::span(pinned_cores).subspan(index * options.threads_per_node, options.threads_per_node);
+  return {cores.begin(), cores.end()};
+}
+
+Status LocalCluster::State::start_new_node(const std::filesystem::path& executable) {
+  const std::size_t index = nodes.size();
+  const std::size_t machine_index = index / options.nodes_per_machine;
+  const Result<std::uint16_t> port = ports.reserve_ports(1 + 2 * options.threads_per_node);
+  TICKWIRE_RETURN_IF_ERROR(port);
+  const std::size_t api_port = options.first_api_port == 0 ? *port : options.first_api_port + index;
+  LocalNode node{.name = fmt::format("node-{}", index),
+                 .machine = fmt::format("machine-{}", machine_index),
+                 .zone = fmt::format("zone-{}", machine_index % options.zone_count),
+                 .api_url = fmt::format("http://127.0.0.1:{}", api_port)};
+  node.data_directory = options.directory / node.name;
+  node.journal_directory = get_journal_directory(node.data_directory);
+  node.log_file = options.directory / (node.name + ".log");
+
+  std::vector<std::string> arguments{
+      executable,
+      "node",
+      "--name=" + node.name,
+      "--machine=" + node.machine,
+      "--zone=" + node.zone,
+      "--data-directory=" + node.data_directory.string(),
+      "--key-directory=" + (options.directory / "keys").string(),
+      fmt::format("--threads={}", options.threads_per_node),
+      fmt::format("--api-bind=127.0.0.1:{}", api_port),
+      fmt::format("--client-bind=127.0.0.1:{}", *port + 1),
+      fmt::format("--peer-bind=127.0.0.1:{}", *port + 1 + options.threads_per_node),
+      fmt::format("--etcd-endpoints={}", fmt::join(etcd->get_endpoints(), ","))};
+  NodeInstrumentation instruments{.report_path = options.directory / (node.name + ".reports")};
+  if (options.enable_fault_injection) {
+    const std::filesystem::path fault_path = options.directory / (node.name + ".faults");
+    Result<std::unique_ptr<FaultFile>> faults = FaultFile::open(fault_path);
+    TICKWIRE_RETURN_IF_ERROR(faults);
+    instruments.faults = std::move(*faults);
+    arguments.insert(arguments.end(),
+                     {"--enable-fault-injection", "--fault-file=" + fault_path.string(),
+                      "--report-file=" + instruments.report_path.string()});
+  }
+  arguments.insert(arguments.end(), options.node_arguments.begin(), options.node_arguments.end());
+
+  processes.emplace_back(ChildProcessOptions{arguments, node.log_file, get_node_cores(index)});
+  instrumentation.push_back(std::move(instruments));
+  nodes.push_back(std::move(node));
+  return start_node(index);
+}
+
+Status LocalCluster::State::start_node(std::size_t index) {
+  processes.at(index).send_signal(SIGKILL);
+  if (options.enable_fault_injection) {
+    TICKWIRE_RETURN_IF_ERROR(instrumentation[index].reset_report_file());
+  }
+  return processes[index].restart();
+}
+
+Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOptions& options) {
+  check(options.threads_per_node > 0 && options.nodes_per_machine > 0 && options.zone_count > 0 &&
+            options.etcd_member_count > 0,
+        "a count in LocalClusterOptions is 0");
+  raise_descriptor_limit();
+  std::unique_ptr<LocalCluster> cluster(new LocalCluster(std::make_unique<State>()));
+  State& state = *cluster->state_;
+  state.options = options;
+  TICKWIRE_RETURN_IF_ERROR(state.divide_cores());
+  TICKWIRE_RETURN_IF_ERROR(state.prepare_directory());
+  Result<std::unique_ptr<LocalEtcd>> etcd =
+      LocalEtcd::start({state.options.directory, options.etcd_member_count, state.spare_cores});
+  TICKWIRE_RETURN_IF_ERROR(etcd);
+  state.etcd = std::move(*etcd);
+  const std::filesystem::path executable = options.executable.empty()
+                                               ? std::filesystem::read_symlink("/proc/self/exe")
+                                               : options.executable;
+  for (std::size_t index = 0; index < options.node_count; ++index) {
+    TICKWIRE_RETURN_IF_ERROR(state.start_new_node(executable));
+  }
+  for (std::size_t index = 0; index < options.node_count; ++index) {
+    TICKWIRE_RETURN_IF_ERROR(cluster->wait_until_node_ready(index));
+  }
+  return cluster;
+}
+
+LocalCluster::LocalCluster(std::unique_ptr<State> state) : state_(std::move(state)) {}
+
+LocalCluster::~LocalCluster() = default;
+
+const std::vector<LocalNode>& LocalCluster::get_nodes() const { return state_->nodes; }
+
+const std::filesystem::path& LocalCluster::get_directory() const {
+  return state_->options.directory;
+}
+
+std::filesystem::path LocalCluster::get_key_directory() const { return get_directory() / "keys"; }
+
+ApiClientOptions LocalCluster::get_api_client_options() const {
+  return {.credentials = state_->credentials};
+}
+
+std::vector<std::string> LocalCluster::get_etcd_endpoints() const {
+  return state_->etcd->get_endpoints();
+}
+
+const std::vector<int>& LocalCluster::get_spare_cores() const { return state_->spare_cores; }
+
+void LocalCluster::signal_node(std::size_t node_index, int signal_number) {
+  state_->processes.at(node_index).send_signal(signal_number);
+}
+
+pid_t LocalCluster::get_node_pid(std::size_t node_index) const {
+  return state_->processes.at(node_index).get_pid();
+}
+
+bool LocalCluster::is_node_running(std::size_t node_index) const {
+  return state_->processes.at(node_index).is_running();
+}
+
+Status LocalCluster::restart_node(std::size_t node_index) { return state_->start_node(node_index); }
+
+Status LocalCluster::add_node(const std::filesystem::path& executable) {
+  TICKWIRE_RETURN_IF_ERROR(state_->start_new_node(executable));
+  return wait_until_node_ready(state_->nodes.size() - 1);
+}
+
+Status LocalCluster::wait_until_node_ready(std::size_t node_index) {
+  const LocalNode& node = state_->nodes.at(node_index);
+  // With the credential, a node of another cluster on the same port is not taken for this one.
+  const HttpCall call{.url = node.api_url + "/v1/node",
+                      .headers = {"Authorization: Bearer " + state_->credentials.admin.back()},
+                      .timeout = 1s};
+  return state_->processes[node_index].wait_until_ready(node.name, [&] {
+    const Result<Json> status = decode_json_reply(state_->http_client.call(call));
+    return status.is_ok() && status->value("state", "") == "ready";
+  });
+}
+
+void LocalCluster::set_node_conditions(std::size_t node_index, const NodeConditions& faults) {
+  check(state_->options.enable_fault_injection, "set_node_conditions needs enable_fault_injection");
+  state_->instrumentation.at(node_index).faults->store(faults);
+}
+
+std::vector<WorkerReport> LocalCluster::read_node_reports(std::size_t node_index) {
+  NodeInstrumentation& instruments = state_->instrumentation.at(node_index);
+  instruments.collect_reports();
+  return std::exchange(instruments.unread_reports, {});
+}
+
+Result<std::size_t> LocalCluster::find_etcd_leader() { return state_->etcd->find_leader(); }
+
+void LocalCluster::signal_etcd_member(std::size_t member_index, int signal_number) {
+  state_->etcd->get_members().at(member_index).send_signal(signal_number);
+}
+
+Status LocalCluster::restart_etcd_member(std::size_t member_index) {
+  return state_->etcd->get_members().at(member_index).restart();
+}
+
+ProcessUsage LocalCluster::get_node_usage() const { return sum_usage(state_->processes); }
+
+ProcessUsage LocalCluster::get_etcd_usage() const { return sum_usage(state_->etcd->get_members()); }
+
+void LocalCluster::stop() {
+  for (RestartableProcess& process : state_->processes) {
+    process.request_stop();
+  }
+  const TimePoint deadline = read_monotonic_clock() + kStopTimeout;
+  for (RestartableProcess& process : state_->processes) {
+    process.finish_stop(deadline);
+  }
+  for (RestartableProcess& member : state_->etcd->get_members()) {
+    member.send_signal(SIGKILL);
+  }
+}
+
+}  // namespace tickwire

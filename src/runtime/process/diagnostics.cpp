@@ -1,0 +1,179 @@
+#include "runtime/process/diagnostics.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "common/histogram.h"
+#include "runtime/disk/disk_file_system.h"
+#include "runtime/disk/key_directory.h"
+#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/local/port_reservation.h"
+#include "runtime/network/udp_socket.h"
+#include "runtime/system/child_process.h"
+
+namespace tickwire {
+namespace {
+
+constexpr int kSyncSampleCount = 100;
+constexpr Duration kMaxSyncSamplingTime = 2s;
+// An event waits for an fsync, and one tick at 60 ticks/s takes 16.7 ms.
+constexpr double kMaxSyncLatencyMs = 10;
+
+Finding make_finding(std::string check, const Status& error) {
+  return {Severity::kError, std::move(check), error.get_message()};
+}
+
+Finding check_etcd_read(const EtcdOptions& options) {
+  HttpClient client(options.tls);
+  Status status;
+  for (const std::string& endpoint : options.endpoints) {
+    HttpCall call = encode_etcd_request({.key = "doctor"}, options.key_prefix);
+    call.url = endpoint + call.url;
+    call.timeout = 1s;
+    const TimePoint start_time = read_monotonic_clock();
+    status = decode_etcd_reply(client.call(call), options.key_prefix).get_status();
+    const Duration latency = read_monotonic_clock() - start_time;
+    if (status.is_ok()) {
+      return {
+          2 * latency < options.request_timeout ? Severity::kOk : Severity::kWarning, "etcd_read",
+          fmt::format("a read on a new connection took {:.1f} ms; etcd.request_timeout_ms is {}",
+                      to_milliseconds(latency), options.request_timeout / 1ms)};
+    }
+  }
+  return make_finding("etcd_read", status);
+}
+
+Finding check_keys(const std::filesystem::path& directory) {
+  const Result<Keyring> keyring = load_keyring(directory);
+  const Status status =
+      keyring.is_ok() ? load_api_credentials(directory).get_status() : keyring.get_status();
+  if (!status.is_ok()) {
+    return make_finding("keys", status);
+  }
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const auto permissions = entry.status(error).permissions();
+    if ((permissions & std::filesystem::perms::others_read) != std::filesystem::perms::none) {
+      return {Severity::kWarning, "keys", "every user can read " + entry.path().string()};
+    }
+  }
+  return {Severity::kOk, "keys",
+          fmt::format("the current key id is {}", keyring->get_current_id())};
+}
+
+Finding check_socket_buffer(const UdpSocket& socket, int option, std::string_view limit_name) {
+  int doubled_bytes = 0;  // The kernel reports twice the size that it granted.
+  socklen_t size = sizeof doubled_bytes;
+  getsockopt(socket.get_descriptor(), SOL_SOCKET, option, &doubled_bytes, &size);
+  if (doubled_bytes / 2 >= kServerSocketBufferBytes) {
+    return {Severity::kOk, "socket_buffers",
+            fmt::format("{} allows {} bytes", limit_name, kServerSocketBufferBytes)};
+  }
+  return {Severity::kWarning, "socket_buffers",
+          fmt::format("{} is {}, so bursts lose datagrams; set it to {}", limit_name,
+                      doubled_bytes / 2, kServerSocketBufferBytes)};
+}
+
+Finding check_gso(const UdpSocket& socket) {
+  SendBatch batch;
+  batch.add_datagram(socket.get_local_address(), kMaxDatagramBytes);
+  batch.add_datagram(socket.get_local_address(), kMaxDatagramBytes);
+  batch.flush(socket);
+  if (batch.is_gso_enabled() && batch.get_counters().dropped_datagram_count == 0) {
+    return {Severity::kOk, "udp_gso",
+            "the kernel supports it; the metric tickwire_gso_enabled covers the network device"};
+  }
+  return {Severity::kWarning, "udp_gso", "the kernel refuses it, so sending costs more CPU time"};
+}
+
+Finding check_cores(std::size_t thread_count) {
+  const std::size_t core_count = get_allowed_cores().size();
+  return {
+      thread_count <= core_count ? Severity::kOk : Severity::kWarning, "cores",
+      fmt::format("threads is {}, and this process may use {} cores", thread_count, core_count)};
+}
+
+// Appends to an unnamed file, which leaves nothing behind.
+Result<Histogram> measure_sync_latency(const std::filesystem::path& directory) {
+  const FileDescriptor file(open(directory.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (!file.is_open()) {
+    return make_system_error("cannot create a file in " + directory.string());
+  }
+  Histogram latencies_ms;
+  const Bytes block(4096);
+  const TimePoint deadline = read_monotonic_clock() + kMaxSyncSamplingTime;
+  for (int sample = 0; sample < kSyncSampleCount && read_monotonic_clock() < deadline; ++sample) {
+    const TimePoint start_time = read_monotonic_clock();
+    TICKWIRE_RETURN_IF_ERROR(write_all(file, block, directory));
+    if (fdatasync(file.get()) != 0) {
+      return make_system_error("cannot fsync a file in " + directory.string());
+    }
+    latencies_ms.record(to_milliseconds(read_monotonic_clock() - start_time));
+  }
+  return latencies_ms;
+}
+
+Finding check_sync_latency(const std::filesystem::path& directory) {
+  const Result<Histogram> latencies_ms = measure_sync_latency(directory);
+  if (!latencies_ms.is_ok()) {
+    return make_finding("fsync_latency", latencies_ms.get_status());
+  }
+  const double tail_ms = latencies_ms->get_percentile(0.99);
+  const bool is_fast = tail_ms <= kMaxSyncLatencyMs;
+  return {is_fast ? Severity::kOk : Severity::kWarning, "fsync_latency",
+          fmt::format("p50 {:.2f} ms and p99 {:.2f} ms in {}{}", latencies_ms->get_percentile(0.5),
+                      tail_ms, directory.string(), is_fast ? "" : "; events wait that long")};
+}
+
+Finding check_disk_space(const std::filesystem::path& directory, const JournalOptions& journal) {
+  const Result<std::uint64_t> free_bytes = DiskFileSystem(directory).get_free_bytes();
+  if (!free_bytes.is_ok()) {
+    return make_finding("disk_space", free_bytes.get_status());
+  }
+  return {*free_bytes >= journal.min_free_bytes ? Severity::kOk : Severity::kError, "disk_space",
+          fmt::format("{} MiB are free; journal.min_free_mib is {}", *free_bytes >> 20,
+                      journal.min_free_bytes >> 20)};
+}
+
+// The node creates its data directory, so it may not exist yet.
+std::filesystem::path find_existing_ancestor(const std::filesystem::path& path) {
+  std::filesystem::path ancestor = std::filesystem::absolute(path);
+  for (std::error_code error; !std::filesystem::exists(ancestor, error) && !error;) {
+    ancestor = ancestor.parent_path();
+  }
+  return ancestor;
+}
+
+}  // namespace
+
+std::string_view to_string(Severity severity) {
+  constexpr std::array<std::string_view, 3> kNames{"ok", "warning", "error"};
+  return kNames.at(static_cast<std::size_t>(severity));
+}
+
+std::vector<Finding> diagnose_node(const NodeConfig& config) {
+  std::vector<Finding> findings;
+  if (!config.is_standalone) {
+    findings = diagnose_etcd(config.etcd);
+    findings.push_back(check_etcd_read(config.etcd));
+  }
+  if (!config.key_directory.empty()) {
+    findings.push_back(check_keys(config.key_directory));
+  }
+  if (const Result<UdpSocket> socket = UdpSocket::open(make_loopback_address(0)); socket.is_ok()) {
+    findings.push_back(check_socket_buffer(*socket, SO_RCVBUF, "net.core.rmem_max"));
+    findings.push_back(check_socket_buffer(*socket, SO_SNDBUF, "net.core.wmem_max"));
+    findings.push_back(check_gso(*socket));
+  } else {
+    findings.push_back(make_finding("socket_buffers", socket.get_status()));
+  }
+  const std::filesystem::path directory = find_existing_ancestor(config.data_directory);
+  findings.insert(findings.end(), {check_cores(config.thread_count), check_sync_latency(directory),
+                                   check_disk_space(directory, config.journal)});
+  return findings;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,205 @@
+#include "runtime/process/node_config.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "runtime/system/system.h"
+#include "runtime/system/text_encoding.h"
+
+namespace tickwire {
+namespace {
+
+template <class... Arguments>
+Status make_config_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return make_error(StatusCode::kInvalidArgument, format, std::forward<Arguments>(arguments)...);
+}
+
+std::string get_host_name() {
+  std::array<char, kMaxIdentifierBytes + 1> name{};
+  gethostname(name.data(), kMaxIdentifierBytes);
+  return name.data();
+}
+
+std::optional<std::string> join_strings(const toml::array& array) {
+  std::vector<std::string> elements;
+  for (const toml::node& element : array) {
+    if (!element.is_string()) {
+      return std::nullopt;
+    }
+    elements.push_back(element.as_string()->get());
+  }
+  return fmt::format("{}", fmt::join(elements, ","));
+}
+
+// Returns the value as a flag would give it, or an error that completes the sentence "KEY ...".
+Result<std::string> to_flag_text(const toml::node& value, SettingType type,
+                                 const std::filesystem::path& directory) {
+  if (type == SettingType::kBoolean) {
+    if (!value.is_boolean()) {
+      return make_config_error("must be true or false");
+    }
+    return fmt::format("{}", value.as_boolean()->get());
+  }
+  if (type == SettingType::kInteger) {
+    if (!value.is_number()) {
+      return make_config_error("must be an integer");
+    }
+    return value.is_integer() ? fmt::format("{}", value.as_integer()->get())
+                              : fmt::format("{}", value.as_floating_point()->get());
+  }
+  if (type == SettingType::kList) {
+    const auto text = value.is_array() ? join_strings(*value.as_array()) : std::nullopt;
+    return text ? Result<std::string>(*text) : make_config_error("must be an array of strings");
+  }
+  if (!value.is_string()) {
+    return make_config_error("must be a string");
+  }
+  const std::string& text = value.as_string()->get();
+  return type == SettingType::kPath && !text.empty() ? (directory / text).string() : text;
+}
+
+Status apply_file_value(const std::string& key, const toml::node& value,
+                        const std::filesystem::path& file, NodeConfig& config) {
+  const auto settings = get_node_settings();
+  const auto setting = std::ranges::find(settings, key, &NodeSetting::key);
+  const std::string location = fmt::format("{}:{}", file.string(), value.source().begin.line);
+  if (setting == settings.end()) {
+    std::vector<std::string> keys;
+    std::ranges::transform(settings, std::back_inserter(keys), &NodeSetting::key);
+    return make_config_error("{}: unknown key {}; the keys are: {}", location, quote_text(key),
+                             fmt::join(keys, ", "));
+  }
+  const Result<std::string> text = to_flag_text(value, setting->type, file.parent_path());
+  const Status status = text.is_ok() ? setting->apply(*text, config) : text.get_status();
+  return status.is_ok() ? status
+                        : make_config_error("{}: {} {}", location, key, status.get_message());
+}
+
+Status apply_config_file(const std::filesystem::path& file, NodeConfig& config) {
+  const Result<std::string> content = read_file(file);
+  if (!content.is_ok()) {
+    return make_config_error("{}", content.get_status().get_message());
+  }
+  toml::table root;
+  try {
+    root = toml::parse(*content);
+  } catch (const toml::parse_error& error) {
+    return make_config_error("{}:{}: {}", file.string(), error.source().begin.line,
+                             error.description());
+  }
+  for (const auto& [name, value] : root) {
+    if (!value.is_table()) {
+      TICKWIRE_RETURN_IF_ERROR(apply_file_value(std::string(name), value, file, config));
+      continue;
+    }
+    for (const auto& [inner_name, inner_value] : *value.as_table()) {
+      const std::string key = fmt::format("{}.{}", name.str(), inner_name.str());
+      TICKWIRE_RETURN_IF_ERROR(apply_file_value(key, inner_value, file, config));
+    }
+  }
+  return {};
+}
+
+bool is_wildcard(const Address& address) {
+  return address.ip == Address().ip || address.ip == Address::from_ipv4(0, 0).ip;
+}
+
+Status validate_listener(std::string_view section, const UdpListenerConfig& listener,
+                         std::size_t thread_count) {
+  const Address advertised = listener.advertised_address.value_or(listener.bind_address);
+  if (is_wildcard(advertised) || (listener.advertised_address && advertised.port == 0)) {
+    return make_config_error("{0}.advertise must be an address that others can send to, not {1}",
+                             section, to_string(advertised));
+  }
+  if (listener.advertised_address && listener.bind_address.port == 0) {
+    return make_config_error("{0}.advertise requires a port other than 0 in {0}.bind", section);
+  }
+  if (std::max(advertised.port, listener.bind_address.port) + thread_count > 65536) {
+    return make_config_error("{0}.bind and {0}.advertise need {1} ports up to 65535", section,
+                             thread_count);
+  }
+  return {};
+}
+
+Status validate_security(const NodeConfig& config) {
+  const bool is_loopback_only = config.client.bind_address.is_loopback() &&
+                                config.peer.bind_address.is_loopback() &&
+                                config.api_address.is_loopback();
+  if (config.key_directory.empty() && !(config.is_standalone && is_loopback_only)) {
+    return make_config_error(
+        "key_directory is required {}; `keys generate` creates one",
+        is_loopback_only ? "unless the node is standalone" : "to serve a non-loopback address");
+  }
+  if (config.api_certificate_file.empty() != config.api_key_file.empty()) {
+    return make_config_error("api.certificate_file and api.key_file require each other");
+  }
+  if (config.etcd.tls.certificate_file.empty() != config.etcd.tls.key_file.empty()) {
+    return make_config_error("etcd.certificate_file and etcd.key_file require each other");
+  }
+  if (!config.api_address.is_loopback() && config.api_certificate_file.empty() &&
+      !config.allows_plaintext_api) {
+    return make_config_error(
+        "api.bind {} is not a loopback address, so it requires api.certificate_file and "
+        "api.key_file, or api.allow_plaintext",
+        to_string(config.api_address));
+  }
+  return {};
+}
+
+Status validate_etcd_options(const NodeConfig& config) {
+  if (config.is_standalone != config.etcd.endpoints.empty()) {
+    return make_config_error("exactly one of etcd.endpoints and standalone is required");
+  }
+  const TlsClientOptions& tls = config.etcd.tls;
+  for (const std::string& path : {tls.ca_file, tls.certificate_file, tls.key_file}) {
+    if (path.empty()) {
+      continue;
+    }
+    if (const Result<std::string> content = read_file(path); !content.is_ok()) {
+      return make_config_error("etcd: {}", content.get_status().get_message());
+    }
+    for (const std::string& endpoint : config.etcd.endpoints) {
+      if (!endpoint.starts_with("https://")) {
+        return make_config_error("etcd.endpoints has {}, but TLS files require https://", endpoint);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
+                                    const std::map<std::string, std::string>& flag_values) {
+  NodeConfig config{.name = get_host_name(), .machine = get_host_name()};
+  for (const NodeSetting& setting : get_node_settings()) {
+    if (!setting.default_text.empty()) {
+      check(setting.apply(setting.default_text, config).is_ok(), "a setting has a bad default");
+    }
+  }
+  if (!config_file.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(apply_config_file(config_file, config));
+  }
+  for (const NodeSetting& setting : get_node_settings()) {
+    const auto value = flag_values.find(setting.key);
+    const Status status =
+        value == flag_values.end() ? Status() : setting.apply(value->second, config);
+    if (!status.is_ok()) {
+      return make_config_error("{} {}", setting.get_flag(), status.get_message());
+    }
+  }
+  // Only whole segments expire.
+  config.journal.segment_bytes =
+      std::min(config.journal.segment_bytes, config.journal.quota_bytes / 8);
+  TICKWIRE_RETURN_IF_ERROR(validate_listener("client", config.client, config.thread_count));
+  TICKWIRE_RETURN_IF_ERROR(validate_listener("peer", config.peer, config.thread_count));
+  TICKWIRE_RETURN_IF_ERROR(validate_etcd_options(config));
+  TICKWIRE_RETURN_IF_ERROR(validate_security(config));
+  return config;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,73 @@
+// The settings of a node, from a TOML file and from flags.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "journal/journal_writer.h"
+#include "runtime/etcd/etcd_client.h"
+#include "tickwire/address.h"
+
+namespace tickwire {
+
+// Worker N uses the port of each address plus N.
+struct UdpListenerConfig {
+  Address bind_address;
+  std::optional<Address> advertised_address;
+};
+
+struct NodeConfig {
+  std::string name;
+  std::string machine;
+  std::string zone;
+  std::size_t thread_count = 0;
+  std::string data_directory;
+  std::string key_directory;
+  bool is_standalone = false;
+  Duration failure_timeout{};
+  Duration drain_timeout{};
+  Duration record_retention{};
+  UdpListenerConfig client;
+  UdpListenerConfig peer;
+  Address api_address;
+  std::string api_certificate_file;
+  std::string api_key_file;
+  bool allows_plaintext_api = false;
+  EtcdOptions etcd;
+  JournalOptions journal;
+  // For tests. Only flags set these.
+  bool enables_fault_injection = false;
+  std::string fault_file;
+  std::string report_file;
+};
+
+enum class SettingType : std::uint8_t { kText, kPath, kList, kInteger, kBoolean };
+
+struct NodeSetting {
+  std::string key;  // Dotted, as in the file.
+  SettingType type = SettingType::kText;
+  std::string default_text;  // Empty if there is no default, or if `description` gives it.
+  std::string description;
+  // Parses the value as a flag gives it. The error completes the sentence "KEY ...".
+  std::function<Status(const std::string& text, NodeConfig& config)> apply;
+
+  // Returns "--client-bind" for "client.bind".
+  [[nodiscard]] std::string get_flag() const;
+};
+
+std::span<const NodeSetting> get_node_settings();
+
+// Applies the defaults, then `config_file` if it is not empty, then `flag_values` by key, and
+// checks the whole. Relative paths in the file start at its directory. An error names the file,
+// line and key, or the flag.
+Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
+                                    const std::map<std::string, std::string>& flag_values);
+
+inline std::filesystem::path get_journal_directory(const std::filesystem::path& data_directory) {
+  return data_directory / "journal";
+}
+
+}  // namespace tickwire

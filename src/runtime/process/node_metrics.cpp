@@ -1,0 +1,187 @@
+#include "runtime/process/node_metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include "runtime/system/process_usage.h"
+
+namespace tickwire {
+namespace {
+
+template <class Number>
+void set_total(prometheus::Counter& counter, Number total) {
+  counter.Increment(static_cast<double>(total) - counter.Value());
+}
+
+template <class Number>
+void set_value(prometheus::Gauge& gauge, Number value) {
+  gauge.Set(static_cast<double>(value));
+}
+
+}  // namespace
+
+// The series that alerts read exist from the start, so that their first increase is visible.
+NodeMetrics::NodeMetrics(const std::string& game, const std::string& build)
+    : commit_latency_(get_histogram("tickwire_journal_commit_seconds",
+                                    "Write and fsync of one batch of journal records")),
+      journal_health_(get_gauge("tickwire_journal_healthy",
+                                "0 while journal writes fail or the disk is short of space")),
+      journal_size_(get_gauge("tickwire_journal_bytes", "Size of the journal on disk")) {
+  get_gauge("tickwire_build_info", "Always 1", {{"game", game}, {"build", build}}).Set(1);
+  journal_health_.Set(1);
+  for (std::size_t kind = 0; kind < kNodeEventKindCount; ++kind) {
+    get_event_counter(static_cast<NodeEventKind>(kind));
+  }
+  get_etcd_counter(true);
+  get_etcd_counter(false);
+}
+
+void NodeMetrics::record_worker_report(std::size_t worker_index, const WorkerReport& report) {
+  const std::string worker = std::to_string(worker_index);
+  for (const NodeEvent& event : report.events) {
+    get_event_counter(event.kind).Increment();
+  }
+  prometheus::Histogram& delays = get_histogram("tickwire_tick_start_delay_seconds",
+                                                "A tick's actual start minus its scheduled time");
+  for (const Duration delay : report.tick_start_delays) {
+    delays.Observe(to_seconds(delay));
+  }
+  set_total(get_counter("tickwire_worker_busy_seconds_total",
+                        "Time that the worker spent not waiting", {{"worker", worker}}),
+            to_seconds(report.busy_time));
+  set_total(get_counter("tickwire_worker_wakeups_total", "Times that the worker waited",
+                        {{"worker", worker}}),
+            report.wakeup_count);
+  record_traffic({{"worker", worker}, {"socket", "client"}}, report.client_traffic);
+  record_traffic({{"worker", worker}, {"socket", "peer"}}, report.peer_traffic);
+  record_stats(worker, report.stats);
+}
+
+void NodeMetrics::record_traffic(const prometheus::Labels& labels, const TrafficCounters& traffic) {
+  const auto set_counter = [&](const char* name, const char* help, std::uint64_t total) {
+    set_total(get_counter(name, help, labels), total);
+  };
+  set_counter("tickwire_received_datagrams_total", "Datagrams read from the socket",
+              traffic.received_datagram_count);
+  set_counter("tickwire_sent_datagrams_total", "Datagrams passed to the socket",
+              traffic.sent.datagram_count);
+  set_counter("tickwire_sent_bytes_total", "UDP payload passed to the socket",
+              traffic.sent.byte_count);
+  set_counter("tickwire_send_errors_total", "Datagrams that the kernel refused",
+              traffic.sent.dropped_datagram_count);
+  set_value(get_gauge("tickwire_gso_enabled", "0 once the kernel or the device has refused UDP GSO",
+                      labels),
+            traffic.is_gso_enabled);
+}
+
+void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& stats) {
+  const prometheus::Labels labels{{"worker", worker}};
+  const auto set_gauge = [&](const char* name, const char* help, auto value) {
+    set_value(get_gauge(name, help, labels), value);
+  };
+  set_gauge("tickwire_primaries", "Matches whose primary is here", stats.primary_count);
+  set_gauge("tickwire_standbys", "Matches with a standby here", stats.standby_count);
+  set_gauge("tickwire_sessions", "Client sessions", stats.session_count);
+  set_gauge("tickwire_unprotected_matches", "Primaries without a promotable standby",
+            stats.unprotected_match_count);
+  set_gauge("tickwire_unacknowledged_results", "Finished matches whose copy waits for the backend",
+            stats.archive_copy_count);
+  set_gauge("tickwire_worker_load_ratio", "Busy share of the worker's time", stats.load);
+  set_gauge("tickwire_worker_spare_capacity_ratio",
+            "Share of the worker's time that is left for new matches", stats.spare_capacity);
+  set_gauge("tickwire_snapshot_rate_limit_hertz", "The snapshot rate that the load allows",
+            stats.snapshot_rate_limit);
+  set_gauge("tickwire_worker_peer_latency_seconds",
+            "Mean time from the scheduled start of a probe to the first answer of two machines",
+            to_seconds(stats.peer_latency));
+  set_gauge("tickwire_worker_slow",
+            "1 while the worker is, or has just been, slower than its peers", stats.is_slow);
+  set_total(get_counter("tickwire_network_queues_total",
+                        "Standing queues that frames met in the machine's network", labels),
+            stats.network_queue_count);
+  set_total(get_counter("tickwire_primary_ticks_total", "Ticks simulated as primary", labels),
+            stats.primary_tick_count);
+  set_total(get_counter("tickwire_snapshots_total", "Snapshots encoded", labels),
+            stats.snapshot_count);
+  set_total(
+      get_counter("tickwire_empty_baselines_total",
+                  "Snapshots without a baseline after the client's first acknowledgement", labels),
+      stats.empty_baseline_count);
+  for (const auto& [reason, count] : {std::pair("malformed", stats.malformed_datagram_count),
+                                      std::pair("forged", stats.forged_datagram_count),
+                                      std::pair("replayed", stats.replayed_datagram_count)}) {
+    set_total(get_counter("tickwire_rejected_datagrams_total", "Datagrams dropped without effect",
+                          {{"worker", worker}, {"reason", reason}}),
+              count);
+  }
+}
+
+void NodeMetrics::record_journal_commit(const JournalCommit& commit) {
+  commit_latency_.Observe(to_seconds(commit.latency));
+  set_value(journal_health_, commit.health.is_ok());
+  set_value(journal_size_, commit.disk_bytes);
+}
+
+void NodeMetrics::record_etcd_request(const Status& status, Duration latency) {
+  get_etcd_counter(status.is_ok()).Increment();
+  get_histogram("tickwire_etcd_request_seconds", "Latency of etcd requests")
+      .Observe(to_seconds(latency));
+}
+
+void NodeMetrics::record_api_request(const std::string& route, int status_code, Duration latency) {
+  get_counter("tickwire_api_requests_total", "HTTP requests by route and status",
+              {{"route", route}, {"status", std::to_string(status_code)}})
+      .Increment();
+  if (route.find(" /v1/") != std::string::npos) {
+    get_histogram("tickwire_api_request_seconds", "Latency of the HTTP requests under /v1")
+        .Observe(to_seconds(latency));
+  }
+}
+
+void NodeMetrics::record_readiness(bool is_ready) {
+  set_value(get_gauge("tickwire_ready", "1 while the node takes new matches"), is_ready);
+}
+
+std::string NodeMetrics::format_text() {
+  const ProcessUsage usage = read_process_usage(getpid());
+  set_total(get_counter("process_cpu_seconds_total", "User and system CPU time"),
+            to_seconds(usage.cpu_time));
+  set_value(get_gauge("process_resident_memory_bytes", "Resident memory"), usage.resident_bytes);
+  std::error_code error;
+  const std::filesystem::directory_iterator descriptors("/proc/self/fd", error);
+  set_value(get_gauge("process_open_fds", "Open file descriptors"),
+            std::distance(begin(descriptors), end(descriptors)));
+  return prometheus::TextSerializer().Serialize(registry_.Collect());
+}
+
+prometheus::Counter& NodeMetrics::get_counter(const std::string& name, const std::string& help,
+                                              const prometheus::Labels& labels) {
+  return prometheus::BuildCounter().Name(name).Help(help).Register(registry_).Add(labels);
+}
+
+prometheus::Gauge& NodeMetrics::get_gauge(const std::string& name, const std::string& help,
+                                          const prometheus::Labels& labels) {
+  return prometheus::BuildGauge().Name(name).Help(help).Register(registry_).Add(labels);
+}
+
+prometheus::Histogram& NodeMetrics::get_histogram(const std::string& name,
+                                                  const std::string& help) {
+  const prometheus::Histogram::BucketBoundaries bounds{
+      0.0001, 0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5};
+  return prometheus::BuildHistogram().Name(name).Help(help).Register(registry_).Add({}, bounds);
+}
+
+prometheus::Counter& NodeMetrics::get_event_counter(NodeEventKind kind) {
+  return get_counter("tickwire_events_total", "The events that also appear in the log",
+                     {{"kind", std::string(to_string(kind))}});
+}
+
+prometheus::Counter& NodeMetrics::get_etcd_counter(bool is_ok) {
+  return get_counter("tickwire_etcd_requests_total", "Attempts, by whether etcd answered",
+                     {{"outcome", is_ok ? "answered" : "failed"}});
+}
+
+}  // namespace tickwire

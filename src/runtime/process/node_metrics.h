@@ -1,0 +1,42 @@
+// A node's Prometheus metrics. No label value comes from a match, a player or a request.
+#pragma once
+
+#include <prometheus/registry.h>
+
+#include "runtime/disk/journal_thread.h"
+#include "runtime/process/worker_report.h"
+
+namespace tickwire {
+
+// Thread-safe. Workers never call it; their figures arrive in reports.
+class NodeMetrics {
+ public:
+  NodeMetrics(const std::string& game, const std::string& build);
+
+  void record_worker_report(std::size_t worker_index, const WorkerReport& report);
+  void record_journal_commit(const JournalCommit& commit);
+  void record_etcd_request(const Status& status, Duration latency);
+  void record_api_request(const std::string& route, int status_code, Duration latency);
+  void record_readiness(bool is_ready);
+
+  // Returns Prometheus's text format.
+  [[nodiscard]] std::string format_text();
+
+ private:
+  prometheus::Counter& get_counter(const std::string& name, const std::string& help,
+                                   const prometheus::Labels& labels = {});
+  prometheus::Gauge& get_gauge(const std::string& name, const std::string& help,
+                               const prometheus::Labels& labels = {});
+  prometheus::Histogram& get_histogram(const std::string& name, const std::string& help);
+  prometheus::Counter& get_event_counter(NodeEventKind kind);
+  prometheus::Counter& get_etcd_counter(bool is_ok);
+  void record_traffic(const prometheus::Labels& labels, const TrafficCounters& traffic);
+  void record_stats(const std::string& worker, const WorkerStats& stats);
+
+  prometheus::Registry registry_;
+  prometheus::Histogram& commit_latency_;
+  prometheus::Gauge& journal_health_;
+  prometheus::Gauge& journal_size_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,145 @@
+#include "runtime/process/node_monitor.h"
+
+#include <fcntl.h>
+
+#include "common/error.h"
+#include "runtime/process/diagnostics.h"
+#include "runtime/process/report_file.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kMinWorkerSilence = 4 * kWorkerReportInterval;
+constexpr Duration kMaxWorkerSilence = 5s;
+constexpr Duration kStallConfirmationTime = 2s;
+
+LogLevel get_log_level(NodeEventKind kind) {
+  switch (kind) {
+    case NodeEventKind::kMatchAborted:
+    case NodeEventKind::kStandbyDiverged:
+    case NodeEventKind::kNoPromotableStandby:
+    case NodeEventKind::kGameCrashed:
+    case NodeEventKind::kArchiveError:
+    case NodeEventKind::kDuplicateNodeName:
+    case NodeEventKind::kClusterKeyMismatch:
+      return LogLevel::kError;
+    case NodeEventKind::kMatchRefused:
+    case NodeEventKind::kJoinRefused:
+    case NodeEventKind::kTakeoverStarted:
+    case NodeEventKind::kScheduleReset:
+      return LogLevel::kWarning;
+    default:
+      return LogLevel::kInfo;
+  }
+}
+
+}  // namespace
+
+NodeMonitor::NodeMonitor(const NodeConfig& config, const GameDefinition& game)
+    : logger_(config.name),
+      metrics_(game.name, game.build),
+      latest_reports_(config.thread_count, {.time = read_monotonic_clock()}) {}
+
+Status NodeMonitor::open_report_file(const std::string& path) {
+  report_file_ =
+      FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  return report_file_.is_open() ? Status() : make_system_error("cannot open " + path);
+}
+
+void NodeMonitor::handle_worker_reports(std::size_t worker_index, ByteSpan reports) {
+  if (report_file_.is_open()) {
+    if (const Status status = write_all(report_file_, reports, "the report file");
+        !status.is_ok()) {
+      logger_.log(LogLevel::kError, "report_file_failed", {{"detail", status.get_message()}});
+      report_file_ = {};
+    }
+  }
+  for (WorkerReport& report : read_worker_reports(reports)) {
+    for (const NodeEvent& event : report.events) {
+      log_event(worker_index, event);
+    }
+    metrics_.record_worker_report(worker_index, report);
+    const std::scoped_lock lock(mutex_);
+    latest_reports_.at(worker_index) = std::move(report);
+  }
+}
+
+void NodeMonitor::log_event(std::size_t worker_index, const NodeEvent& event) const {
+  nlohmann::ordered_json fields{{"worker", worker_index},
+                                {"monotonic_time_s", to_seconds(event.time.time_since_epoch())}};
+  if (!event.match_id.empty()) {
+    fields.update({{"match_id", event.match_id}, {"term", event.term}, {"tick", event.tick}});
+  }
+  if (!event.detail.empty()) {
+    fields["detail"] = event.detail;
+  }
+  logger_.log(get_log_level(event.kind), to_string(event.kind), fields);
+}
+
+void NodeMonitor::handle_journal_commit(const JournalCommit& commit) {
+  metrics_.record_journal_commit(commit);
+  const bool is_healthy = commit.health.is_ok();
+  if (std::exchange(is_journal_healthy_, is_healthy) == is_healthy) {
+    return;
+  }
+  if (is_healthy) {
+    logger_.log(LogLevel::kInfo, "journal_recovered");
+  } else {
+    logger_.log(LogLevel::kError, "journal_unhealthy", {{"detail", commit.health.get_message()}});
+  }
+}
+
+void NodeMonitor::handle_etcd_request(const Status& status, Duration latency) {
+  metrics_.record_etcd_request(status, latency);
+  if (std::exchange(is_etcd_answering_, status.is_ok()) == status.is_ok()) {
+    return;
+  }
+  if (status.is_ok()) {
+    logger_.log(LogLevel::kInfo, "etcd_recovered");
+  } else {
+    logger_.log(LogLevel::kWarning, "etcd_request_failed", {{"detail", status.get_message()}});
+  }
+}
+
+void NodeMonitor::log_etcd_findings(const EtcdOptions& options) const {
+  for (const Finding& finding : diagnose_etcd(options)) {
+    if (finding.severity != Severity::kOk) {
+      logger_.log(finding.severity == Severity::kError ? LogLevel::kError : LogLevel::kWarning,
+                  finding.check, {{"detail", finding.message}});
+    }
+  }
+}
+
+bool NodeMonitor::is_worker_silent(std::size_t worker_index, TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return now - latest_reports_.at(worker_index).time > kMinWorkerSilence;
+}
+
+Status NodeMonitor::check_worker_liveness(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t index = 0; index < latest_reports_.size(); ++index) {
+    if (const Duration silence = now - latest_reports_[index].time; silence > kMaxWorkerSilence) {
+      return make_error(StatusCode::kUnavailable, "worker {} has made no progress for {} s", index,
+                        silence / 1s);
+    }
+  }
+  return {};
+}
+
+bool NodeMonitor::detect_stall(TimePoint now) {
+  const Status status = check_worker_liveness(now);
+  stall_deadline_ =
+      status.is_ok() ? kNever : std::min(stall_deadline_, now + kStallConfirmationTime);
+  if (now >= stall_deadline_ && stall_error_.is_ok()) {
+    stall_error_ = status;
+    logger_.log(LogLevel::kError, "worker_stalled", {{"detail", status.get_message()}});
+  }
+  return !stall_error_.is_ok();
+}
+
+std::vector<WorkerReport> NodeMonitor::get_latest_reports() const {
+  const std::scoped_lock lock(mutex_);
+  return latest_reports_;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,53 @@
+// Turns what the threads of a node observe into its log, its metrics and its report file.
+#pragma once
+
+#include "runtime/process/node_config.h"
+#include "runtime/process/node_metrics.h"
+#include "runtime/system/logger.h"
+
+namespace tickwire {
+
+// Each `handle_` function is called by one thread.
+class NodeMonitor {
+ public:
+  NodeMonitor(const NodeConfig& config, const GameDefinition& game);
+
+  Status open_report_file(const std::string& path);
+
+  // `reports` comes from WorkerThread::take_reports.
+  void handle_worker_reports(std::size_t worker_index, ByteSpan reports);
+  // These two log only the changes between success and failure.
+  void handle_journal_commit(const JournalCommit& commit);
+  void handle_etcd_request(const Status& status, Duration latency);
+
+  // Logs what `doctor` would find wrong with etcd. Blocks.
+  void log_etcd_findings(const EtcdOptions& options) const;
+
+  // Thread-safe.
+  [[nodiscard]] std::vector<WorkerReport> get_latest_reports() const;
+  // Thread-safe. True if the worker has not reported for 1 s.
+  [[nodiscard]] bool is_worker_silent(std::size_t worker_index, TimePoint now) const;
+  // Fails if a worker has not reported for 5 s, as when the game is in an endless loop.
+  Status check_worker_liveness(TimePoint now) const;
+  // Returns true, and logs it once, when that check has failed in every call for 2 s. One failure
+  // is not enough, because it also follows a pause of the whole process.
+  bool detect_stall(TimePoint now);
+  [[nodiscard]] const Status& get_stall_error() const { return stall_error_; }
+  NodeMetrics& get_metrics() { return metrics_; }
+  [[nodiscard]] const Logger& get_logger() const { return logger_; }
+
+ private:
+  void log_event(std::size_t worker_index, const NodeEvent& event) const;
+
+  Logger logger_;
+  NodeMetrics metrics_;
+  FileDescriptor report_file_;
+  bool is_journal_healthy_ = true;
+  bool is_etcd_answering_ = true;
+  TimePoint stall_deadline_ = kNever;
+  Status stall_error_;
+  mutable std::mutex mutex_;
+  std::vector<WorkerReport> latest_reports_;
+};
+
+}  // namespace tickwire

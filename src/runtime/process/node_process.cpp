@@ -1,0 +1,478 @@
+#include "runtime/process/node_process.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "replication/memory_store.h"
+#include "runtime/disk/disk_file_system.h"
+#include "runtime/http/api_fields.h"
+#include "runtime/http/api_router.h"
+#include "runtime/http/pending_responses.h"
+#include "runtime/process/node_monitor.h"
+#include "runtime/process/worker_thread.h"
+#include "runtime/system/signals.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kMaxRecoveryWait = 60s;
+constexpr unsigned kShutdownTimeoutSeconds = 10;
+constexpr unsigned kStalledShutdownTimeoutSeconds = 1;  // For the log's last lines.
+// glibc keeps free pages in the middle of a heap, so resident memory would rise with each new peak
+// and with fragmentation. A trim locks each heap for about a millisecond; see journal/soak.md.
+constexpr Duration kHeapTrimInterval = 10s;
+
+class StandaloneStore final : public StoreService {
+ public:
+  void submit(StoreAttempt attempt, Callback callback) override {
+    const std::scoped_lock lock(mutex_);
+    callback(store_.execute(attempt.request));
+  }
+
+ private:
+  std::mutex mutex_;
+  MemoryStore store_;
+};
+
+enum class NodeMode : std::uint8_t { kServing, kCordoned, kDraining };
+
+struct BoundListener {
+  UdpSocket socket;
+  Address advertised_address;
+};
+
+Result<BoundListener> bind_listener(const UdpListenerConfig& config, std::size_t worker_index) {
+  const auto add_index = [&](Address address) {
+    address.port += address.port == 0 ? 0 : worker_index;
+    return address;
+  };
+  Result<UdpSocket> socket = UdpSocket::open(add_index(config.bind_address));
+  TICKWIRE_RETURN_IF_ERROR(socket);
+  const Address advertised_address = config.advertised_address
+                                         ? add_index(*config.advertised_address)
+                                         : socket->get_local_address();
+  return BoundListener{std::move(*socket), advertised_address};
+}
+
+Result<HttpServerOptions> load_server_options(const NodeConfig& config) {
+  HttpServerOptions options{.bind_address = config.api_address,
+                            .shutdown_response = make_error_response(
+                                {StatusCode::kUnavailable, "the node's API is shutting down"})};
+  if (!config.api_certificate_file.empty()) {
+    const Result<std::string> certificate = read_file(config.api_certificate_file);
+    TICKWIRE_RETURN_IF_ERROR(certificate);
+    const Result<std::string> key = read_file(config.api_key_file);
+    TICKWIRE_RETURN_IF_ERROR(key);
+    if (certificate->empty() || key->empty()) {
+      return Status(StatusCode::kInvalidArgument, "api.certificate_file or api.key_file is empty");
+    }
+    options.tls = {*certificate, *key};
+  }
+  return options;
+}
+
+// Owns the threads of a node. Its own thread, the supervisor, handles signals, collects the
+// workers' reports and encodes their API responses.
+class NodeProcess {
+ public:
+  NodeProcess(NodeConfig config, const GameDefinition& game)
+      : config_(std::move(config)), game_(game), monitor_(config_, game) {}
+  NodeProcess(const NodeProcess&) = delete;
+  NodeProcess& operator=(const NodeProcess&) = delete;
+  ~NodeProcess();
+
+  Status start();
+  Status supervise();
+  [[nodiscard]] bool has_stalled() const { return !monitor_.get_stall_error().is_ok(); }
+
+ private:
+  Status lock_data_directory();
+  Status load_keys();
+  Status start_fault_injection();
+  Status start_journal();
+  void start_store();
+  Status start_api();
+  void add_node_routes();
+  Status start_workers();
+  void wait_for_workers();
+
+  void submit_control_request(ControlRequest request, HttpResponder responder);
+  void change_mode(NodeMode mode);
+  Status reload_secrets();
+  void collect_output();
+  [[nodiscard]] bool are_all_workers_in_state(WorkerState state) const;
+  [[nodiscard]] bool are_all_workers_stopped_or_silent(TimePoint now) const;
+  [[nodiscard]] std::string get_state_name() const;
+  [[nodiscard]] Json describe_node() const;
+
+  // First, so that every thread starts with these signals blocked.
+  SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP, SIGPIPE};
+  NodeConfig config_;
+  const GameDefinition& game_;
+  NodeMonitor monitor_;
+  WakeupEvent wakeup_;
+  Mailbox<std::function<void()>> tasks_;
+  std::atomic<NodeMode> mode_ = NodeMode::kServing;
+
+  FileDescriptor directory_lock_;
+  mutable std::mutex keyring_mutex_;  // The HTTP server's thread reads `keyring_`.
+  std::shared_ptr<const Keyring> keyring_;
+  ApiCredentials credentials_;
+  std::unique_ptr<FaultFile> faults_;
+  std::unique_ptr<DiskFileSystem> journal_files_;
+  std::unique_ptr<JournalThread> journal_;
+  std::vector<WorkerEndpoint> endpoints_;
+  std::vector<std::unique_ptr<WorkerThread>> workers_;
+  std::unique_ptr<ArchiveThread> archive_;
+  std::unique_ptr<StoreService> store_;
+  std::jthread etcd_check_thread_;
+  std::uint64_t last_request_id_ = 0;  // Used on the HTTP server's thread.
+  std::unique_ptr<ApiRouter> router_;
+  std::unique_ptr<HttpServer> server_;
+  PendingResponses pending_responses_;
+};
+
+NodeProcess::~NodeProcess() {
+  for (const auto& worker : workers_) {
+    worker->stop();
+  }
+  collect_output();
+}
+
+Status NodeProcess::start() {
+  raise_descriptor_limit();
+  TICKWIRE_RETURN_IF_ERROR(lock_data_directory());
+  if (config_.key_directory.empty()) {
+    config_.key_directory = std::filesystem::path(config_.data_directory) / "keys";
+    TICKWIRE_RETURN_IF_ERROR(generate_key_directory_if_missing(config_.key_directory));
+  }
+  TICKWIRE_RETURN_IF_ERROR(load_keys());
+  TICKWIRE_RETURN_IF_ERROR(start_fault_injection());
+  Result<HttpServerOptions> server_options = load_server_options(config_);
+  TICKWIRE_RETURN_IF_ERROR(server_options);
+  // Every address is bound before a worker registers, so that a node that cannot start leaves
+  // nothing in etcd.
+  Result<std::unique_ptr<HttpServer>> server = HttpServer::bind(std::move(*server_options));
+  TICKWIRE_RETURN_IF_ERROR(server);
+  server_ = std::move(*server);
+  TICKWIRE_RETURN_IF_ERROR(start_journal());
+  start_store();
+  TICKWIRE_RETURN_IF_ERROR(start_workers());
+  if (config_.is_standalone) {
+    wait_for_workers();
+  }
+  TICKWIRE_RETURN_IF_ERROR(start_api());
+
+  Json fields = describe_node();
+  fields["key_directory"] = config_.key_directory;
+  monitor_.get_logger().log(LogLevel::kInfo, "node_started", fields);
+  if (config_.is_standalone) {
+    monitor_.get_logger().log(LogLevel::kWarning, "standalone_mode",
+                              {{"detail", "matches have no standby and no failover"}});
+  }
+  return {};
+}
+
+Status NodeProcess::lock_data_directory() {
+  TICKWIRE_RETURN_IF_ERROR(create_directory_tree(get_journal_directory(config_.data_directory)));
+  TICKWIRE_RETURN_IF_ERROR(sync_directory(config_.data_directory));
+  TICKWIRE_RETURN_IF_ERROR(sync_directory(config_.data_directory + "/.."));
+  directory_lock_ = FileDescriptor(open(config_.data_directory.c_str(), O_RDONLY | O_CLOEXEC));
+  if (flock(directory_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(StatusCode::kFailedPrecondition, "another node uses the data_directory {}",
+                      config_.data_directory);
+  }
+  return {};
+}
+
+// Changes nothing after an error.
+Status NodeProcess::load_keys() {
+  Result<Keyring> keyring = load_keyring(config_.key_directory);
+  TICKWIRE_RETURN_IF_ERROR(keyring);
+  Result<ApiCredentials> credentials = load_api_credentials(config_.key_directory);
+  TICKWIRE_RETURN_IF_ERROR(credentials);
+  const std::scoped_lock lock(keyring_mutex_);
+  keyring_ = std::make_shared<const Keyring>(std::move(*keyring));
+  credentials_ = std::move(*credentials);
+  return {};
+}
+
+Status NodeProcess::start_fault_injection() {
+  if (config_.enables_fault_injection) {
+    monitor_.get_logger().log(LogLevel::kWarning, "fault_injection_enabled");
+  }
+  if (!config_.fault_file.empty()) {
+    Result<std::unique_ptr<FaultFile>> faults = FaultFile::open(config_.fault_file);
+    TICKWIRE_RETURN_IF_ERROR(faults);
+    faults_ = std::move(*faults);
+  }
+  return config_.report_file.empty() ? Status() : monitor_.open_report_file(config_.report_file);
+}
+
+Status NodeProcess::start_journal() {
+  journal_files_ = std::make_unique<DiskFileSystem>(get_journal_directory(config_.data_directory),
+                                                    faults_.get());
+  SystemEntropy entropy;
+  auto writer = JournalWriter::open(*journal_files_, config_.journal, entropy);
+  TICKWIRE_RETURN_IF_ERROR(writer);
+  archive_ = std::make_unique<ArchiveThread>(
+      ArchiveStore(*journal_files_, (*writer)->get_recovery_range()));
+  journal_ = std::make_unique<JournalThread>(
+      std::move(*writer), config_.thread_count,
+      [this](const JournalCommit& commit) { monitor_.handle_journal_commit(commit); });
+  return {};
+}
+
+void NodeProcess::start_store() {
+  if (config_.is_standalone) {
+    store_ = std::make_unique<StandaloneStore>();
+    return;
+  }
+  const auto observe = [this](const Status& status, Duration latency) {
+    monitor_.handle_etcd_request(status, latency);
+  };
+  store_ = std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get());
+  etcd_check_thread_ = std::jthread([this] { monitor_.log_etcd_findings(config_.etcd); });
+}
+
+Status NodeProcess::start_workers() {
+  std::vector<std::pair<UdpSocket, UdpSocket>> sockets;
+  for (std::size_t index = 0; index < config_.thread_count; ++index) {
+    Result<BoundListener> client = bind_listener(config_.client, index);
+    TICKWIRE_RETURN_IF_ERROR(client);
+    Result<BoundListener> peer = bind_listener(config_.peer, index);
+    TICKWIRE_RETURN_IF_ERROR(peer);
+    endpoints_.push_back({SystemEntropy().draw_id(), peer->advertised_address,
+                          client->advertised_address, config_.name, config_.machine, config_.zone});
+    sockets.emplace_back(std::move(client->socket), std::move(peer->socket));
+  }
+  for (std::size_t index = 0; index < config_.thread_count; ++index) {
+    WorkerOptions options{.endpoint = endpoints_[index],
+                          .worker_index = index,
+                          .keyring = keyring_,
+                          .store = {std::max<std::size_t>(config_.etcd.endpoints.size(), 1),
+                                    config_.etcd.request_timeout},
+                          .failure_timeout = config_.failure_timeout,
+                          .is_standalone = config_.is_standalone,
+                          .record_retention = config_.record_retention,
+                          .allows_fault_injection = config_.enables_fault_injection};
+    workers_.push_back(std::make_unique<WorkerThread>(
+        std::move(options), std::move(sockets[index].first), std::move(sockets[index].second),
+        WorkerServices{game_, *store_, journal_->get_queue(index), *archive_, wakeup_,
+                       faults_.get()}));
+  }
+  return {};
+}
+
+// Until a standalone node has restored its records, it would deny that their matches exist, and a
+// new match with the same id would replace a result. Connections wait in the listen queue
+// meanwhile.
+void NodeProcess::wait_for_workers() {
+  const TimePoint deadline = read_monotonic_clock() + kMaxRecoveryWait;
+  while (!are_all_workers_in_state(WorkerState::kReady) && wakeup_.wait_until(deadline)) {
+    collect_output();
+  }
+}
+
+Status NodeProcess::start_api() {
+  router_ = std::make_unique<ApiRouter>(
+      credentials_, std::bind_front(&NodeProcess::submit_control_request, this),
+      std::bind_front(&NodeMetrics::record_api_request, &monitor_.get_metrics()));
+  add_node_routes();
+  return server_->start(std::bind_front(&ApiRouter::handle_request, router_.get()));
+}
+
+void NodeProcess::add_node_routes() {
+  router_->add_route("GET", "/healthz", std::nullopt, [this] {
+    const Status status = monitor_.check_worker_liveness(read_monotonic_clock());
+    return status.is_ok() ? make_json_response({{"state", get_state_name()}})
+                          : make_error_response(status);
+  });
+  router_->add_route("GET", "/readyz", std::nullopt, [this] {
+    const std::string state = get_state_name();
+    const char* const hint =
+        state == "starting" ? ": it waits for etcd, or for cluster keys that its peers accept" : "";
+    return state == "ready" ? make_json_response({{"state", state}})
+                            : make_error_response({StatusCode::kUnavailable,
+                                                   "the node's state is " + state + hint});
+  });
+  router_->add_route("GET", "/metrics", std::nullopt, [this] {
+    monitor_.get_metrics().record_readiness(get_state_name() == "ready");
+    return HttpResponse{.headers = {{"Content-Type", "text/plain; version=0.0.4"}},
+                        .body = monitor_.get_metrics().format_text()};
+  });
+  router_->add_route("GET", "/v1/node", ApiRole::kAdmin,
+                     [this] { return make_json_response(describe_node()); });
+  for (const auto& route : {std::pair("/v1/node/cordon", NodeMode::kCordoned),
+                            std::pair("/v1/node/drain", NodeMode::kDraining)}) {
+    router_->add_route("POST", route.first, ApiRole::kAdmin, [this, mode = route.second] {
+      change_mode(mode);
+      return make_json_response(describe_node());
+    });
+  }
+}
+
+void NodeProcess::submit_control_request(ControlRequest request, HttpResponder responder) {
+  const TimePoint now = read_monotonic_clock();
+  std::uint64_t id = ++last_request_id_;
+  for (std::size_t count = 1;
+       count < workers_.size() && monitor_.is_worker_silent(id % workers_.size(), now); ++count) {
+    id = ++last_request_id_;
+  }
+  tasks_.push([this, id, responder = std::move(responder), now] {
+    pending_responses_.add_request(id, responder, now);
+  });
+  workers_[id % workers_.size()]->submit_control_request(
+      std::move(request), [this, id](ControlResponse response) {
+        tasks_.push([this, id, response = std::move(response)] {
+          pending_responses_.send_response(id, encode_control_response(response));
+        });
+        wakeup_.notify();
+      });
+}
+
+// A drain overrides a cordon, and nothing overrides a drain. Thread-safe.
+void NodeProcess::change_mode(NodeMode mode) {
+  NodeMode previous = mode_;
+  do {
+    if (previous >= mode) {
+      return;
+    }
+  } while (!mode_.compare_exchange_weak(previous, mode));
+  const bool is_drain = mode == NodeMode::kDraining;
+  monitor_.get_logger().log(LogLevel::kInfo, is_drain ? "drain_started" : "cordon_started");
+  for (const auto& worker : workers_) {
+    worker->post_task(is_drain ? &Worker::start_drain : &Worker::start_cordon);
+  }
+  wakeup_.notify();
+}
+
+Status NodeProcess::reload_secrets() {
+  TICKWIRE_RETURN_IF_ERROR(load_keys());
+  router_->set_credentials(credentials_);
+  for (const auto& worker : workers_) {
+    worker->post_task(
+        [keyring = keyring_](Worker& target, TimePoint now) { target.set_keyring(keyring, now); });
+  }
+  const Result<HttpServerOptions> options = load_server_options(config_);
+  TICKWIRE_RETURN_IF_ERROR(options);
+  return server_->replace_certificate(options->tls);
+}
+
+Status NodeProcess::supervise() {
+  const Logger& logger = monitor_.get_logger();
+  TimePoint drain_deadline = kNever;
+  TimePoint next_trim_time = read_monotonic_clock() + kHeapTrimInterval;
+  while (!are_all_workers_in_state(WorkerState::kStopped)) {
+    const std::optional<int> signal_number =
+        signals_.wait_for_signal(kWorkerReportInterval, &wakeup_);
+    collect_output();
+    // A standalone node has no other node to drain to.
+    if (signal_number == SIGINT || (signal_number == SIGTERM && config_.is_standalone)) {
+      break;
+    }
+    if (signal_number == SIGTERM) {
+      change_mode(NodeMode::kDraining);
+    } else if (signal_number == SIGHUP) {
+      const Status status = reload_secrets();
+      status.is_ok()
+          ? logger.log(LogLevel::kInfo, "secrets_reloaded")
+          : logger.log(LogLevel::kError, "reload_failed", {{"detail", status.get_message()}});
+    }
+    const TimePoint now = read_monotonic_clock();
+    pending_responses_.expire_requests(now);
+    if (now >= next_trim_time) {
+      malloc_trim(0);
+      next_trim_time = now + kHeapTrimInterval;
+    }
+    // The other workers hand their matches over, and the service manager then restarts the node.
+    if (!config_.is_standalone && monitor_.detect_stall(now)) {
+      change_mode(NodeMode::kDraining);
+      if (are_all_workers_stopped_or_silent(now)) {
+        pending_responses_.expire_requests(kNever);
+        break;
+      }
+    }
+    if (mode_ == NodeMode::kDraining) {
+      drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
+    }
+    if (now > drain_deadline) {
+      return make_error(StatusCode::kUnavailable,
+                        "the drain did not finish within drain_timeout_s ({}); the remaining "
+                        "matches fail over",
+                        config_.drain_timeout / 1s);
+    }
+  }
+  logger.log(LogLevel::kInfo, "node_stopped");
+  return monitor_.get_stall_error();
+}
+
+void NodeProcess::collect_output() {
+  for (const std::function<void()>& task : tasks_.take_all()) {
+    task();
+  }
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    monitor_.handle_worker_reports(index, workers_[index]->take_reports());
+  }
+}
+
+bool NodeProcess::are_all_workers_in_state(WorkerState state) const {
+  return std::ranges::all_of(workers_,
+                             [&](const auto& worker) { return worker->get_state() == state; });
+}
+
+bool NodeProcess::are_all_workers_stopped_or_silent(TimePoint now) const {
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    if (workers_[index]->get_state() != WorkerState::kStopped &&
+        !monitor_.is_worker_silent(index, now)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::string NodeProcess::get_state_name() const {
+  if (mode_ != NodeMode::kServing) {
+    return mode_ == NodeMode::kDraining ? "draining" : "cordoned";
+  }
+  return are_all_workers_in_state(WorkerState::kReady) ? "ready" : "starting";
+}
+
+Json NodeProcess::describe_node() const {
+  Json workers = Json::array();
+  const std::vector<WorkerReport> reports = monitor_.get_latest_reports();
+  for (std::size_t index = 0; index < endpoints_.size(); ++index) {
+    const WorkerHealth health{workers_[index]->get_state() == WorkerState::kReady,
+                              reports[index].stats};
+    workers.push_back(JsonMapper::write(WorkerStatus{endpoints_[index], game_.build, health}));
+  }
+  const std::scoped_lock lock(keyring_mutex_);
+  return {{"node", config_.name},
+          {"state", get_state_name()},
+          {"game", game_.name},
+          {"build", game_.build},
+          {"monotonic_time_s", to_seconds(read_monotonic_clock().time_since_epoch())},
+          {"api_address", to_string(server_->get_address())},
+          {"key_ids", keyring_->get_key_ids()},
+          {"current_key_id", keyring_->get_current_id()},
+          {"workers", std::move(workers)}};
+}
+
+}  // namespace
+
+Status run_node(NodeConfig config, const GameDefinition& game) {
+  std::optional<NodeProcess> node(std::in_place, std::move(config), game);
+  TICKWIRE_RETURN_IF_ERROR(node->start());
+  Status status = node->supervise();
+  // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
+  alarm(node->has_stalled() ? kStalledShutdownTimeoutSeconds : kShutdownTimeoutSeconds);
+  node.reset();
+  alarm(0);
+  return status;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,205 @@
+// The table of node settings. docs/deployment.md lists the same.
+#include <algorithm>
+#include <charconv>
+
+#include "common/error.h"
+#include "match/match_spec.h"
+#include "runtime/process/node_config.h"
+#include "runtime/system/text_encoding.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::uint64_t kMebibyte = 1 << 20;
+
+Status make_value_error(std::string_view expected, const std::string& text) {
+  return make_error(StatusCode::kInvalidArgument, "must be {}, but is {}", expected,
+                    quote_text(text));
+}
+
+// Each parser is a SettingType and a function from text to a Result.
+template <class Function>
+struct Parser {
+  SettingType type;
+  Function parse;
+};
+template <class Function>
+Parser(SettingType, Function) -> Parser<Function>;
+
+// Parses a count of `unit`.
+template <class Unit>
+auto make_integer_parser(std::uint64_t min, std::uint64_t max, Unit unit) {
+  return Parser{SettingType::kInteger, [=](const std::string& text) -> Result<Unit> {
+                  std::uint64_t value = 0;
+                  const char* const end = text.data() + text.size();
+                  const auto parsed = std::from_chars(text.data(), end, value);
+                  if (parsed.ec != std::errc() || parsed.ptr != end || value < min || value > max) {
+                    return make_value_error(fmt::format("an integer from {} to {}", min, max),
+                                            text);
+                  }
+                  return Unit(unit * value);
+                }};
+}
+
+Result<bool> parse_boolean(const std::string& text) {
+  if (text != "true" && text != "false") {
+    return make_value_error("true or false", text);
+  }
+  return text == "true";
+}
+
+Result<std::string> parse_text(const std::string& text) {
+  if (text.empty() || text.find('\0') != std::string::npos) {
+    return make_value_error("a string that is not empty", text);
+  }
+  return text;
+}
+
+Result<std::string> parse_name(const std::string& text) {
+  if (!validate_identifier("name", text).is_ok()) {
+    return make_value_error(
+        fmt::format("1 to {} characters from A-Z, a-z, 0-9 and \"-_.:\"", kMaxIdentifierBytes),
+        text);
+  }
+  return text;
+}
+
+Result<Address> parse_socket_address(const std::string& text) {
+  Result<Address> address = parse_address(text);
+  return address.is_ok() ? address : make_value_error("IPV4:PORT or [IPV6]:PORT", text);
+}
+
+Result<std::vector<std::string>> parse_urls(const std::string& text) {
+  std::vector<std::string> urls = split_text(text, ',');
+  for (std::string& url : urls) {
+    url.erase(url.find_last_not_of('/') + 1);
+    if (!url.starts_with("http://") && !url.starts_with("https://")) {
+      return make_value_error("a list of URLs that start with http:// or https://", text);
+    }
+  }
+  return urls;
+}
+
+// `members` is the path from NodeConfig to the value.
+template <class Function, class... Members>
+NodeSetting make_setting(std::string key, std::string default_text, std::string description,
+                         Parser<Function> parser, Members... members) {
+  return {std::move(key), parser.type, std::move(default_text), std::move(description),
+          [=](const std::string& text, NodeConfig& config) -> Status {
+            const auto value = parser.parse(text);
+            TICKWIRE_RETURN_IF_ERROR(value);
+            (config.*....*members) = *value;
+            return {};
+          }};
+}
+
+constexpr Parser kName{SettingType::kText, parse_name};
+constexpr Parser kPath{SettingType::kPath, parse_text};
+constexpr Parser kAddress{SettingType::kText, parse_socket_address};
+constexpr Parser kBoolean{SettingType::kBoolean, parse_boolean};
+
+std::vector<NodeSetting> make_general_settings() {
+  return {
+      make_setting("name", "",
+                   "Unique in the cluster, and the same after a restart (default: the host name)",
+                   kName, &NodeConfig::name),
+      make_setting("machine", "",
+                   "Replicas of a match never share a machine (default: the host name)", kName,
+                   &NodeConfig::machine),
+      make_setting("zone", "default", "Replicas of a match are spread over zones where possible",
+                   kName, &NodeConfig::zone),
+      make_setting("threads", "1", "Worker threads; each needs a core and two UDP ports",
+                   make_integer_parser(1, 256, std::size_t{1}), &NodeConfig::thread_count),
+      make_setting("data_directory", "tickwire-data", "Holds the journal", kPath,
+                   &NodeConfig::data_directory),
+      make_setting("key_directory", "",
+                   "From `keys generate`; a standalone node on loopback generates its own", kPath,
+                   &NodeConfig::key_directory),
+      make_setting("standalone", "false", "For development: no etcd, no standbys and no failover",
+                   kBoolean, &NodeConfig::is_standalone),
+      make_setting("failure_timeout_ms", "100", "The silence after which a replica counts as lost",
+                   make_integer_parser(30, 10000, Duration(1ms)), &NodeConfig::failure_timeout),
+      make_setting("drain_timeout_s", "30",
+                   "After SIGTERM, the node exits by then even if replicas remain",
+                   make_integer_parser(1, 86400, Duration(1s)), &NodeConfig::drain_timeout),
+      make_setting("journal.quota_mib", "16384",
+                   "Above this size, the replay data of finished matches is deleted",
+                   make_integer_parser(16, 1 << 30, kMebibyte), &NodeConfig::journal,
+                   &JournalOptions::quota_bytes),
+      make_setting("journal.min_free_mib", "256",
+                   "With less free disk space, the node takes no replicas",
+                   make_integer_parser(0, 1 << 30, kMebibyte), &NodeConfig::journal,
+                   &JournalOptions::min_free_bytes),
+  };
+}
+
+std::vector<NodeSetting> make_listener_settings() {
+  return {
+      make_setting("client.bind", "127.0.0.1:7000",
+                   "UDP address for players; worker N adds N to the port", kAddress,
+                   &NodeConfig::client, &UdpListenerConfig::bind_address),
+      make_setting("client.advertise", "",
+                   "The address that players send to (default: client.bind)", kAddress,
+                   &NodeConfig::client, &UdpListenerConfig::advertised_address),
+      make_setting("peer.bind", "127.0.0.1:7500",
+                   "UDP address for other nodes; worker N adds N to the port", kAddress,
+                   &NodeConfig::peer, &UdpListenerConfig::bind_address),
+      make_setting("peer.advertise", "",
+                   "The address that other nodes send to (default: peer.bind)", kAddress,
+                   &NodeConfig::peer, &UdpListenerConfig::advertised_address),
+      make_setting("api.bind", "127.0.0.1:7400",
+                   "TCP address of the HTTP API, health checks and metrics", kAddress,
+                   &NodeConfig::api_address),
+      make_setting("api.certificate_file", "", "PEM certificate chain; turns on TLS", kPath,
+                   &NodeConfig::api_certificate_file),
+      make_setting("api.key_file", "", "PEM private key of api.certificate_file", kPath,
+                   &NodeConfig::api_key_file),
+      make_setting("api.allow_plaintext", "false",
+                   "Serve a non-loopback api.bind without TLS, as behind a TLS proxy", kBoolean,
+                   &NodeConfig::allows_plaintext_api),
+  };
+}
+
+std::vector<NodeSetting> make_etcd_settings() {
+  constexpr auto kEtcd = &NodeConfig::etcd;
+  return {
+      make_setting("etcd.endpoints", "",
+                   "The client URLs of all etcd members; as a flag, separated by commas",
+                   Parser{SettingType::kList, parse_urls}, kEtcd, &EtcdOptions::endpoints),
+      make_setting("etcd.key_prefix", "/tickwire/", "Separates clusters that share one etcd",
+                   Parser{SettingType::kText, parse_text}, kEtcd, &EtcdOptions::key_prefix),
+      make_setting(
+          "etcd.request_timeout_ms", "200", "After this, a request is repeated at another member",
+          make_integer_parser(10, 2000, Duration(1ms)), kEtcd, &EtcdOptions::request_timeout),
+      make_setting("etcd.record_retention_s", "86400",
+                   "How long after its acknowledgement a match keeps its record and its id",
+                   make_integer_parser(60, 365 * 86400, Duration(1s)),
+                   &NodeConfig::record_retention),
+      make_setting("etcd.ca_file", "", "PEM certificates that verify etcd (default: the system's)",
+                   kPath, kEtcd, &EtcdOptions::tls, &TlsClientOptions::ca_file),
+      make_setting("etcd.certificate_file", "", "PEM client certificate", kPath, kEtcd,
+                   &EtcdOptions::tls, &TlsClientOptions::certificate_file),
+      make_setting("etcd.key_file", "", "PEM private key of etcd.certificate_file", kPath, kEtcd,
+                   &EtcdOptions::tls, &TlsClientOptions::key_file),
+  };
+}
+
+}  // namespace
+
+std::string NodeSetting::get_flag() const {
+  std::string flag = "--" + key;
+  std::ranges::replace_if(flag, [](char c) { return c == '.' || c == '_'; }, '-');
+  return flag;
+}
+
+std::span<const NodeSetting> get_node_settings() {
+  static const std::vector<NodeSetting> settings = [] {
+    std::vector<NodeSetting> all = make_general_settings();
+    std::ranges::move(make_listener_settings(), std::back_inserter(all));
+    std::ranges::move(make_etcd_settings(), std::back_inserter(all));
+    return all;
+  }();
+  return settings;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,41 @@
+// What a worker thread tells its node's logs and metrics, and a scenario through the report file.
+#pragma once
+
+#include <vector>
+
+#include "node/worker/worker.h"
+#include "runtime/network/udp_socket.h"
+
+namespace tickwire {
+
+// A worker reports after each NodeEvent, every kWorkerReportInterval, and when it stops or crashes.
+// SIGKILL loses the tick start delays and counter increments of at most two intervals.
+inline constexpr Duration kWorkerReportInterval = 250ms;
+
+struct TrafficCounters {
+  std::uint64_t received_datagram_count = 0;
+  SendCounters sent;
+  bool is_gso_enabled = true;
+  TICKWIRE_FIELDS(received_datagram_count, sent.datagram_count, sent.byte_count,
+                  sent.dropped_datagram_count, is_gso_enabled)
+};
+
+struct WorkerReport {
+  WorkerId worker_id = 0;  // New after a restart, when the counters start again from 0.
+  TimePoint time;
+  // Since this worker's previous report.
+  std::vector<NodeEvent> events;
+  std::vector<Duration> tick_start_delays;
+  // Since this worker's start.
+  WorkerStats stats;
+  TrafficCounters client_traffic;
+  TrafficCounters peer_traffic;
+  Duration busy_time{};
+  std::uint64_t wakeup_count = 0;
+
+  TICKWIRE_FIELDS(worker_id, time, events, tick_start_delays, stats, stats.archive_copy_count,
+                  stats.peer_latency, stats.is_slow, stats.network_queue_count, client_traffic,
+                  peer_traffic, busy_time, wakeup_count)
+};
+
+}  // namespace tickwire

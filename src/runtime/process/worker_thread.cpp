@@ -1,0 +1,244 @@
+#include "runtime/process/worker_thread.h"
+
+#include "runtime/process/report_file.h"
+#include "runtime/system/signals.h"
+
+namespace tickwire {
+namespace {
+
+// Bounds the time for which a flood of datagrams delays a tick.
+constexpr int kMaxBatchesPerDelivery = 32;
+// A longer iteration of the loop may contain a pause of the process, which is not load.
+constexpr Duration kMaxPlausibleBusyTime = 50ms;
+// After a crash, the time that the other threads get to write the last report and its log lines.
+constexpr Duration kCrashFlushTime = 30ms;
+
+std::atomic<bool> is_process_crashing = false;
+
+}  // namespace
+
+WorkerThread::WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
+                           const WorkerServices& services)
+    : services_(services),
+      network_(std::move(client_socket), std::move(peer_socket), options.endpoint.id),
+      report_{.worker_id = options.endpoint.id},
+      thread_([this, options = std::move(options)]() mutable { run_loop(std::move(options)); }) {}
+
+WorkerThread::~WorkerThread() { stop(); }
+
+void WorkerThread::stop() {
+  if (!is_stopping_.exchange(true)) {
+    services_.journal.get_worker_wakeup().notify();
+    thread_.join();
+  }
+}
+
+void WorkerThread::post_task(Task task) {
+  tasks_.push(std::move(task));
+  services_.journal.get_worker_wakeup().notify();
+}
+
+void WorkerThread::submit_control_request(ControlRequest request, ControlCallback callback) {
+  post_task([this, request = std::move(request), callback = std::move(callback)](
+                Worker& worker, TimePoint now) mutable {
+    control_callbacks_[++last_control_request_id_] = std::move(callback);
+    worker.handle_control_request(last_control_request_id_, std::move(request), now);
+  });
+}
+
+Bytes WorkerThread::take_reports() {
+  Bytes& buffer = reports_.swap_buffers();
+  Bytes reports = buffer;
+  buffer.clear();
+  return reports;
+}
+
+void WorkerThread::submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) {
+  services_.store.submit(std::move(attempt), [this, attempt_id](StoreResponse response) {
+    post_task([attempt_id, response = std::move(response)](Worker& worker, TimePoint now) {
+      worker.handle_store_response(attempt_id, response, now);
+    });
+  });
+}
+
+void WorkerThread::append_journal_record(ByteSpan record, bool is_urgent) {
+  services_.journal.append_record(record, is_urgent);
+}
+
+void WorkerThread::submit_archive_task(std::uint64_t task_id, ArchiveTask task) {
+  services_.archive.submit([this, task_id, task = std::move(task)](ArchiveStore& store) {
+    task(store);
+    post_task([task_id](Worker& worker, TimePoint now) {
+      worker.handle_archive_completion(task_id, now);
+    });
+  });
+}
+
+void WorkerThread::complete_control_request(std::uint64_t request_id, ControlResponse response) {
+  const auto entry = control_callbacks_.extract(request_id);
+  check(!entry.empty(), "the worker answered a control request twice");
+  entry.mapped()(std::move(response));
+}
+
+void WorkerThread::record_tick_start_delay(Duration delay) {
+  report_.tick_start_delays.push_back(delay);
+}
+
+void WorkerThread::record_work(WorkKind kind, std::size_t count) {
+  if (kind == WorkKind::kMatchTick && faults_.extra_tick_cost > Duration::zero()) {
+    const Duration end_time =
+        read_thread_cpu_time() + faults_.extra_tick_cost * static_cast<std::int64_t>(count);
+    while (read_thread_cpu_time() < end_time) {
+    }
+  }
+}
+
+// An iteration makes a system call only for a socket that is known to be readable, or before a
+// task.
+void WorkerThread::run_loop(WorkerOptions options) {
+  set_thread_name("worker-" + std::to_string(options.worker_index));
+  minimize_timer_slack();
+  const ThreadCrashHandler crash_handler([this] { handle_crash(); });
+  watchdog_.emplace(options.failure_timeout,
+                    GameWatchdog::Handlers{[this] { send_notice(&Worker::send_stall_notice); },
+                                           [this] { send_notice(&Worker::send_crash_notice); }});
+  faults_ = load_faults(services_.faults);
+  worker_.emplace(std::move(options), services_.game, static_cast<WorkerIo&>(*this),
+                  read_monotonic_clock());
+  WorkerNetwork::Readiness readiness;
+  for (TimePoint start_time = read_monotonic_clock(); !is_stopping_;) {
+    if (is_process_crashing) {
+      send_notice(&Worker::send_exit_notice);
+      std::this_thread::sleep_until(kNever);
+    }
+    faults_ = load_faults(services_.faults);
+    network_.set_faults(faults_);
+    if (readiness.has_peer_input || worker_->get_next_deadline() <= start_time) {
+      deliver_peer_input();
+    }
+    deliver_notifications();
+    network_.flush_output();
+    if (worker_->get_next_deadline() <= read_monotonic_clock()) {
+      run_task();
+    } else if (readiness.has_client_input) {
+      deliver_client_input();
+    }
+    network_.flush_output();
+
+    const TimePoint now = read_monotonic_clock();
+    record_busy_time(now - std::exchange(start_time, now));
+    publish_state(now);
+    // Not earlier, or the journal thread could preempt the worker in the middle of a tick.
+    if (std::exchange(needs_journal_commit_, false)) {
+      services_.journal.start_commit();
+    }
+    readiness = {.has_peer_input = false, .has_client_input = false};
+    if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now) {
+      readiness =
+          network_.wait_for_input(now, std::min(deadline, report_.time + kWorkerReportInterval),
+                                  services_.journal.get_worker_wakeup());
+      ++report_.wakeup_count;
+      start_time = read_monotonic_clock();
+    }
+  }
+  publish_report(read_monotonic_clock());
+  worker_.reset();
+  watchdog_.reset();
+}
+
+void WorkerThread::deliver_peer_input() {
+  int batch_count = 0;
+  do {
+    const auto datagrams = network_.receive_from_peers(read_monotonic_clock());
+    const TimePoint now = read_monotonic_clock();
+    for (const ReceivedDatagram& datagram : datagrams) {
+      worker_->handle_peer_datagram(datagram.source, datagram.bytes, now);
+    }
+  } while (network_.has_more_peer_input() && ++batch_count < kMaxBatchesPerDelivery);
+}
+
+void WorkerThread::deliver_client_input() {
+  int batch_count = 0;
+  do {
+    const auto datagrams = network_.receive_from_clients(read_monotonic_clock());
+    worker_->handle_client_datagrams(datagrams, read_monotonic_clock());
+  } while (network_.has_more_client_input() && ++batch_count < kMaxBatchesPerDelivery);
+}
+
+void WorkerThread::deliver_notifications() {
+  const JournalProgress progress = services_.journal.get_progress();
+  if (progress.durable_record_count != journal_progress_.durable_record_count ||
+      progress.is_healthy != journal_progress_.is_healthy) {
+    journal_progress_ = progress;
+    worker_->handle_journal_progress(progress, read_monotonic_clock());
+  }
+  for (const Task& task : tasks_.take_all()) {
+    task(*worker_, read_monotonic_clock());
+  }
+}
+
+void WorkerThread::run_task() {
+  TimePoint now = read_monotonic_clock();
+  if (worker_->is_tick_due(now) || network_.is_client_poll_due(now)) {
+    deliver_client_input();
+    now = read_monotonic_clock();
+  }
+  watchdog_->start_task();
+  is_running_task_ = true;
+  worker_->run_next_task(now);
+  is_running_task_ = false;
+  watchdog_->finish_task();
+}
+
+// Elapsed time, not CPU time: a worker that shares its core has that much less capacity.
+void WorkerThread::record_busy_time(Duration duration) {
+  if (duration > kMaxPlausibleBusyTime) {
+    duration = std::min(duration, read_thread_cpu_time() - cpu_time_at_report_);
+  }
+  report_.busy_time += duration;
+  worker_->record_busy_time(duration);
+}
+
+void WorkerThread::publish_state(TimePoint now) {
+  WorkerState state = worker_->is_ready() ? WorkerState::kReady : WorkerState::kNotReady;
+  state = worker_->is_stopped() ? WorkerState::kStopped : state;
+  const bool is_urgent = state != state_ || !report_.events.empty();
+  if (is_urgent || now >= report_.time + kWorkerReportInterval) {
+    publish_report(now);
+  }
+  if (is_urgent) {
+    state_ = state;
+    services_.supervisor_wakeup.notify();
+  }
+}
+
+void WorkerThread::publish_report(TimePoint now) {
+  report_.time = now;
+  report_.stats = worker_->get_stats();
+  report_.client_traffic = network_.get_client_traffic();
+  report_.peer_traffic = network_.get_peer_traffic();
+  reports_.produce([&](Bytes& output) { append_worker_report(report_, output); });
+  report_.events.clear();
+  report_.tick_start_delays.clear();
+  cpu_time_at_report_ = read_thread_cpu_time();
+}
+
+// Runs in a signal handler.
+void WorkerThread::send_notice(void (Worker::*send)()) {
+  ((*worker_).*send)();
+  network_.flush_peer_output();
+}
+
+void WorkerThread::handle_crash() {
+  if (!is_running_task_) {
+    return;
+  }
+  send_notice(&Worker::send_crash_notice);
+  publish_report(read_monotonic_clock());
+  services_.supervisor_wakeup.notify();
+  is_process_crashing = true;
+  send_notice(&Worker::send_exit_notice);  // Last, because the game may hold the heap's lock.
+  std::this_thread::sleep_for(kCrashFlushTime);
+}
+
+}  // namespace tickwire

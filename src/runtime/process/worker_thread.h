@@ -1,0 +1,98 @@
+// The thread that drives one Worker with real sockets, clocks, journal and configuration store.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "runtime/disk/archive_thread.h"
+#include "runtime/disk/journal_thread.h"
+#include "runtime/etcd/etcd_client.h"
+#include "runtime/network/worker_network.h"
+#include "runtime/process/game_watchdog.h"
+#include "transport/aead.h"
+
+namespace tickwire {
+
+// All of these outlive the WorkerThread.
+struct WorkerServices {
+  const GameDefinition& game;
+  StoreService& store;
+  JournalQueue& journal;
+  ArchiveThread& archive;
+  // Notified when a report holds an event, and when the state changes.
+  const WakeupEvent& supervisor_wakeup;
+  const FaultFile* faults = nullptr;
+};
+
+enum class WorkerState : std::uint8_t { kNotReady, kReady, kStopped };
+
+// The public functions are thread-safe, except that one thread calls `take_reports`.
+class WorkerThread final : private WorkerIo {
+ public:
+  using Task = std::function<void(Worker& worker, TimePoint now)>;
+  // Runs on the worker's thread, and must return quickly.
+  using ControlCallback = std::function<void(ControlResponse)>;
+
+  WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
+               const WorkerServices& services);
+  // Requires that the StoreService and the ArchiveThread hold no callback of this worker.
+  ~WorkerThread() override;
+
+  // Returns when the thread has published its last report and ended. Later tasks do not run.
+  void stop();
+  void post_task(Task task);
+  void submit_control_request(ControlRequest request, ControlCallback callback);
+
+  [[nodiscard]] WorkerState get_state() const { return state_; }
+  // Returns the reports since the previous call, as append_worker_report encodes them.
+  Bytes take_reports();
+
+ private:
+  DatagramSink& get_client_sink() override { return network_.get_client_sink(); }
+  DatagramSink& get_peer_sink() override { return network_.get_peer_sink(); }
+  EntropySource& get_entropy() override { return entropy_; }
+  WallTime get_wall_time() override { return read_wall_clock() + faults_.wall_clock_offset; }
+  void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) override;
+  void append_journal_record(ByteSpan record, bool is_urgent) override;
+  void start_journal_commit() override { needs_journal_commit_ = true; }
+  void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
+  void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
+  void report_event(const NodeEvent& event) override { report_.events.push_back(event); }
+  void record_tick_start_delay(Duration delay) override;
+  void record_work(WorkKind kind, std::size_t count) override;
+
+  void run_loop(WorkerOptions options);
+  void deliver_peer_input();
+  void deliver_client_input();
+  void deliver_notifications();
+  void run_task();
+  void record_busy_time(Duration duration);
+  void publish_state(TimePoint now);
+  void publish_report(TimePoint now);
+  void handle_crash();
+  void send_notice(void (Worker::*send)());
+
+  WorkerServices services_;
+  Mailbox<Task> tasks_;
+  DoubleBuffer<Bytes> reports_;
+  std::atomic<WorkerState> state_ = WorkerState::kNotReady;
+  std::atomic<bool> is_stopping_ = false;
+
+  // Used only on the worker's thread.
+  SystemEntropy entropy_;
+  WorkerNetwork network_;
+  NodeConditions faults_;
+  std::optional<Worker> worker_;
+  std::optional<GameWatchdog> watchdog_;
+  JournalProgress journal_progress_;
+  bool needs_journal_commit_ = false;
+  std::map<std::uint64_t, ControlCallback> control_callbacks_;
+  std::uint64_t last_control_request_id_ = 0;
+  WorkerReport report_;
+  Duration cpu_time_at_report_{};
+  std::atomic<bool> is_running_task_ = false;  // Read by the crash handler.
+
+  std::thread thread_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,109 @@
+#include "runtime/system/signals.h"
+
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <mutex>
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kCrashStackBytes = 512 << 10;
+
+thread_local const std::function<void()>* thread_crash_handler = nullptr;
+std::array<struct sigaction, NSIG> previous_actions{};
+
+void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
+  if (const auto* const handler = std::exchange(thread_crash_handler, nullptr)) {
+    alarm(1);
+    (*handler)();
+    alarm(0);
+  }
+  // The faulting instruction runs again, so that a core dump or a sanitizer sees the real fault.
+  sigaction(signal_number, &previous_actions[signal_number], nullptr);
+  if (info->si_code <= 0) {
+    raise(signal_number);
+  }
+}
+
+void install_fatal_signal_handlers() {
+  struct sigaction action{};
+  action.sa_sigaction = handle_fatal_signal;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  sigaddset(&action.sa_mask, SIGVTALRM);
+  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
+    sigaction(signal_number, &action, &previous_actions[signal_number]);
+  }
+}
+
+thread_local std::atomic<const std::function<void()>*> thread_interrupt_handler = nullptr;
+
+void handle_interrupt_signal(int /*signal_number*/) {
+  const int interrupted_errno = errno;
+  if (const auto* const handler = thread_interrupt_handler.load()) {
+    (*handler)();
+  }
+  errno = interrupted_errno;
+}
+
+}  // namespace
+
+SignalReceiver::SignalReceiver(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) {
+    sigaddset(&signals, signal_number);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  descriptor_ = FileDescriptor(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC));
+  check(descriptor_.is_open(), "signalfd failed: the process is out of file descriptors");
+}
+
+std::optional<int> SignalReceiver::wait_for_signal(Duration timeout,
+                                                   const WakeupEvent* wakeup) const {
+  std::array<pollfd, 2> entries{
+      {{descriptor_.get(), POLLIN}, {wakeup == nullptr ? -1 : wakeup->get_descriptor(), POLLIN}}};
+  const timespec limit = to_timespec(timeout);
+  ppoll(entries.data(), entries.size(), &limit, nullptr);
+  if (wakeup != nullptr && entries[1].revents != 0) {
+    wakeup->reset();
+  }
+  signalfd_siginfo info{};
+  if (entries[0].revents == 0 || read(descriptor_.get(), &info, sizeof info) != sizeof info) {
+    return std::nullopt;
+  }
+  return static_cast<int>(info.ssi_signo);
+}
+
+ThreadCrashHandler::ThreadCrashHandler(std::function<void()> handler)
+    : handler_(std::move(handler)),
+      stack_(std::make_unique_for_overwrite<std::byte[]>(kCrashStackBytes)) {
+  static std::once_flag installation;
+  std::call_once(installation, install_fatal_signal_handlers);
+  const stack_t stack{.ss_sp = stack_.get(), .ss_size = kCrashStackBytes};
+  sigaltstack(&stack, &previous_stack_);
+  thread_crash_handler = &handler_;
+}
+
+ThreadCrashHandler::~ThreadCrashHandler() {
+  thread_crash_handler = nullptr;
+  sigaltstack(&previous_stack_, nullptr);
+}
+
+ThreadInterrupter::ThreadInterrupter(std::function<void()> handler) : handler_(std::move(handler)) {
+  struct sigaction action{};
+  action.sa_handler = handle_interrupt_signal;
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGVTALRM, &action, nullptr);
+  thread_interrupt_handler = &handler_;
+}
+
+ThreadInterrupter::~ThreadInterrupter() { thread_interrupt_handler = nullptr; }
+
+void ThreadInterrupter::interrupt() const { pthread_kill(thread_, SIGVTALRM); }
+
+}  // namespace tickwire

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <pthread.h>
+
+#include <csignal>
+#include <functional>
+#include <initializer_list>
+#include <optional>
+#include <vector>
+
+#include "runtime/system/system.h"
+
+namespace tickwire {
+
+// Turns signals into values that one thread reads. Construct it before any other thread starts,
+// because threads inherit the blocked signals. They stay blocked, so that a late one cannot
+// interrupt the shutdown.
+class SignalReceiver {
+ public:
+  explicit SignalReceiver(std::initializer_list<int> signal_numbers);
+
+  // Returns the next signal, or nullopt after `timeout` or a notification of `wakeup`.
+  [[nodiscard]] std::optional<int> wait_for_signal(Duration timeout,
+                                                   const WakeupEvent* wakeup = nullptr) const;
+
+ private:
+  FileDescriptor descriptor_;
+};
+
+// While it exists, a fatal signal (SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT) on the constructing
+// thread runs `handler` on an alternate stack, and then ends the process as it would have. If
+// `handler` hangs, as it can on a lock that the crashed code holds, SIGALRM ends the process in 1
+// s.
+class ThreadCrashHandler {
+ public:
+  explicit ThreadCrashHandler(std::function<void()> handler);
+  ThreadCrashHandler(const ThreadCrashHandler&) = delete;
+  ThreadCrashHandler& operator=(const ThreadCrashHandler&) = delete;
+  ~ThreadCrashHandler();
+
+ private:
+  std::function<void()> handler_;
+  std::unique_ptr<std::byte[]> stack_;
+  stack_t previous_stack_{};
+};
+
+// Lets other threads run `handler` on the constructing thread, in a handler of SIGVTALRM. One per
+// thread.
+class ThreadInterrupter {
+ public:
+  explicit ThreadInterrupter(std::function<void()> handler);
+  ThreadInterrupter(const ThreadInterrupter&) = delete;
+  ThreadInterrupter& operator=(const ThreadInterrupter&) = delete;
+  ~ThreadInterrupter();
+
+  // Thread-safe. Calls that the thread has not handled yet merge into one.
+  void interrupt() const;
+
+ private:
+  std::function<void()> handler_;
+  pthread_t thread_ = pthread_self();
+};
+
+}  // namespace tickwire

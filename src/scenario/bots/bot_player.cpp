@@ -1,0 +1,370 @@
+#include "scenario/bots/bot_player.h"
+
+#include "common/error.h"
+#include "common/overloaded.h"
+#include "common/prefetch.h"
+#include "match/fault_injection.h"
+#include "scenario/check/rate_check.h"
+#include "scenario/runner/run_schedule.h"
+#include "transport/packet_type.h"
+
+namespace tickwire {
+namespace {
+
+// Frame times vary by this share, so that frames take every phase relative to the ticks.
+constexpr double kFrameTimeVariation = 0.05;
+// A client is playing if its newest view arrived less than this long ago.
+constexpr Duration kMaxPlayingViewGap = 500ms;
+// The 10 s session timeout, less the interval at which an idle side sends.
+constexpr Duration kMinDisconnectingOutage = 9500ms;
+// These two keep what waits in a socket far below the size of its buffer.
+constexpr Duration kMaxReadInterval = 50ms;
+constexpr std::size_t kMaxDeferredReadBytes = 16 << 10;
+
+Duration draw_base_delay(const LinkSection& link, std::uint64_t link_seed) {
+  return from_milliseconds(Random(link_seed).draw_real(link.rtt_low_ms, link.rtt_high_ms) / 2);
+}
+
+LinkModel create_link(const LinkSection& link, Duration base_delay, std::uint64_t seed,
+                      TimePoint now) {
+  LinkOptions options = link.options;
+  options.rtt_ms = to_milliseconds(2 * base_delay);
+  return {options, seed, now};
+}
+
+MeterSettings create_meter_settings(const PlayerContext& context, TimePoint match_start_time,
+                                    Duration base_delay) {
+  return {.clock = {match_start_time, context.scenario.match.tick_rate},
+          .base_delay = base_delay,
+          .run_start_time = context.start_time,
+          .measured_interval = context.measured_interval,
+          .timeline_step = get_timeline_step(context.scenario)};
+}
+
+bool is_refusal(DisconnectReason reason) {
+  return reason > DisconnectReason::kNone && reason < DisconnectReason::kMatchEnded;
+}
+
+}  // namespace
+
+BotPlayer::BotPlayer(PlayerContext& context, ClientIndex index, const StartClient& start,
+                     TimePoint now)
+    : context_(context),
+      index_(index),
+      match_id_(start.match_id),
+      match_start_time_(start.match_start_time),
+      link_section_(context.scenario.links.at(start.link_index)),
+      random_(Random(start.link_seed + index + 1).draw_bits()),
+      link_delay_(draw_base_delay(link_section_, start.link_seed)),
+      base_delay_(link_delay_ + start.path_delay),
+      clock_drift_(random_.draw_real(-1e-6, 1e-6) * context.scenario.players.clock_drift_ppm),
+      link_(create_link(link_section_, link_delay_, random_.draw_bits(), now)),
+      monitor_(link_, link_delay_, {match_start_time_, context.scenario.match.tick_rate}, now),
+      meter_(create_meter_settings(context, match_start_time_, base_delay_),
+             context.record.by_link[link_section_.name], context.record.timeline, now),
+      history_{.player_id = start.player_id},
+      hashes_views_(start.hashes_views),
+      bot_(context.application.create_bot(context.parameters, random_.draw_bits())),
+      now_(now),
+      next_frame_time_(now +
+                       from_seconds(random_.draw_real() / context.scenario.players.frame_rate)) {
+  if (const Status status = connect(start.token); !status.is_ok()) {
+    stop_with_notice(PlayerNotice::Kind::kDisconnected, status.get_message());
+  }
+}
+
+Status BotPlayer::connect(const std::string& token) {
+  TICKWIRE_RETURN_IF_ERROR(open_socket());
+  Result<Client> client =
+      Client::connect({.schema = context_.application.game.schema,
+                       .predict_input = [this](InputContext& input) { bot_->predict_input(input); },
+                       .listener = this,
+                       .entropy_seed = context_.host.get_entropy().draw_id(),
+                       .workspace = context_.workspace},
+                      token, get_client_time());
+  TICKWIRE_RETURN_IF_ERROR(client);
+  client_ = std::move(*client);
+  return {};
+}
+
+Status BotPlayer::open_socket() {
+  Result<std::unique_ptr<PlayerSocket>> socket = context_.host.open_socket();
+  TICKWIRE_RETURN_IF_ERROR(socket);
+  socket_ = std::move(*socket);
+  link_.clear_nat_mappings();
+  return {};
+}
+
+void BotPlayer::handle_command(const PlayerCommand& command, TimePoint now) {
+  now_ = now;
+  if (!client_) {
+    return;
+  }
+  read_socket();
+  const auto stop_inputs = [&] { input_phase_ = std::max(input_phase_, InputPhase::kDraining); };
+  std::visit(Overloaded{
+                 [&](const StartClient&) { check(false, "a client index is started only once"); },
+                 [&](const LeaveMatch&) {
+                   stop_inputs();
+                   is_leaving_ = true;
+                 },
+                 [&](const CrashClient&) { stop(now); },
+                 [&](const StopInputs&) { stop_inputs(); },
+                 [&](const RebindSocket&) {
+                   if (const Status status = open_socket(); !status.is_ok()) {
+                     stop_with_notice(PlayerNotice::Kind::kDisconnected, status.get_message());
+                   }
+                 },
+                 [&](const CrashGame&) { must_crash_game_ = true; },
+                 [&](const StartBlackout& blackout) {
+                   link_.add_blackout(blackout.interval.start, blackout.interval.end);
+                 },
+                 [&](const ExcludeInterval& exclusion) { meter_.exclude(exclusion.interval); },
+                 [&](const ExpectResume& resume) { resume_windows_.push_back(resume.interval); },
+             },
+             command.body);
+}
+
+void BotPlayer::run_frame(TimePoint now) {
+  now_ = now;
+  const Duration frame_time =
+      from_seconds(random_.draw_real(1 - kFrameTimeVariation, 1 + kFrameTimeVariation) /
+                   context_.scenario.players.frame_rate);
+  // A thread that has fallen behind skips frames, as a game does.
+  const Duration lateness = now - next_frame_time_;
+  next_frame_time_ += frame_time * (lateness / frame_time + 1);
+  if (lateness >= frame_time) {
+    // The datagram of the skipped frame leaves that late, although its send will be on time.
+    record_send_delay(lateness, now);
+  }
+
+  prefetch_state();
+  const Duration floor_lag = monitor_.advance_to(now);
+  if (now >= next_read_time_) {
+    read_socket();
+  }
+  while (const std::optional<LinkDatagram> datagram = link_.poll_downlink(now_)) {
+    client_->handle_datagram(datagram->address, datagram->bytes, get_client_time());
+  }
+  if (const std::optional<double> render_tick = client_->advance_render_tick(get_client_time())) {
+    meter_.record_frame(*render_tick, floor_lag, now);
+  }
+  submit_inputs();
+  queue_datagrams();
+  deliver_events();
+  check_resumption();
+  check_snapshot_rate();
+  if (client_->get_state() == ConnectionState::kDisconnected) {
+    handle_disconnect();
+  } else {
+    advance_drain();
+  }
+}
+
+void BotPlayer::send_due_datagrams(TimePoint now) {
+  while (const std::optional<LinkDatagram> datagram = link_.poll_uplink(now)) {
+    socket_->send_datagram(datagram->address, datagram->bytes);
+    record_send_delay(now - datagram->delivery_time, now);
+    monitor_.record_uplink_exit();
+  }
+}
+
+// Like the figures that it qualifies, it leaves out the warm-up.
+void BotPlayer::record_send_delay(Duration delay, TimePoint now) {
+  if (context_.measured_interval.contains(now)) {
+    context_.record.bot_send_delay_ms.record(to_milliseconds(delay));
+  }
+}
+
+void BotPlayer::stop(TimePoint now) {
+  if (std::exchange(next_frame_time_, kNever) == kNever) {
+    return;
+  }
+  now_ = now;
+  if (client_) {
+    read_socket();
+  }
+  meter_.finish(now);
+  if (client_) {
+    check_snapshot_rate();
+    const ClientStats stats = client_->get_stats(get_client_time());
+    ClientFigures& figures = context_.record.by_link[link_section_.name];
+    figures.view_count += stats.view_count;
+    figures.correction_count += stats.correction_count;
+    figures.input_count += stats.submitted_input_count;
+    figures.predicted_input_count += stats.predicted_input_count;
+    client_.reset();
+  }
+  PlayedMatch& match = context_.record.matches[match_id_];
+  match.history.match_id = match_id_;
+  match.start_time = match_start_time_;
+  match.measured_interval = context_.measured_interval;
+  match.history.clients.push_back(std::move(history_));
+  match.client_timings.push_back({link_section_.name, base_delay_, meter_.get_exclusions()});
+}
+
+void BotPlayer::handle_primary_change(Term /*term*/) {
+  meter_.record_primary_change();
+  const std::optional<TimePoint> last_view_time = meter_.get_last_view_time();
+  if (context_.options.has_external_faults && last_view_time) {
+    send_notice(PlayerNotice::Kind::kPrimaryChanged, TimeInterval::of_instant(now_));
+    const TimePoint fault_time = *last_view_time - base_delay_;
+    meter_.exclude({fault_time, fault_time + kPrimaryFaultTimeout});
+    if (now_ > fault_time + kPrimaryFaultTimeout && monitor_.was_working({fault_time, now_})) {
+      send_notice(PlayerNotice::Kind::kResumeMissed, {fault_time, now_});
+    }
+  }
+}
+
+void BotPlayer::handle_view(const World& view, const ViewChanges& /*changes*/) {
+  if (!meter_.get_last_view_time()) {
+    send_notice(PlayerNotice::Kind::kJoined, TimeInterval::of_instant(now_));
+  }
+  meter_.record_view(view.get_tick(), now_);
+  history_.record_view(view, client_->get_session().player, hashes_views_);
+}
+
+void BotPlayer::handle_input_acknowledgement(InputSequence sequence) {
+  meter_.record_acknowledgement(now_);
+  history_.acknowledged_sequence = std::max(history_.acknowledged_sequence, sequence);
+}
+
+void BotPlayer::prefetch_state() const {
+  prefetch_bytes(socket_.get(), kCacheLineBytes);
+  prefetch_bytes(bot_.get(), 2 * kCacheLineBytes);
+  monitor_.prefetch();
+  meter_.prefetch();
+  prefetch_end(history_.inputs);
+  prefetch_end(history_.views);
+  link_.prefetch();
+}
+
+// The link delays a datagram from the time at which the socket received it. One that arrives after
+// this read is therefore not due before `link_delay_` has passed, and can wait in the socket.
+void BotPlayer::read_socket() {
+  std::size_t byte_count = 0;
+  socket_->receive_datagrams(
+      [this, &byte_count](const Address& source, ByteSpan bytes, TimePoint receive_time) {
+        byte_count += bytes.size();
+        meter_.record_downlink(get_ip_packet_size(source, bytes.size()), is_snapshot_start(bytes),
+                               receive_time);
+        link_.push_downlink(source, bytes, receive_time);
+      });
+  next_read_time_ =
+      byte_count > kMaxDeferredReadBytes ? now_ : now_ + std::min(link_delay_, kMaxReadInterval);
+}
+
+void BotPlayer::submit_inputs() {
+  const TimePoint client_time = get_client_time();
+  if (must_crash_game_) {
+    const ByteSpan command = to_byte_span(kCrashCommand);
+    if (const Result<InputSequence> sequence = client_->submit_command(command, client_time);
+        sequence.is_ok()) {
+      history_.record_command(*sequence, command, now_);
+      must_crash_game_ = false;
+    }
+  }
+  while (input_phase_ == InputPhase::kPlaying && client_->is_input_due(client_time)) {
+    const Input input = bot_->choose_input(*client_);
+    history_.record_input(*context_.application.game.schema,
+                          *client_->submit_input(input, client_time), input, now_);
+  }
+}
+
+void BotPlayer::queue_datagrams() {
+  while (const std::optional<OutgoingDatagram> datagram =
+             client_->poll_datagram(get_client_time())) {
+    meter_.record_uplink(get_ip_packet_size(datagram->destination, datagram->payload.size()), now_);
+    monitor_.record_uplink_entry(now_);
+    link_.push_uplink(datagram->destination, datagram->payload, now_);
+  }
+}
+
+void BotPlayer::deliver_events() {
+  while (const std::optional<Event> event = client_->poll_event()) {
+    meter_.record_event(event->tick, now_);
+    history_.record_event(*event, now_);
+    bot_->handle_event(*event);
+  }
+}
+
+void BotPlayer::check_resumption() {
+  std::erase_if(resume_windows_, [&](const TimeInterval& window) {
+    if (window.end > now_) {
+      return false;
+    }
+    const std::optional<TimePoint> last_view_time = meter_.get_last_view_time();
+    if ((!last_view_time || *last_view_time < window.end - kMaxPlayingViewGap) &&
+        monitor_.was_working(window)) {
+      send_notice(PlayerNotice::Kind::kResumeMissed, window);
+    }
+    return true;
+  });
+}
+
+void BotPlayer::check_snapshot_rate() {
+  while (const std::optional<TrafficSecond> second = meter_.poll_measured_second()) {
+    const double snapshot_bytes = static_cast<double>(second->downlink_byte_count) /
+                                  std::max(static_cast<double>(second->snapshot_count), 1.0);
+    if (!monitor_.could_carry(second->interval, snapshot_bytes * kMinSnapshotCountPerSecond)) {
+      continue;
+    }
+    if (const std::optional<TimeInterval> miss = find_rate_miss(previous_second_, *second)) {
+      send_notice(PlayerNotice::Kind::kRateMissed, *miss,
+                  fmt::format("was sent {} snapshots", second->snapshot_count));
+    }
+    previous_second_ = second;
+  }
+}
+
+void BotPlayer::advance_drain() {
+  if (input_phase_ == InputPhase::kDraining && client_->has_view() &&
+      (history_.inputs.empty() ||
+       history_.inputs.back().sequence <= client_->get_acknowledged_sequence())) {
+    input_phase_ = InputPhase::kDrained;
+    history_.expects_all_inputs = true;
+    send_notice(PlayerNotice::Kind::kInputsDrained, TimeInterval::of_instant(now_));
+  }
+  if (input_phase_ == InputPhase::kDrained && is_leaving_) {
+    client_->disconnect();
+    queue_datagrams();
+    stop_with_notice(PlayerNotice::Kind::kLeft);
+  }
+}
+
+void BotPlayer::handle_disconnect() {
+  const DisconnectReason reason = client_->get_disconnect_reason();
+  if (reason == DisconnectReason::kMatchEnded) {
+    history_.expects_events_through_tick = ClientHistory::kAllTicks;
+    stop_with_notice(PlayerNotice::Kind::kMatchEnded);
+  } else {
+    stop_with_notice(
+        is_refusal(reason) ? PlayerNotice::Kind::kRefused : PlayerNotice::Kind::kDisconnected,
+        std::string(to_string(reason)));
+  }
+}
+
+void BotPlayer::stop_with_notice(PlayerNotice::Kind kind, std::string reason) {
+  stop(now_);
+  context_.host.send_notice(
+      {.client = index_,
+       .kind = kind,
+       .interval = TimeInterval::of_instant(now_),
+       .reason = std::move(reason),
+       .was_link_down = monitor_.get_longest_outage() >= kMinDisconnectingOutage});
+}
+
+void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interval,
+                            std::string reason) {
+  context_.host.send_notice({.client = index_,
+                             .kind = kind,
+                             .interval = interval,
+                             .reason = std::move(reason),
+                             .last_view_time = meter_.get_last_view_time()});
+}
+
+TimePoint BotPlayer::get_client_time() const {
+  return now_ + from_seconds(to_seconds(now_ - context_.start_time) * clock_drift_);
+}
+
+}  // namespace tickwire

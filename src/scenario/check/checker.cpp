@@ -1,0 +1,183 @@
+#include "scenario/check/checker.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/error.h"
+#include "common/parallel.h"
+#include "journal/journal_replay.h"
+#include "scenario/check/client_check.h"
+#include "scenario/check/replica_check.h"
+#include "scenario/check/view_check.h"
+
+namespace tickwire {
+namespace {
+
+// All replicas of an aborted match may have died with its last frames in memory. The newest log can
+// then end in frames that a deposed primary never replicated, of ticks that clients saw otherwise.
+Tick find_last_authoritative_tick(const MatchHistory& history, const MatchJournal& journal) {
+  return history.is_aborted ? journal.get_saved_tick() : journal.get_last_tick();
+}
+
+Status replay_match(JournalReplay& replay, const MatchJournal& journal,
+                    Tick last_authoritative_tick, ViewCheck& views, SessionTracker& sessions) {
+  TICKWIRE_RETURN_IF_ERROR(replay.seek(journal.get_first_tick()));
+  while (true) {
+    views.check_tick(replay.get_match(), replay.get_match().get_tick() <= last_authoritative_tick);
+    sessions.record_tick(replay.get_match(), replay.get_frame());
+    if (replay.is_at_end()) {
+      return {};
+    }
+    TICKWIRE_RETURN_IF_ERROR(replay.advance());
+  }
+}
+
+// Returns a tick in which the client's session held its seat, from what the client received.
+std::optional<Tick> find_session_tick(const ClientHistory& client, const EventLog& events) {
+  if (!client.views.empty()) {
+    return client.views.front().tick;
+  }
+  if (!client.events.empty() &&
+      client.events.front().sequence - 1 < events.get_next_sequence() - 1) {
+    return events.get_event(client.events.front().sequence).tick;
+  }
+  return std::nullopt;
+}
+
+void check_clients(const MatchHistory& history, const MatchJournal& journal, const EventLog& events,
+                   const SessionTracker& sessions, MatchCheckResult& output) {
+  CheckResult& result = output.result;
+  const Tick last_authoritative_tick = find_last_authoritative_tick(history, journal);
+  for (std::size_t index = 0; index < history.clients.size(); ++index) {
+    const ClientHistory& client = history.clients[index];
+    std::optional<Tick> tick = find_session_tick(client, events);
+    if (tick > last_authoritative_tick) {
+      tick.reset();
+    }
+    const ReplayedSession* const session =
+        tick ? sessions.find_session(client.player_id, *tick) : nullptr;
+    const Tick required_tick =
+        std::min(client.expects_events_through_tick, last_authoritative_tick);
+    check_client_events(client, session, events,
+                        required_tick == 0 ? 0 : events.count_events_through(required_tick),
+                        result);
+    if (session != nullptr) {
+      const bool is_session_complete =
+          session->end_event ||
+          (session->last_tick == journal.get_last_tick() && !history.is_aborted);
+      output.input_ticks[index] =
+          check_client_inputs(client, *session, is_session_complete, result);
+    } else if (tick && journal.find_piece(*tick) != nullptr) {
+      result.add_violation(ViolationKind::kHistoryForked,
+                           fmt::format("player \"{}\" received tick {}, in which it has no session",
+                                       client.player_id, *tick));
+    } else {
+      result.unchecked.inputs += client.inputs.size();
+    }
+  }
+}
+
+void check_without_journal(const MatchHistory& history, ViewCheck& views, CheckResult& result) {
+  views.check_remaining_views();
+  for (const ClientHistory& client : history.clients) {
+    check_client_events(client, nullptr, EventLog(), 0, result);
+    result.unchecked.inputs += client.inputs.size();
+  }
+}
+
+}  // namespace
+
+struct Checker::State {
+  const GameDefinition& game;
+  std::vector<JournalSource> sources;
+  CheckerOptions options;
+  std::vector<JournalIndex> indices;  // By source.
+  std::map<std::string, std::vector<SourcedLog>, std::less<>> logs_by_match;
+
+  void check_match(const MatchHistory& history, MatchCheckResult& output) const {
+    CheckResult& result = output.result;
+    ViewCheck views(history, result);
+    const auto entry = logs_by_match.find(history.match_id);
+    const auto copies =
+        entry == logs_by_match.end() ? std::span<const SourcedLog>() : entry->second;
+    std::vector<const ReplicaLog*> logs;
+    std::vector<const ReplicaLog*> surviving_logs;
+    for (const auto& [log, source] : copies) {
+      logs.push_back(log);
+      if (!source->is_lost || options.allows_data_loss) {
+        surviving_logs.push_back(log);
+      }
+    }
+    if (surviving_logs.empty()) {
+      check_without_journal(history, views, result);
+      return;
+    }
+
+    const MatchJournal journal(*find_newest_log(surviving_logs), logs);
+    check_log_agreement(journal, copies, result);
+    check_divergence(copies, result);
+    JournalReplay replay(game, journal);
+    SessionTracker sessions;
+    if (const Status status = replay_match(
+            replay, journal, find_last_authoritative_tick(history, journal), views, sessions);
+        !status.is_ok()) {
+      result.add_violation(ViolationKind::kHistoryForked,
+                           fmt::format("the replay failed: {}", status.get_message()));
+      return;
+    }
+    views.check_remaining_views();
+    const EventLog& events = replay.get_match().get_event_log();
+    check_clients(history, journal, events, sessions, output);
+    check_event_copies(history, journal, events, copies, options.missing_disk_count, result);
+  }
+};
+
+Checker::Checker(const GameDefinition& game, std::vector<JournalSource> sources,
+                 CheckerOptions options)
+    : state_(new State{game, std::move(sources), options}) {
+  State& state = *state_;
+  state.indices.resize(state.sources.size());
+  run_in_parallel(state.sources.size(), options.thread_count, [&](std::size_t index) {
+    state.indices[index] = scan_journal(*state.sources[index].files);
+  });
+  for (std::size_t index = 0; index < state.sources.size(); ++index) {
+    for (const ReplicaLog& log : state.indices[index].logs) {
+      state.logs_by_match[log.seed.spec.match_id].push_back({&log, &state.sources[index]});
+    }
+  }
+}
+
+Checker::~Checker() = default;
+
+MatchCheckResult Checker::check_match(const MatchHistory& history) const {
+  MatchCheckResult output;
+  for (const ClientHistory& client : history.clients) {
+    output.input_ticks.emplace_back(client.inputs.size());
+  }
+  state_->check_match(history, output);
+  for (std::string& failure : output.result.failures) {
+    failure = fmt::format("match \"{}\": {}", history.match_id, failure);
+  }
+  return output;
+}
+
+std::vector<MatchCheckResult> Checker::check_matches(
+    std::span<const MatchHistory> histories) const {
+  std::vector<MatchCheckResult> results(histories.size());
+  run_in_parallel(histories.size(), state_->options.thread_count,
+                  [&](std::size_t index) { results[index] = check_match(histories[index]); });
+  return results;
+}
+
+CheckResult Checker::summarize(std::span<const MatchCheckResult> results) const {
+  CheckResult summary;
+  for (const JournalIndex& index : state_->indices) {
+    summary.merge({.failures = index.corruptions});
+  }
+  for (const MatchCheckResult& match : results) {
+    summary.merge(match.result);
+  }
+  return summary;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,308 @@
+#include "scenario/check/run_checks.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <ranges>
+
+#include "tickwire/connection_status.h"
+
+namespace tickwire {
+namespace {
+
+// The director learns of a new configuration, and a cluster of the end of a fault, within this.
+constexpr Duration kObservationDelay = 500ms;
+// A match aborts once its replicas have been unreachable for 10 s.
+constexpr Duration kMaxAbortDelay = 15s;
+constexpr Duration kSessionTimeout = 10s;
+// A machine or store that has come back may need this long until it serves again.
+constexpr Duration kRecoveryTime = 3s;
+
+using FaultFilter = bool (*)(const Fault&, const Scenario&);
+using Members = std::span<const PlacedReplica>;  // From the primary on.
+
+bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
+  return takes_replicas(fault.action);
+}
+
+// A killed replica stays lost when its node restarts.
+std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& replica,
+                                    FaultFilter filter) {
+  std::vector<TimeInterval> hits;
+  for (const auto& [fault, interval] : state.faults.get_faults(replica.node_index)) {
+    if (!filter(fault, state.scenario)) {
+      continue;
+    }
+    if (!is_kill(fault.action)) {
+      hits.push_back(interval.extend_end(kObservationDelay));
+    } else if (replica.first_seen_time < interval.end ||
+               (!replica.is_time_exact &&
+                replica.first_seen_time < interval.start + kObservationDelay)) {
+      hits.push_back({interval.start, kNever});
+    }
+  }
+  return hits;
+}
+
+bool has_two_hits(const RunState& state, Members replicas, const TimeInterval& interval,
+                  FaultFilter filter) {
+  std::vector<TimeInterval> earlier_hits;
+  for (const PlacedReplica& replica : replicas) {
+    const std::vector<TimeInterval> hits = list_hits(state, replica, filter);
+    for (const TimeInterval& hit : hits) {
+      const TimeInterval part = hit.intersect(interval);
+      if (replicas.size() == 1 ? !part.is_empty() : part.overlaps_any(earlier_hits)) {
+        return true;
+      }
+    }
+    earlier_hits.insert(earlier_hits.end(), hits.begin(), hits.end());
+  }
+  return false;
+}
+
+// Calls `predicate(replicas, part)` for each observed configuration, with the part of `interval` in
+// which it may have applied.
+bool holds_in_any_configuration(const TrackedMatch& match, const TimeInterval& interval,
+                                const auto& predicate) {
+  TimePoint end_time = kNever;
+  for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
+    const TimeInterval validity{configuration.time - kObservationDelay, end_time};
+    if (predicate(configuration.replicas, validity.intersect(interval))) {
+      return true;
+    }
+    end_time = configuration.time;
+  }
+  return false;
+}
+
+// The same, and for each proposal while it was undecided.
+bool holds_in_any_configuration_or_proposal(const TrackedMatch& match, const TimeInterval& interval,
+                                            const auto& predicate) {
+  return holds_in_any_configuration(match, interval, predicate) ||
+         std::ranges::any_of(match.proposals, [&](const PendingConfiguration& proposal) {
+           return predicate(proposal.replicas, proposal.interval.intersect(interval));
+         });
+}
+
+bool has_two_hits(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
+                  FaultFilter filter) {
+  return holds_in_any_configuration_or_proposal(
+      match, interval, [&](Members replicas, const TimeInterval& part) {
+        return has_two_hits(state, replicas, part, filter);
+      });
+}
+
+TimeInterval extend_start(const TimeInterval& interval, Duration duration) {
+  return {interval.start - duration, interval.end};
+}
+
+bool was_cluster_up(const RunState& state, const TimeInterval& interval, int machine_count) {
+  const TimeInterval extended = extend_start(interval, kRecoveryTime);
+  return state.options.is_cluster_external ||
+         (state.faults.had_store_majority(extended) &&
+          state.faults.count_healthy_machines(extended) >= machine_count);
+}
+
+// Nothing is released from one copy, so a match stalls while its only standby is replaced.
+bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
+                          const TimeInterval& interval) {
+  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
+    return replicas.size() == 2 &&
+           part.overlaps_any(list_hits(state, replicas.back(), disables_replicas));
+  };
+  return holds_in_any_configuration_or_proposal(match, interval, is_hit);
+}
+
+// Any fault of a primary can start a takeover or a handover.
+bool was_primary_hit(const RunState& state, const TrackedMatch& match,
+                     const TimeInterval& interval) {
+  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
+    return !replicas.empty() &&
+           part.overlaps_any(list_hits(state, replicas.front(),
+                                       [](const Fault&, const Scenario&) { return true; }));
+  };
+  return holds_in_any_configuration(match, interval, is_hit);
+}
+
+// True if the match aborted, and the cause of the abort may precede `time`.
+bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoint time) {
+  if (match.state != TrackedMatch::State::kAborted) {
+    return false;
+  }
+  const TimeInterval cause_interval{match.end_time - kMaxAbortDelay, time};
+  return !cause_interval.is_empty() && (state.options.allows_aborts || match.has_crashed_game ||
+                                        has_lost_two_replicas(state, match, cause_interval));
+}
+
+// True if no design could have kept the match playing during `interval`. Without the store's
+// majority, that takes only one disabled replica: the primary, or the only standby.
+bool was_match_disabled(const RunState& state, const TrackedMatch& match,
+                        const TimeInterval& interval) {
+  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
+  const int machine_count = state.scenario.cluster.get_machine_count();
+  return was_abort_pending(state, match, interval.end) ||
+         has_two_hits(state, match, extended, disables_replicas) ||
+         state.faults.count_healthy_machines(extended) < std::min(machine_count, 2) ||
+         (!state.faults.had_store_majority(extended) &&
+          (was_primary_hit(state, match, extended) ||
+           was_only_standby_hit(state, match, extended)));
+}
+
+// A primary does not tick while its handover is undecided, which lasts through an election.
+bool was_handover_hit_by_election(const RunState& state, const TrackedMatch& match,
+                                  const TimeInterval& interval) {
+  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
+  return state.faults.had_store_fault(extended) &&
+         std::ranges::any_of(match.primary_fault_times,
+                             [&](TimePoint time) { return extended.contains(time); });
+}
+
+// A client knows only the members that it last heard of. If all their machines stay down, it needs
+// a new token, even if the match has survived on members that were added in between.
+bool were_known_members_down(const RunState& state, const TrackedMatch& match,
+                             TimePoint disconnect_time) {
+  const TimePoint silence_start = disconnect_time - kSessionTimeout;
+  const auto is_down = [&](const PlacedReplica& replica) {
+    return std::ranges::any_of(
+        state.faults.get_faults(replica.node_index), [&](const AppliedFault& applied) {
+          return takes_replicas(applied.fault.action) &&
+                 applied.interval.contains(silence_start + kObservationDelay) &&
+                 applied.interval.contains(disconnect_time);
+        });
+  };
+  return holds_in_any_configuration(match, {silence_start - kObservationDelay, silence_start},
+                                    [&](Members replicas, const TimeInterval& part) {
+                                      return !part.is_empty() &&
+                                             std::ranges::all_of(replicas, is_down);
+                                    });
+}
+
+// Token expiry compares the wall clocks of two nodes.
+bool was_token_refused_for_clock_jump(const RunState& state, const Incident& incident) {
+  const bool is_about_time =
+      incident.description.ends_with(to_string(DisconnectReason::kTokenExpired)) ||
+      incident.description.ends_with(to_string(DisconnectReason::kTokenIssuedInFuture));
+  const TimeInterval join_interval = extend_start(incident.interval, kSessionTimeout);
+  const auto has_clock_jump = [&](int node_index) {
+    return std::ranges::any_of(state.faults.get_faults(node_index),
+                               [&](const AppliedFault& applied) {
+                                 return applied.fault.action == FaultAction::kClockJump &&
+                                        applied.interval.overlaps(join_interval);
+                               });
+  };
+  return is_about_time &&
+         std::ranges::any_of(std::views::iota(0, state.scenario.cluster.node_count),
+                             has_clock_jump);
+}
+
+// True if nodes reported refusals for the incident's match, and each had lowered its rate first.
+bool had_refusing_nodes_lowest_rate(const RunState& state, const Incident& incident) {
+  const TimeInterval interval =
+      extend_start(incident.interval, kSessionTimeout).extend_end(kObservationDelay);
+  auto refusals =
+      state.node_refusals | std::views::filter([&](const NodeRefusal& refusal) {
+        return refusal.match_id == incident.match->id && interval.contains(refusal.time);
+      });
+  return !refusals.empty() && std::ranges::all_of(refusals, &NodeRefusal::had_lowest_rate);
+}
+
+// A later outage of the primary has its own deadline. So has a fault that can stall the match, if
+// the client had resumed and was playing when it came.
+bool has_later_fault(const Incident& incident) {
+  const TimeInterval& interval = incident.interval;
+  const auto has_time_before = [&](const std::vector<TimePoint>& times, TimePoint end) {
+    return std::ranges::any_of(times,
+                               [&](TimePoint time) { return interval.start < time && time < end; });
+  };
+  const TimePoint play_end = incident.last_view_time > interval.start
+                                 ? *incident.last_view_time + kObservationDelay
+                                 : interval.start;
+  return has_time_before(incident.match->outage_times, interval.end) ||
+         has_time_before(incident.match->stall_fault_times, std::min(play_end, interval.end));
+}
+
+bool is_excused(const RunState& state, const Incident& incident) {
+  const TrackedMatch& match = *incident.match;
+  const TimeInterval& interval = incident.interval;
+  const int replica_count = state.scenario.cluster.standby_count + 1;
+  switch (incident.kind) {
+    case Incident::Kind::kOverloadRefusal:
+      return state.options.is_cluster_external || had_refusing_nodes_lowest_rate(state, incident) ||
+             !was_cluster_up(state, interval, replica_count);
+    case Incident::Kind::kOtherRefusal:
+    case Incident::Kind::kUnanswered:
+      return match.state == TrackedMatch::State::kAborted || match.has_ended_early ||
+             was_token_refused_for_clock_jump(state, incident) ||
+             !was_cluster_up(state, interval, replica_count) ||
+             was_match_disabled(state, match, interval);
+    case Incident::Kind::kDisconnect:
+      return match.state == TrackedMatch::State::kAborted ||
+             were_known_members_down(state, match, interval.start) ||
+             (was_match_disabled(state, match, TimeInterval::of_instant(interval.start)) &&
+              was_match_disabled(state, match,
+                                 TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
+    case Incident::Kind::kResumeMissed:
+      // The end is requested only once the clients have resumed and their inputs are acknowledged.
+      return match.end_request_time < interval.end || has_later_fault(incident) ||
+             was_match_disabled(state, match, interval);
+    case Incident::Kind::kRateMissed:
+      return was_only_standby_hit(state, match, interval) ||
+             was_handover_hit_by_election(state, match, interval) ||
+             was_match_disabled(state, match, interval);
+    case Incident::Kind::kStandbyDiverged:
+      return false;
+    case Incident::Kind::kNotDrained:
+      return was_match_disabled(state, match, interval);
+  }
+  return false;
+}
+
+std::string_view describe_check(Incident::Kind kind) {
+  constexpr auto kDescriptions = std::to_array<std::string_view>(
+      {"refusals for overload by a node that had not lowered its snapshot rate to 20/s",
+       "refusals for a reason other than overload", "clients with a working link were disconnected",
+       "clients with a working link did not resume in time",
+       "seconds with fewer than 20 snapshots on a link that carries them",
+       "requests or joins had no outcome", "clients or matches did not drain",
+       "standbys diverged, so the game is not deterministic or its save and load omit state"});
+  return kDescriptions.at(static_cast<std::size_t>(kind));
+}
+
+bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
+  return state.options.allows_aborts || match.has_crashed_game ||
+         has_lost_two_replicas(
+             state, match, extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
+}
+
+}  // namespace
+
+bool has_lost_two_replicas(const RunState& state, const TrackedMatch& match,
+                           const TimeInterval& interval) {
+  return has_two_hits(state, match, interval, is_replica_loss);
+}
+
+std::vector<std::string> list_run_failures(const RunState& state) {
+  std::vector<std::string> failures;
+  for (const TrackedMatch& match : state.matches) {
+    if (match.state == TrackedMatch::State::kAborted && !is_abort_excused(state, match)) {
+      failures.push_back(fmt::format(
+          "{} aborted {:.3f} s after the start, though no faults took two of its replicas: {}",
+          match.id, to_seconds(match.end_time - state.start_time), match.abort_reason));
+    }
+  }
+  std::map<Incident::Kind, std::vector<const Incident*>> incidents_by_kind;
+  for (const Incident& incident : state.incidents) {
+    if (!is_excused(state, incident)) {
+      incidents_by_kind[incident.kind].push_back(&incident);
+    }
+  }
+  for (const auto& [kind, incidents] : incidents_by_kind) {
+    const Incident& first = *incidents.front();
+    failures.push_back(fmt::format(
+        "{} {}; the first, {:.3f} s after the start: {} {}", incidents.size(), describe_check(kind),
+        to_seconds(first.interval.start - state.start_time), first.match->id, first.description));
+  }
+  return failures;
+}
+
+}  // namespace tickwire

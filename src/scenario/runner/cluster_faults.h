@@ -1,0 +1,77 @@
+// Applies and undoes the faults of nodes and store members, and remembers them for the checks.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "node/services/scheduler.h"
+#include "scenario/runner/scenario_host.h"
+
+namespace tickwire {
+
+struct AppliedFault {
+  Fault fault;
+  TimeInterval interval;
+};
+
+// True if the node's process ends at once.
+[[nodiscard]] constexpr bool is_kill(FaultAction action) {
+  return action <= FaultAction::kPowerLoss;
+}
+// True if the node's replicas cannot take part in replication.
+[[nodiscard]] constexpr bool takes_replicas(FaultAction action) {
+  return action <= FaultAction::kIsolateInbound;
+}
+
+// True if the node's replicas cannot serve, take over or acknowledge in time.
+[[nodiscard]] bool disables_replicas(const Fault& fault, const Scenario& scenario);
+
+// Faults may overlap: a node gets their combined effect, and restarts when the last has ended.
+class ClusterFaults {
+ public:
+  // `host` and `timers` must outlive this object.
+  ClusterFaults(const ClusterSection& cluster, ScenarioHost& host, Scheduler& timers);
+
+  // Returns false if the fault has no effect, because the node's process has ended already.
+  bool start_node_fault(int node_index, const Fault& fault, TimePoint end_time);
+  // Requires an action that applies to the store.
+  void start_store_fault(int member_index, const Fault& fault, TimePoint end_time);
+  // Counts as a kill. Returns false if a fault explains the exit.
+  bool handle_node_exit(int node_index, TimePoint restart_time);
+  void handle_node_restart(int node_index);
+
+  [[nodiscard]] std::span<const AppliedFault> get_faults(int node_index) const;
+  // True unless the node is draining or a fault takes its replicas.
+  [[nodiscard]] bool is_serving(int node_index) const;
+  [[nodiscard]] bool had_store_majority(const TimeInterval& interval) const;
+  [[nodiscard]] bool had_store_fault(const TimeInterval& interval) const;
+  // Returns the number of machines with no fault during `interval`, other than of their clock or
+  // their network's latency.
+  [[nodiscard]] int count_healthy_machines(const TimeInterval& interval) const;
+
+ private:
+  struct Node {
+    std::vector<AppliedFault> faults;
+    // Each lasts until the restart, which may be later than scheduled: a node does not exit while
+    // it holds replicas or results that no other machine can take.
+    std::vector<TimeInterval> drains;
+    NodeConditions conditions;
+    std::optional<FaultAction> stop_action;  // Set from the stop until the restart.
+  };
+  struct StoreMember {
+    std::vector<AppliedFault> faults;
+    StoreMemberState state = StoreMemberState::kRunning;
+  };
+
+  void add_node_fault(int node_index, const Fault& fault, TimePoint end_time);
+  void update_node(int node_index);
+  void update_store_member(int member_index);
+
+  ClusterSection cluster_;
+  ScenarioHost& host_;
+  Scheduler& timers_;
+  std::vector<Node> nodes_;
+  std::vector<StoreMember> store_members_;
+};
+
+}  // namespace tickwire

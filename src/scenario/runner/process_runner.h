@@ -1,0 +1,30 @@
+// Plays a scenario on real processes: etcd, nodes and bots on this machine.
+#pragma once
+
+#include <filesystem>
+
+#include "scenario/check/checker.h"
+#include "scenario/runner/real_time_host.h"
+
+namespace tickwire {
+
+struct ProcessRunOptions {
+  // Keeps the cluster's journals and logs. If empty, they go to a temporary directory.
+  std::filesystem::path cluster_directory{};
+  std::filesystem::path node_executable{};  // If empty, the running program.
+  std::vector<std::string> node_arguments{};
+  RunObserver observer{};
+};
+
+struct CheckedRun {
+  RunRecord record;
+  CheckResult check_result;
+};
+
+// Fails with kInvalidArgument if the scenario needs the simulator or more cores than there are.
+// With `pin_cores`, the calling thread is confined to the spare cores until the nodes have stopped.
+Result<CheckedRun> run_scenario_on_processes(const Scenario& scenario,
+                                             const Application& application,
+                                             const ProcessRunOptions& options);
+
+}  // namespace tickwire

@@ -1,0 +1,114 @@
+#include "snapshot/encoder/anchor_finder.h"
+
+#include <algorithm>
+
+#include "snapshot/format/record_model.h"
+#include "world/world_access.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "snapshot/encoder/anchor_finder.cpp"
+#include <hwy/foreach_target.h>
+
+#include "world/simd-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace tickwire::HWY_NAMESPACE {
+
+// Returns the first of 1 to 256 points with the least sum of distances on both axes. The compiler
+// vectorizes this loop.
+std::size_t find_nearest(const Word* x_values, const Word* y_values, Word count, Word x, Word y) {
+  const auto measure_distance = [](Word difference) {
+    return std::min({difference, 0 - difference, Word{1} << 22});
+  };
+  Word nearest = ~Word{0};
+  for (Word point = 0; point < count; ++point) {
+    const Word distance =
+        measure_distance(x_values[point] - x) + measure_distance(y_values[point] - y);
+    nearest = std::min(nearest, distance << 8 | point);
+  }
+  return nearest & 0xff;
+}
+
+}  // namespace tickwire::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace tickwire {
+
+HWY_EXPORT(find_nearest);
+
+AnchorFinder::AnchorFinder(const TickHistory& history)
+    : plan_(history.get_plan()),
+      world_(history.get_newest_world()),
+      choices_(plan_.layout->index_count) {}
+
+void AnchorFinder::find_anchors(const ChangeWindow& window, std::size_t age, MaskSpan anchored,
+                                std::span<std::int32_t> anchor_indices) {
+  const ConstMaskSpan replaced = window.get_replaced(age);
+  for (std::size_t block = 0; block < plan_.block_count; ++block) {
+    anchored[block] = plan_.get_type_at(block * 64).has_axes
+                          ? replaced[block] & world_.get_alive_mask().get_words()[block]
+                          : 0;
+    if (anchored[block] != 0) {
+      prefetch_elements(std::span(choices_).subspan(block * 64, 64));
+    }
+  }
+  const std::span spawn_ages = window.get_spawn_ages();
+  std::optional<Avatars> avatars;
+  for_each_bit(anchored, [&](std::size_t index) {
+    Choice& choice = choices_[index];
+    if (const std::uint16_t generation = world_.get_id(index).generation;
+        choice.generation != generation) {
+      choice = {generation, select_avatar(index, spawn_ages[index], avatars)};
+    }
+    anchor_indices[index] = choice.avatar.index;
+    if (!world_.contains(choice.avatar) ||
+        spawn_ages[choice.avatar.index] <=
+            std::max<std::size_t>(spawn_ages[index], kTypicalAnchoredAge - 1)) {
+      anchored[index / 64] ^= std::uint64_t{1} << (index % 64);
+    }
+  });
+}
+
+void AnchorFinder::list_avatars(Avatars& avatars) const {
+  for (const Viewer& viewer : WorldAccess::get_viewers(world_)) {
+    if (!has_position(viewer.avatar)) {
+      continue;
+    }
+    const TypePlan& type = plan_.get_type_at(viewer.avatar.index);
+    const std::size_t slot = viewer.avatar.index - type.range.first_index;
+    for (std::size_t axis = 0; axis < avatars.coordinates.size(); ++axis) {
+      avatars.coordinates[axis][avatars.count] =
+          static_cast<Word>(world_.get_words()[type.axes[axis].first_value_word + slot]);
+    }
+    avatars.ids[avatars.count++] = viewer.avatar;
+  }
+}
+
+// Returns the avatar of the object's owner, or else the one nearest to where the object started.
+// Lists `avatars` when they are first needed.
+ObjectId AnchorFinder::select_avatar(std::size_t index, Word spawn_age,
+                                     std::optional<Avatars>& avatars) const {
+  const std::span viewers = WorldAccess::get_viewers(world_);
+  const PlayerIndex owner = world_.get_owner(world_.get_id(index));
+  if (owner < viewers.size() && has_position(viewers[owner].avatar)) {
+    return viewers[owner].avatar;
+  }
+  if (!avatars) {
+    list_avatars(avatars.emplace());
+  }
+  if (avatars->count == 0) {
+    return {};
+  }
+  const Anchor origin = read_anchor(plan_, world_, index, spawn_age);
+  return avatars->ids[HWY_DYNAMIC_DISPATCH(find_nearest)(
+      avatars->coordinates[0].data(), avatars->coordinates[1].data(),
+      static_cast<Word>(avatars->count), origin.position[0], origin.position[1])];
+}
+
+bool AnchorFinder::has_position(ObjectId id) const {
+  return world_.contains(id) && plan_.get_type_at(id.index).has_axes;
+}
+
+}  // namespace tickwire
+#endif

@@ -1,0 +1,67 @@
+// Sums the records of the newest ticks into the difference from a baseline.
+#pragma once
+
+#include "snapshot/history/tick_history.h"
+#include "snapshot/kernels/scratch_memory.h"
+
+namespace tickwire {
+
+// The cost is proportional to what changed, and a greater age continues from the previous one.
+class ChangeWindow {
+ public:
+  // Empties the window. `history` must stay valid and unchanged until the next call.
+  void start_tick(const TickHistory& history);
+
+  // Makes the baseline the tick `age` ticks before the newest. Requires `age >= get_age()`.
+  void extend_to(std::size_t age);
+  [[nodiscard]] std::size_t get_age() const { return age_; }
+
+  // By word index, for the objects that exist throughout the window: the newest value minus its
+  // prediction from the baseline. Only linear motions are predicted.
+  [[nodiscard]] std::span<const std::int32_t> get_residuals() const { return residuals_; }
+  // False if all residuals of `column` are zero.
+  [[nodiscard]] bool has_changed(const ColumnPlan& column) const {
+    return test_bit(changes_[kChangedColumns], column.number);
+  }
+  // `section` is one of the object masks of a TickRecord.
+  [[nodiscard]] ConstMaskSpan get_changes(LogSection section) const {
+    return std::span(changes_[section]).first(block_count_);
+  }
+  // By object index, for objects with public changes: the age of the newest. 0 is the newest tick.
+  [[nodiscard]] std::span<const std::int32_t> get_change_ages() const { return change_ages_; }
+  [[nodiscard]] const Viewer& get_baseline_viewer(PlayerIndex viewer) const {
+    return viewers_[viewer];
+  }
+
+  // Finds the spawns, despawns and private changes of the newest `age` ticks.
+  void scan_ticks(std::size_t age);
+  // The indices at which an object spawned or despawned in the newest `age` scanned ticks.
+  [[nodiscard]] ConstMaskSpan get_replaced(std::size_t age) const {
+    return std::span(replaced_).subspan(age * block_count_, block_count_);
+  }
+  // By object index: the age of the newest scanned tick with a spawn or despawn at it, and
+  // otherwise a number above every age.
+  [[nodiscard]] std::span<const std::uint8_t> get_spawn_ages() const { return spawn_ages_; }
+  [[nodiscard]] ConstMaskSpan get_scanned_private_changes() const {
+    return std::span(scanned_private_changes_).first(block_count_);
+  }
+
+ private:
+  void add_record(const TickRecord& record);
+
+  const TickHistory* history_ = nullptr;
+  std::size_t block_count_ = 0;
+  std::size_t age_ = 0;
+  AlignedVector<std::int32_t> residuals_;
+  // By word index / 64: 1 if those residuals may be nonzero.
+  std::vector<std::uint8_t> dirty_flags_;
+  std::array<MaskBuffer, kChangedColumns + 1> changes_;
+  AlignedVector<std::int32_t> change_ages_;
+  std::vector<Viewer> viewers_;
+  std::size_t scanned_age_ = 0;
+  std::vector<std::uint64_t> replaced_;  // One mask per age.
+  std::vector<std::uint8_t> spawn_ages_;
+  MaskBuffer scanned_private_changes_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,50 @@
+// Encodes the newest recorded tick for each client.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "snapshot/history/tick_history.h"
+
+namespace tickwire {
+
+// Asks for the view of `viewer` at the newest recorded tick: as a delta against its view at
+// `baseline`, or whole. The payload contains neither tick; the caller transmits both.
+struct SnapshotRequest {
+  PlayerIndex viewer = 0;
+  std::optional<Tick> baseline;
+  // Set it if a later request may have this older baseline, so that view changes stay exact then.
+  std::optional<Tick> acknowledged;
+  // Set by the encoder: the position of the payload in the output.
+  std::size_t offset = 0;
+  std::size_t size = 0;
+};
+
+// Holds what it has sent to the clients of one match: their sets of objects, and the code tables.
+// Clients hold the tables of one encoder at a time, so create a new one at each promotion. All
+// encoders of a thread share their working memory.
+class SnapshotEncoder {
+ public:
+  // `history` must outlive the encoder.
+  explicit SnapshotEncoder(const TickHistory& history);
+  SnapshotEncoder(const SnapshotEncoder&) = delete;
+  SnapshotEncoder& operator=(const SnapshotEncoder&) = delete;
+  ~SnapshotEncoder();
+
+  // Appends the payloads to `output`, in any order. Requires a recorded tick, distinct viewers, and
+  // `history.has_baseline` for each baseline. The requests of one call share most of the work.
+  void encode(std::span<SnapshotRequest> requests, Bytes& output);
+
+  void encode(PlayerIndex viewer, std::optional<Tick> baseline, Bytes& output) {
+    SnapshotRequest request{viewer, baseline};
+    encode({&request, 1}, output);
+  }
+
+ private:
+  struct State;
+
+  const TickHistory& history_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tickwire
