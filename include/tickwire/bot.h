@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "tickwire/event.h"
 #include "tickwire/input.h"
 #include "tickwire/parameters.h"
+#include "tickwire/status.h"
 
 namespace tickwire {
 
@@ -20,6 +22,10 @@ class Bot {
 
   // Called whenever the client wants the next input. `client` has a view.
   virtual Input choose_input(const Client& client) = 0;
+  // Called after each input is submitted. Returns a command for Game::handle_player_command.
+  virtual std::optional<Bytes> choose_command(const Client& /*client*/) { return std::nullopt; }
+  // Receives the result of Client::submit_command for that command. A refused one is not repeated.
+  virtual void handle_command_result(const Result<InputSequence>& /*result*/) {}
   // Client prediction: the movement code that the server's Game::apply_input also runs.
   virtual void predict_input(InputContext& context) = 0;
   virtual void handle_event(const Event& /*event*/) {}

@@ -1,6 +1,7 @@
 // The server side of a game: what a studio implements, and what it may call during a tick.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <map>
 #include <memory>
@@ -11,12 +12,16 @@
 
 #include "tickwire/event.h"
 #include "tickwire/input.h"
+#include "tickwire/log_level.h"
 #include "tickwire/parameters.h"
 #include "tickwire/random.h"
 #include "tickwire/relevance.h"
 #include "tickwire/world.h"
 
 namespace tickwire {
+
+inline constexpr std::size_t kMaxLogMessageBytes = 1024;
+inline constexpr int kMaxLogMessagesPerSecond = 10;  // Per match, after an initial burst.
 
 // Valid during one call into the Game.
 class TickContext {
@@ -29,6 +34,19 @@ class TickContext {
   virtual Random& get_random() = 0;
   // True for ticks that run late, in a batch, after a failover. The same on every replica.
   [[nodiscard]] virtual bool is_catching_up() const = 0;
+  // False on a standby and in a replay. Use it for effects outside the match, such as telemetry: a
+  // deterministic game's state and events must not depend on it. If the primary fails before a tick
+  // is replicated, the next primary runs that tick number again.
+  [[nodiscard]] virtual bool is_primary() const = 0;
+
+  // Returns the primary's smoothed estimate, or nullopt if `player` is not connected or has not
+  // been measured yet. The frame records each value that is read, so the state may depend on it.
+  virtual std::optional<std::chrono::milliseconds> get_round_trip_time(PlayerIndex player) = 0;
+
+  // Writes `message` to the node's log with the match id and the tick, on the primary only. Never
+  // blocks. The message is escaped, so it may contain players' text. It is truncated to
+  // kMaxLogMessageBytes, and dropped and counted above kMaxLogMessagesPerSecond.
+  virtual void log(LogLevel level, std::string_view message) = 0;
 
   // Exceeding kMaxEventBytes or kMaxEventsPerTick ends the match with an error.
   virtual void emit_event(EventType type, ByteSpan payload, Audience audience) = 0;
@@ -105,6 +123,7 @@ struct MatchInfo {
   MatchParameters parameters;
   std::size_t player_capacity = 0;
   int tick_rate = 0;
+  std::string match_id{};
 };
 
 struct MatchSetup {

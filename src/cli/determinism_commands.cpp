@@ -129,7 +129,7 @@ void print_outcome(const DeterminismVerifier& verifier, bool prints_json) {
   constexpr std::array<std::array<std::string_view, 2>, 3> kCauses{{
       {"second_instance",
        "Two instances with the same inputs differ. Look for global or uninitialized state,\n"
-       "clocks, addresses and the order of unordered containers."},
+       "clocks, addresses, the order of unordered containers, and TickContext::is_primary."},
       {"save_and_load",
        "An instance differs after Game::save and Game::load. Look for a member that is not saved."},
       {"recording",

@@ -130,7 +130,7 @@ Status DeterminismVerifier::run_tick(Frame& frame, bool is_recorded) {
   const std::uint64_t recorded_hash = frame.state_hash;
   TICKWIRE_RETURN_IF_ERROR(reference_->produce_frame(frame));
   frame_copy_ = frame;
-  compare_instance(*second_, second_->produce_frame(frame_copy_),
+  compare_instance(*second_, second_->produce_frame(frame_copy_, /*is_primary=*/false),
                    Divergence::Cause::kSecondInstance);
   frame_copy_ = frame;
   compare_instance(*reloaded_, reloaded_->produce_frame(frame_copy_),
@@ -181,6 +181,8 @@ void RandomFrameSource::fill_frame(const Match& match, Frame& frame) {
           {*kind, player, is_join ? fmt::format("player-{}-{}", player, frame.tick) : ""});
     } else if (state == SeatState::kConnected) {
       add_inputs(match, player, frame);
+      frame.round_trips.push_back(
+          {player, static_cast<std::uint16_t>((frame.tick + player) % 300)});
     }
   }
 }

@@ -10,7 +10,7 @@ namespace tickwire {
 
 struct Divergence {
   enum class Cause : std::uint8_t {
-    kSecondInstance,  // Another instance with the same inputs differs.
+    kSecondInstance,  // Another instance with the same inputs, not the primary, differs.
     kSaveAndLoad,     // An instance that was saved and loaded differs, or cannot be loaded.
     kRecording,       // The instances agree with each other, but not with the recorded frame.
   };

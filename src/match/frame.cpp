@@ -12,11 +12,13 @@ constexpr std::uint8_t kCatchingUpFlag = 1;
 constexpr std::uint8_t kEndRequestFlag = 2;
 constexpr std::uint8_t kEventsFlag = 4;
 constexpr std::uint8_t kLastFlag = 8;
+constexpr std::uint8_t kRoundTripsFlag = 16;
 constexpr std::size_t kMaxViewerCount = kMaxPlayerCount + kMaxSpectatorCount;
 
 // Returns the flags.
 std::uint8_t read_header(ByteReader& reader, FrameHeader& header) {
-  if (reader.read_fixed<std::uint8_t>() != kFrameFormatVersion) {
+  const auto version = reader.read_fixed<std::uint8_t>();
+  if (version < kOldestFrameFormatVersion || version > kFrameFormatVersion) {
     reader.fail();
   }
   const auto flags = reader.read_fixed<std::uint8_t>();
@@ -93,6 +95,16 @@ void read_inputs(ByteReader& reader, Frame& frame) {
   }
 }
 
+void read_round_trips(ByteReader& reader, Frame& frame) {
+  auto& round_trips = frame.round_trips;
+  read_values(reader, round_trips);
+  if (round_trips.empty() || round_trips.back().player >= kMaxViewerCount ||
+      std::ranges::adjacent_find(round_trips, std::greater_equal(), &FrameRoundTrip::player) !=
+          round_trips.end()) {
+    reader.fail();
+  }
+}
+
 void write_events(ByteWriter& writer, const Frame& frame) {
   writer.write_varint(frame.events.size());
   for (std::size_t index = 0; index < frame.events.size(); ++index) {
@@ -141,6 +153,7 @@ void Frame::reset(Tick new_tick, Term new_term) {
   backend_commands.clear();
   has_end_request = false;
   inputs.clear();
+  round_trips.clear();
   first_event = 0;
   events.clear();
   event_payloads.clear();
@@ -166,11 +179,15 @@ void encode_frame(const Frame& frame, Bytes& output) {
   writer.write_fixed(kFrameFormatVersion);
   writer.write_fixed(static_cast<std::uint8_t>(
       (frame.is_catching_up ? kCatchingUpFlag : 0) | (frame.has_end_request ? kEndRequestFlag : 0) |
-      (frame.events.empty() ? 0 : kEventsFlag) | (frame.is_last ? kLastFlag : 0)));
+      (frame.events.empty() ? 0 : kEventsFlag) | (frame.is_last ? kLastFlag : 0) |
+      (frame.round_trips.empty() ? 0 : kRoundTripsFlag)));
   write_values(writer, frame.tick, frame.term);
   writer.write_fixed(frame.state_hash);
   write_values(writer, frame.first_event, frame.seat_changes, frame.backend_commands);
   write_inputs(writer, frame);
+  if (!frame.round_trips.empty()) {
+    write_values(writer, frame.round_trips);
+  }
   if (!frame.events.empty()) {
     write_events(writer, frame);
   }
@@ -190,6 +207,9 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   frame.is_last = header.is_last;
   read_values(reader, frame.first_event, frame.seat_changes, frame.backend_commands);
   read_inputs(reader, frame);
+  if ((flags & kRoundTripsFlag) != 0) {
+    read_round_trips(reader, frame);
+  }
   if (header.has_events) {
     read_events(reader, frame);
   }
@@ -199,8 +219,8 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   if (!reader.is_complete() || frame.result.size() > kMaxResultBytes ||
       !std::ranges::all_of(frame.seat_changes, is_valid_seat_change)) {
     return make_error(StatusCode::kDataLoss,
-                      "the frame ({} bytes) is malformed, or not of format version {}",
-                      bytes.size(), kFrameFormatVersion);
+                      "the frame ({} bytes) is malformed, or not of format version {} to {}",
+                      bytes.size(), kOldestFrameFormatVersion, kFrameFormatVersion);
   }
   return {};
 }

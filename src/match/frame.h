@@ -11,7 +11,9 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kFrameFormatVersion = 1;
+inline constexpr std::uint8_t kFrameFormatVersion = 2;
+// Version 1 has no round trips.
+inline constexpr std::uint8_t kOldestFrameFormatVersion = 1;
 
 // Identifies the session that holds a seat. It contains no secret.
 struct SessionIdentity {
@@ -56,6 +58,14 @@ struct FrameInput {
   bool operator==(const FrameInput&) const = default;
 };
 
+struct FrameRoundTrip {
+  PlayerIndex player = 0;
+  std::uint16_t milliseconds = 0;
+
+  TICKWIRE_FIELDS(player, milliseconds)
+  bool operator==(const FrameRoundTrip&) const = default;
+};
+
 // An event whose payload is stored elsewhere.
 struct EventView {
   EventSequence sequence = 0;
@@ -92,6 +102,8 @@ struct Frame {
   std::vector<std::string> backend_commands;
   bool has_end_request = false;
   std::vector<FrameInput> inputs;  // By player, and then by sequence.
+  // By player. Match::produce_frame keeps only those that the game has read in this tick.
+  std::vector<FrameRoundTrip> round_trips;
 
   // Outputs, which Match::produce_frame fills.
   EventSequence first_event = 0;  // The sequence of `events[0]`, or of the match's next event.

@@ -92,12 +92,12 @@ Status Match::run_step(Step step) {
   return error_;
 }
 
-Status Match::produce_frame(Frame& frame) {
+Status Match::produce_frame(Frame& frame, bool is_primary) {
   return run_step([&]() -> Status {
     check(frame.tick == get_tick() + 1 && !is_over(), "the frame does not follow the match's tick");
     const EventLog& events = get_event_log();
     frame.first_event = events.get_next_sequence();
-    simulation_->begin_tick(frame);
+    simulation_->begin_tick(frame, is_primary);
     for (auto change = frame.seat_changes.begin(); change != frame.seat_changes.end();) {
       change =
           simulation_->apply_seat_change(*change) ? change + 1 : frame.seat_changes.erase(change);
@@ -106,6 +106,7 @@ Status Match::produce_frame(Frame& frame) {
     TICKWIRE_RETURN_IF_ERROR(simulation_->complete_tick(frame));
     simulation_->commit_tick(frame);
 
+    simulation_->remove_unread_round_trips(frame);
     frame.events.clear();
     frame.event_payloads.clear();
     for (auto sequence = frame.first_event; sequence < events.get_next_sequence(); ++sequence) {
@@ -124,7 +125,7 @@ Status Match::apply_frame(const Frame& frame) {
       return make_error(StatusCode::kDataLoss, "frame {} does not follow tick {}{}", frame.tick,
                         get_tick(), is_over() ? ", which was the last" : "");
     }
-    simulation_->begin_tick(frame);
+    simulation_->begin_tick(frame, false);
     for (const SeatChange& change : frame.seat_changes) {
       if (!simulation_->apply_seat_change(change)) {
         return make_error(StatusCode::kDataLoss, "tick {}: a change does not fit seat {}",
@@ -209,5 +210,9 @@ bool Match::is_executing_on_this_thread() { return executing_match != nullptr; }
 PlayerIndex Match::get_executing_player() const { return simulation_->get_executing_player(); }
 
 void Match::set_crash_hook(CrashHook hook) { simulation_->set_crash_hook(std::move(hook)); }
+
+void Match::set_log_handler(GameLogHandler handler) {
+  simulation_->set_log_handler(std::move(handler));
+}
 
 }  // namespace tickwire

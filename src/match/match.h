@@ -6,6 +6,7 @@
 #include "match/event_log.h"
 #include "match/fault_injection.h"
 #include "match/frame.h"
+#include "match/game_log.h"
 #include "match/match_spec.h"
 #include "match/seat_table.h"
 
@@ -28,8 +29,8 @@ class Match {
   // First normalizes the frame: drops the seat changes that do not fit their seat and the inputs of
   // free seats, sorts inputs by player, and clamps input values and view times. Then simulates and
   // fills the outputs. Returns kInternal if the game throws or exceeds a limit, or if an input's
-  // sequence is not its seat's next.
-  Status produce_frame(Frame& frame);
+  // sequence is not its seat's next. `is_primary` is the value of TickContext::is_primary.
+  Status produce_frame(Frame& frame, bool is_primary = true);
   // The step of a standby or a replay. Returns kDataLoss if the frame does not follow this state or
   // the outputs differ, which means that the replica has diverged; kInternal if the game throws.
   Status apply_frame(const Frame& frame);
@@ -71,6 +72,8 @@ class Match {
 
   // Replaces raise_segmentation_fault.
   void set_crash_hook(CrashHook hook);
+  // `handler` receives the messages of TickContext::log, first those of Game::start.
+  void set_log_handler(GameLogHandler handler);
 
  private:
   explicit Match(std::unique_ptr<Simulation> simulation);

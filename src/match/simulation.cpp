@@ -17,7 +17,7 @@ constexpr std::size_t kPrivateHashBytesPerTick = 8192;
 Result<MatchSetup> create_setup(const GameDefinition& game, const MatchSpec& spec) {
   Result<MatchSetup> setup =
       game.create_match({*MatchParameters::create(game.parameters, spec.parameters),
-                         spec.player_capacity, spec.tick_rate});
+                         spec.player_capacity, spec.tick_rate, spec.match_id});
   TICKWIRE_RETURN_IF_ERROR(setup);
   if (setup->game == nullptr || setup->relevance == nullptr) {
     return make_error(StatusCode::kInternal, "create_match returned a null game or relevance rule");
@@ -79,7 +79,8 @@ Simulation::Simulation(const GameDefinition& game, MatchSpec spec, MatchSetup se
       world_(layout),
       random_(header_.spec.seed),
       seats_(header_.spec.player_capacity, header_.spec.spectator_capacity),
-      rewind_history_(layout, header_.spec.tick_rate) {}
+      rewind_history_(layout, header_.spec.tick_rate),
+      log_(header_.spec.tick_rate) {}
 
 Status Simulation::start() {
   setup_.game->start(*this);
@@ -151,9 +152,12 @@ Status Simulation::load_update(const GameDefinition& game, const Checkpoint& che
   return load(checkpoint);
 }
 
-void Simulation::begin_tick(const Frame& frame) {
+void Simulation::begin_tick(const Frame& frame, bool is_primary) {
   WorldAccess::set_tick(world_, frame.tick);
   is_catching_up_ = frame.is_catching_up;
+  is_primary_ = is_primary;
+  round_trips_ = frame.round_trips;
+  is_round_trip_read_.reset();
   first_event_ = events_.get_next_sequence();
   kicked_players_.clear();
 }
@@ -221,6 +225,13 @@ void Simulation::commit_tick(const Frame& frame) {
   header_.tick = frame.tick;
   header_.term = frame.term;
   header_.is_over = is_finishing_;
+  log_.finish_tick(frame.tick, is_finishing_);
+}
+
+void Simulation::remove_unread_round_trips(Frame& frame) const {
+  std::erase_if(frame.round_trips, [&](const FrameRoundTrip& entry) {
+    return !is_round_trip_read_.test(entry.player);
+  });
 }
 
 void Simulation::run_backend_command(std::string_view command) {
@@ -313,6 +324,21 @@ void Simulation::seal_state() {
   }
   header_.state_hash =
       XXH3_64bits_withSeed(hash_input_.data(), hash_input_.size(), header_.state_hash);
+}
+
+std::optional<std::chrono::milliseconds> Simulation::get_round_trip_time(PlayerIndex player) {
+  const auto entry = std::ranges::lower_bound(round_trips_, player, {}, &FrameRoundTrip::player);
+  if (entry == round_trips_.end() || entry->player != player) {
+    return std::nullopt;
+  }
+  is_round_trip_read_.set(player);
+  return std::chrono::milliseconds(entry->milliseconds);
+}
+
+void Simulation::log(LogLevel level, std::string_view message) {
+  if (is_primary_) {
+    log_.write_message(level, world_.get_tick(), message);
+  }
 }
 
 void Simulation::emit_event(EventType type, ByteSpan payload, Audience audience) {

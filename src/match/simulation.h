@@ -2,11 +2,13 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <memory>
 #include <vector>
 
 #include "match/checkpoint.h"
 #include "match/fault_injection.h"
+#include "match/game_log.h"
 #include "match/rewind_history.h"
 #include "match/seat_table.h"
 
@@ -28,13 +30,16 @@ class Simulation final : public TickContext {
   [[nodiscard]] Bytes save(const EventLog& events) const;
   [[nodiscard]] Bytes save_private_state() const;
 
-  void begin_tick(const Frame& frame);
+  // `frame.round_trips` must stay unchanged until `complete_tick` has returned.
+  void begin_tick(const Frame& frame, bool is_primary);
   // Returns false, and does nothing, if `change` does not fit its seat.
   bool apply_seat_change(const SeatChange& change);
   // Runs the frame's commands and inputs, and the game's step.
   Status complete_tick(const Frame& frame);
   // Makes the tick the match's last. A tick that failed or diverged is never committed.
   void commit_tick(const Frame& frame);
+  // Removes the round trips that the game has not read since `begin_tick`.
+  void remove_unread_round_trips(Frame& frame) const;
 
   [[nodiscard]] const CheckpointHeader& get_header() const { return header_; }
   [[nodiscard]] const SeatTable& get_seat_table() const { return seats_; }
@@ -45,10 +50,14 @@ class Simulation final : public TickContext {
   }
   [[nodiscard]] PlayerIndex get_executing_player() const { return executing_player_; }
   void set_crash_hook(CrashHook hook) { crash_hook_ = std::move(hook); }
+  void set_log_handler(GameLogHandler handler) { log_.set_handler(std::move(handler)); }
 
   World& get_world() override { return world_; }
   Random& get_random() override { return random_; }
   [[nodiscard]] bool is_catching_up() const override { return is_catching_up_; }
+  [[nodiscard]] bool is_primary() const override { return is_primary_; }
+  std::optional<std::chrono::milliseconds> get_round_trip_time(PlayerIndex player) override;
+  void log(LogLevel level, std::string_view message) override;
   void emit_event(EventType type, ByteSpan payload, Audience audience) override;
   [[nodiscard]] std::optional<std::int32_t> rewind(ViewTime time, ObjectId id,
                                                    IntField field) const override;
@@ -78,10 +87,14 @@ class Simulation final : public TickContext {
   EventLog events_;
   RewindHistory rewind_history_;
   Tick next_private_hash_tick_ = 0;
+  GameLog log_;
 
   // Of the tick in progress.
   bool is_catching_up_ = false;
+  bool is_primary_ = true;  // Game::start runs on the first primary.
   bool is_finishing_ = false;
+  std::span<const FrameRoundTrip> round_trips_;
+  std::bitset<kMaxPlayerCount + kMaxSpectatorCount> is_round_trip_read_;  // By player.
   EventSequence first_event_ = 1;
   std::vector<PlayerIndex> kicked_players_;
   Bytes hash_input_;

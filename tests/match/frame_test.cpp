@@ -21,6 +21,7 @@ Frame make_full_frame() {
   frame.inputs.push_back({0, 1, Input{{1, -2, 0, 1 << 30}}, ViewTime{69990, 69993, 255}});
   frame.inputs.push_back({.player = 0, .sequence = 2, .command = Bytes(3, std::byte{7})});
   frame.inputs.push_back({191, 1ULL << 40, Input{}, ViewTime{69999, 69999, 0}});
+  frame.round_trips = {{0, 40}, {191, 65535}};
   frame.add_event({.type = {2}, .audience = Audience::of_group(4), .payload = to_byte_span("ab")});
   frame.add_event({.type = kInjectedEventType});
   return frame;
@@ -64,6 +65,14 @@ TEST(FrameTest, OtherFormatVersionIsRejected) {
   Frame decoded;
   EXPECT_FALSE(decode_frame(bytes, decoded).is_ok());
   EXPECT_FALSE(peek_frame(bytes));
+}
+
+TEST(FrameTest, UnorderedOrOutOfRangeRoundTripsAreRejected) {
+  Frame decoded;
+  for (const std::vector<FrameRoundTrip>& round_trips :
+       {std::vector<FrameRoundTrip>{{2, 40}, {1, 40}}, {{1, 40}, {1, 41}}, {{192, 40}}}) {
+    EXPECT_FALSE(decode_frame(encode({.tick = 1, .round_trips = round_trips}), decoded).is_ok());
+  }
 }
 
 TEST(FrameTest, InputsOf64PlayersFitOneDatagram) {

@@ -33,7 +33,7 @@ Result<Replay> Replay::open(const GameDefinition& game,
   const MatchSpec& spec = state->replay.get_match().get_spec();
   state->info = {match_id,
                  {*MatchParameters::create(game.parameters, spec.parameters), spec.player_capacity,
-                  spec.tick_rate},
+                  spec.tick_rate, match_id},
                  state->journal.get_first_tick(),
                  state->journal.get_last_tick(),
                  state->journal.get_saved_tick(),

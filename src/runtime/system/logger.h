@@ -6,9 +6,9 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
-namespace tickwire {
+#include "tickwire/log_level.h"
 
-enum class LogLevel : std::uint8_t { kInfo, kWarning, kError };
+namespace tickwire {
 
 // Writes one JSON object per line to standard error, on a thread of its own. If standard error
 // blocks, the oldest lines are dropped, and no caller waits. Thread-safe.

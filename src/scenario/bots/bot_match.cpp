@@ -27,6 +27,9 @@ struct ConnectedBot {
     std::ignore = client.interpolate(now);  // Sets the view time of the next input.
     while (client.is_input_due(now) &&
            client.submit_input(bot->choose_input(client), now).is_ok()) {
+      if (const std::optional<Bytes> command = bot->choose_command(client)) {
+        bot->handle_command_result(client.submit_command(*command, now));
+      }
     }
     connection.send();
     while (const std::optional<Event> event = client.poll_event()) {
