@@ -37,12 +37,13 @@ struct ClusterSection {
 
 // Conditions that only `sim` creates.
 struct SimulationSection {
-  double link_jitter_ms = 0;        // Between nodes. Drawn per datagram, so it reorders.
-  double clock_drift_ppm = 0;       // Of each server machine, at most.
-  double etcd_request_rate = 7700;  // Per second. Requests above it queue.
-  double etcd_delay_ms = 0;         // At most; half before a request commits, half after.
-  double etcd_timeout_percent = 0;  // Requests that time out, and may commit at once or later.
-  double failure_timeout_ms = 100;  // WorkerOptions::failure_timeout.
+  double link_jitter_ms = 0;          // Between nodes. Drawn per datagram, so it reorders.
+  double clock_drift_ppm = 0;         // Of each server machine, at most.
+  double etcd_request_rate = 7700;    // Per second. Requests above it queue.
+  double etcd_delay_ms = 0;           // At most; half before a request commits, half after.
+  double etcd_timeout_percent = 0;    // Requests that time out, and may commit at once or later.
+  double failure_timeout_ms = 100;    // WorkerOptions::failure_timeout.
+  double extra_snapshot_cost_us = 0;  // Lets a few players overload a worker.
 
   bool operator==(const SimulationSection&) const = default;
 };
@@ -141,6 +142,7 @@ struct Fault {
   double share = 1;
   int count = 1;
   double delay_ms = 0;
+  double egress_kbit_s = 0;
 };
 
 // One entry of [expect].

@@ -74,6 +74,7 @@ void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("etcd_delay_ms", simulation.etcd_delay_ms, 0, 180);
   visitor.visit_number("etcd_timeout_percent", simulation.etcd_timeout_percent, 0, 50);
   visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);
+  visitor.visit_number("extra_snapshot_cost_us", simulation.extra_snapshot_cost_us, 0, 100'000);
 }
 
 void visit_keys(auto& visitor, MatchSection& match) {
@@ -117,6 +118,7 @@ void visit_keys(auto& visitor, Fault& fault) {
                            ? static_cast<int>(kMaxEventsPerTick)
                            : kMaxScenarioMatchCount);
   visitor.visit_number("delay_ms", fault.delay_ms, 0, 600'000);
+  visitor.visit_number("egress_kbit_s", fault.egress_kbit_s, 0, 1e9);
 }
 
 }  // namespace tickwire

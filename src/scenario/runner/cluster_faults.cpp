@@ -22,6 +22,7 @@ void add_effect(const Fault& fault, NodeConditions& conditions) {
     conditions.extra_tick_cost += from_milliseconds(fault.delay_ms);
   } else if (fault.action == kSlowNetwork) {
     conditions.peer_delay += from_milliseconds(fault.delay_ms);
+    conditions.egress_kbit_s = std::max(conditions.egress_kbit_s, fault.egress_kbit_s);
   } else if (fault.action == kClockJump) {
     conditions.wall_clock_offset += from_milliseconds(fault.offset_ms);
   }
@@ -41,7 +42,7 @@ bool disables_replicas(const Fault& fault, const Scenario& scenario) {
       return fault.delay_ms / 1000 * scenario.match.tick_rate * scenario.match.count >=
              kMinOverload;
     case FaultAction::kSlowNetwork:
-      return fault.delay_ms >= scenario.simulation.failure_timeout_ms;
+      return fault.delay_ms >= scenario.simulation.failure_timeout_ms || fault.egress_kbit_s > 0;
     default:
       return takes_replicas(fault.action) || fault.action == FaultAction::kIsolateFromClients;
   }

@@ -247,6 +247,11 @@ Result<std::unique_ptr<LocalCluster>> start_cluster(const Scenario& scenario,
     return Status(StatusCode::kInvalidArgument,
                   "fault.action is \"power_loss\", which only `scenario sim` supports");
   }
+  if (std::ranges::any_of(scenario.faults,
+                          [](const Fault& fault) { return fault.egress_kbit_s > 0; })) {
+    return Status(StatusCode::kInvalidArgument,
+                  "fault.egress_kbit_s is set, which only `scenario sim` supports");
+  }
   if (scenario.simulation != SimulationSection{}) {
     return Status(StatusCode::kInvalidArgument,
                   "the scenario sets keys of [simulation], which only `scenario sim` supports");

@@ -27,11 +27,14 @@ constexpr unsigned kMaxBatchThreadCount = 8;
 SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
   const bool is_large =
       scenario.cluster.node_count * scenario.cluster.threads_per_node >= kMinBatchedWorkerCount;
+  CpuCosts costs;
+  costs.snapshot_encode += from_milliseconds(scenario.simulation.extra_snapshot_cost_us / 1000);
   return {
       .seed = scenario.seed,
       .cluster = scenario.cluster,
       .simulation = scenario.simulation,
       .extra_tick_cost = from_milliseconds(scenario.match.extra_tick_cost_us / 1000),
+      .costs = costs,
       .batch_thread_count =
           is_large ? std::clamp(std::thread::hardware_concurrency(), 1U, kMaxBatchThreadCount) : 0};
 }
@@ -218,6 +221,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     add_duration(conditions.fsync_delay, "fsync_delay");
     add_duration(conditions.extra_tick_cost, "extra_tick_cost");
     add_duration(conditions.peer_delay, "peer_delay");
+    add_flag(conditions.egress_kbit_s > 0,
+             fmt::format("egress_kbit_s={}", conditions.egress_kbit_s));
     add_duration(conditions.wall_clock_offset, "wall_clock_offset");
     return text;
   }
