@@ -18,7 +18,7 @@ constexpr Duration kMaxStoreAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::string_view kProbeReason = "most clients do not hear the primary";
 constexpr std::uint64_t kLoadSpreadPercent = 20;
-// Below the 100 points of a passive standby, and above any usual difference in load.
+// Above any usual difference in load.
 constexpr std::uint64_t kMissingClientsPenaltyPercent = 60;
 // A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
 // up to this long, with its stagger, and a requested one until the request lapses. The rest of the
@@ -204,7 +204,6 @@ void Handover::propose_when_caught_up(TimePoint now) {
   ++proposal.term;
   proposal.primary = successor->get_endpoint();
   if (is_requested_) {
-    // The other standby keeps its position, which decides whether it simulates a heavy game.
     std::ranges::replace(proposal.standbys, proposal.primary, state_.options.endpoint);
   } else {
     std::erase(proposal.standbys, proposal.primary);

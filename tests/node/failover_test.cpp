@@ -381,7 +381,7 @@ TEST_F(FailoverTest, MatchThatCatchesUpDoesNotStallTheOthersOfItsWorkers) {
 }
 
 TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
-  start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 15ms});
+  start_cluster({.cluster = {.node_count = 3}});
   const auto create_slow_match = [&](const char* match_id) {
     MatchSpec spec = make_test_spec(match_id);
     spec.tick_rate = 20;
@@ -392,6 +392,9 @@ TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
   const MatchSummary other = create_slow_match("other");
   ASSERT_NE(other.primary.worker.node, match.primary.worker.node);
   const Client& client = join_match({"other", "player"}).get_client();
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.extra_tick_cost = 15ms});
+  }
   const TimePoint start_time =
       call<MatchStatus>(GetMatchRequest{"other"}).progress.value_or(MatchProgress()).start_time;
   cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
@@ -450,7 +453,7 @@ TEST_F(FailoverTest, LosingCreatorDoesNotKeepItsWorkerFromTakingAStandby) {
   EXPECT_TRUE(cluster->run_until([&] { return count_events(kReconfigurationStarted) > 0; }, 1s));
 }
 
-TEST_F(FailoverTest, HandoverDoesNotTakeAPassiveStandbyForOneThatHasAllClients) {
+TEST_F(FailoverTest, HandoverOfAHeavyGameWaitsForAStandbyThatHasAllClients) {
   start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 10ms});
   match = create_match(kMatchId);
   cluster->run_for(2s);

@@ -127,18 +127,6 @@ TEST_F(LoadBalancerTest, CordonedWorkerTakesNoPrimary) {
   EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
 }
 
-TEST_F(LoadBalancerTest, PassiveStandbyOfAHeavyGameStaysPassive) {
-  start_matches({.node_count = 4}, 12, 5, 600us);
-  add_players({0}, 5);
-  cluster->run_for(5s);
-  expect_full_rate_everywhere();
-  EXPECT_GE(count_events(NodeEventKind::kPrimaryChanged), 1);
-  for (const MatchSummary& match : matches) {
-    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{match.match_id}).summary.standbys.back().id,
-              match.standbys.back().id);
-  }
-}
-
 TEST_F(LoadBalancerTest, TwoMachinesKeepNoSlackForATakeover) {
   start_matches({.node_count = 2, .standby_count = 1}, 4, 20);
   for (int round = 0; round < 20; ++round) {

@@ -170,7 +170,6 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_F(SlowMachineTest, ExpensiveTicksAreNotSlowness) {
   start_cluster({.cluster = {.node_count = 3}});
-  // A passive standby would run no tick.
   SimulatedNode& primary = cluster->find_node(create_match("m").primary.worker.node);
   cluster->run_for(1s);
   primary.set_conditions({.extra_tick_cost = 16ms});

@@ -147,7 +147,7 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const HostedMatch* const match = find_replica(matches_, offer.standby_id);
   if (!is_accepting_ || context_.get_now() < earliest_accept_time_ || has_open_transfer() ||
       match == nullptr || match->get_replica().get_role() != ReplicaRole::kStandby ||
-      match->is_passive() || latency_.was_slow_recently()) {
+      latency_.was_slow_recently()) {
     return false;
   }
   const int rate_limit = get_rate_limit(offer.is_at_min_rate);

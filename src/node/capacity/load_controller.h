@@ -75,9 +75,6 @@ class LoadController {
   [[nodiscard]] int get_snapshot_rate_limit() const { return rate_limit_; }
   // True while the worker cannot afford work that only shortens the event lag.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
-  [[nodiscard]] Duration get_tick_cost() const {
-    return from_seconds(simulation_cost_.get_seconds());
-  }
   [[nodiscard]] double get_measured_load() const { return measured_load_; }
   [[nodiscard]] double project_load(const Demand& demand, int rate_limit) const;
   [[nodiscard]] double get_full_rate_load(const Demand& demand) const;

@@ -32,13 +32,8 @@ WorkerDemand sum_demand(const HostedMatches& matches) {
       continue;
     }
     const int tick_rate = match->get_spec().tick_rate;
-    if (match->is_passive()) {
-      demand.current.replica_ticks += kPassiveTickShare * tick_rate;
-      demand.promised.replica_ticks += kPassiveTickShare * tick_rate;
-    } else {
-      demand.current.add_replica(tick_rate, match->count_sessions());
-      demand.promised.add_replica(tick_rate, count_promised_seats(*match));
-    }
+    demand.current.add_replica(tick_rate, match->count_sessions());
+    demand.promised.add_replica(tick_rate, count_promised_seats(*match));
   }
   return demand;
 }

@@ -10,9 +10,6 @@ namespace tickwire {
 
 using HostedMatches = std::vector<std::unique_ptr<HostedMatch>>;
 
-// The updates of a passive standby cost about this share of its ticks.
-inline constexpr double kPassiveTickShare = 0.1;
-
 struct WorkerDemand {
   Demand current;
   Demand promised;  // Adds the seats of new matches whose players have not joined yet.

@@ -16,20 +16,10 @@ TakeoverLoad::TakeoverLoad(const HostedMatches& matches, const LoadController& l
     if (!standbys.empty() && std::ssize(standbys) < spec.standby_count) {
       continue;  // The match is using the slack already.
     }
-    if (match->is_passive()) {
-      // It leaves a takeover to the first standby, and simulates if either other replica fails.
-      const double simulation_load = load.project_load(
-          {.replica_ticks = (1 - kPassiveTickShare) * spec.tick_rate}, kMinSnapshotRate);
-      shares_[match->get_primary_machine()].certain_load += simulation_load;
-      shares_[standbys.front().worker.machine].certain_load += simulation_load;
-      continue;
-    }
-    const bool is_other_passive = !standbys.empty() && standbys.front().id == match->get_id() &&
-                                  load.get_tick_cost() >= kPassiveStandbyTickCost;
     add_sessions(shares_[match->get_primary_machine()], spec,
                  seats == Seats::kPromised ? count_seats_when_leading(*match)
                                            : match->count_replicated_sessions(),
-                 spec.standby_count > 1 && !is_other_passive);
+                 spec.standby_count > 1);
   }
 }
 

@@ -70,10 +70,6 @@ void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint
   runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(match), checkpoint);
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
   pipeline_.emplace(context_, gateway_, replica_, *runner_);
-  passive_standby_.emplace(context_, replica_, id_, batch_, *runner_, [this](const Status& status) {
-    report_progress(status);
-    poll_replica();
-  });
   context_.io.record_work(WorkKind::kCheckpoint, 1);
 }
 
@@ -219,11 +215,6 @@ void HostedMatch::poll_replica() {
   if (runner_ && !is_closed_) {
     journal_new_frames();
     update_replica_list();
-    passive_standby_->poll(is_game_heavy_ && !has_failed_);
-    if (is_passive()) {
-      replica_.set_missing_clients(true);     // It lacks the sessions of recent joins.
-      replica_.set_probed_by_clients(false);  // The first standby watches for that.
-    }
     const bool is_new_term = is_active() && pipeline_->update_leadership();
     if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
       handle_crash_notice(*notice, /*is_late=*/!is_new_term);
@@ -280,7 +271,6 @@ void HostedMatch::close() {
     runner_->get_backend_queue().cancel_requests();
     runner_->get_journal().append_close(CloseKind::kDiscarded,
                                         replica_.get_discard_reason().get_message());
-    passive_standby_.reset();
     pipeline_.reset();
     runner_.reset();
     return;
@@ -329,13 +319,9 @@ void HostedMatch::select_next_task() {
   };
   if (has_unsimulated_frame()) {
     const TimePoint tick_time = pipeline_->get_next_tick_time();
-    // A deferred backlog must not hold up the ticks of other matches.
-    const TimePoint standby_time =
-        (passive_standby_->has_backlog() ? now : tick_time + StandbyBatch::kMaxDelay) +
-        kStandbySlack;
+    const TimePoint standby_time = tick_time + StandbyBatch::kMaxDelay + kStandbySlack;
     const bool is_standby = replica_.get_role() == ReplicaRole::kStandby;
-    if (const TimePoint due_time =
-            std::max(passive_standby_->get_simulation_time(), is_standby ? batch_time : now);
+    if (const TimePoint due_time = is_standby ? std::max(batch_time, now) : now;
         due_time < deadline) {
       next_task_ = {Kind::kSimulate, due_time,
                     std::min(deadline, limit_lead(is_primary() ? tick_time : standby_time))};

@@ -7,7 +7,6 @@
 #include "node/capacity/load_controller.h"
 #include "node/control/placement.h"
 #include "node/replica/match_runner.h"
-#include "node/replica/passive_standby.h"
 #include "node/replica/primary_pipeline.h"
 #include "node/replica/standby_batch.h"
 #include "replication/replica.h"
@@ -56,10 +55,9 @@ class HostedMatch final : private ReplicaHost {
   void handle_durable_records(std::uint64_t durable_record_count);
   void set_leaving(bool is_leaving);
   void request_handover(const HandoverRequest& request);
-  void set_load(double load) { replica_.set_load(rank_load(load)); }
+  void set_load(double load) { replica_.set_load(load); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }
-  void set_game_heavy(bool is_heavy) { is_game_heavy_ = is_heavy; }
   // These three may run in a signal handler.
   void send_crash_notice();
   void send_stall_notice();
@@ -80,9 +78,6 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] bool is_primary() const;
   // False once the match is over or goes on without this replica.
   [[nodiscard]] bool is_active() const;
-  [[nodiscard]] bool is_passive() const {
-    return passive_standby_ && passive_standby_->is_passive();
-  }
   // The sessions that this replica serves, or is about to serve as a candidate.
   [[nodiscard]] std::size_t count_sessions() const;
   // The match's sessions as this replica knows them, in any role.
@@ -102,11 +97,9 @@ class HostedMatch final : private ReplicaHost {
   void report_event(ReplicaEventKind kind, std::string_view detail) override;
   void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
   EntropySource& get_entropy() override { return context_.io.get_entropy(); }
-  double get_takeover_load() override { return rank_load(get_worker_load_()); }
+  double get_takeover_load() override { return get_worker_load_(); }
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
 
-  // A handover or takeover prefers the less loaded standby, and must not choose a passive one.
-  [[nodiscard]] double rank_load(double load) const { return is_passive() ? load + 1 : load; }
   void start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint);
   void report_node_event(NodeEventKind kind, std::string detail,
                          std::vector<ReplicaId> replica_ids = {});
@@ -136,10 +129,8 @@ class HostedMatch final : private ReplicaHost {
   MatchSpec spec_;
   Replica replica_;
   StandbyBatch batch_;
-  std::unique_ptr<MatchRunner> runner_;  // From the seed on.
-  // Both exist while there is a runner.
-  std::optional<PrimaryPipeline> pipeline_;
-  std::optional<PassiveStandby> passive_standby_;
+  std::unique_ptr<MatchRunner> runner_;      // From the seed on.
+  std::optional<PrimaryPipeline> pipeline_;  // While there is a runner.
   std::function<TimePoint()> choose_start_time_;
   Callback<Status> creation_callback_;
   std::string seeder_machine_;
@@ -147,8 +138,7 @@ class HostedMatch final : private ReplicaHost {
 
   Revision known_revision_ = 0;
   TimePoint simulation_time_;  // When the last tick or frame finished running.
-  bool is_game_heavy_ = false;
-  bool has_failed_ = false;  // The match has diverged or thrown, and cannot be stepped again.
+  bool has_failed_ = false;    // The match has diverged or thrown, and cannot be stepped again.
   bool is_closed_ = false;
 };
 

@@ -44,14 +44,6 @@ Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
   return {};
 }
 
-Status MatchRunner::apply_update(ByteSpan update) {
-  TICKWIRE_RETURN_IF_ERROR(match_->apply_update(context_.game, update));
-  tick_ = match_->get_tick();
-  sessions_.record_tick(context_.get_now());
-  context_.io.record_work(WorkKind::kCheckpoint, 1);
-  return {};
-}
-
 void MatchRunner::finish_tick() {
   tick_ = match_->get_tick();
   sessions_.record_tick(context_.get_now());

@@ -26,8 +26,6 @@ class MatchRunner {
 
   // Simulates a frame that a primary produced. After an error the replica has diverged.
   Status apply_frame(ByteSpan frame_bytes);
-  // The same for a jump to the state of Match::save_update.
-  Status apply_update(ByteSpan update);
 
   // Removes `player` in the next frame, before the game sees another of its inputs.
   void evict_player(PlayerIndex player) { evicted_player_ = player; }

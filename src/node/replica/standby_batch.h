@@ -18,13 +18,8 @@ class StandbyBatch {
   // Any other message than a new frame may be from a handover or a takeover, which wait for the
   // simulation. So does silence.
   void record_message(bool has_new_frame, TimePoint now) {
-    if (has_new_frame) {
-      silence_deadline_ = now + silence_timeout_;
-    }
-    deadline_ = has_new_frame ? silence_deadline_ : now;
+    deadline_ = has_new_frame ? now + silence_timeout_ : now;
   }
-  // Returns when the primary will have sent no frame for two ticks.
-  [[nodiscard]] TimePoint get_silence_deadline() const { return silence_deadline_; }
   // Has the backlog simulated now.
   void start() { is_running_ = true; }
 
@@ -37,7 +32,6 @@ class StandbyBatch {
  private:
   Duration silence_timeout_;
   Tick frame_count_;
-  TimePoint silence_deadline_;
   TimePoint deadline_;
   bool is_running_ = false;
 };

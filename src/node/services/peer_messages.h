@@ -36,8 +36,7 @@ enum class RpcMethod : std::uint8_t {
   kFetchCopy,
   kReadCopyChunk,
   kReadCopy,
-  kFetchState,
-  kReportTraffic,
+  kReportTraffic = 12,  // 11 is unused.
   kIsListingCopies,
   kOfferPrimary,
   kProbeLatency,

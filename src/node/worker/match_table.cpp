@@ -35,12 +35,6 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
       [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
         respond(report_load(request.replica));
       });
-  context_.rpc.serve<FetchStateRequest>(
-      [this](const FetchStateRequest& request, const Callback<Bytes>& respond) {
-        HostedMatch* const match = find_replica(request.replica_id);
-        respond(answer_state_request(
-            context_, match == nullptr ? nullptr : match->find_leading_runner(), request));
-      });
   context_.rpc.serve<HostReplicaRequest>(
       [this](const HostReplicaRequest& request, const Callback<HostReplicaResponse>& respond) {
         host_after_calibration(request, respond, context_.get_now() + kCalibrationTimeout);
@@ -78,8 +72,6 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
       const bool is_correlated = match->get_primary_machine() == replica.primary_machine;
       promotions.add_sessions(spec.tick_rate, spec.player_capacity);
       correlated_traffic += is_correlated ? estimate_traffic(spec, spec.player_capacity) : 0;
-      // A passive standby simulates again when either of the other replicas fails.
-      promotions.replica_ticks += match->is_passive() ? spec.tick_rate : 0;
     }
   }
   return compute_placement_score(replica, machine_traffic_, correlated_traffic,
@@ -302,7 +294,6 @@ void MatchTable::update_load() {
   max_tick_rate_ = kMinTickRate;
   for (const auto& match : matches_) {
     if (match->is_active()) {
-      match->set_game_heavy(load_.get_tick_cost() >= kPassiveStandbyTickCost);
       max_tick_rate_ = std::max(max_tick_rate_, match->get_spec().tick_rate);
     }
   }
