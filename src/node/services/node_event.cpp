@@ -24,7 +24,10 @@ std::string_view to_string(NodeEventKind kind) {
                               "archive_error",
                               "snapshot_rate_changed",
                               "duplicate_node_name",
-                              "cluster_key_mismatch"};
+                              "cluster_key_mismatch",
+                              "game_info",
+                              "game_warning",
+                              "game_error"};
   static_assert(kNames.size() == kNodeEventKindCount);
   return kNames.at(static_cast<std::size_t>(kind));
 }

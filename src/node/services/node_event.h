@@ -32,9 +32,12 @@ enum class NodeEventKind : std::uint8_t {
   kSnapshotRateChanged,
   kDuplicateNodeName,
   kClusterKeyMismatch,
+  kGameInfo,  // These three are messages of TickContext::log.
+  kGameWarning,
+  kGameError,
 };
 inline constexpr std::size_t kNodeEventKindCount =
-    static_cast<std::size_t>(NodeEventKind::kClusterKeyMismatch) + 1;
+    static_cast<std::size_t>(NodeEventKind::kGameError) + 1;
 
 // Returns the name of `kind` in snake case, such as "primary_changed".
 [[nodiscard]] std::string_view to_string(NodeEventKind kind);

@@ -22,11 +22,13 @@ LogLevel get_log_level(NodeEventKind kind) {
     case NodeEventKind::kArchiveError:
     case NodeEventKind::kDuplicateNodeName:
     case NodeEventKind::kClusterKeyMismatch:
+    case NodeEventKind::kGameError:
       return LogLevel::kError;
     case NodeEventKind::kMatchRefused:
     case NodeEventKind::kJoinRefused:
     case NodeEventKind::kTakeoverStarted:
     case NodeEventKind::kScheduleReset:
+    case NodeEventKind::kGameWarning:
       return LogLevel::kWarning;
     default:
       return LogLevel::kInfo;
