@@ -1,5 +1,7 @@
 #include "node/replica/match_runner.h"
 
+#include "node/replica/game_log_events.h"
+
 namespace tickwire {
 
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
@@ -10,6 +12,7 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
       journal_(context, replica_id),
       tick_(match_->get_tick()) {
   match_->set_crash_hook(context.options.crash_hook);
+  report_game_log(context, *match_);
   journal_.append_start(checkpoint, tick_);
 }
 
