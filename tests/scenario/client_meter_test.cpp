@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "scenario/bots/minimum_rate_detector.h"
+
 namespace tickwire {
 namespace {
 
@@ -54,6 +56,7 @@ TEST_F(ClientMeterTest, MeasuresAgesAndRatesAfterTheWarmUpOnly) {
   EXPECT_EQ(figures.snapshot_rate_hz.get_count(), 4);
   EXPECT_EQ(figures.snapshot_rate_hz.get_min(), 50);
   EXPECT_EQ(figures.downlink_kbit_s.get_mean(), 400);
+  EXPECT_EQ(figures.downlink_datagram_rate_hz.get_mean(), 50);
   EXPECT_EQ(figures.client_time, 4s);
   EXPECT_EQ(timeline.size(), 5);
 }
@@ -80,6 +83,7 @@ TEST_F(ClientMeterTest, ExclusionAppliesToEarlierSamplesAndCountsOverlapsOnce) {
   meter.finish(get_time(303));
 
   EXPECT_NEAR(figures.view_lag_ms.get_max(), 5, 0.001);
+  EXPECT_NEAR(figures.view_lag_without_exclusions_ms.get_max(), 805, 0.001);
   EXPECT_EQ(figures.stall_count, 0);
   EXPECT_EQ(figures.event_lag_ms.get_count(), 0);
   EXPECT_EQ(figures.snapshot_rate_hz.get_count(), 2);
@@ -90,7 +94,7 @@ TEST_F(ClientMeterTest, ExclusionAppliesToEarlierSamplesAndCountsOverlapsOnce) {
 TEST_F(ClientMeterTest, FailoverGapsSpanFromTheOldPrimaryToTheNew) {
   play_ticks(0, 100);
   meter.record_acknowledgement(get_time(100));
-  meter.record_primary_change();
+  meter.record_primary_change(2);
   play_ticks(110, 120);
   meter.record_acknowledgement(get_time(115));
   meter.record_acknowledgement(get_time(116));
@@ -108,6 +112,24 @@ TEST_F(ClientMeterTest, EventLagIsMeasuredFromTheScheduledTimeLessTheBaseDelay) 
 
   EXPECT_EQ(figures.event_lag_ms.get_count(), 1);
   EXPECT_NEAR(figures.event_lag_ms.get_max(), 12, 0.001);
+}
+
+TEST(MinimumRateDetectorTest, ReportsTheStartAndEndOfTwentySnapshotsPerSecondButNotOfThirty) {
+  MinimumRateDetector detector;
+  std::vector<TimeInterval> intervals;
+  TimePoint now = kStartTime;
+  for (const int rate : {60, 30, 20, 60}) {
+    for (int count = 0; count < rate; ++count, now += Duration(1s) / rate) {
+      if (const std::optional<TimeInterval> interval = detector.record_snapshot(now)) {
+        intervals.push_back(*interval);
+      }
+    }
+  }
+
+  ASSERT_EQ(intervals.size(), 2);
+  EXPECT_EQ(intervals[0].end, kNever);
+  EXPECT_NEAR(to_seconds(intervals[1].start - kStartTime), 2, 0.05);
+  EXPECT_NEAR(to_seconds(intervals[1].end - kStartTime), 3, 0.05);
 }
 
 TEST(LinkMonitorTest, ReportsOutagesAndCapacityOfTheLink) {

@@ -356,7 +356,7 @@ TEST_F(DirectorTest, TwoShortSecondsFailUnlessAFaultExplainsOne) {
 }
 
 TEST_F(DirectorTest, FaultOfTheOnlyStandbyReplacesTheDeadlineOfAClientThatHadResumed) {
-  const auto count_failures = [&](Duration window_start, Duration last_view_time) {
+  const auto count_failures = [&](Duration window_start, Duration last_play_time) {
     now = kStartTime;
     commands.clear();
     start_run(kKillPrimary, {"fault.target=standby", "cluster.standby_count=1"});
@@ -364,7 +364,7 @@ TEST_F(DirectorTest, FaultOfTheOnlyStandbyReplacesTheDeadlineOfAClientThatHadRes
     EXPECT_EQ(list_commands<ExpectResume>().size(), 4);
     send_notice({.kind = Kind::kResumeMissed,
                  .interval = {kStartTime + window_start, kStartTime + window_start + 2s},
-                 .last_view_time = kStartTime + last_view_time});
+                 .last_play_time = kStartTime + last_play_time});
     return finish_run().failures.size();
   };
   EXPECT_EQ(count_failures(1s, 2s), 0);
@@ -487,8 +487,11 @@ TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {
 }
 
 TEST_F(DirectorTest, RefusalFailsUnlessTheRefusingNodeLoweredItsRateToTwenty) {
-  for (const auto& [rate, refusing_node] : {std::pair(30, 0), {20, 0}, {20, 1}}) {
+  // `confirming_count` of the four clients of node 0 measure the minimum rate.
+  for (const auto& [rate, refusing_node, confirming_count] :
+       {std::tuple(30, 0, 4), {20, 0, 4}, {20, 1, 4}, {20, 0, 1}}) {
     now = kStartTime;
+    commands.clear();
     creation_status = {};
     start_run(kKillPrimary, {"fault.action=join_storm"});
     run_until(1s);
@@ -503,6 +506,11 @@ TEST_F(DirectorTest, RefusalFailsUnlessTheRefusingNodeLoweredItsRateToTwenty) {
     report_rate(rate);
     // Another worker of the node does not change the outcome.
     report_rate(45);
+    for (int client = 0; client < confirming_count; ++client) {
+      send_notice({.client = static_cast<ClientIndex>(client),
+                   .kind = Kind::kMinimumRate,
+                   .interval = {now, kNever}});
+    }
     director->handle_node_event(
         refusing_node, {.kind = NodeEventKind::kMatchRefused, .time = now, .match_id = "match-1"},
         now);
@@ -510,7 +518,8 @@ TEST_F(DirectorTest, RefusalFailsUnlessTheRefusingNodeLoweredItsRateToTwenty) {
     const DirectorRecord record = finish_run();
 
     EXPECT_THAT(record.matches_refused, ElementsAre(Pair("resource_exhausted", 1)));
-    EXPECT_EQ(record.failures.size(), rate == 20 && refusing_node == 0 ? 0 : 1);
+    EXPECT_EQ(record.failures.size(),
+              rate == 20 && refusing_node == 0 && confirming_count == 4 ? 0 : 1);
   }
 }
 

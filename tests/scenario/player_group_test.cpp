@@ -13,12 +13,14 @@ struct IdleBot final : Bot {
   void predict_input(InputContext& /*context*/) override {}
 };
 
-// Loses every datagram, and calls `record_read` for each read.
-struct SilentSocket final : PlayerSocket {
-  void send_datagram(const Address& /*destination*/, ByteSpan /*datagram*/) override {}
-  void receive_datagrams(const Receiver& /*receiver*/) override { record_read(); }
+struct CallbackSocket final : PlayerSocket {
+  void send_datagram(const Address& destination, ByteSpan datagram) override {
+    send(destination, datagram);
+  }
+  void receive_datagrams(const Receiver& receiver) override { receive(receiver); }
 
-  std::function<void()> record_read;
+  std::function<void(const Address&, ByteSpan)> send;
+  std::function<void(const Receiver&)> receive;
 };
 
 class PlayerGroupTest : public testing::Test, private PlayerHost {
@@ -39,6 +41,19 @@ class PlayerGroupTest : public testing::Test, private PlayerHost {
     }
   }
 
+  // Runs the client and the cluster together.
+  void play_for(Duration duration) {
+    cluster.observe_downlink = [this](const test::SessionReplica& replica,
+                                      const test::RecordedDatagram& sent) {
+      downlink_.emplace_back(replica.get_address(), sent.bytes);
+    };
+    network.run_for(duration, [this] {
+      now = cluster.now;
+      while (group.run_next_task(now)) {
+      }
+    });
+  }
+
   Histogram finish_run() {
     PlayerRecord record;
     group.finish(now, record);
@@ -49,6 +64,8 @@ class PlayerGroupTest : public testing::Test, private PlayerHost {
   test::PlayerNetwork network{cluster};
   TimePoint now = cluster.now;
   std::vector<TimePoint> read_times;
+  std::vector<PlayerNotice::Kind> notices;
+  bool delivers_uplink = false;
   Scenario scenario{.warmup_s = 0};
   Application application{cluster.game, [](const MatchParameters&, std::uint64_t) {
                             return std::make_unique<IdleBot>();
@@ -58,12 +75,27 @@ class PlayerGroupTest : public testing::Test, private PlayerHost {
 
  private:
   Result<std::unique_ptr<PlayerSocket>> open_socket() override {
-    auto socket = std::make_unique<SilentSocket>();
-    socket->record_read = [this] { read_times.push_back(now); };
+    auto socket = std::make_unique<CallbackSocket>();
+    socket->send = [this](const Address& destination, ByteSpan datagram) {
+      for (test::SessionReplica& replica : cluster.replicas) {
+        if (delivers_uplink && replica.get_address() == destination) {
+          Bytes bytes(datagram.begin(), datagram.end());
+          replica.gateway.handle_datagram(Address::from_ipv4(0xc0a80002, 1), bytes, now, now);
+        }
+      }
+    };
+    socket->receive = [this](const PlayerSocket::Receiver& receiver) {
+      read_times.push_back(now);
+      for (const auto& [source, bytes] : std::exchange(downlink_, {})) {
+        receiver(source, bytes, now);
+      }
+    };
     return {std::move(socket)};
   }
   EntropySource& get_entropy() override { return entropy; }
-  void send_notice(PlayerNotice /*notice*/) override {}
+  void send_notice(PlayerNotice notice) override { notices.push_back(notice.kind); }
+
+  std::vector<std::pair<Address, Bytes>> downlink_;
 };
 
 TEST_F(PlayerGroupTest, ASocketIsReadAtTheFirstFrameAtWhichANewDatagramCanBeDue) {
@@ -78,6 +110,21 @@ TEST_F(PlayerGroupTest, ASocketIsReadAtTheFirstFrameAtWhichANewDatagramCanBeDue)
     EXPECT_LT(read_times[index] - read_times[index - 1], kLinkDelay + max_frame_time);
   }
   EXPECT_EQ(finish_run().get_max(), 0);
+}
+
+TEST_F(PlayerGroupTest, AClientWithViewsButNoInputAcknowledgementsHasNotResumed) {
+  scenario.links[0].options = test::make_clean_link();
+  start_client(20);
+  for (const bool acknowledges_inputs : {true, false}) {
+    delivers_uplink = true;
+    play_for(1s);
+    delivers_uplink = acknowledges_inputs;
+    group.handle_command({0, ExpectResume{{now, now + 600ms}}}, now);
+    play_for(700ms);
+
+    EXPECT_EQ(std::ranges::count(notices, PlayerNotice::Kind::kResumeMissed),
+              acknowledges_inputs ? 0 : 1);
+  }
 }
 
 TEST_F(PlayerGroupTest, ASkippedFrameCountsAsALateSend) {

@@ -43,6 +43,20 @@ TEST(ReportTest, GivesClientFiguresInTotalAndByLink) {
   EXPECT_EQ(report["violations"].size(), kViolationKindCount);
 }
 
+TEST(ReportTest, GivesTheGapsOfTakeoversAndHandoversApart) {
+  RunRecord record = make_record();
+  record.director.primary_changes = {{"match", 2, false}, {"match", 3, true}, {"empty", 2, true}};
+  record.players.matches["match"].client_timings = {
+      {.link_name = "fast", .gaps = {{2, 120ms}, {3, 30ms}}},
+      {.link_name = "thin", .gaps = {{3, 40ms}}}};
+  const Report report = build_report({}, RunMode::kReal, record, {});
+
+  EXPECT_EQ(report["takeover_gap_ms"]["count"], 1);
+  EXPECT_EQ(report["takeover_gap_ms"]["min"], 120);
+  EXPECT_EQ(report["handover_gap_ms"]["max"], 40);
+  EXPECT_EQ(report["by_link"]["fast"]["handover_gap_ms"]["max"], 30);
+}
+
 TEST(ReportTest, BoundsAreInclusiveAndEachMissHasAMessage) {
   EXPECT_THAT(list_failures({"view_lag_ms.max", 500, 500}), IsEmpty());
   EXPECT_THAT(list_failures({.key = "by_link.thin.view_lag_ms.p50", .max = 80}),

@@ -13,8 +13,8 @@ namespace {
 
 // Frame times vary by this share, so that frames take every phase relative to the ticks.
 constexpr double kFrameTimeVariation = 0.05;
-// A client is playing if its newest view arrived less than this long ago.
-constexpr Duration kMaxPlayingViewGap = 500ms;
+// A client is playing if it has had a view and an input acknowledgement within this time.
+constexpr Duration kMaxPlayGap = 500ms;
 // The 10 s session timeout, less the interval at which an idle side sends.
 constexpr Duration kMinDisconnectingOutage = 9500ms;
 // These two keep what waits in a socket far below the size of its buffer.
@@ -153,6 +153,7 @@ void BotPlayer::run_frame(TimePoint now) {
   queue_datagrams();
   deliver_events();
   check_resumption();
+  check_external_resumption();
   check_snapshot_rate();
   if (client_->get_state() == ConnectionState::kDisconnected) {
     handle_disconnect();
@@ -200,19 +201,19 @@ void BotPlayer::stop(TimePoint now) {
   match.start_time = match_start_time_;
   match.measured_interval = context_.measured_interval;
   match.history.clients.push_back(std::move(history_));
-  match.client_timings.push_back({link_section_.name, base_delay_, meter_.get_exclusions()});
+  match.client_timings.push_back(
+      {link_section_.name, base_delay_, meter_.get_exclusions(), meter_.get_gaps()});
 }
 
-void BotPlayer::handle_primary_change(Term /*term*/) {
-  meter_.record_primary_change();
+void BotPlayer::handle_primary_change(Term term) {
+  meter_.record_primary_change(term);
   const std::optional<TimePoint> last_view_time = meter_.get_last_view_time();
   if (context_.options.has_external_faults && last_view_time) {
     send_notice(PlayerNotice::Kind::kPrimaryChanged, TimeInterval::of_instant(now_));
     const TimePoint fault_time = *last_view_time - base_delay_;
     meter_.exclude({fault_time, fault_time + kPrimaryFaultTimeout});
-    if (now_ > fault_time + kPrimaryFaultTimeout && monitor_.was_working({fault_time, now_})) {
-      send_notice(PlayerNotice::Kind::kResumeMissed, {fault_time, now_});
-    }
+    external_fault_ =
+        ExternalFault{external_fault_ ? external_fault_->start_time : fault_time, now_};
   }
 }
 
@@ -246,8 +247,12 @@ void BotPlayer::read_socket() {
   socket_->receive_datagrams(
       [this, &byte_count](const Address& source, ByteSpan bytes, TimePoint receive_time) {
         byte_count += bytes.size();
-        meter_.record_downlink(get_ip_packet_size(source, bytes.size()), is_snapshot_start(bytes),
-                               receive_time);
+        const bool is_snapshot = is_snapshot_start(bytes);
+        meter_.record_downlink(get_ip_packet_size(source, bytes.size()), is_snapshot, receive_time);
+        if (const auto interval =
+                is_snapshot ? rate_detector_.record_snapshot(receive_time) : std::nullopt) {
+          send_notice(PlayerNotice::Kind::kMinimumRate, *interval);
+        }
         link_.push_downlink(source, bytes, receive_time);
       });
   next_read_time_ =
@@ -293,13 +298,21 @@ void BotPlayer::check_resumption() {
     if (window.end > now_) {
       return false;
     }
-    const std::optional<TimePoint> last_view_time = meter_.get_last_view_time();
-    if ((!last_view_time || *last_view_time < window.end - kMaxPlayingViewGap) &&
-        monitor_.was_working(window)) {
+    if (get_last_play_time() < window.end - kMaxPlayGap && monitor_.was_working(window)) {
       send_notice(PlayerNotice::Kind::kResumeMissed, window);
     }
     return true;
   });
+}
+
+void BotPlayer::check_external_resumption() {
+  if (!external_fault_ || get_last_play_time() < external_fault_->primary_change_time) {
+    return;
+  }
+  const TimeInterval outage{std::exchange(external_fault_, std::nullopt)->start_time, now_};
+  if (outage.get_duration() > kPrimaryFaultTimeout && monitor_.was_working(outage)) {
+    send_notice(PlayerNotice::Kind::kResumeMissed, outage);
+  }
 }
 
 void BotPlayer::check_snapshot_rate() {
@@ -318,9 +331,7 @@ void BotPlayer::check_snapshot_rate() {
 }
 
 void BotPlayer::advance_drain() {
-  if (input_phase_ == InputPhase::kDraining && client_->has_view() &&
-      (history_.inputs.empty() ||
-       history_.inputs.back().sequence <= client_->get_acknowledged_sequence())) {
+  if (input_phase_ == InputPhase::kDraining && client_->has_view() && !has_unacknowledged_input()) {
     input_phase_ = InputPhase::kDrained;
     history_.expects_all_inputs = true;
     send_notice(PlayerNotice::Kind::kInputsDrained, TimeInterval::of_instant(now_));
@@ -360,7 +371,18 @@ void BotPlayer::send_notice(PlayerNotice::Kind kind, const TimeInterval& interva
                              .kind = kind,
                              .interval = interval,
                              .reason = std::move(reason),
-                             .last_view_time = meter_.get_last_view_time()});
+                             .last_play_time = get_last_play_time()});
+}
+
+bool BotPlayer::has_unacknowledged_input() const {
+  return !history_.inputs.empty() &&
+         history_.inputs.back().sequence > client_->get_acknowledged_sequence();
+}
+
+std::optional<TimePoint> BotPlayer::get_last_play_time() const {
+  return client_ && has_unacknowledged_input()
+             ? std::min(meter_.get_last_view_time(), meter_.get_last_acknowledgement_time())
+             : meter_.get_last_view_time();
 }
 
 TimePoint BotPlayer::get_client_time() const {

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "scenario/bots/client_meter.h"
+#include "scenario/bots/minimum_rate_detector.h"
 #include "scenario/bots/player_group.h"
 #include "scenario/runner/run_schedule.h"
 #include "tickwire/client.h"
@@ -41,6 +42,11 @@ class BotPlayer final : private ClientListener {
 
  private:
   enum class InputPhase : std::uint8_t { kPlaying, kDraining, kDrained };
+  // A fault of a cluster that someone else runs, which shows only as a change of the primary.
+  struct ExternalFault {
+    TimePoint start_time;
+    TimePoint primary_change_time;
+  };
 
   void handle_primary_change(Term term) override;
   void handle_view(const World& view, const ViewChanges& changes) override;
@@ -55,11 +61,14 @@ class BotPlayer final : private ClientListener {
   void queue_datagrams();
   void deliver_events();
   void check_resumption();
+  void check_external_resumption();
   void check_snapshot_rate();
   void advance_drain();
   void handle_disconnect();
   void stop_with_notice(PlayerNotice::Kind kind, std::string reason = {});
   void send_notice(PlayerNotice::Kind kind, const TimeInterval& interval, std::string reason = {});
+  [[nodiscard]] bool has_unacknowledged_input() const;
+  [[nodiscard]] std::optional<TimePoint> get_last_play_time() const;
   [[nodiscard]] TimePoint get_client_time() const;
 
   PlayerContext& context_;
@@ -74,6 +83,7 @@ class BotPlayer final : private ClientListener {
   LinkModel link_;
   LinkMonitor monitor_;
   ClientMeter meter_;
+  MinimumRateDetector rate_detector_;
   ClientHistory history_;
   bool hashes_views_;
 
@@ -87,6 +97,7 @@ class BotPlayer final : private ClientListener {
   bool is_leaving_ = false;
   bool must_crash_game_ = false;
   std::vector<TimeInterval> resume_windows_;
+  std::optional<ExternalFault> external_fault_;  // Until the client has resumed.
   std::optional<TrafficSecond> previous_second_;
 };
 

@@ -23,6 +23,7 @@ void ClientMeter::record_downlink(std::size_t packet_size, bool is_snapshot_star
                                   TimePoint send_time) {
   if (TrafficSecond* const second = find_second(send_time)) {
     second->downlink_byte_count += packet_size;
+    ++second->downlink_datagram_count;
     second->snapshot_count += is_snapshot_start ? 1 : 0;
   }
 }
@@ -30,10 +31,12 @@ void ClientMeter::record_downlink(std::size_t packet_size, bool is_snapshot_star
 void ClientMeter::record_uplink(std::size_t packet_size, TimePoint now) {
   if (TrafficSecond* const second = find_second(now)) {
     second->uplink_byte_count += packet_size;
+    ++second->uplink_datagram_count;
   }
 }
 
-void ClientMeter::record_primary_change() {
+void ClientMeter::record_primary_change(Term term) {
+  term_ = term;
   awaits_first_view_of_primary_ = true;
   awaits_first_acknowledgement_of_primary_ = true;
 }
@@ -46,6 +49,7 @@ void ClientMeter::record_view(Tick tick, TimePoint now) {
     next_second_start_ = origin + std::chrono::ceil<std::chrono::seconds>(now - origin);
   } else if (is_from_new_primary) {
     figures_.failover_gap_ms.record(to_milliseconds(now - *last_view_time_));
+    gaps_.push_back({term_, now - *last_view_time_});
   }
   newest_tick_ = tick;
   last_view_time_ = now;
@@ -143,8 +147,11 @@ void ClientMeter::commit_samples_before(TimePoint time) {
 void ClientMeter::commit_frame(const FrameSample& sample) {
   const double view_lag_ms = sample.view_age_ms - to_milliseconds(settings_.base_delay);
   const bool was_stalled = std::exchange(is_stalled_, view_lag_ms > kStallLagMs);
-  if (!settings_.measured_interval.contains(sample.time) ||
-      TimeInterval::of_instant(sample.time).overlaps_any(exclusions_)) {
+  if (!settings_.measured_interval.contains(sample.time)) {
+    return;
+  }
+  figures_.view_lag_without_exclusions_ms.record(view_lag_ms);
+  if (TimeInterval::of_instant(sample.time).overlaps_any(exclusions_)) {
     return;
   }
   figures_.view_age_ms.record(sample.view_age_ms);
@@ -170,6 +177,8 @@ void ClientMeter::commit_second(const TrafficSecond& second) {
   }
   figures_.downlink_kbit_s.record(to_kilobits(second.downlink_byte_count));
   figures_.uplink_kbit_s.record(to_kilobits(second.uplink_byte_count));
+  figures_.downlink_datagram_rate_hz.record(static_cast<double>(second.downlink_datagram_count));
+  figures_.uplink_datagram_rate_hz.record(static_cast<double>(second.uplink_datagram_count));
   figures_.snapshot_rate_hz.record(static_cast<double>(second.snapshot_count));
   figures_.degraded_second_count += second.snapshot_count <= kMaxDegradedSnapshotRate ? 1 : 0;
   measured_seconds_.push_back(second);

@@ -22,6 +22,8 @@ struct TrafficSecond {
   TimeInterval interval;
   std::uint64_t downlink_byte_count = 0;
   std::uint64_t uplink_byte_count = 0;
+  std::uint64_t downlink_datagram_count = 0;
+  std::uint64_t uplink_datagram_count = 0;
   std::uint64_t snapshot_count = 0;
 };
 
@@ -38,7 +40,7 @@ class ClientMeter {
   void record_downlink(std::size_t packet_size, bool is_snapshot_start, TimePoint send_time);
   void record_uplink(std::size_t packet_size, TimePoint now);
   // The next view and the next acknowledgement are from the new primary.
-  void record_primary_change();
+  void record_primary_change(Term term);
   void record_view(Tick tick, TimePoint now);
   void record_acknowledgement(TimePoint now);
   void record_event(Tick tick, TimePoint now);
@@ -54,6 +56,10 @@ class ClientMeter {
   void finish(TimePoint now);
 
   [[nodiscard]] std::optional<TimePoint> get_last_view_time() const { return last_view_time_; }
+  [[nodiscard]] std::optional<TimePoint> get_last_acknowledgement_time() const {
+    return last_acknowledgement_time_;
+  }
+  [[nodiscard]] const std::vector<FailoverGap>& get_gaps() const { return gaps_; }
   [[nodiscard]] const std::vector<TimeInterval>& get_exclusions() const { return exclusions_; }
 
  private:
@@ -77,6 +83,8 @@ class ClientMeter {
   TimePoint connect_time_;
   std::vector<TimeInterval> exclusions_;
 
+  std::vector<FailoverGap> gaps_;
+  Term term_ = 0;
   Tick newest_tick_ = 0;
   std::optional<TimePoint> last_view_time_;
   std::optional<TimePoint> last_acknowledgement_time_;

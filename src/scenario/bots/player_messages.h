@@ -37,7 +37,8 @@ struct StartBlackout {
 struct ExcludeInterval {
   TimeInterval interval;
 };
-// Reports kResumeMissed unless the client is playing at the end, or its link was down.
+// Reports kResumeMissed unless the client has views and input acknowledgements at the end, or its
+// link was down.
 struct ExpectResume {
   TimeInterval interval;
 };
@@ -56,6 +57,7 @@ struct PlayerNotice {
     kPrimaryChanged,  // Only with an external cluster, whose nodes report nothing.
     kResumeMissed,
     kRateMissed,  // The server sent fewer than 20 snapshots per second on a link that carries them.
+    kMinimumRate,  // An interval of MinimumRateDetector has started or ended.
     // After each of the following, the client is gone.
     kLeft,
     kMatchEnded,
@@ -65,10 +67,11 @@ struct PlayerNotice {
 
   ClientIndex client = 0;
   Kind kind = Kind::kJoined;
-  TimeInterval interval;  // Of a miss, or the instant of any other notice.
+  TimeInterval interval;  // Of a miss or a rate, or the instant of any other notice.
   std::string reason{};
   bool was_link_down = false;  // kDisconnected: the link was down for the whole session timeout.
-  std::optional<TimePoint> last_view_time{};
+  // The earlier of its last view and, if an input is waiting, its last acknowledgement.
+  std::optional<TimePoint> last_play_time{};
 };
 
 }  // namespace tickwire

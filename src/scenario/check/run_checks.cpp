@@ -5,6 +5,7 @@
 #include <array>
 #include <ranges>
 
+#include "scenario/check/overload_check.h"
 #include "tickwire/connection_status.h"
 
 namespace tickwire {
@@ -203,7 +204,9 @@ bool had_refusing_nodes_lowest_rate(const RunState& state, const Incident& incid
       state.node_refusals | std::views::filter([&](const NodeRefusal& refusal) {
         return refusal.match_id == incident.match->id && interval.contains(refusal.time);
       });
-  return !refusals.empty() && std::ranges::all_of(refusals, &NodeRefusal::had_lowest_rate);
+  return !refusals.empty() && std::ranges::all_of(refusals, [&](const NodeRefusal& refusal) {
+    return had_minimum_rate(state, refusal);
+  });
 }
 
 // A later outage of the primary has its own deadline. So has a fault that can stall the match, if
@@ -214,8 +217,8 @@ bool has_later_fault(const Incident& incident) {
     return std::ranges::any_of(times,
                                [&](TimePoint time) { return interval.start < time && time < end; });
   };
-  const TimePoint play_end = incident.last_view_time > interval.start
-                                 ? *incident.last_view_time + kObservationDelay
+  const TimePoint play_end = incident.last_play_time > interval.start
+                                 ? *incident.last_play_time + kObservationDelay
                                  : interval.start;
   return has_time_before(incident.match->outage_times, interval.end) ||
          has_time_before(incident.match->stall_fault_times, std::min(play_end, interval.end));

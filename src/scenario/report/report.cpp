@@ -62,6 +62,7 @@ Report to_json(const ClientFigures& figures) {
   return {
       {"view_age_ms", to_json(figures.view_age_ms)},
       {"view_lag_ms", to_json(figures.view_lag_ms)},
+      {"view_lag_without_exclusions_ms", to_json(figures.view_lag_without_exclusions_ms)},
       {"view_lag_floor_ms", to_json(figures.view_lag_floor_ms)},
       {"view_lag_excess_ms", excess},
       {"render_age_ms", to_json(figures.render_age_ms)},
@@ -73,9 +74,13 @@ Report to_json(const ClientFigures& figures) {
       {"predicted_input_share", to_share(figures.predicted_input_count, figures.input_count)},
       {"join_time_ms", to_json(figures.join_time_ms)},
       {"failover_gap_ms", to_json(figures.failover_gap_ms)},
+      {"takeover_gap_ms", to_json(figures.takeover_gap_ms)},
+      {"handover_gap_ms", to_json(figures.handover_gap_ms)},
       {"input_resume_ms", to_json(figures.input_resume_ms)},
       {"downlink_kbit_s", to_json(figures.downlink_kbit_s)},
       {"uplink_kbit_s", to_json(figures.uplink_kbit_s)},
+      {"downlink_datagram_rate_hz", to_integer_json(figures.downlink_datagram_rate_hz)},
+      {"uplink_datagram_rate_hz", to_integer_json(figures.uplink_datagram_rate_hz)},
       {"snapshot_rate_hz", to_integer_json(figures.snapshot_rate_hz)},
       {"degraded_client_share",
        to_share(figures.degraded_second_count, figures.snapshot_rate_hz.get_count())},
@@ -135,8 +140,26 @@ void add_server_figures(const ServerFigures& figures, Report& report) {
   }
 }
 
-void add_player_record(const Scenario& scenario, const PlayerRecord& record, Report& report) {
-  std::map<std::string, ClientFigures> by_link = record.by_link;
+void classify_gaps(const RunRecord& record, std::map<std::string, ClientFigures>& by_link) {
+  for (const PrimaryChange& change : record.director.primary_changes) {
+    const auto match = record.players.matches.find(change.match_id);
+    if (match == record.players.matches.end()) {
+      continue;
+    }
+    for (const ClientTiming& timing : match->second.client_timings) {
+      const auto gap = std::ranges::find(timing.gaps, change.term, &FailoverGap::term);
+      if (gap != timing.gaps.end()) {
+        ClientFigures& figures = by_link[timing.link_name];
+        (change.is_handover ? figures.handover_gap_ms : figures.takeover_gap_ms)
+            .record(to_milliseconds(gap->duration));
+      }
+    }
+  }
+}
+
+void add_client_figures(const Scenario& scenario, const RunRecord& record, Report& report) {
+  std::map<std::string, ClientFigures> by_link = record.players.by_link;
+  classify_gaps(record, by_link);
   for (const LinkSection& link : scenario.links) {
     by_link.try_emplace(link.name);
   }
@@ -252,7 +275,7 @@ Report build_report(const Scenario& scenario, RunMode mode, const RunRecord& rec
   if (mode == RunMode::kReal) {
     report[kBotDelayKey] = to_json(record.players.bot_send_delay_ms);
   }
-  add_player_record(scenario, record.players, report);
+  add_client_figures(scenario, record, report);
   add_bound_failures(scenario, mode, report);
   report["passed"] = report["failures"].empty();
   return report;

@@ -90,6 +90,10 @@ std::string format_summary(const Report& report) {
   text += format_distribution("event lag", report["event_lag_ms"]);
   text += format_distribution("input lag", report["input_lag_ms"]);
   text += format_distribution("failover gap", report["failover_gap_ms"]);
+  if (report["takeover_gap_ms"]["count"] != 0 && report["handover_gap_ms"]["count"] != 0) {
+    text += format_distribution("  takeovers", report["takeover_gap_ms"]);
+    text += format_distribution("  handovers", report["handover_gap_ms"]);
+  }
   text += format_load(report) + format_counts(report) + format_checks(report);
   text += format_bot_warning(report);
   for (const Report& failure : report["failures"]) {

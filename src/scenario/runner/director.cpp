@@ -93,7 +93,7 @@ class Director::Implementation {
     } else if (event.kind == NodeEventKind::kMatchRefused ||
                (event.kind == NodeEventKind::kJoinRefused &&
                 event.detail == to_string(DisconnectReason::kOverloaded))) {
-      state_.node_refusals.push_back({event.match_id, event.time, worker_count > 0});
+      state_.node_refusals.push_back({event.match_id, node_index, event.time, worker_count > 0});
     }
   }
 

@@ -158,6 +158,8 @@ void MatchTracker::handle_node_event(int node_index, const NodeEvent& event) {
       record_replica_loss(match, event.time);
       handle_primary_change(match, event.term, node_index);
       ++state_.record.primary_change_count;
+      state_.record.primary_changes.push_back(
+          {match.id, event.term, event.detail.starts_with("handover")});
       break;
     case NodeEventKind::kStandbyRemoved:
       record_replica_loss(match, event.time);
@@ -240,7 +242,8 @@ void MatchTracker::update_configuration(TrackedMatch& match, const MatchSummary&
   handle_primary_change(match, summary.term, find_node(summary.primary));
 
   // An aborted match had these members at its abort, however late the store names them.
-  ObservedConfiguration configuration{.time = std::min(state_.get_now(), match.end_time)};
+  ObservedConfiguration configuration{.time = std::min(state_.get_now(), match.end_time),
+                                      .primary_worker_id = summary.primary.worker.id};
   // A proposal can commit after its proposer has died, and is then observed late.
   const TimePoint first_seen_time = match.last_proposal_time.value_or(configuration.time);
   const auto add_replica = [&](const ReplicaEndpoint& replica) {

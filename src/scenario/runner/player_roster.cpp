@@ -48,6 +48,7 @@ ClientIndex PlayerRoster::restart_client(ClientIndex client) {
   send_command(client, CrashClient{});
   TrackedClient& old_client = state_.clients[client];
   old_client.state = ClientState::kGone;
+  old_client.play_interval.end = state_.get_now();
   const ClientIndex new_client = add_client(*old_client.match, old_client.start);
   state_.clients[new_client].crashes_game = old_client.crashes_game;
   for (const TimeInterval& blackout : old_client.blackouts) {
@@ -92,7 +93,13 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
         {notice.kind == kRateMissed ? Incident::Kind::kRateMissed : Incident::Kind::kResumeMissed,
          client.match, notice.interval,
          notice.reason.empty() ? player_id : player_id + " " + notice.reason,
-         notice.last_view_time});
+         notice.last_play_time});
+    return;
+  }
+  if (notice.kind == kMinimumRate) {
+    std::erase_if(client.minimum_rate_intervals,
+                  [](const TimeInterval& interval) { return interval.end == kNever; });
+    client.minimum_rate_intervals.push_back(notice.interval);
     return;
   }
   if (client.state == ClientState::kGone || notice.kind == kPrimaryChanged) {
@@ -101,6 +108,11 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
   client.state = notice.kind == kJoined          ? ClientState::kPlaying
                  : notice.kind == kInputsDrained ? ClientState::kDrained
                                                  : ClientState::kGone;
+  if (notice.kind == kJoined) {
+    client.play_interval.start = notice.interval.start;
+  } else if (client.state == ClientState::kGone) {
+    client.play_interval.end = notice.interval.start;
+  }
   if (notice.kind == kJoined && client.start.is_spectator) {
     add_spectator(*client.match);
   } else if (notice.kind == kLeft) {

@@ -9,7 +9,7 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kRunFileFormatVersion = 1;
+inline constexpr std::uint8_t kRunFileFormatVersion = 2;
 
 // The content of run.record, and of the result of a partial check.
 struct RunFile {

@@ -17,15 +17,21 @@ namespace tickwire {
 struct ClientFigures {
   Histogram view_age_ms;
   Histogram view_lag_ms;
+  Histogram view_lag_without_exclusions_ms;
   Histogram view_lag_floor_ms;
   Histogram render_age_ms;
   Histogram event_lag_ms;
   Histogram input_lag_ms;  // Filled from the checker's replay.
   Histogram join_time_ms;
   Histogram failover_gap_ms;
+  // These two are filled from ClientTiming::gaps and DirectorRecord::primary_changes.
+  Histogram takeover_gap_ms;
+  Histogram handover_gap_ms;
   Histogram input_resume_ms;
   Histogram downlink_kbit_s;
   Histogram uplink_kbit_s;
+  Histogram downlink_datagram_rate_hz;
+  Histogram uplink_datagram_rate_hz;
   Histogram snapshot_rate_hz;
   std::uint64_t stall_count = 0;
   std::uint64_t degraded_second_count = 0;
@@ -37,10 +43,12 @@ struct ClientFigures {
   Duration excluded_time{};
 
   void merge(const ClientFigures& other);
-  TICKWIRE_FIELDS(view_age_ms, view_lag_ms, view_lag_floor_ms, render_age_ms, event_lag_ms,
-                  input_lag_ms, join_time_ms, failover_gap_ms, input_resume_ms, downlink_kbit_s,
-                  uplink_kbit_s, snapshot_rate_hz, stall_count, degraded_second_count, view_count,
-                  correction_count, input_count, predicted_input_count, client_time, excluded_time)
+  TICKWIRE_FIELDS(view_age_ms, view_lag_ms, view_lag_without_exclusions_ms, view_lag_floor_ms,
+                  render_age_ms, event_lag_ms, input_lag_ms, join_time_ms, failover_gap_ms,
+                  takeover_gap_ms, handover_gap_ms, input_resume_ms, downlink_kbit_s, uplink_kbit_s,
+                  downlink_datagram_rate_hz, uplink_datagram_rate_hz, snapshot_rate_hz, stall_count,
+                  degraded_second_count, view_count, correction_count, input_count,
+                  predicted_input_count, client_time, excluded_time)
 };
 
 // One step of the plots over time. It includes the warm-up and the excluded clients.
@@ -56,12 +64,20 @@ struct TimelineBin {
   TICKWIRE_FIELDS(view_lag_ms, second_count, downlink_byte_count, uplink_byte_count, snapshot_count)
 };
 
-// What turns the tick that applied an input into a sample of input lag.
+// The time between a client's last view from one primary and its first from the primary of `term`.
+struct FailoverGap {
+  Term term = 0;
+  Duration duration{};
+  TICKWIRE_FIELDS(term, duration)
+};
+
+// What becomes a figure only together with the replay, or with the director's record.
 struct ClientTiming {
   std::string link_name;
   Duration base_delay{};
   std::vector<TimeInterval> exclusions;
-  TICKWIRE_FIELDS(link_name, base_delay, exclusions)
+  std::vector<FailoverGap> gaps{};
+  TICKWIRE_FIELDS(link_name, base_delay, exclusions, gaps)
 };
 
 struct PlayedMatch {
@@ -90,13 +106,21 @@ struct FaultMark {
   TICKWIRE_FIELDS(time, description)
 };
 
+struct PrimaryChange {
+  std::string match_id;
+  Term term = 0;
+  bool is_handover = false;
+  TICKWIRE_FIELDS(match_id, term, is_handover)
+};
+
 using ReasonCounts = std::map<std::string, std::uint64_t>;
 
 struct DirectorRecord {
   std::vector<std::string> failures;
   std::vector<FaultMark> faults;
   std::vector<std::string> aborted_match_ids;
-  std::uint64_t requested_match_count = 0;  // Of MatchSection::count.
+  std::vector<PrimaryChange> primary_changes;  // Empty for a cluster that someone else runs.
+  std::uint64_t requested_match_count = 0;     // Of MatchSection::count.
   std::uint64_t primary_change_count = 0;
   std::uint64_t schedule_reset_count = 0;
   Histogram standby_rebuild_ms;
@@ -108,9 +132,10 @@ struct DirectorRecord {
   ReasonCounts clients_disconnected;
 
   void merge(const DirectorRecord& other);
-  TICKWIRE_FIELDS(failures, faults, aborted_match_ids, requested_match_count, primary_change_count,
-                  schedule_reset_count, standby_rebuild_ms, clock_error_ms, path_round_trip_ms,
-                  matches_refused, joins_refused, matches_aborted, clients_disconnected)
+  TICKWIRE_FIELDS(failures, faults, aborted_match_ids, primary_changes, requested_match_count,
+                  primary_change_count, schedule_reset_count, standby_rebuild_ms, clock_error_ms,
+                  path_round_trip_ms, matches_refused, joins_refused, matches_aborted,
+                  clients_disconnected)
 };
 
 // Filled by the host.

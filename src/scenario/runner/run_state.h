@@ -21,6 +21,7 @@ struct PlacedReplica {
 struct ObservedConfiguration {
   TimePoint time;
   std::vector<PlacedReplica> replicas;
+  WorkerId primary_worker_id = 0;
 };
 
 // It may commit at any time in `interval`, and until it is decided it restricts which standbys'
@@ -73,6 +74,8 @@ struct TrackedClient {
   State state = State::kAwaitingToken;
   std::vector<PlayerCommand> queued_commands{};  // Sent once the client has started.
   std::vector<TimeInterval> blackouts{};
+  TimeInterval play_interval{kNever, kNever};  // From its first view until it is gone.
+  std::vector<TimeInterval> minimum_rate_intervals{};
   TimePoint resume_deadline = TimePoint::min();  // After a rebind or restart.
   bool is_leaving = false;
   bool crashes_game = false;
@@ -99,12 +102,13 @@ struct Incident {
   const TrackedMatch* match = nullptr;
   TimeInterval interval;
   std::string description;
-  std::optional<TimePoint> last_view_time{};  // Of a client that did not resume.
+  std::optional<TimePoint> last_play_time{};  // Of a client that did not resume.
 };
 
 // A node's own report that it has refused a replica or a join because of its load.
 struct NodeRefusal {
   std::string match_id;
+  int node_index = 0;
   TimePoint time;
   bool had_lowest_rate = false;
 };
