@@ -7,6 +7,14 @@
 namespace tickwire {
 namespace {
 
+constexpr std::uint64_t kFaultInjectionFlag = 1;
+constexpr std::uint64_t kDownlinkCapFlag = 2;
+
+auto tie_fixed_fields(auto& spec) {
+  return std::tie(spec.match_id, spec.build, spec.seed, spec.player_capacity,
+                  spec.spectator_capacity, spec.tick_rate, spec.standby_count, spec.parameters);
+}
+
 bool is_identifier_character(char character) {
   return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
          (character >= '0' && character <= '9') ||
@@ -24,6 +32,30 @@ Status validate_range(std::string_view name, Integer value, Integer min, Integer
 
 }  // namespace
 
+void Serializer<MatchSpec>::write(ByteWriter& writer, const MatchSpec& spec) {
+  std::apply([&](const auto&... fields) { write_values(writer, fields...); },
+             tie_fixed_fields(spec));
+  const bool has_cap = spec.max_downlink_kbit_s != 0;
+  writer.write_varint((spec.allows_fault_injection ? kFaultInjectionFlag : 0) |
+                      (has_cap ? kDownlinkCapFlag : 0));
+  if (has_cap) {
+    write_values(writer, spec.max_downlink_kbit_s);
+  }
+}
+
+void Serializer<MatchSpec>::read(ByteReader& reader, MatchSpec& spec) {
+  std::apply([&](auto&... fields) { read_values(reader, fields...); }, tie_fixed_fields(spec));
+  const std::uint64_t flags = reader.read_varint();
+  spec.allows_fault_injection = (flags & kFaultInjectionFlag) != 0;
+  spec.max_downlink_kbit_s = 0;
+  if ((flags & kDownlinkCapFlag) != 0) {
+    read_values(reader, spec.max_downlink_kbit_s);
+  }
+  if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag)) != 0) {
+    reader.fail();
+  }
+}
+
 Status validate_identifier(std::string_view label, std::string_view value) {
   if (value.empty() || value.size() > kMaxIdentifierBytes) {
     return make_error(StatusCode::kInvalidArgument, "{} has {} characters; it must have 1 to {}",
@@ -38,6 +70,16 @@ Status validate_identifier(std::string_view label, std::string_view value) {
   return {};
 }
 
+Status validate_downlink_cap(int max_downlink_kbit_s) {
+  if (max_downlink_kbit_s != 0 &&
+      (max_downlink_kbit_s < kMinDownlinkCapKbitS || max_downlink_kbit_s > kMaxDownlinkCapKbitS)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "max_downlink_kbit_s ({}) must be 0 for no cap, or between {} and {}",
+                      max_downlink_kbit_s, kMinDownlinkCapKbitS, kMaxDownlinkCapKbitS);
+  }
+  return {};
+}
+
 Status validate_match_spec(const MatchSpec& spec, const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", spec.match_id));
   TICKWIRE_RETURN_IF_ERROR(
@@ -46,6 +88,7 @@ Status validate_match_spec(const MatchSpec& spec, const GameDefinition& game) {
       "spectator_capacity", spec.spectator_capacity, 0, kMaxSpectatorCount));
   TICKWIRE_RETURN_IF_ERROR(validate_range("tick_rate", spec.tick_rate, kMinTickRate, kMaxTickRate));
   TICKWIRE_RETURN_IF_ERROR(validate_range("standby_count", spec.standby_count, 0, 2));
+  TICKWIRE_RETURN_IF_ERROR(validate_downlink_cap(spec.max_downlink_kbit_s));
   return MatchParameters::create(game.parameters, spec.parameters).get_status();
 }
 

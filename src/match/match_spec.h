@@ -7,6 +7,10 @@
 
 namespace tickwire {
 
+// The range of a nonzero MatchSpec::max_downlink_kbit_s.
+inline constexpr int kMinDownlinkCapKbitS = 64;
+inline constexpr int kMaxDownlinkCapKbitS = 100'000;
+
 // Everything that is fixed when a match is created.
 struct MatchSpec {
   std::string match_id;
@@ -19,15 +23,26 @@ struct MatchSpec {
   ParameterValues parameters;
   // Enables the commands of match/fault_injection.h. Production nodes refuse such a match.
   bool allows_fault_injection = false;
+  // Per client, with IP and UDP headers. 0 means no cap.
+  int max_downlink_kbit_s = 0;
 
-  TICKWIRE_FIELDS(match_id, build, seed, player_capacity, spectator_capacity, tick_rate,
-                  standby_count, parameters, allows_fault_injection)
   bool operator==(const MatchSpec&) const = default;
+};
+
+// The last fixed field is a set of flags, one of which announces `max_downlink_kbit_s`. A spec
+// without a cap therefore has the encoding, and the hash, that version 1 of each format stores.
+template <>
+struct Serializer<MatchSpec> {
+  static void write(ByteWriter& writer, const MatchSpec& spec);
+  static void read(ByteReader& reader, MatchSpec& spec);
 };
 
 // Match ids and player ids have 1 to kMaxIdentifierBytes characters from A-Z, a-z, 0-9, and "-_.:".
 // `label` names the value in the error.
 Status validate_identifier(std::string_view label, std::string_view value);
+
+// Accepts 0, and the range above.
+Status validate_downlink_cap(int max_downlink_kbit_s);
 
 // Checks the limits of `spec`, and its parameters against `game`.
 Status validate_match_spec(const MatchSpec& spec, const GameDefinition& game);

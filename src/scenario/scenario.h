@@ -54,6 +54,7 @@ struct MatchSection {
   int tick_rate = 60;
   double start_spread_s = 0;
   double extra_tick_cost_us = 0;
+  int max_downlink_kbit_s = 0;
 };
 
 struct PlayersSection {

@@ -235,6 +235,20 @@ TEST(MatchTest, InvalidSpecIsRefusedWithItsCause) {
   EXPECT_THAT(get_error([](MatchSpec& spec) { spec.parameters["balls"] = 1.0; }),
               HasSubstr("balls"));
   EXPECT_THAT(get_error([](MatchSpec& spec) { spec.build = "test-2"; }), HasSubstr("test-2"));
+  EXPECT_THAT(get_error([](MatchSpec& spec) { spec.max_downlink_kbit_s = 63; }),
+              HasSubstr("max_downlink_kbit_s (63) must be 0 for no cap, or between 64"));
+}
+
+TEST(MatchTest, SpecKeepsItsCapAndWithoutOneHasTheEncodingOfVersionOne) {
+  MatchSpec spec = make_test_spec();
+  spec.allows_fault_injection = true;
+  EXPECT_EQ(serialize(spec).back(), std::byte{1});
+  for (const int cap : {0, 560}) {
+    spec.max_downlink_kbit_s = cap;
+    MatchSpec copy{.max_downlink_kbit_s = 1000};
+    ASSERT_TRUE(deserialize(serialize(spec), copy));
+    EXPECT_EQ(copy, spec);
+  }
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ inline void map_fields(JsonMapper& mapper, CreateMatchRequest& request) {
   mapper.map("spectator_capacity", spec.spectator_capacity);
   mapper.map("tick_rate", spec.tick_rate);
   mapper.map("standby_count", spec.standby_count);
+  mapper.map("max_downlink_kbit_s", spec.max_downlink_kbit_s);
   mapper.map("parameters", spec.parameters);
   mapper.map("allows_fault_injection", spec.allows_fault_injection);
 }

@@ -5,6 +5,7 @@
 #include <array>
 #include <limits>
 
+#include "match/match_spec.h"
 #include "scenario/scenario.h"
 #include "transport/link_option_ranges.h"
 
@@ -83,6 +84,7 @@ void visit_keys(auto& visitor, MatchSection& match) {
   visitor.visit_number("tick_rate", match.tick_rate, kMinTickRate, kMaxTickRate);
   visitor.visit_number("start_spread_s", match.start_spread_s, 0, kMaxScenarioSeconds);
   visitor.visit_number("extra_tick_cost_us", match.extra_tick_cost_us, 0, 1'000'000);
+  visitor.visit_number("max_downlink_kbit_s", match.max_downlink_kbit_s, 0, kMaxDownlinkCapKbitS);
 }
 
 void visit_keys(auto& visitor, PlayersSection& players) {

@@ -222,6 +222,10 @@ class ScenarioReader {
     });
     read_section("match", [&](TableReader& table) {
       visit_keys(table, scenario_.match);
+      if (!validate_downlink_cap(scenario_.match.max_downlink_kbit_s).is_ok()) {
+        table.reject_value("max_downlink_kbit_s",
+                           fmt::format("0, or at least {}", kMinDownlinkCapKbitS));
+      }
       read_parameters(table, true);
     });
     read_section("world", [&](TableReader& table) { read_parameters(table, false); });

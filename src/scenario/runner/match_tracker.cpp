@@ -83,7 +83,8 @@ void MatchTracker::create_match(std::size_t number, int generation) {
                  .tick_rate = scenario.match.tick_rate,
                  .standby_count = scenario.cluster.standby_count,
                  .parameters = scenario.parameters,
-                 .allows_fault_injection = needs_match_fault_injection(scenario)};
+                 .allows_fault_injection = needs_match_fault_injection(scenario),
+                 .max_downlink_kbit_s = scenario.match.max_downlink_kbit_s};
   state_.control.call(CreateMatchRequest{std::move(spec)},
                       [this, &match](const ControlResponse& response, TimePoint send_time) {
                         handle_creation(match, response);
