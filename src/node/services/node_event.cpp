@@ -27,7 +27,10 @@ std::string_view to_string(NodeEventKind kind) {
                               "cluster_key_mismatch",
                               "game_info",
                               "game_warning",
-                              "game_error"};
+                              "game_error",
+                              "game_load_failed",
+                              "record_lost",
+                              "result_deleted"};
   static_assert(kNames.size() == kNodeEventKindCount);
   return kNames.at(static_cast<std::size_t>(kind));
 }

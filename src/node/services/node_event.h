@@ -35,9 +35,12 @@ enum class NodeEventKind : std::uint8_t {
   kGameInfo,  // These three are messages of TickContext::log.
   kGameWarning,
   kGameError,
+  kGameLoadFailed,  // `detail` is the error of create_match or Game::start.
+  kRecordLost,
+  kResultDeleted,
 };
 inline constexpr std::size_t kNodeEventKindCount =
-    static_cast<std::size_t>(NodeEventKind::kGameError) + 1;
+    static_cast<std::size_t>(NodeEventKind::kResultDeleted) + 1;
 
 // Returns the name of `kind` in snake case, such as "primary_changed".
 [[nodiscard]] std::string_view to_string(NodeEventKind kind);

@@ -23,6 +23,8 @@ LogLevel get_log_level(NodeEventKind kind) {
     case NodeEventKind::kDuplicateNodeName:
     case NodeEventKind::kClusterKeyMismatch:
     case NodeEventKind::kGameError:
+    case NodeEventKind::kRecordLost:
+    case NodeEventKind::kGameLoadFailed:
       return LogLevel::kError;
     case NodeEventKind::kMatchRefused:
     case NodeEventKind::kJoinRefused:
