@@ -273,6 +273,13 @@ void BotPlayer::submit_inputs() {
     const Input input = bot_->choose_input(*client_);
     history_.record_input(*context_.application.game.schema,
                           *client_->submit_input(input, client_time), input, now_);
+    if (const std::optional<Bytes> command = bot_->choose_command(*client_)) {
+      const Result<InputSequence> sequence = client_->submit_command(*command, client_time);
+      if (sequence.is_ok()) {
+        history_.record_command(*sequence, *command, now_);
+      }
+      bot_->handle_command_result(sequence);
+    }
   }
 }
 
