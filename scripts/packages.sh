@@ -8,7 +8,7 @@ BUILD_PACKAGES=(
   libcivetweb-dev libcli11-dev libmicrohttpd-dev libcurl4-openssl-dev libfmt-dev
   libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev robin-map-dev zlib1g-dev
-  libasio-dev libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
+  libasio-dev libbenchmark-dev libbox2d-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
 )
 [[ $(uname -m) != x86_64 ]] || BUILD_PACKAGES+=(libipsec-mb-dev)
 
