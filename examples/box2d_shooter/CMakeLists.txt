@@ -8,6 +8,7 @@ endif()
 find_package(box2d 2.4 REQUIRED)
 
 add_library(box2d_shooter_game STATIC bot.cpp game.cpp line_of_sight.cpp map.cpp physics.cpp)
+target_include_directories(box2d_shooter_game INTERFACE ${PROJECT_SOURCE_DIR}/..)
 target_link_libraries(box2d_shooter_game PUBLIC tickwire::client box2d::box2d)
 set_source_files_properties(map.cpp PROPERTIES
   COMPILE_DEFINITIONS DEFAULT_MAP_DIRECTORY="${PROJECT_SOURCE_DIR}/maps")

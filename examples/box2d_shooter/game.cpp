@@ -14,7 +14,7 @@ namespace {
 constexpr int kFullHealth = 3;  // In hits.
 constexpr int kShotsPerSecond = 3;
 constexpr float kBulletSpeed = 40;
-constexpr int kMaxCratesPerTile = 8;
+constexpr int kMaxCratesPerTile = 5;
 
 // Fields have 32 bits, which last for over a year at 60 ticks per second.
 std::int32_t get_tick(const World& world) { return static_cast<std::int32_t>(world.get_tick()); }
