@@ -17,16 +17,27 @@ constexpr std::size_t kCrashStackBytes = 512 << 10;
 thread_local const std::function<void()>* thread_crash_handler = nullptr;
 std::array<struct sigaction, NSIG> previous_actions{};
 
+void unblock_signal(int signal_number) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+// The kernel applies no default action to the first process of a PID namespace, as in a container.
+[[noreturn]] void exit_for_signal(int signal_number) { _exit(128 + signal_number); }
+
 void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) {
   if (const auto* const handler = std::exchange(thread_crash_handler, nullptr)) {
-    alarm(1);
+    const ExitTimer timer(1s);
     (*handler)();
-    alarm(0);
   }
   // The faulting instruction runs again, so that a core dump or a sanitizer sees the real fault.
   sigaction(signal_number, &previous_actions[signal_number], nullptr);
   if (info->si_code <= 0) {
+    unblock_signal(signal_number);
     raise(signal_number);
+    exit_for_signal(signal_number);
   }
 }
 
@@ -78,6 +89,16 @@ std::optional<int> SignalReceiver::wait_for_signal(Duration timeout,
   }
   return static_cast<int>(info.ssi_signo);
 }
+
+ExitTimer::ExitTimer(std::chrono::seconds timeout) {
+  struct sigaction action{};
+  action.sa_handler = exit_for_signal;
+  sigaction(SIGALRM, &action, nullptr);
+  unblock_signal(SIGALRM);
+  alarm(timeout.count());
+}
+
+ExitTimer::~ExitTimer() { alarm(0); }
 
 ThreadCrashHandler::ThreadCrashHandler(std::function<void()> handler)
     : handler_(std::move(handler)),

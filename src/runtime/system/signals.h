@@ -27,10 +27,19 @@ class SignalReceiver {
   FileDescriptor descriptor_;
 };
 
+// Ends the process with status 142 (128 + SIGALRM) if it still exists after `timeout`, whatever
+// the threads are doing. One at a time. Async-signal-safe.
+class ExitTimer {
+ public:
+  explicit ExitTimer(std::chrono::seconds timeout);
+  ExitTimer(const ExitTimer&) = delete;
+  ExitTimer& operator=(const ExitTimer&) = delete;
+  ~ExitTimer();
+};
+
 // While it exists, a fatal signal (SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT) on the constructing
 // thread runs `handler` on an alternate stack, and then ends the process as it would have. If
-// `handler` hangs, as it can on a lock that the crashed code holds, SIGALRM ends the process in 1
-// s.
+// `handler` hangs, as it can on a lock that the crashed code holds, the process ends after 1 s.
 class ThreadCrashHandler {
  public:
   explicit ThreadCrashHandler(std::function<void()> handler);
