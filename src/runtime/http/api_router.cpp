@@ -67,7 +67,11 @@ void ApiRouter::handle_request(const HttpRequest& request, HttpResponder respond
   } else if (std::optional<HttpResponse> refusal = find_refusal(*route, request)) {
     respond(std::move(*refusal));
   } else {
-    route->handler(request, std::move(respond));
+    route->handler(request, [respond = std::move(respond),
+                             is_authenticated = route->role.has_value()](HttpResponse response) {
+      response.is_authenticated = is_authenticated;
+      respond(std::move(response));
+    });
   }
 }
 

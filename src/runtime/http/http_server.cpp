@@ -10,12 +10,14 @@
 #include <optional>
 
 #include "common/error.h"
+#include "runtime/http/connection_table.h"
 #include "runtime/network/udp_socket.h"
 
 namespace tickwire {
 namespace {
 
-constexpr unsigned kMaxConnectionCount = 1024;
+// The third part is for the connections whose request the handler works on.
+constexpr unsigned kMaxConnectionCount = 3 * ConnectionTable::kMaxWaitingCount;
 constexpr unsigned kIdleTimeoutSeconds = 30;
 // A chunked body that continues past this size closes the connection without a response.
 constexpr std::size_t kMaxDiscardedBodyBytes = 16 * kMaxRequestBodyBytes;
@@ -23,6 +25,10 @@ constexpr std::size_t kMaxDiscardedBodyBytes = 16 * kMaxRequestBodyBytes;
 std::string get_header(MHD_Connection* connection, const char* name) {
   const char* const value = MHD_lookup_connection_value(connection, MHD_HEADER_KIND, name);
   return value == nullptr ? "" : value;
+}
+
+int get_socket(MHD_Connection* connection) {
+  return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
 
 HttpRequest read_request_head(MHD_Connection* connection, const char* method, const char* path) {
@@ -78,7 +84,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     Exchange& exchange = *static_cast<Exchange*>(*context);
     if (exchange.is_dispatched) {
       const std::scoped_lock lock(dispatcher.mutex_);
-      return queue_response(connection, *exchange.response);
+      return dispatcher.send_response(exchange);
     }
     if (*data_size > 0) {
       return append_body(exchange, std::string_view(data, std::exchange(*data_size, 0)));
@@ -93,6 +99,17 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
       const std::scoped_lock lock(dispatcher.mutex_);
       dispatcher.exchanges_.erase(std::uint64_t{exchange->id});
       dispatcher.exchange_completed_.notify_all();
+    }
+  }
+
+  static void handle_connection(void* self, MHD_Connection* connection, void** /*context*/,
+                                MHD_ConnectionNotificationCode code) {
+    auto& dispatcher = *static_cast<Dispatcher*>(self);
+    const std::scoped_lock lock(dispatcher.mutex_);
+    if (code == MHD_CONNECTION_NOTIFY_STARTED) {
+      dispatcher.connections_.add_connection(get_socket(connection), /*is_authenticated=*/false);
+    } else {
+      dispatcher.connections_.remove_connection(get_socket(connection));
     }
   }
 
@@ -147,11 +164,18 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
       set_response(exchange, shutdown_response_);
     }
     if (exchange.response) {
-      return queue_response(exchange.connection, *exchange.response);
+      return send_response(exchange);
     }
+    connections_.remove_connection(get_socket(exchange.connection));
     exchange.is_suspended = true;
     MHD_suspend_connection(exchange.connection);
     return MHD_YES;
+  }
+
+  MHD_Result send_response(Exchange& exchange) {
+    connections_.add_connection(get_socket(exchange.connection),
+                                exchange.response->is_authenticated);
+    return queue_response(exchange.connection, *exchange.response);
   }
 
   static void set_response(Exchange& exchange, HttpResponse response) {
@@ -168,6 +192,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
   std::mutex mutex_;
   std::condition_variable exchange_completed_;
   std::map<std::uint64_t, Exchange> exchanges_;
+  ConnectionTable connections_;
   std::uint64_t last_exchange_id_ = 0;
   bool is_stopping_ = false;
 };
@@ -222,6 +247,7 @@ Status HttpServer::start_daemon() {
       nullptr, nullptr, Dispatcher::handle_access, dispatcher_.get(),                  //
       MHD_OPTION_LISTEN_SOCKET, fcntl(listener_.get(), F_DUPFD_CLOEXEC, 0),            //
       MHD_OPTION_NOTIFY_COMPLETED, Dispatcher::handle_completion, dispatcher_.get(),   //
+      MHD_OPTION_NOTIFY_CONNECTION, Dispatcher::handle_connection, dispatcher_.get(),  //
       MHD_OPTION_UNESCAPE_CALLBACK, unescape_url, nullptr,                             //
       MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                                //
       MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,                              //

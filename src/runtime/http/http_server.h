@@ -30,6 +30,8 @@ struct HttpResponse {
   int status_code = 200;
   std::map<std::string, std::string> headers;
   std::string body;
+  // The request had a valid credential, so clients without one cannot displace its connection.
+  bool is_authenticated = false;
 };
 
 // Call it once, from any thread. It does nothing after the server is destroyed.
