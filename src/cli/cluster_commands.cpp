@@ -111,6 +111,8 @@ void add_cluster_commands(CommandLine& command_line) {
       ->check(CLI::Range(1, 1000));
   command.add_option("--etcd-members", options.etcd_member_count, "etcd members")
       ->check(CLI::IsMember({1, 3, 5}));
+  command.add_flag("--etcd-tls", options.uses_etcd_tls,
+                   "Connect to etcd with TLS and client certificates; needs `openssl`");
   command.add_option("--api-port", options.first_api_port,
                      "The first node's HTTP port, which the others follow; 0 picks free ports");
   command.add_option(

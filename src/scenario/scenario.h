@@ -22,6 +22,7 @@ struct ClusterSection {
   int zone_count = 1;
   int standby_count = 2;
   int etcd_member_count = 1;
+  bool etcd_tls = false;
   bool pin_cores = false;
   double link_rtt_ms = 0;
   double link_loss_percent = 0;

@@ -1,5 +1,6 @@
 // A node between an https backend and an etcd that requires client certificates.
 #include "runtime/etcd/etcd_gateway.h"
+#include "runtime/local/local_certificates.h"
 #include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
 
@@ -8,27 +9,13 @@ namespace {
 
 class TlsTest : public DirectoryTest {
  protected:
-  // Creates NAME.pem and NAME.key for 127.0.0.1. An empty `issuer` makes a certificate authority.
   void create_certificate(const std::string& name, const std::string& issuer) {
-    std::vector<std::string> command = split_text(
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 1 -subj /O=" +
-            name,
-        ' ');
-    command.insert(command.end(),
-                   {"-out", get_path(name + ".pem"), "-keyout", get_path(name + ".key")});
-    if (!issuer.empty()) {
-      command.insert(
-          command.end(),
-          {"-CA", get_path(issuer + ".pem"), "-CAkey", get_path(issuer + ".key"), "-addext",
-           "subjectAltName=IP:127.0.0.1", "-addext", "basicConstraints=CA:false", "-addext",
-           "extendedKeyUsage=serverAuth,clientAuth"});
-    }
-    ASSERT_THAT(run_command(command), exits_with(0));
+    ASSERT_TRUE(create_local_certificate(get_path(), name, issuer).is_ok());
   }
 
   [[nodiscard]] TlsClientOptions get_tls(const std::string& authority,
                                          const std::string& name) const {
-    return {get_path(authority + ".pem"), get_path(name + ".pem"), get_path(name + ".key")};
+    return get_local_tls_files(get_path(), authority, name);
   }
 
   void SetUp() override {

@@ -1,14 +1,14 @@
 #include "runtime/etcd/etcd_client.h"
 
-#include "runtime/etcd/etcd_gateway.h"
+#include "common/error.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
 namespace {
 
-// The workers limit their attempts. A limit here would queue new attempts behind those that an
-// election has left hanging.
-constexpr int kUnlimitedConnections = 0;
+constexpr Duration kProbeInterval = 5s;
+// Long, so that a member with a queue still gets its connection.
+constexpr Duration kProbeTimeout = 3s;
 
 }  // namespace
 
@@ -16,7 +16,8 @@ EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultFile* 
     : options_(std::move(options)),
       observer_(std::move(observer)),
       faults_(faults),
-      http_client_(options_.tls, kUnlimitedConnections) {
+      member_healths_(options_.endpoints.size()),
+      http_client_(options_.tls, ConnectionPolicy::kLowLatency) {
   check(!options_.endpoints.empty(), "EtcdOptions::endpoints is empty");
 }
 
@@ -45,11 +46,69 @@ void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
     http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
       if (load_faults(faults_).blocks_cluster_input) {
         time_out();
-      } else {
-        finish(decode_etcd_reply(reply, options_.key_prefix));
+        return;
       }
+      // The next probe may be seconds away.
+      if (is_out_of_space(reply)) {
+        record_status(attempt.member_index,
+                      EtcdMemberStatus{.has_leader = true, .alarms = {"NOSPACE"}});
+      }
+      finish(decode_etcd_reply(reply, options_.key_prefix));
     });
   });
+}
+
+void EtcdClient::start_probes() {
+  for (std::size_t index = 0; index < options_.endpoints.size(); ++index) {
+    schedule_probe(index, read_monotonic_clock());
+  }
+}
+
+void EtcdClient::schedule_probe(std::size_t member_index, TimePoint time) {
+  http_client_.schedule_task(time, [=, this] {
+    if (http_client_.is_stopping()) {
+      return;
+    }
+    schedule_probe(member_index, read_monotonic_clock() + kProbeInterval);
+    if (load_faults(faults_).blocks_cluster_output) {
+      return;
+    }
+    HttpCall call = encode_etcd_status_request();
+    call.url = options_.endpoints[member_index] + call.url;
+    call.timeout = kProbeTimeout;
+    http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
+      record_status(member_index, decode_etcd_status(reply));
+    });
+  });
+}
+
+// A member without a leader may have missed that an alarm was disarmed.
+void EtcdClient::record_status(std::size_t member_index, const Result<EtcdMemberStatus>& status) {
+  EtcdHealth health;
+  if (!status.is_ok()) {
+    health.access = make_error(StatusCode::kUnavailable, "etcd is unavailable: {}",
+                               status.get_status().get_message());
+  } else if (!status->has_leader) {
+    health.access = make_error(StatusCode::kUnavailable, "etcd is unavailable: {} has no leader",
+                               options_.endpoints[member_index]);
+  } else if (!status->alarms.empty()) {
+    health.alarm =
+        make_error(StatusCode::kUnavailable,
+                   "etcd has the alarm {} and refuses writes, so no match can start or fail over",
+                   status->alarms.front());
+  }
+  const std::scoped_lock lock(mutex_);
+  member_healths_[member_index] = std::move(health);
+}
+
+EtcdHealth EtcdClient::get_health() const {
+  const std::scoped_lock lock(mutex_);
+  EtcdHealth health = member_healths_.front();
+  for (const EtcdHealth& member : member_healths_) {
+    health.alarm = health.alarm.is_ok() ? member.alarm : health.alarm;
+    health.access = member.access.is_ok() ? member.access : health.access;
+  }
+  return health;
 }
 
 }  // namespace tickwire

@@ -2,9 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 
 #include "replication/config_store.h"
-#include "runtime/http/http_client.h"
+#include "runtime/etcd/etcd_gateway.h"
 #include "runtime/process/fault_file.h"
 
 namespace tickwire {
@@ -25,6 +26,11 @@ struct EtcdOptions {
   Duration request_timeout = 200ms;  // StoreOptions::resend_delay.
 };
 
+struct EtcdHealth {
+  Status alarm;   // An error while etcd refuses writes, so that no match can start or fail over.
+  Status access;  // An error while no member that has a leader answers.
+};
+
 // Makes one HTTP call per attempt. StoreDispatcher chooses the member, the timeout and the repeats.
 class EtcdClient final : public StoreService {
  public:
@@ -36,10 +42,21 @@ class EtcdClient final : public StoreService {
 
   void submit(StoreAttempt attempt, Callback callback) override;
 
+  // Asks each member for its status every few seconds. That also keeps a connection to each open
+  // and its address current, so that a failover waits for neither a TLS handshake nor DNS.
+  void start_probes();
+  // Thread-safe. Has no error until the probes find one.
+  [[nodiscard]] EtcdHealth get_health() const;
+
  private:
+  void schedule_probe(std::size_t member_index, TimePoint time);
+  void record_status(std::size_t member_index, const Result<EtcdMemberStatus>& status);
+
   EtcdOptions options_;
   Observer observer_;
   const FaultFile* faults_;
+  mutable std::mutex mutex_;
+  std::vector<EtcdHealth> member_healths_;
   HttpClient http_client_;  // Last, so that its thread ends first.
 };
 

@@ -38,7 +38,8 @@ Finding check_version(const EtcdMemberStatus& status) {
 
 Finding check_health(const EtcdMemberStatus& status) {
   if (!status.alarms.empty()) {
-    return {Severity::kError, "etcd_health", "reports " + quote_text(status.alarms.front())};
+    return {Severity::kError, "etcd_health",
+            "refuses writes, because it has the alarm " + quote_text(status.alarms.front())};
   }
   return {status.has_leader ? Severity::kOk : Severity::kError, "etcd_health",
           status.has_leader ? "has a leader and no alarm" : "has no leader"};

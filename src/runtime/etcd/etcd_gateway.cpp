@@ -43,6 +43,19 @@ std::string read_bytes(const json& object, const char* name) {
   return decode_standard_base64(object.value(name, "")).value();
 }
 
+// An alarm appears among the errors as "memberID:1234 alarm:NOSPACE ".
+std::vector<std::string> read_alarms(const json& status) {
+  const std::string label = "alarm:";
+  std::vector<std::string> alarms;
+  for (const std::string& error : status.value("errors", std::vector<std::string>())) {
+    if (const std::size_t offset = error.find(label); offset != std::string::npos) {
+      alarms.push_back(
+          error.substr(offset + label.size(), error.find(' ', offset) - offset - label.size()));
+    }
+  }
+  return alarms;
+}
+
 // Calls `read(body)` for a successful reply, and turns a malformed body into an error.
 template <class Function>
 auto decode_reply(const HttpReply& reply, const Function& read) -> Result<decltype(read(json()))> {
@@ -94,12 +107,17 @@ Result<std::vector<StoreEntry>> decode_etcd_reply(const HttpReply& reply,
   });
 }
 
-Result<EtcdMemberStatus> fetch_etcd_status(HttpClient& client, const std::string& endpoint,
-                                           Duration timeout) {
-  const HttpReply reply = client.call({.method = "POST",
-                                       .url = endpoint + "/v3/maintenance/status",
-                                       .body = "{}",
-                                       .timeout = timeout});
+// An oversized request gets the same status code.
+bool is_out_of_space(const HttpReply& reply) {
+  return reply.status_code != 200 &&
+         reply.body.find("database space exceeded") != std::string::npos;
+}
+
+HttpCall encode_etcd_status_request() {
+  return {.method = "POST", .url = "/v3/maintenance/status", .body = "{}"};
+}
+
+Result<EtcdMemberStatus> decode_etcd_status(const HttpReply& reply) {
   return decode_reply(reply, [](const json& body) {
     const std::uint64_t leader_id = read_integer(body, "leader");
     const json& header = body.at("header");
@@ -110,8 +128,16 @@ Result<EtcdMemberStatus> fetch_etcd_status(HttpClient& client, const std::string
                             .has_leader = leader_id != 0,
                             .is_leader = leader_id == member_id,
                             .revision = read_integer(header, "revision"),
-                            .alarms = body.value("errors", std::vector<std::string>())};
+                            .alarms = read_alarms(body)};
   });
+}
+
+Result<EtcdMemberStatus> fetch_etcd_status(HttpClient& client, const std::string& endpoint,
+                                           Duration timeout) {
+  HttpCall call = encode_etcd_status_request();
+  call.url = endpoint + call.url;
+  call.timeout = timeout;
+  return decode_etcd_status(client.call(std::move(call)));
 }
 
 }  // namespace tickwire

@@ -15,6 +15,9 @@ HttpCall encode_etcd_request(const StoreRequest& request, const std::string& key
 Result<std::vector<StoreEntry>> decode_etcd_reply(const HttpReply& reply,
                                                   const std::string& key_prefix);
 
+// True if etcd has refused a write because of its NOSPACE alarm.
+bool is_out_of_space(const HttpReply& reply);
+
 struct EtcdMemberStatus {
   std::string version;
   std::uint64_t cluster_id = 0;
@@ -22,8 +25,12 @@ struct EtcdMemberStatus {
   bool has_leader = false;
   bool is_leader = false;
   Revision revision = 0;
-  std::vector<std::string> alarms;
+  std::vector<std::string> alarms;  // Such as "NOSPACE". etcd refuses writes while it has one.
 };
+
+// Returns the call for a member's status, with the path in place of the URL.
+HttpCall encode_etcd_status_request();
+Result<EtcdMemberStatus> decode_etcd_status(const HttpReply& reply);
 
 // Asks one member about itself. It answers without a quorum too.
 Result<EtcdMemberStatus> fetch_etcd_status(HttpClient& client, const std::string& endpoint,

@@ -1,6 +1,8 @@
 #include "runtime/http/http_client.h"
 
 #include <curl/curl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <future>
@@ -12,6 +14,38 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxReplyBytes = 64 << 20;
+constexpr long kMaxPooledConnectionCount = 16;
+constexpr Duration kLookupPollInterval = 2ms;
+// A request's timeout does not close a shared connection. After a partition, later requests would
+// wait for TCP's backoff, which reaches two minutes.
+constexpr unsigned kMaxUnacknowledgedTimeMs = 1000;
+
+using StringList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+
+// Returns "" for a malformed `url`, which the transfer then reports.
+std::string get_url_part(const std::string& url, CURLUPart part) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* text = nullptr;
+  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0) != CURLUE_OK ||
+      curl_url_get(parsed.get(), part, &text, CURLU_DEFAULT_PORT) != CURLUE_OK) {
+    return {};
+  }
+  return std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get();
+}
+
+bool is_host_name(const std::string& host) {
+  return !host.starts_with('[') && host.find_first_not_of("0123456789.") != std::string::npos;
+}
+
+Status make_call_error(const HttpCall& call, std::string_view cause) {
+  return make_error(StatusCode::kUnavailable, "{} {} failed: {}", call.method, call.url, cause);
+}
+
+int limit_unacknowledged_time(void* /*context*/, curl_socket_t socket, curlsocktype /*type*/) {
+  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kMaxUnacknowledgedTimeMs,
+             sizeof kMaxUnacknowledgedTimeMs);
+  return CURL_SOCKOPT_OK;
+}
 
 std::size_t append_to_body(char* data, std::size_t /*item_size*/, std::size_t size, void* body) {
   auto& text = *static_cast<std::string*>(body);
@@ -56,15 +90,18 @@ struct HttpClient::Transfer {
   Callback callback;
   HttpReply reply;
   std::array<char, CURL_ERROR_SIZE> error_text{};
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{nullptr, curl_slist_free_all};
+  StringList headers{nullptr, curl_slist_free_all};
+  StringList resolved_hosts{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{curl_easy_init(), curl_easy_cleanup};
 };
 
-HttpClient::HttpClient(TlsClientOptions tls, int max_connections_per_host) : tls_(std::move(tls)) {
+HttpClient::HttpClient(TlsClientOptions tls, ConnectionPolicy policy)
+    : tls_(std::move(tls)), policy_(policy) {
   static const CURLcode initialization_code = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_handle_ = curl_multi_init();
   check(initialization_code == CURLE_OK && multi_handle_ != nullptr, "cannot initialize libcurl");
-  curl_multi_setopt(multi_handle_, CURLMOPT_MAX_HOST_CONNECTIONS, long{max_connections_per_host});
+  curl_multi_setopt(multi_handle_, CURLMOPT_MAX_HOST_CONNECTIONS,
+                    policy == ConnectionPolicy::kPooled ? kMaxPooledConnectionCount : 0L);
   curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, 256L);
   thread_ = std::thread([this] { run_loop(); });
 }
@@ -79,7 +116,8 @@ HttpClient::~HttpClient() {
 void HttpClient::submit(HttpCall call, Callback callback) {
   schedule_task(TimePoint(),
                 [this, call = std::move(call), callback = std::move(callback)]() mutable {
-                  start_transfer(std::move(call), std::move(callback));
+                  const TimePoint deadline = read_monotonic_clock() + call.timeout;
+                  resolve_host(std::move(call), std::move(callback), deadline);
                 });
 }
 
@@ -126,7 +164,31 @@ void HttpClient::run_due_tasks(TimePoint now) {
   }
 }
 
-void HttpClient::start_transfer(HttpCall call, Callback callback) {
+// libcurl would join its own resolver thread when a request times out, and so block all others.
+void HttpClient::resolve_host(HttpCall call, Callback callback, TimePoint deadline) {
+  const std::string host = get_url_part(call.url, CURLUPART_HOST);
+  if (!is_host_name(host)) {
+    start_transfer(std::move(call), std::move(callback), "");
+    return;
+  }
+  const TimePoint now = read_monotonic_clock();
+  const std::optional<HostResolver::Addresses> addresses = resolver_.poll_addresses(host, now);
+  if (addresses && addresses->is_ok()) {
+    const std::string port = get_url_part(call.url, CURLUPART_PORT);
+    call.timeout = std::max<Duration>(deadline - now, 1ms);
+    start_transfer(std::move(call), std::move(callback),
+                   fmt::format("{}:{}:{}", host, port, **addresses));
+  } else if (addresses || now >= deadline || is_stopping_) {
+    const std::string cause = addresses ? addresses->get_status().get_message()
+                                        : "DNS did not answer for the host name " + host;
+    callback({.transport_status = make_call_error(call, cause), .was_sent = false});
+  } else {
+    schedule_task(now + kLookupPollInterval, [=, this] { resolve_host(call, callback, deadline); });
+  }
+}
+
+void HttpClient::start_transfer(HttpCall call, Callback callback,
+                                const std::string& resolved_host) {
   auto transfer = std::make_unique<Transfer>(Transfer{std::move(call), std::move(callback)});
   CURL* const handle = transfer->handle.get();
   HttpCall& request = transfer->call;
@@ -144,18 +206,37 @@ void HttpClient::start_transfer(HttpCall call, Callback callback) {
   curl_easy_setopt(handle, CURLOPT_PATH_AS_IS, 1L);
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
   curl_easy_setopt(handle, CURLOPT_PROXY, "");
-  // etcd serves gRPC, not its JSON gateway, on some HTTP/2 connections.
-  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, to_whole_milliseconds(request.timeout));
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer->error_text.data());
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_to_body);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer->reply.body);
-  set_path_option(handle, CURLOPT_CAINFO, tls_.ca_file);
-  set_path_option(handle, CURLOPT_SSLCERT, tls_.certificate_file);
-  set_path_option(handle, CURLOPT_SSLKEY, tls_.key_file);
+  if (!resolved_host.empty()) {
+    transfer->resolved_hosts.reset(curl_slist_append(nullptr, resolved_host.c_str()));
+    curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer->resolved_hosts.get());
+  }
+  set_connection_options(handle, request.url);
   transfers_[handle] = std::move(transfer);
   curl_multi_add_handle(multi_handle_, handle);
+}
+
+void HttpClient::set_connection_options(void* handle, const std::string& url) const {
+  // Without TLS, etcd takes every HTTP/2 connection for gRPC.
+  if (policy_ == ConnectionPolicy::kLowLatency && url.starts_with("https://")) {
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2TLS});
+    curl_easy_setopt(handle, CURLOPT_PIPEWAIT, 1L);
+    curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, limit_unacknowledged_time);
+  } else {
+    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  }
+  if (!tls_.ca_file.empty()) {
+    curl_easy_setopt(handle, CURLOPT_CAINFO, tls_.ca_file.c_str());
+    // libcurl otherwise trusts the system's directory too, and keeps the file's content for a day.
+    curl_easy_setopt(handle, CURLOPT_CAPATH, static_cast<const char*>(nullptr));
+    curl_easy_setopt(handle, CURLOPT_CA_CACHE_TIMEOUT, 0L);
+  }
+  set_path_option(handle, CURLOPT_SSLCERT, tls_.certificate_file);
+  set_path_option(handle, CURLOPT_SSLKEY, tls_.key_file);
 }
 
 void HttpClient::finish_transfer(void* handle, int curl_code) {
@@ -170,10 +251,10 @@ void HttpClient::finish_transfer(void* handle, int curl_code) {
     long sent_bytes = 0;
     curl_easy_getinfo(handle, CURLINFO_REQUEST_SIZE, &sent_bytes);
     reply.was_sent = curl_code != CURLE_COULDNT_CONNECT || sent_bytes > 0;
-    reply.transport_status = make_error(
-        StatusCode::kUnavailable, "{} {} failed: {}", transfer->call.method, transfer->call.url,
-        transfer->error_text[0] != 0 ? transfer->error_text.data()
-                                     : curl_easy_strerror(static_cast<CURLcode>(curl_code)));
+    reply.transport_status =
+        make_call_error(transfer->call, transfer->error_text[0] != 0
+                                            ? transfer->error_text.data()
+                                            : curl_easy_strerror(static_cast<CURLcode>(curl_code)));
   }
   curl_multi_remove_handle(multi_handle_, handle);
   transfer->callback(std::move(reply));

@@ -10,13 +10,15 @@
 #include <vector>
 
 #include "common/time.h"
+#include "runtime/http/host_resolver.h"
 #include "runtime/system/mailbox.h"
 #include "tickwire/status.h"
 
 namespace tickwire {
 
 struct TlsClientOptions {
-  std::string ca_file;  // Verifies an https server. Empty means the system's certificates.
+  // The only certificates that verify an https server. Empty means the system's.
+  std::string ca_file;
   std::string certificate_file;
   std::string key_file;
 };
@@ -40,12 +42,21 @@ struct HttpReply {
 // Returns `text` with every reserved character percent-encoded.
 std::string escape_url_component(std::string_view text);
 
+enum class ConnectionPolicy : std::uint8_t {
+  // Each request in flight has a connection. Above 16 per server, requests wait for one.
+  kPooled,
+  // For servers in the same data centre. No request waits for another, and those to an https server
+  // share one HTTP/2 connection, so that a burst needs no TLS handshake.
+  kLowLatency,
+};
+
 // Keeps connections alive, uses no proxy and follows no redirect. Thread-safe.
 class HttpClient {
  public:
   using Callback = std::function<void(HttpReply)>;
 
-  explicit HttpClient(TlsClientOptions tls = {}, int max_connections_per_host = 16);
+  explicit HttpClient(TlsClientOptions tls = {},
+                      ConnectionPolicy policy = ConnectionPolicy::kPooled);
   // Pending tasks run at once, and pending requests fail, before it returns.
   ~HttpClient();
 
@@ -54,16 +65,23 @@ class HttpClient {
   HttpReply call(HttpCall call);
   // Runs `task` on the client's thread, not before `time`.
   void schedule_task(TimePoint time, std::function<void()> task);
+  // True during the destructor. A task that repeats itself must then stop.
+  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
 
  private:
   struct Transfer;
 
   void run_loop();
   void run_due_tasks(TimePoint now);
-  void start_transfer(HttpCall call, Callback callback);
+  void resolve_host(HttpCall call, Callback callback, TimePoint deadline);
+  // `resolved_host` is a value for CURLOPT_RESOLVE, or empty.
+  void start_transfer(HttpCall call, Callback callback, const std::string& resolved_host);
+  void set_connection_options(void* handle, const std::string& url) const;
   void finish_transfer(void* handle, int curl_code);
 
   TlsClientOptions tls_;
+  ConnectionPolicy policy_;
+  HostResolver resolver_;
   void* multi_handle_ = nullptr;
   Mailbox<std::pair<TimePoint, std::function<void()>>> new_tasks_;
   std::multimap<TimePoint, std::function<void()>> tasks_;

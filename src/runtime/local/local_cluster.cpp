@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "runtime/http/api_codec.h"
+#include "runtime/local/local_certificates.h"
 #include "runtime/local/local_etcd.h"
 #include "runtime/process/node_config.h"
 #include "runtime/process/report_file.h"
@@ -52,6 +53,7 @@ ProcessUsage sum_usage(const std::vector<RestartableProcess>& processes) {
 struct LocalCluster::State {
   Status prepare_directory();
   Status divide_cores();
+  Status start_etcd();
   Status start_new_node(const std::filesystem::path& executable);
   Status start_node(std::size_t index);
   [[nodiscard]] std::vector<int> get_node_cores(std::size_t index) const;
@@ -63,6 +65,7 @@ struct LocalCluster::State {
   std::vector<int> spare_cores;
   PortReservation ports;
   std::unique_ptr<LocalEtcd> etcd;
+  TlsClientOptions etcd_client_tls;
   std::vector<LocalNode> nodes;
   std::vector<NodeInstrumentation> instrumentation;
   std::vector<RestartableProcess> processes;
@@ -106,6 +109,22 @@ Status LocalCluster::State::divide_cores() {
   return {};
 }
 
+Status LocalCluster::State::start_etcd() {
+  LocalEtcdOptions etcd_options{options.directory, options.etcd_member_count, spare_cores};
+  if (options.uses_etcd_tls) {
+    const std::filesystem::path directory = options.directory / "tls";
+    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "etcd-ca", ""));
+    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "etcd", "etcd-ca"));
+    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "etcd-client", "etcd-ca"));
+    etcd_options.tls = get_local_tls_files(directory, "etcd-ca", "etcd");
+    etcd_client_tls = get_local_tls_files(directory, "etcd-ca", "etcd-client");
+  }
+  Result<std::unique_ptr<LocalEtcd>> started = LocalEtcd::start(etcd_options);
+  TICKWIRE_RETURN_IF_ERROR(started);
+  etcd = std::move(*started);
+  return {};
+}
+
 std::vector<int> LocalCluster::State::get_node_cores(std::size_t index) const {
   if (index * options.threads_per_node >= pinned_cores.size()) {
     return spare_cores;
@@ -142,6 +161,12 @@ Status LocalCluster::State::start_new_node(const std::filesystem::path& executab
       fmt::format("--client-bind=127.0.0.1:{}", *port + 1),
       fmt::format("--peer-bind=127.0.0.1:{}", *port + 1 + options.threads_per_node),
       fmt::format("--etcd-endpoints={}", fmt::join(etcd->get_endpoints(), ","))};
+  if (options.uses_etcd_tls) {
+    arguments.insert(arguments.end(),
+                     {"--etcd-ca-file=" + etcd_client_tls.ca_file,
+                      "--etcd-certificate-file=" + etcd_client_tls.certificate_file,
+                      "--etcd-key-file=" + etcd_client_tls.key_file});
+  }
   NodeInstrumentation instruments{.report_path = options.directory / (node.name + ".reports")};
   if (options.enable_fault_injection) {
     const std::filesystem::path fault_path = options.directory / (node.name + ".faults");
@@ -178,10 +203,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOpti
   state.options = options;
   TICKWIRE_RETURN_IF_ERROR(state.divide_cores());
   TICKWIRE_RETURN_IF_ERROR(state.prepare_directory());
-  Result<std::unique_ptr<LocalEtcd>> etcd =
-      LocalEtcd::start({state.options.directory, options.etcd_member_count, state.spare_cores});
-  TICKWIRE_RETURN_IF_ERROR(etcd);
-  state.etcd = std::move(*etcd);
+  TICKWIRE_RETURN_IF_ERROR(state.start_etcd());
   const std::filesystem::path executable = options.executable.empty()
                                                ? std::filesystem::read_symlink("/proc/self/exe")
                                                : options.executable;

@@ -23,6 +23,9 @@ struct LocalClusterOptions {
   std::size_t nodes_per_machine = 1;
   std::size_t zone_count = 1;
   std::size_t etcd_member_count = 1;
+  // etcd and the nodes verify each other's certificates, as with deploy/node.toml. The files are in
+  // the subdirectory `tls`. Requires the `openssl` command.
+  bool uses_etcd_tls = false;
   // Confines each node to `threads_per_node` cores of its own, and etcd to the spare cores. Fails
   // unless the caller's affinity mask leaves at least one spare core.
   bool pin_cores = false;

@@ -20,8 +20,8 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kMaxRecoveryWait = 60s;
-constexpr unsigned kShutdownTimeoutSeconds = 10;
-constexpr unsigned kStalledShutdownTimeoutSeconds = 1;  // For the log's last lines.
+constexpr std::chrono::seconds kShutdownTimeout = 10s;
+constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
 // glibc keeps free pages in the middle of a heap, so resident memory would rise with each new peak
 // and with fragmentation. A trim locks each heap for about a millisecond; see journal/soak.md.
 constexpr Duration kHeapTrimInterval = 10s;
@@ -235,7 +235,9 @@ void NodeProcess::start_store() {
   const auto observe = [this](const Status& status, Duration latency) {
     monitor_.handle_etcd_request(status, latency);
   };
-  store_ = std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get());
+  auto etcd = std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get());
+  etcd->start_probes();
+  store_ = std::move(etcd);
   etcd_check_thread_ = std::jthread([this] { monitor_.log_etcd_findings(config_.etcd); });
 }
 
@@ -469,9 +471,8 @@ Status run_node(NodeConfig config, const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(node->start());
   Status status = node->supervise();
   // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
-  alarm(node->has_stalled() ? kStalledShutdownTimeoutSeconds : kShutdownTimeoutSeconds);
+  const ExitTimer timer(node->has_stalled() ? kStalledShutdownTimeout : kShutdownTimeout);
   node.reset();
-  alarm(0);
   return status;
 }
 

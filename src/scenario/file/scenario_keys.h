@@ -63,6 +63,7 @@ void visit_keys(auto& visitor, ClusterSection& cluster) {
   visitor.visit_number("zone_count", cluster.zone_count, 1, 1000);
   visitor.visit_number("standby_count", cluster.standby_count, 1, 2);
   visitor.visit_either("etcd_member_count", cluster.etcd_member_count, 1, 3);
+  visitor.visit_flag("etcd_tls", cluster.etcd_tls);
   visitor.visit_flag("pin_cores", cluster.pin_cores);
   visitor.visit_number("link_rtt_ms", cluster.link_rtt_ms, 0, kMaxLinkRttMs);
   visitor.visit_number("link_loss_percent", cluster.link_loss_percent, 0, 100);

@@ -265,6 +265,7 @@ Result<std::unique_ptr<LocalCluster>> start_cluster(const Scenario& scenario,
        .nodes_per_machine = static_cast<std::size_t>(cluster.nodes_per_machine),
        .zone_count = static_cast<std::size_t>(cluster.zone_count),
        .etcd_member_count = static_cast<std::size_t>(cluster.etcd_member_count),
+       .uses_etcd_tls = cluster.etcd_tls,
        .pin_cores = cluster.pin_cores,
        .enable_fault_injection = true,
        .node_arguments = options.node_arguments});
