@@ -3,7 +3,10 @@ project(tickwire VERSION 0.2.0 LANGUAGES C CXX
         DESCRIPTION "Authoritative game state server with hot standbys, and its client library")
 
 include(CMakeDependentOption)
-option(TICKWIRE_BUILD_SERVER "Build tickwire::server beside tickwire::client" ON)
+set(TICKWIRE_DEPENDENCY_SOURCES "" CACHE PATH
+  "The source trees of the client's dependencies, to build only a self-contained client")
+cmake_dependent_option(TICKWIRE_BUILD_SERVER "Build tickwire::server beside tickwire::client" ON
+  "NOT TICKWIRE_DEPENDENCY_SOURCES" OFF)
 cmake_dependent_option(TICKWIRE_BUILD_ARENA "Build the arena game and the tickwire command"
   ${PROJECT_IS_TOP_LEVEL} TICKWIRE_BUILD_SERVER OFF)
 cmake_dependent_option(TICKWIRE_BUILD_TESTS "Build the tests and benchmarks"
@@ -27,7 +30,11 @@ include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
-tickwire_find_client_dependencies()
+if(TICKWIRE_DEPENDENCY_SOURCES)
+  include(cmake/bundled_dependencies.cmake)
+else()
+  tickwire_find_client_dependencies()
+endif()
 if(TICKWIRE_BUILD_SERVER)
   tickwire_find_server_dependencies()
 endif()

@@ -13,7 +13,10 @@ function(tickwire_install_component component)
 endfunction()
 
 tickwire_install_component(c c)
-tickwire_install_component(client common world snapshot transport client)
+# The static libraries of a self-contained build are for `add_subdirectory`.
+if(NOT TICKWIRE_DEPENDENCY_SOURCES)
+  tickwire_install_component(client common world snapshot transport client)
+endif()
 if(TICKWIRE_BUILD_SERVER)
   tickwire_install_component(server match journal replication node runtime scenario cli)
   install(DIRECTORY deploy scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire)
@@ -37,11 +40,11 @@ install(FILES cmake/tickwireConfig.cmake cmake/dependencies.cmake
   ${PROJECT_BINARY_DIR}/tickwireConfigVersion.cmake DESTINATION ${package_directory})
 
 # The static libraries need the development packages of their dependencies.
-set(development_packages libfmt-dev libhwy-dev libisal-dev libssl-dev libxxhash-dev pkg-config)
+set(development_packages libfmt-dev libhwy-dev libisal-dev libssl-dev libxxhash-dev)
 if(TICKWIRE_BUILD_SERVER)
   list(APPEND development_packages libcivetweb-dev libcli11-dev libcurl4-openssl-dev
     libmicrohttpd-dev libspdlog-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
-    prometheus-cpp-dev zlib1g-dev)
+    pkg-config prometheus-cpp-dev zlib1g-dev)
   # `scenario run` and `cluster up` start their own etcd. A node needs none on its machine.
   set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
 endif()

@@ -21,6 +21,13 @@ function(tickwire_add_module name)
   tickwire_set_warnings(tickwire_${name})
 endfunction()
 
+# Removes the sources whose paths match `pattern` from the module `name`.
+function(tickwire_exclude_sources name pattern)
+  get_target_property(sources tickwire_${name} SOURCES)
+  list(FILTER sources EXCLUDE REGEX ${pattern})
+  set_target_properties(tickwire_${name} PROPERTIES SOURCES "${sources}")
+endfunction()
+
 # Adds a test, benchmark or fuzz executable, which may include internal headers.
 function(tickwire_add_internal_executable name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "" "" "SOURCES;LIBRARIES")

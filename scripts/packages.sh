@@ -8,6 +8,7 @@ BUILD_PACKAGES=(
   libcivetweb-dev libcli11-dev libmicrohttpd-dev libcurl4-openssl-dev libfmt-dev
   libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev robin-map-dev zlib1g-dev
+  libmbedtls-dev
   libasio-dev libbenchmark-dev libbox2d-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
 )
 [[ $(uname -m) != x86_64 ]] || BUILD_PACKAGES+=(libipsec-mb-dev)
@@ -20,6 +21,7 @@ TEST_PACKAGES=(
   shellcheck
   xauth xdotool xvfb
   dpkg-dev file g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime
+  g++-aarch64-linux-gnu qemu-user wine wine64
 )
 
 # Installs those of the named packages that are missing.

@@ -102,22 +102,8 @@ test_deb() {
   play_scenario deb_hockey/hockey
 }
 
-# Debian has no Windows builds of the dependencies, so this compiles against their portable headers
-# and does not link.
-test_windows_compilation() {
-  mkdir windows_headers
-  ln -s /usr/include/{asio,fmt,hwy,isa-l,xxhash.h} windows_headers
-  cp -rs /usr/include/openssl "/usr/include/$(gcc -dumpmachine)/openssl" windows_headers
-  find "$source_directory"/src/{common,world,snapshot,transport,client,c_api} -name '*.cpp' \
-    ! -name '*_ipsec_mb.cpp' -print0 |
-    xargs -0 -n 1 -P "$(nproc)" ccache x86_64-w64-mingw32-g++-posix -std=c++20 -Wall -Werror \
-      -DTW_BUILDING_LIBRARY -D_WIN32_WINNT=0x0A00 -isystem windows_headers \
-      -I"$source_directory/include" -I"$source_directory/src" -c
-}
-
 tests=("$@")
-((${#tests[@]} > 0)) ||
-  tests=(find_package c_api client_only fetch_content deb windows_compilation)
+((${#tests[@]} > 0)) || tests=(find_package c_api client_only fetch_content deb)
 for name in "${tests[@]}"; do
   echo "Packaging test: $name"
   "test_$name"

@@ -29,6 +29,13 @@ tickwire_add_tests(world tickwire_world)
 set(allocation_wrappers -Wl,--wrap=_Znwm,--wrap=_ZnwmSt11align_val_t)
 tickwire_add_tests(snapshot tickwire_snapshot ${allocation_wrappers})
 tickwire_add_tests(transport tickwire_transport ${allocation_wrappers})
+# The same tests of the cipher and of tokens, on the library of the self-contained client.
+find_library(MBEDCRYPTO_LIBRARY mbedcrypto REQUIRED)
+file(GLOB mbedtls_sources ${PROJECT_SOURCE_DIR}/src/transport/crypto/*_mbedtls.cpp)
+tickwire_add_internal_executable(mbedtls_test
+  SOURCES transport/aead_test.cpp transport/connect_token_test.cpp ${mbedtls_sources}
+  LIBRARIES tickwire_transport ${MBEDCRYPTO_LIBRARY} GTest::gmock GTest::gtest_main rapidcheck)
+add_test(NAME mbedtls_test COMMAND mbedtls_test)
 tickwire_add_tests(client tickwire_client tickwire_runtime)
 tickwire_add_tests(c_api tickwire_c tickwire_client tickwire_node)
 tickwire_add_tests(match tickwire_match ${allocation_wrappers})

@@ -16,3 +16,11 @@ if(LINUX)
   target_link_options(tickwire_c PRIVATE
     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 endif()
+if(TICKWIRE_DEPENDENCY_SOURCES AND NOT MSVC)
+  # The C++ runtime is inside the library too.
+  target_link_options(tickwire_c PRIVATE -static-libstdc++ -static-libgcc LINKER:--gc-sections
+    $<$<PLATFORM_ID:Windows>:-static>)
+endif()
+if(WIN32)
+  set_target_properties(tickwire_c PROPERTIES PREFIX "")  # .NET looks for tickwire.dll.
+endif()

@@ -3,6 +3,9 @@
 // it.
 #pragma once
 
+#include <hwy/cache_control.h>
+
+#include <atomic>
 #include <cstddef>
 #include <iterator>
 
@@ -12,13 +15,13 @@ inline constexpr std::size_t kCacheLineBytes = 64;
 
 inline void prefetch_bytes(const void* address, std::size_t size) {
   // Without a side effect, GCC removes the calls of a function that only prefetches.
-  asm volatile("");
+  std::atomic_signal_fence(std::memory_order_acquire);
   const auto* const bytes = static_cast<const char*>(address);
   for (std::size_t offset = 0; offset + 1 < size; offset += kCacheLineBytes) {
-    __builtin_prefetch(bytes + offset);
+    hwy::Prefetch(bytes + offset);
   }
   if (size != 0) {
-    __builtin_prefetch(bytes + size - 1);
+    hwy::Prefetch(bytes + size - 1);
   }
 }
 

@@ -1,10 +1,5 @@
 #include "transport/aead.h"
 
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-#include <openssl/rand.h>
-
 #include "common/byte_stream.h"
 #include "tickwire/status.h"
 
@@ -27,15 +22,8 @@ Secret derive_secret(const Secret& secret, std::string_view label, ByteSpan cont
   writer.write_bytes(context);
   writer.write_fixed<std::uint8_t>(1);
   Secret derived;
-  check(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
-             to_unsigned(message.data()), message.size(), to_unsigned(derived.data()),
-             nullptr) != nullptr,
-        "OpenSSL failed to compute HMAC-SHA-256");
+  compute_hmac_sha256(secret, message, derived);
   return derived;
-}
-
-bool compare_in_constant_time(ByteSpan left, ByteSpan right) {
-  return left.size() == right.size() && CRYPTO_memcmp(left.data(), right.data(), left.size()) == 0;
 }
 
 void Aead::seal(std::uint64_t nonce, std::span<std::byte> packet, std::size_t header_size) {
@@ -63,9 +51,6 @@ std::optional<ByteSpan> Aead::open_in_place(std::uint64_t nonce, std::span<std::
   return open(nonce, packet, header_size, packet.subspan(std::min(header_size, packet.size())));
 }
 
-void SystemEntropy::fill_bytes(std::span<std::byte> output) {
-  check(RAND_bytes_ex(nullptr, to_unsigned(output.data()), output.size(), 0) == 1,
-        "OpenSSL failed to generate random bytes");
-}
+void SystemEntropy::fill_bytes(std::span<std::byte> output) { fill_random_bytes(output); }
 
 }  // namespace tickwire

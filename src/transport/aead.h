@@ -7,6 +7,7 @@
 
 #include "common/entropy.h"
 #include "tickwire/types.h"
+#include "transport/crypto/primitives.h"
 #include "transport/gcm_cipher.h"
 
 namespace tickwire {
@@ -17,9 +18,6 @@ using Secret = std::array<std::byte, 32>;
 // HKDF-Expand with SHA-256. Results for different (`label`, `context`) pairs are independent.
 // `secret` must be uniformly random. Takes a few microseconds, so keep it off the tick path.
 [[nodiscard]] Secret derive_secret(const Secret& secret, std::string_view label, ByteSpan context);
-
-// Compares in a time that depends only on the sizes.
-[[nodiscard]] bool compare_in_constant_time(ByteSpan left, ByteSpan right);
 
 // AES-128-GCM under one key. Construction allocates and expands the key; `seal` and `open` do
 // neither. The caller must never seal twice with one (key, nonce) pair. Not thread-safe.

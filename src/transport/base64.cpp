@@ -1,17 +1,13 @@
 #include "transport/base64.h"
 
-#include <openssl/evp.h>
-
 #include <algorithm>
 
-#include "common/byte_stream.h"
+#include "transport/crypto/primitives.h"
 
 namespace tickwire {
 
 std::string encode_base64(ByteSpan bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()), to_unsigned(bytes.data()),
-                  static_cast<int>(bytes.size()));
+  std::string text = encode_padded_base64(bytes);
   text.resize((bytes.size() * 4 + 2) / 3);
   std::ranges::replace(text, '+', '-');
   std::ranges::replace(text, '/', '_');
@@ -23,15 +19,13 @@ std::optional<Bytes> decode_base64(std::string_view text) {
   std::ranges::replace(padded, '-', '+');
   std::ranges::replace(padded, '_', '/');
   padded.resize((text.size() + 3) / 4 * 4, '=');
-  Bytes bytes(padded.size() / 4 * 3);
-  if (EVP_DecodeBlock(to_unsigned(bytes.data()),
-                      reinterpret_cast<const unsigned char*>(padded.data()),
-                      static_cast<int>(padded.size())) < 0) {
+  std::optional<Bytes> bytes = decode_padded_base64(padded);
+  if (!bytes) {
     return std::nullopt;
   }
-  bytes.resize(text.size() * 3 / 4);
-  // OpenSSL tolerates whitespace, inner padding and nonzero trailing bits.
-  if (encode_base64(bytes) != text) {
+  bytes->resize(text.size() * 3 / 4);
+  // The library may tolerate whitespace, inner padding and nonzero trailing bits.
+  if (encode_base64(*bytes) != text) {
     return std::nullopt;
   }
   return bytes;

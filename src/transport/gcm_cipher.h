@@ -1,9 +1,10 @@
-// AES-128-GCM from a library. TICKWIRE_USE_IPSEC_MB selects one of two implementations.
+// AES-128-GCM from a library. The build selects one of the implementations in transport/crypto.
 #pragma once
 
 #include <array>
 #include <memory>
 
+#include "tickwire/status.h"
 #include "tickwire/types.h"
 
 namespace tickwire {
@@ -11,6 +12,9 @@ namespace tickwire {
 inline constexpr std::size_t kAeadTagBytes = 16;
 
 using GcmNonce = std::array<std::uint8_t, 12>;
+
+// Fails if the library cannot run on this processor. Constructing a GcmCipher then aborts.
+[[nodiscard]] Status check_cipher_support();
 
 class GcmCipher {
  public:

@@ -1,9 +1,8 @@
 #include "world/world_access.h"
 
 #include <xxhash.h>
-#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
-// Makes the XXH3 functions select AVX2 or AVX-512 at run time. The hashes are the same. It is an
-// optional part of xxHash, which a client's platform may lack.
+#ifdef TICKWIRE_USE_XXHASH_DISPATCH
+// Makes the XXH3 functions select AVX2 or AVX-512 at run time. The hashes are the same.
 #include <xxh_x86dispatch.h>
 #endif
 

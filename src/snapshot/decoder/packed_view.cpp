@@ -77,7 +77,7 @@ HWY_INLINE std::size_t for_each_vector(ConstMaskSpan alive, Visitor visit) {
   std::size_t rank = 0;
   for (std::size_t block = 0; block < alive.size(); ++block) {
     const std::uint64_t word = alive[block];
-#pragma GCC unroll 4
+    HWY_UNROLL(4)
     for (std::size_t lane = 0; lane < 64; lane += lane_count) {
       const std::uint64_t bits = word >> lane & ((std::uint64_t{1} << lane_count) - 1);
       visit(block * 64 + lane, bits, rank);
@@ -159,7 +159,7 @@ struct WordColumns {
   HWY_INLINE explicit WordColumns(const WordLocation<Leader, Follower, FollowerCount>& location)
       : leader(location.leader) {
     formats[0] = location.formats[0];
-#pragma GCC unroll 4
+    HWY_UNROLL(4)
     for (std::size_t index = 0; index != FollowerCount; ++index) {
       followers[index] = location.words + location.first_words[index + 1];
       formats[index + 1] = location.formats[index + 1];
@@ -170,7 +170,7 @@ struct WordColumns {
   template <class Visitor>
   HWY_INLINE void for_each(Visitor visit) const {
     visit(leader, formats[0]);
-#pragma GCC unroll 4
+    HWY_UNROLL(4)
     for (std::size_t index = 0; index != FollowerCount; ++index) {
       visit(followers[index], formats[index + 1]);
     }

@@ -49,7 +49,7 @@ HWY_INLINE void for_each_word(const SymbolBatch& batch, const ColumnPlan& column
   std::int32_t* const words = WorldAccess::get_words(view).data();
   const std::uint16_t* const indices = batch.indices.data();
   const std::size_t row_count = batch.indices.size();
-#pragma GCC unroll 4
+  HWY_UNROLL(4)
   for (std::size_t row = 0; row < row_count; ++row) {
     visit(words[first_word + indices[row]], row);
   }

@@ -116,8 +116,8 @@ void read_symbols(BitReader& reader, const RecordTable& table, std::size_t recor
   ValueRun* run = symbols.data();
   for (const ValueCode& code : table.codes) {
     const SymbolTable* const symbol_table = &tables[code.scale][code.shape];
-    __builtin_prefetch(&symbol_table->lengths[0]);
-    __builtin_prefetch(&symbol_table->lengths[kCacheLineBytes]);
+    hwy::Prefetch(&symbol_table->lengths[0]);
+    hwy::Prefetch(&symbol_table->lengths[kCacheLineBytes]);
     frequent_steps[frequent_count] = {symbol_table, run->data()};
     all_steps[all_count] = {symbol_table, run->data()};
     frequent_count += code.usage == Usage::kFrequent ? 1 : 0;

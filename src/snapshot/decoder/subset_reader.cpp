@@ -41,7 +41,7 @@ HWY_INLINE bool read_ranks(BitReader& input, std::size_t set_size, std::size_t l
   std::uint64_t next_bits = reader.peek_bits();
   for (std::size_t rank = 0; listed_count > 0; --listed_count) {
     if (HWY_LIKELY((next_bits & make_low_mask(kShortZeroCount)) != 0)) {
-      const auto zero_count = static_cast<std::size_t>(__builtin_ctzll(next_bits));
+      const auto zero_count = hwy::Num0BitsBelowLS1Bit_Nonzero64(next_bits);
       const std::uint64_t bits = reader.peek_bits() >> 1 >> zero_count;
       rank += zero_count << gap_bits | (bits & make_low_mask(gap_bits));
       next_bits = bits >> gap_bits;
@@ -80,7 +80,7 @@ std::span<std::uint16_t> read_members(BitReader& reader, ConstMaskSpan set, std:
   const std::uint64_t listed_count = reader.read_golomb(kSubsetSizeOrder);
   std::size_t set_size = 0;
   for (const std::uint64_t word : set) {
-    set_size += static_cast<std::size_t>(__builtin_popcountll(word));
+    set_size += hwy::PopCount(word);
   }
   MaskBuffer ranks;
   std::fill_n(ranks.begin(), set.size() + 2, 0);
@@ -94,7 +94,7 @@ std::span<std::uint16_t> read_members(BitReader& reader, ConstMaskSpan set, std:
     const std::uint64_t bits = ranks[rank / 64] >> rank % 64 | ranks[rank / 64 + 1]
                                                                    << 1 << (63 - rank % 64);
     subset.mask[block] = deposit_bits(bits ^ inversion, set[block]);
-    rank += static_cast<std::size_t>(__builtin_popcountll(set[block]));
+    rank += hwy::PopCount(set[block]);
   }
   const ConstMaskSpan mask = std::span(subset.mask).first(set.size());
   const std::span members = inversion == 0 && listed_count < 4 * set.size()

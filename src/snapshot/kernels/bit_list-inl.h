@@ -133,7 +133,7 @@ HWY_INLINE std::span<std::uint16_t> list_sparse_bits(ConstMaskSpan mask, std::ui
     const auto count = static_cast<unsigned>(std::min<std::size_t>(mask.size_bytes() - first, 32));
     offsets_end = append_byte_bits<4>(~is_zero & make_low_mask(count), first_offset, offsets_end);
   }
-#pragma GCC unroll 4
+  HWY_UNROLL(4)
   for (const std::uint16_t& offset : std::span(offsets.data(), offsets_end)) {
     // Two loads of the offset take fewer instructions than a move from one register to the other.
     const std::size_t byte = bytes[*static_cast<const volatile std::uint16_t*>(&offset)];

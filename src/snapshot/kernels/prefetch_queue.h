@@ -28,7 +28,7 @@ class PrefetchQueue {
     std::span<const std::byte>& range = ranges_[first_];
     if (range.size() > kStepBytes) [[likely]] {
       for (std::size_t offset = 0; offset < kStepBytes; offset += kCacheLineBytes) {
-        __builtin_prefetch(&range[offset]);
+        hwy::Prefetch(&range[offset]);
       }
       range = range.subspan(kStepBytes);
     } else {

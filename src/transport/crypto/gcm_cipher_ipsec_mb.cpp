@@ -5,25 +5,34 @@
 #include "common/byte_stream.h"
 #include "common/prefetch.h"
 #include "tickwire/status.h"
-#include "transport/aead.h"
+#include "transport/crypto/primitives.h"
+#include "transport/gcm_cipher.h"
 
 namespace tickwire {
 namespace {
 
+// Returns null if the library does not support this processor.
 // Only the table of functions for this processor is read, so all threads can share the manager.
 const IMB_MGR* get_manager() {
   static const IMB_MGR* const shared_manager = [] {
     IMB_MGR* const manager = alloc_mb_mgr(0);
     check(manager != nullptr, "intel-ipsec-mb failed to allocate its manager");
     init_mb_mgr_auto(manager, nullptr);
-    check(imb_get_errno(manager) == 0,
-          "intel-ipsec-mb does not support this processor; build with TICKWIRE_USE_IPSEC_MB=OFF");
-    return manager;
+    return imb_get_errno(manager) == 0 ? manager : nullptr;
   }();
   return shared_manager;
 }
 
 }  // namespace
+
+Status check_cipher_support() {
+  if (get_manager() == nullptr) {
+    return {StatusCode::kFailedPrecondition,
+            "this processor lacks AES-NI or PCLMULQDQ, which this build requires; expose them to "
+            "the virtual machine, or build with TICKWIRE_USE_IPSEC_MB=OFF"};
+  }
+  return {};
+}
 
 struct GcmCipher::KeySchedule {
   alignas(64) gcm_key_data key_data;
@@ -35,6 +44,7 @@ void GcmCipher::KeyScheduleDeleter::operator()(KeySchedule* schedule) const {
 }
 
 GcmCipher::GcmCipher(std::span<const std::byte, 16> key) : schedule_(new KeySchedule) {
+  check(get_manager() != nullptr, "intel-ipsec-mb does not support this processor");
   IMB_AES128_GCM_PRE(get_manager(), key.data(), &schedule_->key_data);
 }
 

@@ -38,6 +38,8 @@ std::array<OSSL_PARAM, 2> make_tag_parameters(std::byte* tag) {
 
 }  // namespace
 
+Status check_cipher_support() { return {}; }
+
 struct GcmCipher::KeySchedule {
   EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
 };
