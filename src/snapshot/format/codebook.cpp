@@ -16,11 +16,7 @@ constexpr unsigned kShiftBits = 5;
 constexpr unsigned kSlopeOrder = 4;
 constexpr int kSlopeMantissaBits = 8;
 constexpr std::size_t kMaxCodeBytes = 20;
-constexpr std::size_t kMaxTableHeaderBytes = 4;
-
-std::size_t count_max_pieces(const RecordTable& table) {
-  return (kMaxTableHeaderBytes + table.codes.size() * kMaxCodeBytes) * 8 / kMaxBitsPerCall + 1;
-}
+constexpr std::size_t kMaxCodePieceCount = kMaxCodeBytes * 8 / kMaxBitsPerCall + 1;
 
 // Biases are mostly round numbers, so their trailing zeros are counted.
 void write_predictor(BitWriter& writer, const Predictor& predictor) {
@@ -61,22 +57,33 @@ Predictor read_predictor(BitReader& reader) {
   return predictor;
 }
 
-void write_table(BitWriter& writer, const RecordTable& table) {
-  writer.write_bits(static_cast<std::uint64_t>(table.timing), kTimingBits);
-  for (const ValueCode& code : table.codes) {
-    write_predictor(writer, code.predictor);
-    writer.write_bits(static_cast<std::uint64_t>(code.usage), kUsageBits);
-    if (code.usage != Usage::kConstant) {
-      writer.write_bits(code.shape, kShapeBits);
-      writer.write_golomb(code.scale, kScaleOrder);
-    }
+void write_code(BitWriter& writer, const ValueCode& code) {
+  write_predictor(writer, code.predictor);
+  writer.write_bits(static_cast<std::uint64_t>(code.usage), kUsageBits);
+  if (code.usage != Usage::kConstant) {
+    writer.write_bits(code.shape, kShapeBits);
+    writer.write_golomb(code.scale, kScaleOrder);
   }
 }
+
+// Collects a few bits as one piece.
+struct PieceWriter {
+  void write_bits(std::uint64_t value, unsigned bit_count) {
+    bits |= value << length;
+    length += bit_count;
+  }
+
+  std::uint64_t bits = 0;
+  unsigned length = 0;
+};
 
 void read_table(BitReader& reader, RecordTable& table) {
   table.timing =
       require_at_most(reader, reader.read_bits(kTimingBits), ChangeTiming::kBeforeMovement);
   for (ValueCode& code : table.codes) {
+    if (!reader.read_bool()) {
+      continue;
+    }
     code = {read_predictor(reader)};
     code.usage = require_at_most(reader, reader.read_bits(kUsageBits), Usage::kFrequent);
     if (code.usage != Usage::kConstant) {
@@ -164,32 +171,48 @@ RecordTable& CodebookReader::save_table(Codebook& codebook, std::size_t index) {
 CodebookSender::CodebookSender(const CodecPlan& plan, Tick first_tick)
     : tables_(make_default_codebook(plan)), first_tick_(first_tick) {
   for (const RecordTable& table : tables_) {
-    max_piece_count_ += count_max_pieces(table);
+    max_piece_count_ += 1 + table.codes.size() * kMaxCodePieceCount;
   }
 }
 
 void CodebookSender::set_table(std::size_t index, const RecordTable& table, Tick tick) {
-  tables_[index] = table;
-  if (const auto old = std::ranges::find(changes_, index, &Change::table_index);
+  if (const auto old = std::ranges::find(changes_, index, &TableChange::table_index);
       old != changes_.end()) {
     std::rotate(old, old + 1, changes_.end());
   } else {
-    changes_.push_back({index});
+    changes_.push_back(
+        {.table_index = index, .codes = std::vector<CodeChange>(table.codes.size())});
+    for (CodeChange& code : changes_.back().codes) {
+      code.pieces.reserve(kMaxCodePieceCount);
+    }
   }
-  Change& change = changes_.back();
+  TableChange& change = changes_.back();
   change.tick = tick;
-  encoded_table_.clear();
-  BitWriter writer(encoded_table_);
-  write_listed_index(writer, index, tables_.size());
-  write_table(writer, table);
+  PieceWriter header;
+  write_listed_index(header, index, tables_.size());
+  header.write_bits(static_cast<std::uint64_t>(table.timing), kTimingBits);
+  change.header = make_piece(header.bits, header.length);
+  for (std::size_t value = 0; value < table.codes.size(); ++value) {
+    if (table.codes[value] != tables_[index].codes[value]) {
+      change.codes[value].tick = tick;
+      encode_code(table.codes[value], change.codes[value].pieces);
+    }
+  }
+  tables_[index] = table;
+}
+
+void CodebookSender::encode_code(const ValueCode& code, std::vector<Piece>& pieces) {
+  encoded_code_.clear();
+  BitWriter writer(encoded_code_);
+  writer.write_bool(true);
+  write_code(writer, code);
   const std::size_t bit_count = writer.get_bit_count();
   writer.finish();
-  change.pieces.clear();
-  change.pieces.reserve(count_max_pieces(table));
-  for (BitReader reader(encoded_table_); reader.get_bit_count() < bit_count;) {
+  pieces.clear();
+  for (BitReader reader(encoded_code_); reader.get_bit_count() < bit_count;) {
     const auto length = static_cast<unsigned>(
         std::min<std::size_t>(bit_count - reader.get_bit_count(), kMaxBitsPerCall));
-    change.pieces.push_back(make_piece(reader.read_bits(length), length));
+    pieces.push_back(make_piece(reader.read_bits(length), length));
   }
 }
 
@@ -200,7 +223,14 @@ Piece* CodebookSender::append_changes(Tick first_unknown_tick, Piece* output) co
   }
   for (auto change = changes_.rbegin();
        change != changes_.rend() && change->tick >= first_unknown_tick; ++change) {
-    output = std::ranges::copy(change->pieces, output).out;
+    *output++ = change->header;
+    for (const CodeChange& code : change->codes) {
+      if (code.tick >= first_unknown_tick) {
+        output = std::ranges::copy(code.pieces, output).out;
+      } else {
+        *output++ = make_piece(0, 1);
+      }
+    }
   }
   *output = make_piece(0, 1);  // No changes, or the end of their list.
   return output + 1;

@@ -1,6 +1,6 @@
 // The record tables of a match, and their transmission.
 //
-// The encoder adapts the tables to the game. A payload carries every table that changed at or after
+// The encoder adapts the tables to the game. A payload carries every code that changed at or after
 // its baseline, so a client that decodes it holds the encoder's tables, whatever it has lost.
 #pragma once
 
@@ -53,15 +53,22 @@ class CodebookSender {
   [[nodiscard]] std::size_t get_max_piece_count() const { return max_piece_count_; }
 
  private:
-  struct Change {
-    std::size_t table_index = 0;
-    Tick tick = 0;
+  struct CodeChange {
+    std::optional<Tick> tick;  // Nullopt while the code is the default.
     std::vector<Piece> pieces;
   };
+  struct TableChange {
+    std::size_t table_index = 0;
+    Tick tick = 0;
+    Piece header{};
+    std::vector<CodeChange> codes;  // The last change of each.
+  };
+
+  void encode_code(const ValueCode& code, std::vector<Piece>& pieces);
 
   Codebook tables_;
-  std::vector<Change> changes_;  // The last one of each table that has changed, the newest last.
-  Bytes encoded_table_;
+  std::vector<TableChange> changes_;  // One for each table that has changed, the newest last.
+  Bytes encoded_code_;
   Tick first_tick_;
   std::size_t max_piece_count_ = 2;
 };
