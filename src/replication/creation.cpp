@@ -7,6 +7,7 @@
 namespace tickwire::replication {
 namespace {
 
+// It starts when the last game is loaded. Each host limits the time of its own load.
 constexpr Duration kSeedingTimeout = 3s;
 
 }  // namespace
@@ -34,6 +35,9 @@ Status Creation::update(TimePoint now) {
 }
 
 Status Creation::seed_standbys(TimePoint now) {
+  if (!state_.has_loaded_game || std::ranges::any_of(spares_, &Follower::is_loading_game)) {
+    timeout_time_ = now + kSeedingTimeout;
+  }
   if (now >= timeout_time_) {
     return make_error(StatusCode::kUnavailable, "the standbys were not seeded within {} ms",
                       to_milliseconds(kSeedingTimeout));
@@ -53,8 +57,9 @@ Status Creation::seed_standbys(TimePoint now) {
                         status.get_message());
     }
   }
-  if (std::ranges::all_of(spares_,
-                          [&](const Follower& spare) { return spare.is_responsive(now); })) {
+  if (state_.has_loaded_game && std::ranges::all_of(spares_, [&](const Follower& spare) {
+        return spare.is_responsive(now);
+      })) {
     for (const Follower& spare : spares_) {
       proposal_.standbys.push_back(spare.get_endpoint());
     }

@@ -19,10 +19,19 @@ constexpr int kMaxRedundantTickRate = 24;
 Follower::Follower(ReplicaState& state, ReplicaEndpoint endpoint)
     : state_(&state), endpoint_(std::move(endpoint)) {}
 
-void Follower::start_seeding() {
-  seed_tick_ = state_->simulated_tick;
-  progress_.held_tick = seed_tick_;  // Keeps the later frames in the log.
-  seed_sender_.emplace(state_->host.create_seed(), state_->log.get_position(seed_tick_));
+void Follower::send_seed(Bytes seed) { seed_sender_.emplace(std::move(seed), seed_position_); }
+
+void Follower::update_seeding(TimePoint now) {
+  if (phase_ == Phase::kAwaitingSeed && state_->has_loaded_game) {
+    phase_ = Phase::kSeeding;
+    seed_position_ = state_->log.get_position(state_->simulated_tick);
+    progress_.held_tick = seed_position_.tick;  // Keeps the later frames in the log.
+    state_->host.create_seed(endpoint_.id);
+  }
+  while (const auto chunk = seed_sender_ ? seed_sender_->poll_chunk(now) : std::nullopt) {
+    state_->send(endpoint_, *chunk, kAnyRevision);
+    record_send(now);
+  }
 }
 
 void Follower::start_term(Term term, TimePoint now) {
@@ -36,7 +45,7 @@ void Follower::start_term(Term term, TimePoint now) {
 }
 
 void Follower::send_new_slices(ByteSpan hints, TimePoint now) {
-  if (seed_sender_ || term_ == 0) {
+  if (phase_ != Phase::kStreaming || term_ == 0) {
     return;
   }
   const FrameLog& log = state_->log;
@@ -52,7 +61,9 @@ void Follower::send_new_slices(ByteSpan hints, TimePoint now) {
 }
 
 void Follower::send_probe(TimePoint now) {
-  if (seed_sender_) {
+  if (phase_ != Phase::kStreaming) {
+    state_->send(endpoint_, SeedQuery{}, kAnyRevision);
+    record_send(now);
     return;
   }
   const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
@@ -107,22 +118,25 @@ void Follower::update(bool is_awaited, TimePoint now) {
   if (is_overdue_ && !is_silent_) {
     state_->store.poll_availability(half_timeout);
   }
-  if (seed_sender_) {
-    while (const std::optional<SeedChunkMessage> chunk = seed_sender_->poll_chunk(now)) {
-      state_->send(endpoint_, *chunk, kAnyRevision);
-      record_send(now);
-    }
-  } else if (now >= get_next_deadline()) {
+  if (phase_ != Phase::kStreaming) {
+    update_seeding(now);
+  }
+  if (now >= get_probe_time()) {
     unanswered_probe_count_ = std::min(unanswered_probe_count_ + 1, kMaxBackoffExponent);
     send_probe(now);
   }
 }
 
 TimePoint Follower::get_next_deadline() const {
-  if (seed_sender_) {
-    return seed_sender_->get_next_deadline();
-  }
+  return std::min(get_probe_time(), seed_sender_ ? seed_sender_->get_next_deadline() : kNever);
+}
+
+TimePoint Follower::get_probe_time() const {
   Duration interval = state_->get_heartbeat_interval();
+  if (phase_ != Phase::kStreaming) {
+    // A spare that is lost to a few dropped datagrams costs another load of the game.
+    return send_time_ + (unanswered_since_ ? interval / 4 : interval);
+  }
   if (is_awaited_ && !progress_.seal_time) {
     const Duration timeout = smoothed_round_trip_ * 3 / 2 + kAckDelayAllowance;
     interval = std::min(interval, timeout * (1 << unanswered_probe_count_));
@@ -142,7 +156,22 @@ void Follower::handle_seed_ack(const SeedAckMessage& ack, TimePoint now) {
   }
   record_answer();
   seed_sender_->handle_ack(ack.index, now);
-  if (ack.is_loaded) {
+}
+
+void Follower::handle_seed_status(const SeedStatus& status, TimePoint now) {
+  if (phase_ == Phase::kStreaming) {
+    return;
+  }
+  record_answer();
+  progress_.health.is_leaving = status.is_leaving;
+  if (!status.load_status.is_ok()) {
+    load_status_ = status.load_status;
+  } else if (status.phase == SeedStatus::Phase::kLoadingGame) {
+    phase_ = std::max(phase_, Phase::kLoadingGame);
+  } else if (status.phase == SeedStatus::Phase::kAwaitingSeed) {
+    phase_ = std::max(phase_, Phase::kAwaitingSeed);
+  } else if (status.phase == SeedStatus::Phase::kSeeded && seed_sender_) {
+    phase_ = Phase::kStreaming;
     seed_sender_.reset();
     start_term(term_, now);
   }
@@ -150,7 +179,7 @@ void Follower::handle_seed_ack(const SeedAckMessage& ack, TimePoint now) {
 
 void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint now) {
   const FrameLog& log = state_->log;
-  if (seed_sender_ || ack.term != term_ || ack.last_tick > log.get_last_tick() ||
+  if (phase_ != Phase::kStreaming || ack.term != term_ || ack.last_tick > log.get_last_tick() ||
       ack.end_offset > log.get_end_offset()) {
     return;
   }
@@ -202,10 +231,12 @@ void Follower::record_round_trip(std::uint64_t sequence, TimePoint now) {
 
 bool Follower::is_behind_log() const {
   const LogPosition start = state_->log.get_start();
-  return (seed_sender_ || progress_.ack_time) && progress_.held_tick < start.tick;
+  return (phase_ == Phase::kSeeding || progress_.ack_time) && progress_.held_tick < start.tick;
 }
 
-bool Follower::is_lost() const { return is_gone_ || is_silent_ || is_behind_log(); }
+bool Follower::is_lost() const {
+  return is_gone_ || is_silent_ || !load_status_.is_ok() || is_behind_log();
+}
 
 bool Follower::is_fit() const {
   return is_promotable() && !progress_.health.is_leaving && !progress_.health.is_lagging;

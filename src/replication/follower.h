@@ -24,8 +24,10 @@ class Follower {
   // A standby that already holds a prefix of the log.
   Follower(ReplicaState& state, ReplicaEndpoint endpoint);
 
-  // Starts from a seed at the simulated tick instead.
-  void start_seeding();
+  // Starts from a seed instead, which is cut at the simulated tick once both games are loaded.
+  void start_seeding() { phase_ = Phase::kQuerying; }
+  // Answers ReplicaHost::create_seed.
+  void send_seed(Bytes seed);
   // Forgets what was acknowledged in the previous term. In term 0, only heartbeats are sent.
   void start_term(Term term, TimePoint now);
 
@@ -40,21 +42,28 @@ class Follower {
 
   void handle_ack(const AckMessage& ack, Revision revision, TimePoint now);
   void handle_seed_ack(const SeedAckMessage& ack, TimePoint now);
+  void handle_seed_status(const SeedStatus& status, TimePoint now);
   void set_gone() { is_gone_ = true; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
 
   [[nodiscard]] const ReplicaEndpoint& get_endpoint() const { return endpoint_; }
   [[nodiscard]] ReplicaId get_id() const { return endpoint_.id; }
   [[nodiscard]] const FollowerProgress& get_progress() const { return progress_; }
+  // True while it reports that it loads its game.
+  [[nodiscard]] bool is_loading_game() const { return phase_ == Phase::kLoadingGame && !is_lost(); }
+  // False until its seed is cut. It needs no frame of the log until then.
+  [[nodiscard]] bool has_log_position() const { return phase_ >= Phase::kSeeding; }
+  // The error with which its game failed to load.
+  [[nodiscard]] const Status& get_load_status() const { return load_status_; }
   // The tick of its seed. It cannot serve earlier frames to another standby.
-  [[nodiscard]] Tick get_seed_tick() const { return seed_tick_; }
+  [[nodiscard]] Tick get_seed_tick() const { return seed_position_.tick; }
   // When this primary added it to the configuration, or the distant past.
   [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
   // True if its answer is half a failure timeout late.
   [[nodiscard]] bool is_overdue() const { return is_overdue_; }
-  // True if it is gone or silent, or needs frames that the log has dropped.
+  // True if it is gone or silent, has no game, or needs frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
   // True if there is no reason to replace it.
@@ -65,17 +74,23 @@ class Follower {
   [[nodiscard]] std::string_view describe_condition() const;
 
  private:
+  enum class Phase : std::uint8_t { kQuerying, kLoadingGame, kAwaitingSeed, kSeeding, kStreaming };
+
+  void update_seeding(TimePoint now);
   void send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, TimePoint now);
   void record_send(TimePoint now);
   void record_answer();
   void record_round_trip(std::uint64_t sequence, TimePoint now);
   void advance_stream(const AckMessage& ack, TimePoint now);
+  [[nodiscard]] TimePoint get_probe_time() const;
   [[nodiscard]] bool is_behind_log() const;
 
   ReplicaState* state_;
   ReplicaEndpoint endpoint_;
+  Phase phase_ = Phase::kStreaming;
+  Status load_status_;
   std::optional<SeedSender> seed_sender_;
-  Tick seed_tick_ = 0;
+  LogPosition seed_position_;
   Term term_ = 0;
   Revision known_revision_ = 0;
   FollowerProgress progress_;

@@ -11,6 +11,8 @@ constexpr Duration kMinSearchBackoff = 50ms;
 constexpr Duration kMaxSearchBackoff = 400ms;
 constexpr Duration kMaxUrgentSearchBackoff = 100ms;
 constexpr Duration kExclusionTime = 500ms;
+// A missing file is not repaired sooner, and each attempt logs an error on that node.
+constexpr Duration kLoadFailureExclusionTime = 30s;
 
 }  // namespace
 
@@ -56,6 +58,11 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
   for (const Exclusion& exclusion : exclusions_) {
     request.excluded_workers.push_back(exclusion.worker);
   }
+  std::erase_if(load_failures_,
+                [&](const LoadFailure& failure) { return now >= failure.exclusion_end_time; });
+  for (const LoadFailure& failure : load_failures_) {
+    request.excluded_nodes.push_back(failure.node);
+  }
 
   search_state_ = SearchState::kRunning;
   search_start_time_ = now;
@@ -72,6 +79,9 @@ void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, Ti
       std::exchange(search_state_, SearchState::kIdle) == SearchState::kCancelled;
   search_status_ = is_cancelled ? Status() : result.get_status();
   if (!result.is_ok()) {
+    if (search_status_.get_code() == StatusCode::kUnavailable && !load_failures_.empty()) {
+      search_status_ = {StatusCode::kUnavailable, load_failures_.back().status.get_message()};
+    }
     search_backoff_ = std::clamp(2 * search_backoff_, kMinSearchBackoff, kMaxSearchBackoff);
   } else if (is_cancelled || state_.is_diverged) {
     state_.send(*result, ConfigNotice{.is_dismissal = true}, kAnyRevision);
@@ -103,7 +113,10 @@ void FollowerSet::dismiss_spares(const std::function<bool(const Follower&)>& pre
       return false;
     }
     state_.send(follower.get_endpoint(), ConfigNotice{.is_dismissal = true}, 0);
-    if (!follower.is_fit()) {
+    if (!follower.get_load_status().is_ok()) {
+      load_failures_.push_back({follower.get_endpoint().worker.node, follower.get_load_status(),
+                                now + kLoadFailureExclusionTime});
+    } else if (!follower.is_fit()) {
       exclude_worker(follower.get_endpoint().worker.id, now);
     }
     return true;

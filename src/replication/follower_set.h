@@ -52,6 +52,12 @@ class FollowerSet {
     TimePoint end_time;
   };
 
+  struct LoadFailure {
+    std::string node;
+    Status status;
+    TimePoint exclusion_end_time;
+  };
+
   void handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now);
 
   ReplicaState& state_;
@@ -66,6 +72,7 @@ class FollowerSet {
   TimePoint search_start_time_ = TimePoint::min();
   Duration search_backoff_{};
   std::vector<Exclusion> exclusions_;
+  std::vector<LoadFailure> load_failures_;
 };
 
 }  // namespace tickwire::replication

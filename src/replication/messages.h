@@ -70,9 +70,22 @@ struct SeedChunkMessage {
 
 struct SeedAckMessage {
   std::size_t index = 0;
-  bool is_loaded = false;  // The whole seed has arrived and was restored.
 
-  TICKWIRE_FIELDS(index, is_loaded)
+  TICKWIRE_FIELDS(index)
+};
+
+// The heartbeat of a seeder that has no chunk to send.
+struct SeedQuery {};
+
+// From a spare: the answer to a SeedQuery, also sent when `phase` changes.
+struct SeedStatus {
+  enum class Phase : std::uint8_t { kLoadingGame, kAwaitingSeed, kSeeded };
+
+  Phase phase = Phase::kLoadingGame;
+  bool is_leaving = false;
+  Status load_status;  // The error of the game's load, after which the spare is useless.
+
+  TICKWIRE_FIELDS(phase, is_leaving, load_status)
 };
 
 // A standby's part in the selection of the candidate.
@@ -137,9 +150,9 @@ struct ExitNotice {
   TICKWIRE_FIELDS(last_tick)
 };
 
-using MessageBody =
-    std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage, TakeoverQuery,
-                 TakeoverReply, ConfigNotice, CrashNotice, StallNotice, ExitNotice>;
+using MessageBody = std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage,
+                                 TakeoverQuery, TakeoverReply, ConfigNotice, CrashNotice,
+                                 StallNotice, ExitNotice, SeedQuery, SeedStatus>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;

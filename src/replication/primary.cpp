@@ -95,7 +95,9 @@ bool Primary::is_sealed_out() const {
 
 // No standby would get its crash notice, so an input that crashes the game would take two nodes.
 bool Primary::is_cut_off() const {
-  return followers_.size() > 0 && std::ranges::all_of(followers_, &Follower::is_overdue);
+  return followers_.size() > 0 && std::ranges::all_of(followers_, [](const Follower& follower) {
+           return follower.is_overdue() || !follower.has_log_position();
+         });
 }
 
 void Primary::append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now) {

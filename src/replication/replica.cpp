@@ -39,6 +39,23 @@ void Replica::create_match(const MatchConfig& config, TimePoint now) {
   implementation_->update(now);
 }
 
+void Replica::finish_game_load(Status status, TimePoint now) {
+  implementation_->finish_game_load(std::move(status), now);
+  implementation_->update(now);
+}
+
+void Replica::provide_seed(ReplicaId spare_id, Bytes seed, TimePoint now) {
+  implementation_->provide_seed(spare_id, std::move(seed));
+  implementation_->update(now);
+}
+
+void Replica::finish_seed_load(Status status, TimePoint now) {
+  implementation_->finish_seed_load(std::move(status), now);
+  implementation_->update(now);
+}
+
+bool Replica::is_loading_game() const { return implementation_->is_loading_game(); }
+
 bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, TimePoint now) {
   replication::ReplicaMessage decoded;
   if (!decode_message(message, decoded)) {

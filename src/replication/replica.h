@@ -14,8 +14,8 @@
 namespace tickwire {
 
 enum class ReplicaRole : std::uint8_t {
-  kEmpty,     // Waits for its seed.
-  kCreating,  // Seeds the first standbys and creates the key. Becomes kPrimary or kDiscarded.
+  kEmpty,     // Loads the game, and waits for its seed.
+  kCreating,  // Loads the game, seeds the first standbys, and creates the key.
   kStandby,   // Seeded, whether or not it is listed yet. A primary becomes one by a handover.
   kPrimary,
   // The last two are final: the replica has no deadline, and the host may destroy it.
@@ -68,11 +68,20 @@ class Replica {
   Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now);
   ~Replica();
 
-  // Makes this the first primary of a new match, whose host holds tick 0. Requires kEmpty. Reads
+  // Makes this the first primary of a new match. Requires kEmpty. Reads
   // `build`, `spec_hash` and `standby_count` of `config`. The match starts with fewer standbys, but
   // at least one, if machines are missing; it is refused if they are only busy. Once the key's
   // creation is submitted, the role stays kCreating for as long as the store is unavailable.
   void create_match(const MatchConfig& config, TimePoint now);
+
+  // Reports that the host has an instance of the game, which in kCreating is at tick 0. No seed is
+  // cut before both of its replicas have one. After an error the replica ends in kDiscarded.
+  void finish_game_load(Status status, TimePoint now);
+  // Answers ReplicaHost::create_seed.
+  void provide_seed(ReplicaId spare_id, Bytes seed, TimePoint now);
+  // Answers ReplicaHost::load_seed, and requires kEmpty. On success the simulated tick is that of
+  // the seed; on failure the replica is discarded.
+  void finish_seed_load(Status status, TimePoint now);
 
   // Returns false, and changes nothing, if `message` is malformed. `sender` is the worker that sent
   // it, of which only `id` and `peer_address` are read, to address a reply.
@@ -152,6 +161,8 @@ class Replica {
   [[nodiscard]] Tick get_saved_tick() const;
 
   [[nodiscard]] ReplicaRole get_role() const;
+  // True while this replica or one of its spares loads the game.
+  [[nodiscard]] bool is_loading_game() const;
   // True on a standby that is about to take over.
   [[nodiscard]] bool is_candidate() const;
   // True on a primary, or a standby that has lost its primary, if the match has not run its last
@@ -163,8 +174,8 @@ class Replica {
   // none. After a creation has failed with kAlreadyExists, that of the existing match.
   [[nodiscard]] const MatchConfig& get_config() const;
   [[nodiscard]] Revision get_revision() const;
-  // Why the role is kDiscarded. A failed creation has kAlreadyExists, kResourceExhausted or
-  // kUnavailable.
+  // Why the role is kDiscarded. A failed creation has kAlreadyExists, kResourceExhausted,
+  // kUnavailable, or the error of `finish_game_load`.
   [[nodiscard]] const Status& get_discard_reason() const;
   // True on a primary with a listed standby that answers and has not diverged.
   [[nodiscard]] bool has_promotable_standby() const;

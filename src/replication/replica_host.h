@@ -32,6 +32,8 @@ struct StandbyRequest {
   std::vector<WorkerEndpoint> retained_workers;
   // Workers that have just failed or are being replaced. The new replica must not be on them.
   std::vector<WorkerId> excluded_workers;
+  // Nodes on which the game has recently failed to load.
+  std::vector<std::string> excluded_nodes{};
   bool is_new_match = false;  // False if the replica restores the redundancy of a running match.
   bool is_urgent = false;     // The match is stalled until it has the new replica.
 };
@@ -51,14 +53,15 @@ class ReplicaHost {
   virtual void send_message(const ReplicaEndpoint& destination, ByteSpan message) = 0;
 
   // Has another worker construct an empty Replica of this match. Calls `callback` exactly once,
-  // after returning. A replica that is never seeded discards itself.
+  // after returning, and before that replica has loaded its game. A replica that is never seeded
+  // discards itself.
   virtual void find_standby(const StandbyRequest& request, StandbyCallback callback) = 0;
 
-  // Returns the seed of a new standby: a checkpoint at the simulated tick, with the events so far.
-  virtual Bytes create_seed() = 0;
-  // Restores and journals a seed. On success the simulated tick is `tick`; on failure the replica
-  // is discarded. Called at most once.
-  virtual Status load_seed(ByteSpan seed, Tick tick) = 0;
+  // Captures a checkpoint at the simulated tick now, and passes it to Replica::provide_seed later.
+  virtual void create_seed(ReplicaId spare_id) = 0;
+  // Restores and journals the seed of `tick`, and then calls Replica::finish_seed_load. Called at
+  // most once, after Replica::finish_game_load.
+  virtual void load_seed(Bytes seed, Tick tick) = 0;
 
   // Delivers the hints that the primary passed to `append_frame` with the frame of `tick`, which
   // this standby has not simulated yet. Hints are not retransmitted, and never arrive out of order.

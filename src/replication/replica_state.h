@@ -72,6 +72,7 @@ class ReplicaState {
   TimePoint start_time;
   std::uint64_t schedule_version = 0;
 
+  bool has_loaded_game = false;
   bool is_diverged = false;
   std::string divergence_detail;
   bool is_leaving = false;

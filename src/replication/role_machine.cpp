@@ -77,6 +77,44 @@ void RoleMachine::start_creation(const MatchConfig& config, TimePoint now) {
   role_.emplace<Creation>(state_, followers_, config, now);
 }
 
+void RoleMachine::finish_game_load(Status status, TimePoint now) {
+  state_.has_loaded_game = status.is_ok();
+  if (auto* const empty = std::get_if<Empty>(&role_)) {
+    // After an error the replica stays until its seeder has heard of it.
+    empty->load_status = std::move(status);
+    if (empty->seeder) {
+      send_seed_status(empty->seeder->endpoint);
+    }
+  } else if (!status.is_ok() && get_role() == ReplicaRole::kCreating) {
+    discard(std::move(status), now);
+  }
+}
+
+bool RoleMachine::is_loading_game() const {
+  return !is_final() &&
+         (!state_.has_loaded_game || std::ranges::any_of(followers_, &Follower::is_loading_game));
+}
+
+void RoleMachine::provide_seed(ReplicaId spare_id, Bytes seed) {
+  if (Follower* const spare = followers_.find(spare_id)) {
+    spare->send_seed(std::move(seed));
+  }
+}
+
+void RoleMachine::finish_seed_load(Status status, TimePoint now) {
+  const auto* const empty = std::get_if<Empty>(&role_);
+  check(empty != nullptr && empty->seed.is_complete(), "finish_seed_load requires a load_seed");
+  if (!status.is_ok()) {
+    discard(std::move(status), now);
+    return;
+  }
+  const Seeder seeder = *empty->seeder;
+  state_.log = FrameLog(empty->seed_position);
+  state_.seed_tick = state_.simulated_tick = empty->seed_position.tick;
+  role_.emplace<Standby>(state_, followers_, seeder, now);
+  send_seed_status(seeder.endpoint);
+}
+
 void RoleMachine::handle_store_result(const Result<StoredConfig>& stored, TimePoint now) {
   if (stored.is_ok()) {
     adopt_config(stored->config, stored->revision, now);
@@ -100,6 +138,10 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
     }
   } else if (const auto* const chunk = std::get_if<SeedChunkMessage>(&message.body)) {
     handle_seed_chunk(sender, message.revision, *chunk, now);
+  } else if (std::holds_alternative<SeedQuery>(message.body)) {
+    if (accept_seeder(sender, message.revision, now) != nullptr || get_standby() != nullptr) {
+      send_seed_status(sender);
+    }
   } else if (const auto* const exit = std::get_if<ExitNotice>(&message.body)) {
     if (Standby* const standby = get_standby()) {
       standby->handle_exit_notice(sender.id, *exit);
@@ -128,6 +170,8 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
     follower->handle_ack(*ack, message.revision, now);
   } else if (const auto* seed_ack = std::get_if<SeedAckMessage>(&body); seed_ack && follower) {
     follower->handle_seed_ack(*seed_ack, now);
+  } else if (const auto* status = std::get_if<SeedStatus>(&body); status && follower) {
+    follower->handle_seed_status(*status, now);
   } else if (const auto* query = std::get_if<TakeoverQuery>(&body); query && is_from_peer_standby) {
     standby->handle_query(sender, *query, now);
   } else if (const auto* reply = std::get_if<TakeoverReply>(&body); reply && is_from_peer_standby) {
@@ -144,33 +188,46 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
   return true;
 }
 
+RoleMachine::Empty* RoleMachine::accept_seeder(const ReplicaEndpoint& sender, Revision revision,
+                                               TimePoint now) {
+  auto* const empty = std::get_if<Empty>(&role_);
+  if (empty == nullptr || (empty->seeder && empty->seeder->endpoint.id != sender.id)) {
+    return nullptr;
+  }
+  empty->seeder = {sender, std::max(revision, empty->seeder ? empty->seeder->revision : 0)};
+  empty->timeout_time = now + kSeedTimeout;
+  return empty;
+}
+
+void RoleMachine::send_seed_status(const ReplicaEndpoint& seeder) {
+  using enum SeedStatus::Phase;
+  SeedStatus status{.phase = kSeeded, .is_leaving = state_.is_leaving};
+  if (const auto* const empty = std::get_if<Empty>(&role_)) {
+    status.phase = state_.has_loaded_game ? kAwaitingSeed : kLoadingGame;
+    status.load_status = empty->load_status;
+  }
+  state_.send(seeder, status, kAnyRevision);
+}
+
 void RoleMachine::handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
                                     const SeedChunkMessage& chunk, TimePoint now) {
-  auto* const empty = std::get_if<Empty>(&role_);
-  if (empty == nullptr) {
-    if (get_role() == ReplicaRole::kStandby) {
-      state_.send(sender, SeedAckMessage{.index = chunk.index, .is_loaded = true}, kAnyRevision);
-    }
+  if (get_standby() != nullptr) {
+    send_seed_status(sender);
     return;
   }
-  if ((empty->seeder_id != 0 && empty->seeder_id != sender.id) || !empty->seed.add_chunk(chunk)) {
+  Empty* const empty = accept_seeder(sender, revision, now);
+  if (empty == nullptr || !state_.has_loaded_game) {
     return;
   }
-  empty->seeder_id = sender.id;
-  empty->timeout_time = now + kSeedTimeout;
-  const bool is_complete = empty->seed.is_complete();
-  if (is_complete) {
-    if (Status status = state_.host.load_seed(empty->seed.get_seed(), chunk.position.tick);
-        !status.is_ok()) {
-      discard(std::move(status), now);
-      return;
-    }
-    state_.log = FrameLog(chunk.position);
-    state_.seed_tick = state_.simulated_tick = chunk.position.tick;
-    role_.emplace<Standby>(state_, followers_, Seeder{.endpoint = sender, .revision = revision},
-                           now);
+  const bool was_complete = empty->seed.is_complete();
+  if (!empty->seed.add_chunk(chunk)) {
+    return;
   }
-  state_.send(sender, SeedAckMessage{.index = chunk.index, .is_loaded = is_complete}, kAnyRevision);
+  state_.send(sender, SeedAckMessage{.index = chunk.index}, kAnyRevision);
+  if (!was_complete && empty->seed.is_complete()) {
+    empty->seed_position = chunk.position;
+    state_.host.load_seed(empty->seed.take_seed(), chunk.position.tick);
+  }
 }
 
 // The seeder sends its configuration along, so a replica that is still a spare here is not listed

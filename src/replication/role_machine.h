@@ -21,6 +21,9 @@ class RoleMachine {
   [[nodiscard]] TimePoint get_next_deadline() const { return deadline_; }
 
   void start_creation(const MatchConfig& config, TimePoint now);
+  void finish_game_load(Status status, TimePoint now);
+  void provide_seed(ReplicaId spare_id, Bytes seed);
+  void finish_seed_load(Status status, TimePoint now);
   void handle_message(const WorkerEndpoint& worker, const ReplicaMessage& message, TimePoint now);
   // Marks the replicas that match `predicate` as gone.
   void handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate);
@@ -29,6 +32,7 @@ class RoleMachine {
   void send_exit_notice();
 
   [[nodiscard]] ReplicaRole get_role() const { return static_cast<ReplicaRole>(role_.index()); }
+  [[nodiscard]] bool is_loading_game() const;
   // Both return nullptr in another role.
   [[nodiscard]] Primary* get_primary() { return std::get_if<Primary>(&role_); }
   [[nodiscard]] Standby* get_standby() { return std::get_if<Standby>(&role_); }
@@ -38,7 +42,9 @@ class RoleMachine {
  private:
   struct Empty {
     SeedReceiver seed;
-    ReplicaId seeder_id = 0;
+    std::optional<Seeder> seeder;
+    LogPosition seed_position;
+    Status load_status;
     TimePoint timeout_time;
   };
   struct Finished {};
@@ -46,6 +52,9 @@ class RoleMachine {
 
   void update_role(TimePoint now);
   void handle_store_result(const Result<StoredConfig>& stored, TimePoint now);
+  // Returns nullptr unless the role is kEmpty and `sender` is the first seeder that it has heard.
+  Empty* accept_seeder(const ReplicaEndpoint& sender, Revision revision, TimePoint now);
+  void send_seed_status(const ReplicaEndpoint& seeder);
   void handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
                          const SeedChunkMessage& chunk, TimePoint now);
   void handle_dismissal(ReplicaId sender, Revision revision, TimePoint now);

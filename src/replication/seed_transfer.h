@@ -44,7 +44,7 @@ class SeedReceiver {
   bool add_chunk(const SeedChunkMessage& chunk);
 
   [[nodiscard]] bool is_complete() const { return !has_chunk_.empty() && missing_count_ == 0; }
-  [[nodiscard]] ByteSpan get_seed() const { return seed_; }
+  Bytes take_seed() { return std::move(seed_); }
 
  private:
   std::size_t seed_bytes_ = 0;

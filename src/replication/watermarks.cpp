@@ -41,7 +41,9 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
   const Tick limit = std::max(state.replicated_tick, log.get_start().tick);
   Tick tick = limit;
   for (const Follower& follower : followers) {
-    tick = std::min(tick, follower.get_progress().held_tick);
+    if (follower.has_log_position()) {
+      tick = std::min(tick, follower.get_progress().held_tick);
+    }
   }
   tick = std::max(tick, log.get_start().tick);
   while (limit - tick > state.count_ticks(kMaxRetainedTime) ||

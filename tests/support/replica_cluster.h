@@ -27,6 +27,7 @@ struct ReplicaClusterOptions {
   double duplicate_probability = 0;
   double event_probability = 0.2;
   double large_frame_probability = 0;
+  Duration game_load_time{};
   std::size_t seed_padding_bytes = 5000;
 };
 
@@ -36,6 +37,7 @@ struct TestMachine {
   bool can_send = true;
   bool can_receive = true;
   bool can_reach_store = true;
+  Status load_status{};
   bool accepts_replicas = true;
   std::set<int> unreachable_machines;  // What this machine sends to them is lost.
   TimePoint resume_time;               // It is paused until then.
@@ -68,12 +70,19 @@ class ReplicaCluster {
     void find_standby(const StandbyRequest& request, StandbyCallback callback) override {
       cluster.find_standby(*this, request, std::move(callback));
     }
-    Bytes create_seed() override {
+    void create_seed(ReplicaId spare_id) override {
       Bytes seed = serialize(History(history.begin(), history.begin() + simulated_tick));
       seed.resize(seed.size() + cluster.options.seed_padding_bytes);
-      return seed;
+      cluster.run_on_host(endpoint.id, cluster.options.link_delay, [spare_id, seed](Host& host) {
+        host.replica.provide_seed(spare_id, seed, host.cluster.now);
+      });
     }
-    Status load_seed(ByteSpan seed, Tick tick) override {
+    void load_seed(Bytes seed, Tick tick) override {
+      cluster.run_on_host(endpoint.id, cluster.options.link_delay, [seed, tick](Host& host) {
+        host.replica.finish_seed_load(host.restore_history(seed, tick), host.cluster.now);
+      });
+    }
+    Status restore_history(ByteSpan seed, Tick tick) {
       ByteReader reader(seed);
       read_values(reader, history);
       if (!reader.is_ok() || history.size() != tick) {
@@ -298,6 +307,9 @@ class ReplicaCluster {
     const ReplicaId id = host->endpoint.id;
     Host& added = *hosts.emplace(id, std::move(host)).first->second;
     schedule_wake(added);
+    run_on_host(id, options.game_load_time, [this](Host& target) {
+      target.replica.finish_game_load(machines[target.machine].load_status, now);
+    });
     return added;
   }
 
@@ -352,6 +364,7 @@ class ReplicaCluster {
       if (is_connected(host.machine, index) && is_connected(index, host.machine) &&
           machine.accepts_replicas && now >= machine.resume_time &&
           std::ranges::count(request.excluded_workers, machine.worker.id) == 0 &&
+          std::ranges::count(request.excluded_nodes, machine.worker.node) == 0 &&
           std::ranges::count(request.retained_workers, machine.worker.machine,
                              &WorkerEndpoint::machine) == 0) {
         candidates.push_back(index);

@@ -25,6 +25,10 @@ class SessionIo : public WorkerIo {
   void append_journal_record(ByteSpan /*record*/, bool /*is_urgent*/) override { refuse_call(); }
   void start_journal_commit() override { refuse_call(); }
   void submit_archive_task(std::uint64_t /*id*/, ArchiveTask /*task*/) override { refuse_call(); }
+  void submit_background_task(std::uint64_t /*id*/, BackgroundWork /*kind*/,
+                              std::function<void()> /*task*/) override {
+    refuse_call();
+  }
   void complete_control_request(std::uint64_t /*id*/, ControlResponse /*response*/) override {
     refuse_call();
   }

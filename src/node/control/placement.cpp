@@ -14,6 +14,8 @@ constexpr Duration kProbeTimeout = 150ms;
 constexpr Duration kProbeGracePeriod = 8ms;
 constexpr Duration kStandbyCallTimeout = 200ms;
 constexpr Duration kCreationTimeout = 3s;
+// A game that fails to load on this many nodes is taken to refuse the match's parameters.
+constexpr std::size_t kMaxLoadFailureCount = 5;
 // Relative, and less than one replica adds, so that workers take turns. It grows with every
 // attempt, so that a placement ends however many others compete.
 constexpr double kScoreTolerance = 0.01;
@@ -27,12 +29,14 @@ constexpr double kScorePerExcessLoad = 200;
 class Placement : public std::enable_shared_from_this<Placement> {
  public:
   Placement(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
-            StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback)
+            StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
+            std::function<bool()> handle_load_progress)
       : context_(context),
         directory_(directory),
         replica_(std::move(replica)),
         constraints_(std::move(constraints)),
-        callback_(std::move(callback)) {}
+        callback_(std::move(callback)),
+        handle_load_progress_(std::move(handle_load_progress)) {}
 
   void start() {
     if (constraints_.is_urgent) {
@@ -57,6 +61,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
     return std::ranges::count(constraints_.retained_workers, worker.*domain, domain) > 0;
   }
 
+  [[nodiscard]] bool is_on_excluded_node(const WorkerEndpoint& worker) const {
+    return std::ranges::count(constraints_.excluded_nodes, worker.node) > 0;
+  }
+
   void request_sample(SampleAge age) {
     sample_age_ = age;
     last_round_ = round_ + kRoundsPerSample;
@@ -71,7 +79,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
 
   void select_workers(WorkerDirectory::Sample sample) {
     std::erase_if(sample, [&](const WorkerEndpoint& worker) {
-      return is_retained(worker, &WorkerEndpoint::machine) ||
+      return is_retained(worker, &WorkerEndpoint::machine) || is_on_excluded_node(worker) ||
              std::ranges::count(constraints_.excluded_workers, worker.id) > 0;
     });
     // Workers are probed from the back.
@@ -90,6 +98,8 @@ class Placement : public std::enable_shared_from_this<Placement> {
       callback_(failure_);
     } else if (sample_age_ != SampleAge::kAny && sample_age_ != SampleAge::kCurrent) {
       request_sample(SampleAge::kCurrent);  // A node that has just started may be eligible.
+    } else if (!load_failure_.is_ok()) {
+      callback_(load_failure_);
     } else {
       if (sample_age_ == SampleAge::kAny) {
         directory_.expire_sample(replica_.spec.build);  // For the same reason, in the next search.
@@ -142,6 +152,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
   }
 
   void ask_best_candidate() {
+    std::erase_if(candidates_, [&](const Candidate& candidate) {
+      return is_on_excluded_node(candidate.worker);
+    });
     std::ranges::stable_sort(candidates_, {}, [](const Candidate& candidate) {
       return std::pair(candidate.get_class(), candidate.score);
     });
@@ -158,11 +171,15 @@ class Placement : public std::enable_shared_from_this<Placement> {
       request.score_limit =
           next_score + kScoreTolerance * (1 + next_score) * (score_change_count_ + 1);
     }
+    ask_candidate(best, request);
+  }
+
+  void ask_candidate(const Candidate& candidate, const HostReplicaRequest& request) {
     context_.rpc.call(
-        best.worker, request,
+        candidate.worker, request,
         {replica_.is_primary ? kCreationTimeout : kStandbyCallTimeout, /*is_idempotent=*/false},
-        [self = shared_from_this(), best](const Result<HostReplicaResponse>& response) {
-          self->handle_response(best, response);
+        [self = shared_from_this(), candidate](const Result<HostReplicaResponse>& response) {
+          self->handle_response(candidate, response);
         });
   }
 
@@ -189,6 +206,21 @@ class Placement : public std::enable_shared_from_this<Placement> {
         break;
       case Outcome::kDeclined:
         break;
+      case Outcome::kLoading:
+        if (handle_load_progress_ && handle_load_progress_()) {
+          ask_candidate(candidate, {replica_});
+        } else {
+          callback_(Status(StatusCode::kUnavailable, "the game is still loading"));
+        }
+        return;
+      case Outcome::kLoadFailed:
+        load_failure_ = get_error(*response);
+        constraints_.excluded_nodes.push_back(candidate.worker.node);
+        if (constraints_.excluded_nodes.size() >= kMaxLoadFailureCount) {
+          callback_(load_failure_);
+          return;
+        }
+        break;
     }
     ask_best_candidate();
   }
@@ -204,6 +236,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
   ReplicaDescription replica_;
   StandbyRequest constraints_;
   Callback<Result<ReplicaEndpoint>> callback_;
+  std::function<bool()> handle_load_progress_;
   WorkerDirectory::Sample unprobed_workers_;
   std::vector<Candidate> candidates_;
   SampleAge sample_age_{};
@@ -212,6 +245,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
   std::size_t pending_probe_count_ = 0;
   int score_change_count_ = 0;
   Status failure_;
+  Status load_failure_;
 };
 
 }  // namespace
@@ -232,9 +266,10 @@ double compute_placement_score(const ReplicaDescription& replica, const MachineT
 }
 
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
-                   StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback) {
+                   StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
+                   std::function<bool()> handle_load_progress) {
   std::make_shared<Placement>(context, directory, std::move(replica), std::move(constraints),
-                              std::move(callback))
+                              std::move(callback), std::move(handle_load_progress))
       ->start();
 }
 

@@ -10,6 +10,10 @@
 
 namespace tickwire {
 
+inline constexpr Duration kLoadProgressInterval = 500ms;
+// The score of a worker that is already creating the match. All others are at least 0.
+inline constexpr double kCreatorScore = -1;
+
 struct ReplicaDescription {
   MatchSpec spec;
   bool is_primary = false;  // The worker creates the match.
@@ -57,6 +61,8 @@ struct HostReplicaResponse {
     kOverloaded,    // `status` has the figures.
     kScoreChanged,  // `score` exceeds the request's `score_limit`.
     kDeclined,      // The worker is not eligible now.
+    kLoading,       // The creation waits for a game to load. Repeat the request for its outcome.
+    kLoadFailed,    // The game failed to load on this node, with `status`.
   };
 
   Outcome outcome = Outcome::kDeclined;
@@ -66,7 +72,9 @@ struct HostReplicaResponse {
   TICKWIRE_FIELDS(outcome, replica_id, score, status)
 };
 
-// For a primary, the response comes when the match exists or its creation has failed.
+// For a primary, the response comes when the match exists or its creation has failed, or after
+// kLoadProgressInterval while a game loads. A request for a match that the worker is already
+// creating joins that creation.
 struct HostReplicaRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kHostReplica;
   using Response = HostReplicaResponse;
@@ -89,8 +97,10 @@ struct HostReplicaRequest {
 
 // Calls `callback` once, after returning. The error is kResourceExhausted if workers refused
 // because of their load, kUnavailable if none was eligible or answered, or that of a failed
-// creation.
+// creation. `handle_load_progress` is called while a primary's creation waits for the game, and
+// returns false to end the placement.
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
-                   StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback);
+                   StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
+                   std::function<bool()> handle_load_progress = {});
 
 }  // namespace tickwire

@@ -37,6 +37,7 @@ struct RequestRouter::Operation {
   std::uint64_t request_id = 0;
   ControlRequest request;
   TimePoint start_time;
+  TimePoint deadline = start_time + kRequestTimeout;
   std::size_t attempt_count = 0;
   Status last_error{StatusCode::kUnavailable, "no node answered"};
   std::optional<WorkerEndpoint>
@@ -61,15 +62,22 @@ void RequestRouter::handle_request(std::uint64_t request_id, ControlRequest requ
   ++operation_count_;
   const auto operation =
       std::make_shared<Operation>(Operation{request_id, std::move(request), context_.get_now()});
-  context_.scheduler.run_after(kRequestTimeout, [this, weak = std::weak_ptr(operation)] {
-    if (const OperationPointer unfinished = weak.lock()) {
-      finish(unfinished, {unfinished->last_error});
-    }
-  });
+  schedule_timeout(operation);
   if (std::holds_alternative<IssueTokenRequest>(operation->request)) {
     schedule_token_hedge(operation);
   }
   start_attempt(operation);
+}
+
+void RequestRouter::schedule_timeout(const OperationPointer& operation) {
+  context_.scheduler.run_at(operation->deadline, [this, weak = std::weak_ptr(operation)] {
+    const OperationPointer unfinished = weak.lock();
+    if (unfinished && context_.get_now() < unfinished->deadline) {
+      schedule_timeout(unfinished);
+    } else if (unfinished) {
+      finish(unfinished, {unfinished->last_error});
+    }
+  });
 }
 
 // Any member issues a token during a failover. Asked in turn, each failed one would cost a timeout.
@@ -242,6 +250,12 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
         } else {
           finish(operation, {replica.get_status()});
         }
+      },
+      [this, operation] {
+        operation->last_error = {StatusCode::kUnavailable, "the game is still loading"};
+        operation->deadline = std::min(context_.get_now() + kRequestTimeout,
+                                       operation->start_time + kMaxCreationTime);
+        return !operation->is_finished;
       });
 }
 

@@ -25,6 +25,7 @@ class RequestRouter {
   struct Operation;
   using OperationPointer = std::shared_ptr<Operation>;
 
+  void schedule_timeout(const OperationPointer& operation);
   void start_attempt(const OperationPointer& operation);
   void retry(const OperationPointer& operation, const Status& error);
   void finish(const OperationPointer& operation, ControlResponse response);

@@ -46,28 +46,46 @@ HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerD
   select_next_task();
 }
 
+void HostedMatch::load_game() {
+  loader_.start_load([this](Result<MatchSetup> setup) {
+    if (setup.is_ok()) {
+      unused_game_ = std::move(*setup);
+    }
+    replica_.finish_game_load(setup.get_status(), context_.get_now());
+    poll_replica();
+  });
+}
+
+// The standbys are placed at once, so that all replicas load at the same time.
 void HostedMatch::create_match(std::uint64_t spec_hash,
-                               std::function<TimePoint()> choose_start_time,
-                               Callback<Status> callback) {
-  Result<std::unique_ptr<Match>> match = Match::create(context_.game, spec_);
-  const Result<Bytes> checkpoint =
-      match.is_ok() ? (*match)->save_checkpoint() : Result<Bytes>(match.get_status());
-  if (!checkpoint.is_ok()) {
-    is_closed_ = true;
-    callback(checkpoint.get_status());
-    return;
-  }
-  start_runner(*std::move(match), *checkpoint);
+                               std::function<TimePoint()> choose_start_time) {
+  created_spec_hash_ = spec_hash;
   choose_start_time_ = std::move(choose_start_time);
-  creation_callback_ = std::move(callback);
+  loader_.start_match([this](Result<LoadedMatch> loaded) {
+    has_load_failed_ = !loaded.is_ok();
+    if (loaded.is_ok()) {
+      start_runner(std::move(*loaded));
+    }
+    replica_.finish_game_load(loaded.get_status(), context_.get_now());
+    poll_replica();
+  });
   replica_.create_match(
       {.build = spec_.build, .spec_hash = spec_hash, .standby_count = spec_.standby_count},
       context_.get_now());
   poll_replica();
 }
 
-void HostedMatch::start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint) {
-  runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(match), checkpoint);
+void HostedMatch::await_creation(Callback<HostReplicaResponse> callback) {
+  if (choose_start_time_) {
+    creation_callbacks_.push_back(std::move(callback));
+  } else {
+    callback({.outcome = HostReplicaResponse::Outcome::kHosted, .replica_id = id_});
+  }
+}
+
+void HostedMatch::start_runner(LoadedMatch loaded) {
+  runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(loaded.match),
+                                          loaded.checkpoint);
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
   pipeline_.emplace(context_, gateway_, replica_, *runner_);
   context_.io.record_work(WorkKind::kCheckpoint, 1);
@@ -162,24 +180,33 @@ void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback ca
 }
 
 // An empty seed is refused by the standby, and reported there.
-Bytes HostedMatch::create_seed() {
+void HostedMatch::create_seed(ReplicaId spare_id) {
   context_.io.record_work(WorkKind::kCheckpoint, 1);
-  Result<Bytes> checkpoint = runner_->get_match().save_checkpoint();
-  return checkpoint.is_ok() ? *std::move(checkpoint) : Bytes();
+  seed_tasks_[spare_id] = context_.background.submit(
+      BackgroundWork::kCheckpoint,
+      [checkpoint = runner_->get_match().save_checkpoint()]() mutable {
+        return checkpoint.is_ok() ? *std::move(checkpoint) : Bytes();
+      },
+      [this, spare_id](Bytes seed) {
+        seed_tasks_.erase(spare_id);
+        replica_.provide_seed(spare_id, std::move(seed), context_.get_now());
+        poll_replica();
+      });
 }
 
-Status HostedMatch::load_seed(ByteSpan seed, Tick tick) {
-  Result<std::unique_ptr<Match>> match = Match::load(context_.game, seed);
-  if (match.is_ok() && ((*match)->get_tick() != tick || (*match)->get_spec() != spec_)) {
-    match = make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
-  }
-  if (!match.is_ok()) {
-    report_node_event(NodeEventKind::kStandbyDiverged, match.get_status().get_message());
-    return match.get_status();
-  }
-  start_runner(*std::move(match), seed);
-  report_node_event(NodeEventKind::kStandbySeeded, {}, {id_});
-  return {};
+void HostedMatch::load_seed(Bytes seed, Tick tick) {
+  loader_.restore_match(*std::exchange(unused_game_, std::nullopt), std::move(seed), tick,
+                        [this](Result<LoadedMatch> loaded) {
+                          if (loaded.is_ok()) {
+                            start_runner(std::move(*loaded));
+                            report_node_event(NodeEventKind::kStandbySeeded, {}, {id_});
+                          } else {
+                            report_node_event(NodeEventKind::kStandbyDiverged,
+                                              loaded.get_status().get_message());
+                          }
+                          replica_.finish_seed_load(loaded.get_status(), context_.get_now());
+                          poll_replica();
+                        });
 }
 
 void HostedMatch::handle_hints(ByteSpan hints, Tick /*tick*/) {
@@ -209,7 +236,7 @@ void HostedMatch::report_node_event(NodeEventKind kind, std::string detail,
 }
 
 void HostedMatch::poll_replica() {
-  if (creation_callback_ && replica_.get_role() != ReplicaRole::kCreating) {
+  if (choose_start_time_ && replica_.get_role() != ReplicaRole::kCreating) {
     finish_creation();
   }
   if (runner_ && !is_closed_) {
@@ -230,14 +257,23 @@ void HostedMatch::poll_replica() {
 }
 
 void HostedMatch::finish_creation() {
-  Status status;
+  using Outcome = HostReplicaResponse::Outcome;
+  HostReplicaResponse response{
+      .outcome = has_load_failed_ ? Outcome::kLoadFailed : Outcome::kFailed,
+      .replica_id = id_,
+      .status = replica_.get_discard_reason()};
+  const auto choose_start_time = std::exchange(choose_start_time_, nullptr);
   if (replica_.get_role() == ReplicaRole::kPrimary) {
-    replica_.set_start_time(choose_start_time_());
+    response.outcome = Outcome::kHosted;
+    replica_.set_start_time(choose_start_time());
     report_node_event(NodeEventKind::kMatchStarted, {});
-  } else if (status = replica_.get_discard_reason(); status.is_ok()) {
-    status = {StatusCode::kUnavailable, "the match changed its primary during its creation"};
+  } else if (response.status.is_ok()) {
+    response.status = {StatusCode::kUnavailable,
+                       "the match changed its primary during its creation"};
   }
-  std::exchange(creation_callback_, {})(status);
+  for (const auto& callback : std::exchange(creation_callbacks_, {})) {
+    callback(response);
+  }
 }
 
 // A standby journals a frame before it simulates it, because an event may be waiting for the fsync.
@@ -263,6 +299,11 @@ void HostedMatch::update_replica_list() {
 
 void HostedMatch::close() {
   is_closed_ = true;
+  loader_.cancel();
+  seed_tasks_.clear();
+  if (unused_game_) {
+    context_.background.destroy(std::exchange(unused_game_, std::nullopt));
+  }
   if (!runner_) {
     return;
   }
@@ -433,7 +474,7 @@ std::size_t HostedMatch::count_replicated_sessions() const {
 }
 
 Duration HostedMatch::get_age() const {
-  return creation_callback_ ? Duration() : context_.get_now() - replica_.get_start_time();
+  return choose_start_time_ ? Duration() : context_.get_now() - replica_.get_start_time();
 }
 
 }  // namespace tickwire

@@ -6,6 +6,7 @@
 #include "node/archive/archive_manager.h"
 #include "node/capacity/load_controller.h"
 #include "node/control/placement.h"
+#include "node/replica/game_loader.h"
 #include "node/replica/match_runner.h"
 #include "node/replica/primary_pipeline.h"
 #include "node/replica/standby_batch.h"
@@ -30,15 +31,21 @@ struct TaskWork {
 
 class HostedMatch final : private ReplicaHost {
  public:
-  // An empty replica that waits for its seed. `get_worker_load` serves
+  // An empty replica: follow with `load_game` or `create_match`. `get_worker_load` serves
   // ReplicaHost::get_takeover_load.
   HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
               ArchiveManager& archives, MatchSpec spec, std::function<double()> get_worker_load);
 
-  // Makes this the first primary. `choose_start_time` staggers the match when it has been created,
-  // and `callback` then gets the outcome.
-  void create_match(std::uint64_t spec_hash, std::function<TimePoint()> choose_start_time,
-                    Callback<Status> callback);
+  // Makes this a spare, which loads the game and then waits for its seed.
+  void load_game();
+  // Makes this the first primary. `choose_start_time` staggers the match when it has been created.
+  void create_match(std::uint64_t spec_hash, std::function<TimePoint()> choose_start_time);
+  // Calls `callback` with the outcome of the creation. Requires `is_primary`.
+  void await_creation(Callback<HostReplicaResponse> callback);
+  // True if this replica has created the match that has `spec_hash`, or is creating it.
+  [[nodiscard]] bool is_creator(std::uint64_t spec_hash) const {
+    return is_primary() && created_spec_hash_ == spec_hash;
+  }
 
   [[nodiscard]] const MatchTask& get_next_task() const { return next_task_; }
   // Requires that the next task is due.
@@ -90,8 +97,8 @@ class HostedMatch final : private ReplicaHost {
   // ReplicaHost.
   void send_message(const ReplicaEndpoint& destination, ByteSpan message) override;
   void find_standby(const StandbyRequest& request, StandbyCallback callback) override;
-  Bytes create_seed() override;
-  Status load_seed(ByteSpan seed, Tick tick) override;
+  void create_seed(ReplicaId spare_id) override;
+  void load_seed(Bytes seed, Tick tick) override;
   void handle_hints(ByteSpan hints, Tick tick) override;
   void schedule_poll() override;
   void report_event(ReplicaEventKind kind, std::string_view detail) override;
@@ -100,7 +107,7 @@ class HostedMatch final : private ReplicaHost {
   double get_takeover_load() override { return get_worker_load_(); }
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
 
-  void start_runner(std::unique_ptr<Match> match, ByteSpan checkpoint);
+  void start_runner(LoadedMatch loaded);
   void report_node_event(NodeEventKind kind, std::string detail,
                          std::vector<ReplicaId> replica_ids = {});
 
@@ -128,11 +135,16 @@ class HostedMatch final : private ReplicaHost {
   ReplicaId id_;
   MatchSpec spec_;
   Replica replica_;
+  GameLoader loader_{context_, spec_};
+  std::optional<MatchSetup> unused_game_;             // From the end of `load_game` until the seed.
+  std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // By spare.
   StandbyBatch batch_;
   std::unique_ptr<MatchRunner> runner_;      // From the seed on.
   std::optional<PrimaryPipeline> pipeline_;  // While there is a runner.
-  std::function<TimePoint()> choose_start_time_;
-  Callback<Status> creation_callback_;
+  std::optional<std::uint64_t> created_spec_hash_;
+  std::function<TimePoint()> choose_start_time_;  // Set during the creation.
+  std::vector<Callback<HostReplicaResponse>> creation_callbacks_;
+  bool has_load_failed_ = false;
   std::string seeder_machine_;
   int snapshot_rate_limit_ = kMaxTickRate;
 

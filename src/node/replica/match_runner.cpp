@@ -7,7 +7,7 @@ namespace tickwire {
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
                          std::unique_ptr<Match> match, ByteSpan checkpoint)
     : context_(context),
-      match_(std::move(match)),
+      match_(match.release(), {&context.background}),
       sessions_(gateway, *match_, replica_id, context.get_now()),
       journal_(context, replica_id),
       tick_(match_->get_tick()) {

@@ -42,7 +42,7 @@ class MatchRunner {
   void finish_tick();
 
   WorkerContext& context_;
-  std::unique_ptr<Match> match_;
+  std::unique_ptr<Match, BackgroundDeleter> match_;
   MatchSessions sessions_;
   ReplicaJournal journal_;
   BackendQueue backend_queue_;

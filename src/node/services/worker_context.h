@@ -4,6 +4,7 @@
 #include "match/frame.h"
 #include "node/archive/archive_dispatcher.h"
 #include "node/capacity/congestion_controller.h"
+#include "node/services/background_dispatcher.h"
 #include "node/services/commit_pacer.h"
 #include "node/services/rpc.h"
 #include "node/services/store_dispatcher.h"
@@ -21,6 +22,7 @@ struct WorkerContext {
         scheduler(now),
         store(io, scheduler, options.store),
         archive(io),
+        background(io),
         link(to_peer(options.endpoint), options.keyring),
         sender(link, scheduler),
         rpc(sender, scheduler) {}
@@ -49,6 +51,7 @@ struct WorkerContext {
   Scheduler scheduler;
   StoreDispatcher store;
   ArchiveDispatcher archive;
+  BackgroundDispatcher background;
   PeerLink link;
   PeerSender sender;
   Rpc rpc;
@@ -61,6 +64,8 @@ struct WorkerContext {
     Bytes hints;
   } scratch;
   std::uint64_t journal_record_count = 0;
+  // Until then placement prefers other workers, because a game took long to fail its load here.
+  TimePoint load_failure_end_time = TimePoint::min();
 };
 
 }  // namespace tickwire

@@ -15,6 +15,9 @@ inline constexpr Duration kBackgroundCommitInterval = 100ms;
 // Units of work for which the simulator charges virtual time. It charges datagrams at the sinks.
 enum class WorkKind : std::uint8_t { kMatchTick, kSnapshotEncode, kCheckpoint };
 
+// What a background task does, from which the simulator derives its duration.
+enum class BackgroundWork : std::uint8_t { kGameLoad, kCheckpoint, kDestruction };
+
 // No function blocks or calls back into the Worker.
 class WorkerIo {
  public:
@@ -35,6 +38,10 @@ class WorkerIo {
   // Runs `task` on another thread, after the node's earlier tasks. Answered through
   // Worker::handle_archive_completion.
   virtual void submit_archive_task(std::uint64_t task_id, ArchiveTask task) = 0;
+  // Runs `task` on another thread, concurrently with all others. Answered through
+  // Worker::handle_background_completion.
+  virtual void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
+                                      std::function<void()> task) = 0;
   virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
 
   virtual void report_event(const NodeEvent& event) = 0;

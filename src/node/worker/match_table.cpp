@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
-// A cordoned worker waits for its matches to end, so it takes a standby only if no other has room.
-constexpr double kCordonedScore = 1e6;
+// A cordoned worker, or one whose game fails to load, gets a replica only if no other has room.
+constexpr double kLastResortScore = 1e6;
 constexpr Duration kCalibrationPollInterval = 10ms;
 constexpr Duration kCalibrationTimeout = 1500ms;
 // A smaller change of the rate limit is an event only if it is to or from an end of the range.
@@ -78,7 +78,9 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
                                  load_.get_promised_load() +
                                      load_.get_full_rate_load(promotions) / kMaxStandbyCount +
                                      latency_.get_load_penalty()) +
-         (policy_ == HostingPolicy::kAll ? 0 : kCordonedScore);
+         (policy_ == HostingPolicy::kAll && context_.get_now() >= context_.load_failure_end_time
+              ? 0
+              : kLastResortScore);
 }
 
 // Unlike the load of the last update, this includes the takeovers that have just been claimed.
@@ -148,6 +150,11 @@ bool MatchTable::has_capacity(const ReplicaDescription& replica) const {
 }
 
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
+  // A repeated create request waits for the same load instead of starting another.
+  if (const HostedMatch* const creator = find_creator(replica);
+      creator != nullptr && creator->get_replica().is_loading_game()) {
+    return {.is_eligible = true, .has_capacity = true, .score = kCreatorScore};
+  }
   return {.is_eligible = is_eligible(replica),
           .has_capacity = has_capacity(replica),
           .score = get_placement_score(replica)};
@@ -163,11 +170,17 @@ void MatchTable::host_after_calibration(const HostReplicaRequest& request,
   const bool lacks_calibration =
       !load_.is_calibrated() &&
       std::ranges::count_if(matches_, &HostedMatch::is_primary) >= kMaxUncalibratedPrimaryCount;
-  if (!replica.is_primary ||
-      (!lacks_calibration && (is_late || load_.is_settled() || has_capacity(replica)))) {
+  if (HostedMatch* const creator = find_creator(replica)) {
+    await_creation(*creator, respond);
+  } else if (!replica.is_primary ||
+             (!lacks_calibration && (is_late || load_.is_settled() || has_capacity(replica)))) {
     host_replica(request, respond);
   } else if (is_late) {
-    respond({.outcome = HostReplicaResponse::Outcome::kDeclined});
+    // The cost of the game is measured once the first matches have loaded.
+    const bool is_loading = std::ranges::any_of(
+        matches_, [](const auto& match) { return match->get_replica().is_loading_game(); });
+    respond({.outcome = is_loading ? HostReplicaResponse::Outcome::kLoading
+                                   : HostReplicaResponse::Outcome::kDeclined});
   } else {
     context_.scheduler.run_after(kCalibrationPollInterval,
                                  [=, this] { host_after_calibration(request, respond, deadline); });
@@ -210,19 +223,41 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   match.set_seeder_machine(replica.primary_machine);
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + LoadController::kUpdateInterval);
-  const auto finish = [respond, id = match.get_id()](const Status& outcome) {
-    respond({.outcome = outcome.is_ok() ? Outcome::kHosted : Outcome::kFailed,
-             .replica_id = id,
-             .status = outcome});
-  };
   if (replica.is_primary) {
-    match.create_match(
-        replica.spec_hash, [this, &match] { return choose_match_start_time(match); }, finish);
-    std::erase_if(matches_, [](const auto& hosted) { return hosted->is_done(); });
+    match.create_match(replica.spec_hash,
+                       [this, &match] { return choose_match_start_time(match); });
+    await_creation(match, respond);
   } else {
-    finish({});
+    match.load_game();
+    respond({.outcome = Outcome::kHosted, .replica_id = match.get_id()});
   }
   update_traffic();
+}
+
+HostedMatch* MatchTable::find_creator(const ReplicaDescription& replica) const {
+  HostedMatch* const match = replica.is_primary ? find_match(replica.spec.match_id) : nullptr;
+  return match != nullptr && match->is_creator(replica.spec_hash) ? match : nullptr;
+}
+
+void MatchTable::await_creation(HostedMatch& match, const Callback<HostReplicaResponse>& respond) {
+  const auto pending = std::make_shared<Callback<HostReplicaResponse>>(respond);
+  match.await_creation([pending](const HostReplicaResponse& response) {
+    if (*pending) {
+      std::exchange(*pending, nullptr)(response);
+    }
+  });
+  schedule_load_progress(match.get_id(), pending);
+}
+
+void MatchTable::schedule_load_progress(
+    ReplicaId id, const std::shared_ptr<Callback<HostReplicaResponse>>& pending) {
+  context_.scheduler.run_after(kLoadProgressInterval, [this, id, pending] {
+    if (*pending && find_replica(id)->get_replica().is_loading_game()) {
+      std::exchange(*pending, nullptr)({.outcome = HostReplicaResponse::Outcome::kLoading});
+    } else if (*pending) {
+      schedule_load_progress(id, pending);
+    }
+  });
 }
 
 void MatchTable::update_traffic() {

@@ -55,6 +55,12 @@ class MatchTable {
                               const Callback<HostReplicaResponse>& respond, TimePoint deadline);
   void host_replica(const HostReplicaRequest& request,
                     const Callback<HostReplicaResponse>& respond);
+  // Returns the replica that creates or has created the match of the primary `replica`, or null.
+  [[nodiscard]] HostedMatch* find_creator(const ReplicaDescription& replica) const;
+  void await_creation(HostedMatch& match, const Callback<HostReplicaResponse>& respond);
+  // Answers `pending` with kLoading if the creation of replica `id` waits for a game.
+  void schedule_load_progress(ReplicaId id,
+                              const std::shared_ptr<Callback<HostReplicaResponse>>& pending);
   Status admit_replica(const ReplicaDescription& replica);
   DisconnectReason admit_join(bool is_spectator);
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;

@@ -228,6 +228,11 @@ void Worker::handle_archive_completion(std::uint64_t task_id, TimePoint now) {
                             [&] { implementation_->context.archive.handle_completion(task_id); });
 }
 
+void Worker::handle_background_completion(std::uint64_t task_id, TimePoint now) {
+  implementation_->run_call(
+      now, [&] { implementation_->context.background.handle_completion(task_id); });
+}
+
 void Worker::handle_control_request(std::uint64_t request_id, ControlRequest request,
                                     TimePoint now) {
   if (implementation_->is_refusing_requests) {

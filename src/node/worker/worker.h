@@ -56,7 +56,9 @@ class Worker {
                              TimePoint now);
   void handle_journal_progress(const JournalProgress& progress, TimePoint now);
   void handle_archive_completion(std::uint64_t task_id, TimePoint now);
-  // Answered exactly once, within 5 s, through WorkerIo::complete_control_request.
+  void handle_background_completion(std::uint64_t task_id, TimePoint now);
+  // Answered exactly once, through WorkerIo::complete_control_request: within 5 s, except for a
+  // creation whose game is loading.
   void handle_control_request(std::uint64_t request_id, ControlRequest request, TimePoint now);
 
   // Runs the most urgent task that is due, such as one match tick. Returns false if none was due.

@@ -10,16 +10,25 @@ ApiClient::ApiClient(ApiClientOptions options)
 void ApiClient::submit(const std::string& api_url, const ControlRequest& request,
                        Callback callback) {
   const ControlRoute& route = get_control_route(request);
-  http_client_.submit(complete_call(api_url, route.role, encode_control_request(request)),
+  http_client_.submit(make_control_call(api_url, request),
                       [&route, callback = std::move(callback)](const HttpReply& reply) {
                         callback(decode_control_response(route, reply));
                       });
 }
 
 ControlResponse ApiClient::call(const std::string& api_url, const ControlRequest& request) {
-  const ControlRoute& route = get_control_route(request);
-  return decode_control_response(route, http_client_.call(complete_call(
-                                            api_url, route.role, encode_control_request(request))));
+  return decode_control_response(get_control_route(request),
+                                 http_client_.call(make_control_call(api_url, request)));
+}
+
+HttpCall ApiClient::make_control_call(const std::string& api_url,
+                                      const ControlRequest& request) const {
+  HttpCall call =
+      complete_call(api_url, get_control_route(request).role, encode_control_request(request));
+  if (std::holds_alternative<CreateMatchRequest>(request)) {
+    call.timeout += kMaxCreationTime;
+  }
+  return call;
 }
 
 HttpReply ApiClient::call_node(const std::string& api_url, const std::string& method,

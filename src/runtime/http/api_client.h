@@ -12,8 +12,10 @@ namespace tickwire {
 
 struct ApiClientOptions {
   ApiCredentials credentials;
-  std::string ca_file;    // Verifies an https server. Empty means the system's certificates.
-  Duration timeout = 6s;  // Per request, including its wait for one of 16 connections per node.
+  std::string ca_file;  // Verifies an https server. Empty means the system's certificates.
+  // Per request, including its wait for one of 16 connections per node. A creation gets
+  // kMaxCreationTime more.
+  Duration timeout = 6s;
 };
 
 // Makes one attempt per request; a node that does not answer gives kUnavailable. Thread-safe.
@@ -34,6 +36,8 @@ class ApiClient {
                       const std::string& path);
 
  private:
+  [[nodiscard]] HttpCall make_control_call(const std::string& api_url,
+                                           const ControlRequest& request) const;
   [[nodiscard]] HttpCall complete_call(const std::string& api_url, ApiRole role,
                                        HttpCall call) const;
 

@@ -11,8 +11,8 @@ constexpr Duration kResponseTimeout = 4700ms;
 }  // namespace
 
 void PendingResponses::add_request(std::uint64_t request_id, HttpResponder responder,
-                                   TimePoint now) {
-  requests_.emplace(request_id, Request{std::move(responder), now + kResponseTimeout});
+                                   bool is_creation, TimePoint now) {
+  requests_.emplace(request_id, Request{std::move(responder), now + kResponseTimeout, is_creation});
 }
 
 void PendingResponses::send_response(std::uint64_t request_id, HttpResponse response) {
@@ -21,11 +21,15 @@ void PendingResponses::send_response(std::uint64_t request_id, HttpResponse resp
   }
 }
 
-void PendingResponses::expire_requests(TimePoint now) {
-  while (!requests_.empty() && requests_.begin()->second.deadline <= now) {
-    send_response(requests_.begin()->first,
-                  make_error_response(
-                      {StatusCode::kUnavailable, "the worker that took the request is stalled"}));
+void PendingResponses::expire_requests(
+    TimePoint now, const std::function<bool(std::uint64_t request_id)>& is_worker_silent) {
+  for (auto next = requests_.begin(); next != requests_.end() && next->second.deadline <= now;) {
+    const auto& [request_id, request] = *next++;
+    if (!request.is_creation || is_worker_silent(request_id)) {
+      send_response(request_id,
+                    make_error_response(
+                        {StatusCode::kUnavailable, "the worker that took the request is stalled"}));
+    }
   }
 }
 

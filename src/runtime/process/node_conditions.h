@@ -14,10 +14,12 @@ struct NodeConditions {
   bool blocks_cluster_output = false;
   bool blocks_client_input = false;
   bool blocks_client_output = false;
-  bool is_disk_full = false;   // Journal writes fail with ENOSPC.
-  Duration fsync_delay{};      // Added to each fsync of the journal.
-  Duration extra_tick_cost{};  // CPU time added to each match tick of each replica.
-  Duration peer_delay{};       // Added to the round trip to other nodes.
+  bool is_disk_full = false;     // Journal writes fail with ENOSPC.
+  bool fails_game_load = false;  // Only a simulated node reads it: create_match returns an error.
+  Duration fsync_delay{};        // Added to each fsync of the journal.
+  Duration extra_tick_cost{};    // CPU time added to each match tick of each replica.
+  Duration extra_load_cost{};    // CPU time added to each call of create_match.
+  Duration peer_delay{};         // Added to the round trip to other nodes.
   Duration wall_clock_offset{};
   // The share of datagrams from other nodes that is lost, 0 to 1. Only a real node reads it: the
   // simulated network has a loss of its own.

@@ -22,6 +22,7 @@ namespace {
 constexpr Duration kMaxRecoveryWait = 60s;
 constexpr std::chrono::seconds kShutdownTimeout = 10s;
 constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
+constexpr Duration kBackgroundTaskExitTimeout = 500ms;
 // glibc keeps free pages in the middle of a heap, so resident memory would rise with each new peak
 // and with fragmentation. A trim locks each heap for about a millisecond; see journal/soak.md.
 constexpr Duration kHeapTrimInterval = 10s;
@@ -325,8 +326,9 @@ void NodeProcess::submit_control_request(ControlRequest request, HttpResponder r
        count < workers_.size() && monitor_.is_worker_silent(id % workers_.size(), now); ++count) {
     id = ++last_request_id_;
   }
-  tasks_.push([this, id, responder = std::move(responder), now] {
-    pending_responses_.add_request(id, responder, now);
+  tasks_.push([this, id, responder = std::move(responder), now,
+               is_creation = std::holds_alternative<CreateMatchRequest>(request)] {
+    pending_responses_.add_request(id, responder, is_creation, now);
   });
   workers_[id % workers_.size()]->submit_control_request(
       std::move(request), [this, id](ControlResponse response) {
@@ -386,7 +388,9 @@ Status NodeProcess::supervise() {
           : logger.log(LogLevel::kError, "reload_failed", {{"detail", status.get_message()}});
     }
     const TimePoint now = read_monotonic_clock();
-    pending_responses_.expire_requests(now);
+    pending_responses_.expire_requests(now, [&](std::uint64_t request_id) {
+      return monitor_.is_worker_silent(request_id % workers_.size(), now);
+    });
     if (now >= next_trim_time) {
       malloc_trim(0);
       next_trim_time = now + kHeapTrimInterval;
@@ -395,7 +399,7 @@ Status NodeProcess::supervise() {
     if (!config_.is_standalone && monitor_.detect_stall(now)) {
       change_mode(NodeMode::kDraining);
       if (are_all_workers_stopped_or_silent(now)) {
-        pending_responses_.expire_requests(kNever);
+        pending_responses_.expire_requests(kNever, [](std::uint64_t /*id*/) { return true; });
         break;
       }
     }
@@ -473,6 +477,14 @@ Status run_node(NodeConfig config, const GameDefinition& game) {
   // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
   const ExitTimer timer(node->has_stalled() ? kStalledShutdownTimeout : kShutdownTimeout);
   node.reset();
+  // A level that is still loading uses `game` and the game's static objects.
+  if (!BackgroundThreads::wait_for_all_tasks(kBackgroundTaskExitTimeout)) {
+    if (!status.is_ok()) {
+      fmt::print(stderr, "error: {}\n", status.get_message());
+    }
+    std::fflush(nullptr);
+    std::quick_exit(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+  }
   return status;
 }
 

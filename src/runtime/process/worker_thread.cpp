@@ -15,6 +15,12 @@ constexpr Duration kCrashFlushTime = 30ms;
 
 std::atomic<bool> is_process_crashing = false;
 
+void consume_cpu_time(Duration duration) {
+  for (const Duration end_time = read_thread_cpu_time() + duration;
+       read_thread_cpu_time() < end_time;) {
+  }
+}
+
 }  // namespace
 
 WorkerThread::WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
@@ -74,6 +80,16 @@ void WorkerThread::submit_archive_task(std::uint64_t task_id, ArchiveTask task) 
   });
 }
 
+void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
+                                          std::function<void()> task) {
+  const Duration extra_cost =
+      kind == BackgroundWork::kGameLoad ? faults_.extra_load_cost : Duration();
+  background_.start_task(task_id, [extra_cost, task = std::move(task)] {
+    consume_cpu_time(extra_cost);
+    task();
+  });
+}
+
 void WorkerThread::complete_control_request(std::uint64_t request_id, ControlResponse response) {
   const auto entry = control_callbacks_.extract(request_id);
   check(!entry.empty(), "the worker answered a control request twice");
@@ -86,10 +102,7 @@ void WorkerThread::record_tick_start_delay(Duration delay) {
 
 void WorkerThread::record_work(WorkKind kind, std::size_t count) {
   if (kind == WorkKind::kMatchTick && faults_.extra_tick_cost > Duration::zero()) {
-    const Duration end_time =
-        read_thread_cpu_time() + faults_.extra_tick_cost * static_cast<std::int64_t>(count);
-    while (read_thread_cpu_time() < end_time) {
-    }
+    consume_cpu_time(faults_.extra_tick_cost * static_cast<std::int64_t>(count));
   }
 }
 
@@ -174,6 +187,9 @@ void WorkerThread::deliver_notifications() {
   }
   for (const Task& task : tasks_.take_all()) {
     task(*worker_, read_monotonic_clock());
+  }
+  for (const std::uint64_t task_id : background_.poll_tasks()) {
+    worker_->handle_background_completion(task_id, read_monotonic_clock());
   }
 }
 

@@ -9,6 +9,7 @@
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/network/worker_network.h"
 #include "runtime/process/game_watchdog.h"
+#include "runtime/system/background_threads.h"
 #include "transport/aead.h"
 
 namespace tickwire {
@@ -56,6 +57,8 @@ class WorkerThread final : private WorkerIo {
   void append_journal_record(ByteSpan record, bool is_urgent) override;
   void start_journal_commit() override { needs_journal_commit_ = true; }
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
+  void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
+                              std::function<void()> task) override;
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override { report_.events.push_back(event); }
   void record_tick_start_delay(Duration delay) override;
@@ -82,6 +85,7 @@ class WorkerThread final : private WorkerIo {
   SystemEntropy entropy_;
   WorkerNetwork network_;
   NodeConditions faults_;
+  BackgroundThreads background_{services_.journal.get_worker_wakeup()};
   std::optional<Worker> worker_;
   std::optional<GameWatchdog> watchdog_;
   JournalProgress journal_progress_;

@@ -12,6 +12,7 @@ struct CpuCosts {
   Duration match_tick = 57us;
   Duration snapshot_encode = 5200ns;
   Duration checkpoint = 1ms;
+  Duration background_task = 1ms;  // Elapses without occupying the worker.
   Duration datagram_receive = 2350ns;
   Duration datagram_send = 500ns;
   // For each run of datagrams to one destination, which leaves in one system call.

@@ -18,6 +18,7 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
                                  WorkerOptions options)
     : environment_(environment),
       process_(process),
+      game_(environment.game),
       worker_index_(options.worker_index),
       entropy_(environment.random.draw_bits()),
       timer_(environment.queue, [this] { wake(); }),
@@ -28,8 +29,14 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
       cpu_time_(environment.queue.get_time()) {
   options.endpoint.id = entropy_.draw_id();
   options.crash_hook = [this] { handle_game_crash(); };
+  game_.create_match = [this](const MatchInfo& info) -> Result<MatchSetup> {
+    if (process_.conditions.fails_game_load) {
+      return Status(StatusCode::kNotFound, kInjectedLoadError);
+    }
+    return environment_.game.create_match(info);
+  };
   WorkerIo& io = *this;
-  worker_ = std::make_unique<Worker>(std::move(options), environment.game, io, get_local_time());
+  worker_ = std::make_unique<Worker>(std::move(options), game_, io, get_local_time());
   resume();
 }
 
@@ -263,6 +270,25 @@ void SimulatedWorker::submit_archive_task(std::uint64_t task_id, ArchiveTask tas
   };
   apply_effect([this, run_task, time = cpu_time_] {
     process_.journal->submit_archive_task(run_task, time);
+  });
+}
+
+// A background thread has a core of its own. Its task runs now, and completes after its cost.
+void SimulatedWorker::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
+                                             std::function<void()> task) {
+  task();
+  if (kind == BackgroundWork::kDestruction) {
+    return;
+  }
+  const Duration cost =
+      environment_.options.costs.background_task +
+      (kind == BackgroundWork::kGameLoad ? process_.conditions.extra_load_cost : Duration());
+  post_callback(cpu_time_ + cost, [self = std::weak_ptr(self_), task_id] {
+    if (const auto driver = self.lock()) {
+      (*driver)->post_message([task_id](Worker& worker, TimePoint now) {
+        worker.handle_background_completion(task_id, now);
+      });
+    }
   });
 }
 

@@ -13,6 +13,9 @@
 
 namespace tickwire {
 
+// The error of create_match under NodeConditions::fails_game_load.
+inline constexpr const char* kInjectedLoadError = "the map file is missing";
+
 using ControlCallback = std::function<void(const ControlResponse&)>;
 
 // What the workers of one node process share. It outlives them.
@@ -65,6 +68,8 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
   void append_journal_record(ByteSpan record, bool is_urgent) override;
   void start_journal_commit() override;
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
+  void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
+                              std::function<void()> task) override;
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override;
   void record_tick_start_delay(Duration delay) override;
@@ -93,6 +98,7 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
 
   SimulationEnvironment& environment_;
   ProcessContext& process_;
+  GameDefinition game_;  // That of the environment, with injected load failures.
   std::size_t worker_index_;
   SeededEntropy entropy_;
   Timer timer_;

@@ -1,0 +1,77 @@
+#include "node/replica/game_loader.h"
+
+#include "match/match_setup.h"
+#include "node/control/placement.h"
+
+namespace tickwire {
+
+template <class Value, class Task>
+void GameLoader::run_task(BackgroundWork kind, Task task, Callback<Result<Value>> callback) {
+  const Callback<Result<Value>> finish = [this,
+                                          callback = std::move(callback)](Result<Value> result) {
+    handle_.reset();
+    callback(std::move(result));
+  };
+  handle_ = context_.background.submit(kind, std::move(task), finish);
+  context_.scheduler.run_after(kMaxGameLoadTime, [finish, handle = std::weak_ptr(handle_)] {
+    if (!handle.expired()) {
+      finish(make_error(StatusCode::kInternal, "the game did not return within {} s",
+                        kMaxGameLoadTime / 1s));
+    }
+  });
+}
+
+template <class Value>
+Callback<Result<Value>> GameLoader::add_failure_report(Callback<Result<Value>> callback) {
+  return [this, callback = std::move(callback),
+          start_time = context_.get_now()](Result<Value> result) {
+    if (!result.is_ok()) {
+      // A quick failure costs a placement little, and may be the fault of the match's parameters.
+      if (context_.get_now() - start_time > kLoadProgressInterval) {
+        context_.load_failure_end_time = context_.get_now() + kMaxGameLoadTime;
+      }
+      const Status& error = result.get_status();
+      context_.io.report_event({.kind = NodeEventKind::kGameLoadFailed,
+                                .time = context_.get_now(),
+                                .match_id = spec_.match_id,
+                                .detail = error.get_message()});
+      result = make_error(error.get_code(), R"(the game failed to load on node "{}": {})",
+                          context_.options.endpoint.node, error.get_message());
+    }
+    callback(std::move(result));
+  };
+}
+
+void GameLoader::start_load(Callback<Result<MatchSetup>> callback) {
+  run_task(
+      BackgroundWork::kGameLoad,
+      [&game = context_.game, spec = spec_] { return create_match_setup(game, spec); },
+      add_failure_report(std::move(callback)));
+}
+
+void GameLoader::start_match(Callback<Result<LoadedMatch>> callback) {
+  const auto start = [&game = context_.game, spec = spec_]() -> Result<LoadedMatch> {
+    Result<std::unique_ptr<Match>> match = Match::create(game, spec);
+    TICKWIRE_RETURN_IF_ERROR(match);
+    Result<Bytes> checkpoint = (*match)->save_checkpoint();
+    TICKWIRE_RETURN_IF_ERROR(checkpoint);
+    return LoadedMatch{*std::move(match), *std::move(checkpoint)};
+  };
+  run_task(BackgroundWork::kGameLoad, start, add_failure_report(std::move(callback)));
+}
+
+void GameLoader::restore_match(MatchSetup setup, Bytes seed, Tick tick,
+                               Callback<Result<LoadedMatch>> callback) {
+  auto restore = [game = bind_match_setup(context_.game, std::move(setup)), spec = spec_,
+                  seed = std::move(seed), tick]() mutable -> Result<LoadedMatch> {
+    Result<std::unique_ptr<Match>> match = Match::load(game, seed);
+    TICKWIRE_RETURN_IF_ERROR(match);
+    if ((*match)->get_tick() != tick || (*match)->get_spec() != spec) {
+      return make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
+    }
+    return LoadedMatch{*std::move(match), std::move(seed)};
+  };
+  run_task(BackgroundWork::kCheckpoint, std::move(restore), std::move(callback));
+}
+
+}  // namespace tickwire

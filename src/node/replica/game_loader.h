@@ -1,0 +1,45 @@
+// Runs the calls of one replica that may take seconds on background threads: create_match, and the
+// start or the restoration of the match.
+#pragma once
+
+#include "match/match.h"
+#include "node/services/worker_context.h"
+
+namespace tickwire {
+
+struct LoadedMatch {
+  std::unique_ptr<Match> match;
+  Bytes checkpoint;  // Of `match`.
+};
+
+// One call runs at a time; a new one cancels the last. Each callback runs once, after the call has
+// returned and unless the loader has been destroyed. It gets an error after kMaxGameLoadTime.
+class GameLoader {
+ public:
+  // Both references must outlive the loader.
+  GameLoader(WorkerContext& context, const MatchSpec& spec) : context_(context), spec_(spec) {}
+
+  // Creates an instance that has not run. An error of these two is reported as kGameLoadFailed, and
+  // its message names this node.
+  void start_load(Callback<Result<MatchSetup>> callback);
+  // Creates an instance and runs Game::start.
+  void start_match(Callback<Result<LoadedMatch>> callback);
+  // Restores `seed`, the checkpoint of `tick`, into an instance from `start_load`.
+  void restore_match(MatchSetup setup, Bytes seed, Tick tick,
+                     Callback<Result<LoadedMatch>> callback);
+
+  void cancel() { handle_.reset(); }
+  [[nodiscard]] bool is_loading() const { return handle_ != nullptr; }
+
+ private:
+  template <class Value, class Task>
+  void run_task(BackgroundWork kind, Task task, Callback<Result<Value>> callback);
+  template <class Value>
+  Callback<Result<Value>> add_failure_report(Callback<Result<Value>> callback);
+
+  WorkerContext& context_;
+  const MatchSpec& spec_;
+  BackgroundHandle handle_;
+};
+
+}  // namespace tickwire

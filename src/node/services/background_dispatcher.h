@@ -1,0 +1,76 @@
+// Runs work that is too long for the tick path on other threads.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "node/services/worker_io.h"
+
+namespace tickwire {
+
+// Its destruction cancels the continuation of a task. The task itself runs to its end.
+using BackgroundHandle = std::shared_ptr<const void>;
+
+// Tasks run concurrently, and complete in any order.
+class BackgroundDispatcher {
+ public:
+  explicit BackgroundDispatcher(WorkerIo& io) : io_(io) {}
+
+  // Calls `continuation(task())` on the worker's thread, after returning. `task` may outlive the
+  // worker, so it must capture only values and the GameDefinition. It may be move-only, and it is
+  // destroyed on its own thread, as is a result whose continuation was cancelled.
+  template <class Task, class Continuation>
+  [[nodiscard]] BackgroundHandle submit(BackgroundWork kind, Task task, Continuation continuation) {
+    struct State {
+      std::optional<Task> task;
+      std::optional<std::invoke_result_t<Task&>> result;
+    };
+    const auto state = std::make_shared<State>(std::move(task));
+    BackgroundHandle handle = std::make_shared<char>();
+    continuations_.emplace(++last_task_id_, [this, state, owner = std::weak_ptr(handle),
+                                             continuation = std::move(continuation)] {
+      if (owner.expired()) {
+        destroy(std::move(*state->result));
+      } else {
+        continuation(std::move(*state->result));
+      }
+    });
+    io_.submit_background_task(last_task_id_, kind, [state] {
+      state->result.emplace((*state->task)());
+      state->task.reset();
+    });
+    return handle;
+  }
+
+  // Runs the destructor of `value`, such as a game with its level, on another thread.
+  template <class Value>
+  void destroy(Value value) {
+    io_.submit_background_task(
+        ++last_task_id_, BackgroundWork::kDestruction,
+        [holder = std::make_shared<std::optional<Value>>(std::move(value))] { holder->reset(); });
+  }
+
+  void handle_completion(std::uint64_t task_id) {
+    if (const auto entry = continuations_.extract(task_id)) {
+      entry.mapped()();
+    }
+  }
+
+ private:
+  WorkerIo& io_;
+  std::uint64_t last_task_id_ = 0;
+  std::map<std::uint64_t, std::function<void()>> continuations_;
+};
+
+// A deleter that runs the destructor on another thread.
+struct BackgroundDeleter {
+  template <class Value>
+  void operator()(Value* value) const {
+    dispatcher->destroy(std::unique_ptr<Value>(value));
+  }
+
+  BackgroundDispatcher* dispatcher = nullptr;
+};
+
+}  // namespace tickwire

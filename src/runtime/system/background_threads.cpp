@@ -1,0 +1,84 @@
+#include "runtime/system/background_threads.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+namespace tickwire {
+namespace {
+
+std::atomic<int> running_task_count = 0;
+
+}  // namespace
+
+struct BackgroundThreads::Notifier {
+  std::mutex mutex;
+  const WakeupEvent* wakeup = nullptr;  // Null once the owner is destroyed.
+};
+
+// The owner takes no lock and joins no thread, because it must not wait for one of idle priority.
+struct BackgroundThreads::Task {
+  std::uint64_t id = 0;
+  clockid_t cpu_clock{};             // Valid once `thread_id` is set.
+  std::atomic<pid_t> thread_id = 0;  // 0 before the start, and once the priority is lowered.
+  std::atomic<bool> is_complete = false;
+};
+
+BackgroundThreads::BackgroundThreads(const WakeupEvent& wakeup)
+    : notifier_(std::make_shared<Notifier>()) {
+  notifier_->wakeup = &wakeup;
+}
+
+BackgroundThreads::~BackgroundThreads() {
+  const std::scoped_lock lock(notifier_->mutex);
+  notifier_->wakeup = nullptr;
+}
+
+void BackgroundThreads::start_task(std::uint64_t task_id, std::function<void()> function) {
+  const auto task = tasks_.emplace_back(std::make_shared<Task>());
+  task->id = task_id;
+  ++running_task_count;
+  std::thread([task, notifier = notifier_, function = std::move(function)]() mutable {
+    set_thread_name("background");
+    pthread_getcpuclockid(pthread_self(), &task->cpu_clock);
+    task->thread_id = gettid();
+    std::exchange(function, nullptr)();
+    task->is_complete = true;
+    if (const std::scoped_lock lock(notifier->mutex); notifier->wakeup != nullptr) {
+      notifier->wakeup->notify();
+    }
+    --running_task_count;
+  }).detach();
+}
+
+std::vector<std::uint64_t> BackgroundThreads::poll_tasks() {
+  std::vector<std::uint64_t> completed_ids;
+  std::erase_if(tasks_, [&](const std::shared_ptr<Task>& task) {
+    if (task->is_complete) {
+      completed_ids.push_back(task->id);
+      return true;
+    }
+    if (timespec cpu_time{}; task->thread_id != 0 &&
+                             clock_gettime(task->cpu_clock, &cpu_time) == 0 &&
+                             from_timespec(cpu_time) > kNormalPriorityCpuTime) {
+      const sched_param parameters{};
+      sched_setscheduler(task->thread_id.exchange(0), SCHED_IDLE, &parameters);
+    }
+    return false;
+  });
+  return completed_ids;
+}
+
+bool BackgroundThreads::wait_for_all_tasks(Duration timeout) {
+  const TimePoint deadline = read_monotonic_clock() + timeout;
+  while (running_task_count > 0 && read_monotonic_clock() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  return running_task_count == 0;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,181 @@
+// Games whose create_match takes seconds, or fails on some nodes.
+#include <fmt/core.h>
+
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+constexpr Duration kLoadTime = 10s;
+
+class GameLoadTest : public ClusterTest {
+ protected:
+  GameLoadTest() {
+    game.create_match = [this, create_setup =
+                                   game.create_match](const MatchInfo& info) -> Result<MatchSetup> {
+      ++load_count;
+      if (info.match_id == "no-such-map") {
+        return Status(StatusCode::kInvalidArgument, "no map is named dust");
+      }
+      return create_setup(info);
+    };
+  }
+
+  void set_all_conditions(const NodeConditions& conditions) {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).set_conditions(conditions);
+    }
+  }
+
+  void submit_creation(const std::string& match_id, int node_index = 0) {
+    ++request_count;
+    cluster->submit_request(
+        node_index, CreateMatchRequest{make_test_spec(match_id)},
+        [this](ControlResponse response) { responses.push_back(std::move(response)); });
+  }
+
+  bool wait_for_responses(Duration timeout) {
+    return cluster->run_until([&] { return responses.size() == request_count; }, timeout);
+  }
+
+  MatchSummary get_summary(const std::string& match_id, int node_index = 0) {
+    return call<MatchStatus>(GetMatchRequest{match_id}, node_index).summary;
+  }
+
+  int load_count = 0;
+  std::size_t request_count = 0;
+  std::vector<ControlResponse> responses;
+};
+
+TEST_F(GameLoadTest, ThreeReplicasLoadConcurrentlyWhileAnotherMatchPlays) {
+  start_cluster({.cluster = {.node_count = 3}});
+  create_match("running");
+  const Client& client = join_match({"running", "alice"}).get_client();
+  const Tick first_tick = client.get_view().get_tick();
+  set_all_conditions({.extra_load_cost = kLoadTime});
+
+  submit_creation("slow");
+  EXPECT_FALSE(wait_for_responses(kLoadTime));
+  ASSERT_TRUE(wait_for_responses(200ms));
+  EXPECT_TRUE(responses[0].status.is_ok()) << responses[0].status.get_message();
+  EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
+  EXPECT_GE(client.get_view().get_tick() - first_tick, 595U);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+  EXPECT_TRUE(join_match({"slow", "bob"}).get_client().has_view());
+}
+
+TEST_F(GameLoadTest, RepeatedRequestsWaitForOneLoad) {
+  start_cluster({.cluster = {.node_count = 5}});
+  set_all_conditions({.extra_load_cost = kLoadTime});
+  for (int node_index = 0; node_index < 5; ++node_index) {
+    submit_creation("slow", node_index);
+    cluster->run_for(1s);
+  }
+  ASSERT_TRUE(wait_for_responses(6s));
+  for (const ControlResponse& response : responses) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+  EXPECT_EQ(load_count, 3);
+}
+
+TEST_F(GameLoadTest, BurstOnAFreshClusterWaitsForTheFirstLoads) {
+  start_cluster({.cluster = {.node_count = 3}});
+  set_all_conditions({.extra_load_cost = kLoadTime});
+  for (int index = 0; index < 12; ++index) {
+    submit_creation(fmt::format("m{}", index), index % 3);
+  }
+  ASSERT_TRUE(wait_for_responses(2 * kLoadTime + 2s));
+  for (const ControlResponse& response : responses) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+}
+
+TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {
+  for (int victim = 1; victim < 5; ++victim) {
+    start_cluster({.cluster = {.node_count = 5}});
+    set_all_conditions({.extra_load_cost = kLoadTime});
+    submit_creation("slow");
+    cluster->run_for(kLoadTime / 2);
+    cluster->get_node(victim).kill();
+    ASSERT_TRUE(wait_for_responses(kLoadTime + 4s)) << victim;
+    EXPECT_TRUE(responses.back().status.is_ok()) << responses.back().status.get_message();
+    EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
+  }
+}
+
+TEST_F(GameLoadTest, MatchPlaysWhileItsReplacementStandbyLoads) {
+  start_cluster({.cluster = {.node_count = 5}});
+  const MatchSummary match = create_match("m");
+  const int api_node = find_uninvolved_node(match);
+  const Client& client = join_match({"m", "alice"}).get_client();
+  set_all_conditions({.extra_load_cost = kLoadTime});
+  const Tick first_tick = client.get_view().get_tick();
+
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(kLoadTime - 1s);
+  EXPECT_GE(client.get_view().get_tick() - first_tick, 535U);
+  EXPECT_EQ(get_summary("m", api_node).standbys.size(), 1U);
+  cluster->run_for(2s);
+  EXPECT_EQ(get_summary("m", api_node).standbys.size(), 2U);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 3);
+}
+
+TEST_F(GameLoadTest, NodeThatCannotLoadIsReportedAndAvoided) {
+  start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
+  std::vector<int> failed_nodes;
+  cluster->set_observer({.handle_event = [&](int node_index, const NodeEvent& event) {
+    if (event.kind == NodeEventKind::kGameLoadFailed) {
+      EXPECT_EQ(event.detail, kInjectedLoadError);
+      failed_nodes.push_back(node_index);
+    }
+  }});
+  cluster->get_node(2).set_conditions({.fails_game_load = true});
+  for (int index = 0; index < 10; ++index) {
+    const MatchSummary match = create_match(fmt::format("m{}", index));
+    EXPECT_EQ(match.standbys.size(), 2U);
+    EXPECT_EQ(find_uninvolved_node(match), 2);
+  }
+  EXPECT_THAT(failed_nodes, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(2)));
+}
+
+TEST_F(GameLoadTest, MatchGetsItsSecondStandbyOnceTheNodeIsRepaired) {
+  start_cluster({.cluster = {.node_count = 3}});
+  cluster->get_node(2).set_conditions({.fails_game_load = true});
+  EXPECT_EQ(create_match("m").standbys.size(), 1U);
+  cluster->run_for(10s);
+  EXPECT_LE(count_events(NodeEventKind::kGameLoadFailed), 2);
+  cluster->get_node(2).set_conditions({});
+  cluster->run_for(21s);
+  EXPECT_EQ(get_summary("m").standbys.size(), 2U);
+}
+
+TEST_F(GameLoadTest, ErrorOnEveryNodeReachesTheBackend) {
+  start_cluster({.cluster = {.node_count = 8}});
+  EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("no-such-map")}),
+              is_error(StatusCode::kInvalidArgument, "no map is named dust"));
+  EXPECT_LE(load_count, 15);
+}
+
+TEST_F(GameLoadTest, ErrorOnEveryStandbyReachesTheBackend) {
+  start_cluster({.cluster = {.node_count = 3}});
+  set_all_conditions({.fails_game_load = true});
+  cluster->get_node(1).set_conditions({});
+  EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("m")}),
+              is_error(StatusCode::kUnavailable, kInjectedLoadError));
+}
+
+TEST_F(GameLoadTest, LoadThatNeverReturnsMovesToAnotherNode) {
+  start_cluster({.cluster = {.node_count = 4}});
+  cluster->get_node(2).set_conditions({.extra_load_cost = 1h});
+  for (int index = 0; index < 4; ++index) {
+    submit_creation(fmt::format("m{}", index));
+  }
+  ASSERT_TRUE(wait_for_responses(kMaxCreationTime + 1s));
+  for (const ControlResponse& response : responses) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+  EXPECT_GT(count_events(NodeEventKind::kGameLoadFailed), 0);
+}
+
+}  // namespace
+}  // namespace tickwire::test
