@@ -2,6 +2,7 @@
 #include "cli/node_options.h"
 #include "common/error.h"
 #include "runtime/process/node_process.h"
+#include "transport/gcm_cipher.h"
 
 namespace tickwire {
 namespace {
@@ -14,6 +15,7 @@ struct NodeArguments {
 };
 
 Status run_node_command(const NodeArguments& arguments, const GameDefinition& game) {
+  TICKWIRE_RETURN_IF_ERROR(check_cipher_support());
   Result<NodeConfig> config = arguments.options.load_config();
   TICKWIRE_RETURN_IF_ERROR(config);
   config->enables_fault_injection = arguments.enables_fault_injection;

@@ -206,6 +206,7 @@ class Client::Implementation {
 };
 
 Result<Client> Client::connect(ClientOptions options, std::string_view token, TimePoint now) {
+  TICKWIRE_RETURN_IF_ERROR(check_cipher_support());
   TICKWIRE_RETURN_IF_ERROR(validate_options(options));
   Result<ConnectToken> parsed = parse_connect_token(token);
   TICKWIRE_RETURN_IF_ERROR(parsed);
