@@ -186,8 +186,9 @@ void Handover::propose_when_caught_up(TimePoint now) {
   const Follower* const successor = followers_.find(successor_id_);
   if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
     successor_id_ = 0;
-    // Clients that do not hear this primary lose little by another stall.
-    next_attempt_time_ = now + (probed_since_ ? state_.options.failure_timeout : kRetryInterval);
+    // Clients that do not hear this primary, or hear it late, lose little by another stall.
+    const bool is_urgent = probed_since_ || (is_requested_ && !request_.is_optional);
+    next_attempt_time_ = now + (is_urgent ? state_.options.failure_timeout : kRetryInterval);
     return;
   }
   // Its simulated tick shows that it holds the last frame and has not diverged.

@@ -95,7 +95,7 @@ TEST_F(SlowMachineTest, ThrottledMachineHandsOver) {
   Duration total_delay{};
   for (int seed = 1; seed <= kSeedCount; ++seed) {
     const Duration delay = measure_handover_delay({.egress_kbit_s = 300}, seed);
-    EXPECT_LE(delay, seed == 1 ? 2s : 4s) << "seed " << seed;
+    EXPECT_LE(delay, 2s) << "seed " << seed;
     total_delay += delay;
   }
   EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);

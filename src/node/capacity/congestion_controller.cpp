@@ -38,6 +38,7 @@ void CongestionController::SampleRun::add_sample(bool is_above_threshold, TimePo
 }
 
 void CongestionController::record_round_trip(Duration round_trip, TimePoint now) {
+  round_trip_ = round_trip;
   const Duration rise = (now - std::exchange(sample_time_, now)) / kBaseRiseDivisor;
   base_round_trip_ = std::min(base_round_trip_, round_trip - rise) + rise;
   if (short_queue_.is_standing && now - short_queue_.start_time > kMaxQueueDuration) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/time.h"
 
@@ -25,6 +26,10 @@ class CongestionController {
   }
   // The share of ticks that may have a snapshot, from 0.5 to 1.
   [[nodiscard]] double get_rate_share() const { return rate_share_; }
+  // The latest round trip, while a long queue stands.
+  [[nodiscard]] std::optional<Duration> get_queued_round_trip() const {
+    return long_queue_.is_standing ? std::optional(round_trip_) : std::nullopt;
+  }
   [[nodiscard]] std::uint64_t get_queue_count() const { return queue_count_; }
 
  private:
@@ -41,6 +46,7 @@ class CongestionController {
   void lower_rate(Duration queue_delay, TimePoint now);
 
   Duration base_round_trip_ = Duration::max();
+  Duration round_trip_{};
   TimePoint sample_time_;
   SampleRun short_queue_;
   SampleRun long_queue_;

@@ -28,12 +28,14 @@ LatencyMonitor::LatencyMonitor(WorkerContext& context, const HostedMatches& matc
       matches_(matches),
       random_(context.options.endpoint.id),
       round_time_(context.get_now()) {
-  context_.rpc.serve<Probe>(
-      [this](const Probe&, const Callback<Probe::Response>& respond) { respond({last_latency_}); });
+  context_.rpc.serve<Probe>([this](const Probe&, const Callback<Probe::Response>& respond) {
+    respond({reported_latency_});
+  });
 }
 
 void LatencyMonitor::restart_schedule() {
   last_latency_.reset();
+  reported_latency_.reset();
   schedule_round();
 }
 
@@ -64,6 +66,7 @@ void LatencyMonitor::start_round() {
     const WorkerEndpoint& peer = *peers[random_.draw_bits() % peers.size()];
     used_machine = &peer.machine;
     is_probing_ = true;
+    has_two_peers_ = probe > 0;
     send_probe(peer);
   }
   if (!is_probing_) {
@@ -94,9 +97,18 @@ void LatencyMonitor::record_sample(std::optional<Duration> peer_latency) {
   const Duration latency = std::min(context_.get_now() - round_time_, kProbeTimeout);
   mean_latency_ += (latency - mean_latency_) / (last_latency_ ? kMeanSampleCount : 1);
   last_latency_ = latency;
+  // With one peer, the latency may be that peer's own slowness.
+  reported_latency_ = has_two_peers_ ? latency : reported_latency_;
   if (peer_latency) {
-    detector_.add_sample(context_.get_now() - round_time_ - simulation_time_,
-                         std::clamp(*peer_latency, Duration(), kProbeTimeout), context_.get_now());
+    peer_latency_ = std::clamp(*peer_latency, Duration(), kProbeTimeout);
+    detector_.add_sample(context_.get_now() - round_time_ - simulation_time_, peer_latency_,
+                         context_.get_now());
+  }
+}
+
+void LatencyMonitor::sample_queue() {
+  if (const std::optional<Duration> round_trip = context_.congestion.get_queued_round_trip()) {
+    detector_.add_sample(*round_trip, peer_latency_, context_.get_now());
   }
 }
 

@@ -23,6 +23,8 @@ class LatencyMonitor {
   // Call before the first match is added, so that the time without rounds is no sample.
   void restart_schedule();
   void start_round();
+  // Call regularly. A full queue drops or delays the probes, so the frames in it are samples too.
+  void sample_queue();
   // Reports a handover, after which the slowness must show again before the next one.
   void record_handover() { detector_.halve_evidence(); }
   // Reports a simulation step that has just ended. The game's cost is load, not slowness.
@@ -53,7 +55,10 @@ class LatencyMonitor {
   Duration simulation_time_{};  // Since `round_time_`.
   std::uint64_t round_count_ = 0;
   bool is_probing_ = false;
+  bool has_two_peers_ = false;  // In the current round.
   std::optional<Duration> last_latency_;
+  std::optional<Duration> reported_latency_;
+  Duration peer_latency_{};  // The latest.
   Duration mean_latency_{};
 };
 

@@ -33,7 +33,10 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
     : context_(context), matches_(matches), load_(load), latency_(latency) {
   context_.rpc.serve<OfferPrimaryRequest>(
       [this](const OfferPrimaryRequest& offer, const Callback<bool>& respond) {
-        const bool is_accepted = can_accept_offer(offer);
+        // The answer to the previous offer may have been lost.
+        const bool is_accepted = (has_open_transfer() && transfer_.replica_id == offer.standby_id &&
+                                  transfer_.initial_role == ReplicaRole::kStandby) ||
+                                 can_accept_offer(offer);
         if (is_accepted) {
           earliest_accept_time_ = context_.get_now() + kMeasurementTime;
           transfer_ = {offer.standby_id, ReplicaRole::kStandby,
@@ -51,6 +54,7 @@ void LoadBalancer::record_refusal() {
 
 void LoadBalancer::update(const Demand& current) {
   const TimePoint now = context_.get_now();
+  latency_.sample_queue();
   std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
   if (has_open_transfer()) {
     earliest_accept_time_ = std::max(earliest_accept_time_, now + kMeasurementTime);
@@ -135,7 +139,12 @@ void LoadBalancer::send_offer(const Trigger& trigger, const Candidate& candidate
                         match->request_handover({standby.id, trigger.reason, now + kHandoverTimeout,
                                                  trigger.is_optional});
                       } else {
-                        retry_times_[standby.worker.id] = now + context_.draw_delay(kRetryInterval);
+                        // An offer without an answer may have been lost in this machine's own
+                        // queue.
+                        if (is_accepted.is_ok()) {
+                          retry_times_[standby.worker.id] =
+                              now + context_.draw_delay(kRetryInterval);
+                        }
                         transfer_ = {};
                       }
                     });
