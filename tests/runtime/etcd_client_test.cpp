@@ -6,6 +6,7 @@
 #include "runtime/etcd/etcd_gateway.h"
 #include "runtime/http/http_server.h"
 #include "runtime/local/port_reservation.h"
+#include "runtime/process/fault_file.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

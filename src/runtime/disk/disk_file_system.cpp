@@ -6,30 +6,12 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "common/error.h"
 #include "runtime/disk/direct_log_file.h"
 
 namespace tickwire {
 namespace {
-
-Status inject_write_fault(const FaultFile* faults, const std::string& path) {
-  if (!load_faults(faults).is_disk_full) {
-    return {};
-  }
-  errno = ENOSPC;
-  return make_system_error("cannot write " + path);
-}
-
-// Ends early when the fault is removed.
-void inject_sync_delay(const FaultFile* faults) {
-  const TimePoint start_time = read_monotonic_clock();
-  for (Duration remaining = load_faults(faults).fsync_delay; remaining > Duration::zero();
-       remaining = start_time + load_faults(faults).fsync_delay - read_monotonic_clock()) {
-    std::this_thread::sleep_for(std::min<Duration>(remaining, 50ms));
-  }
-}
 
 class BufferedFile final : public WritableFile {
  public:
@@ -45,27 +27,6 @@ class BufferedFile final : public WritableFile {
  private:
   FileDescriptor file_;
   std::string path_;
-};
-
-class FaultInjectingFile final : public WritableFile {
- public:
-  FaultInjectingFile(std::unique_ptr<WritableFile> file, std::string path, const FaultFile* faults)
-      : file_(std::move(file)), path_(std::move(path)), faults_(faults) {}
-
-  Status append(ByteSpan bytes) override {
-    TICKWIRE_RETURN_IF_ERROR(inject_write_fault(faults_, path_));
-    return file_->append(bytes);
-  }
-
-  Status sync() override {
-    inject_sync_delay(faults_);
-    return file_->sync();
-  }
-
- private:
-  std::unique_ptr<WritableFile> file_;
-  std::string path_;
-  const FaultFile* faults_;
 };
 
 }  // namespace
@@ -126,17 +87,15 @@ template <class File>
 Result<std::unique_ptr<WritableFile>> DiskFileSystem::open_new_file(const std::string& name,
                                                                     int flags) {
   const std::string path = get_path(name);
-  TICKWIRE_RETURN_IF_ERROR(inject_write_fault(faults_, path));
-  FileDescriptor descriptor(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC | flags, 0640));
-  if (!descriptor.is_open()) {
-    return make_system_error("cannot create " + path);
-  }
-  std::unique_ptr<WritableFile> file = std::make_unique<File>(std::move(descriptor), path);
-  if (faults_ != nullptr) {
-    file = std::make_unique<FaultInjectingFile>(std::move(file), path, faults_);
-  }
-  return file;
+  const auto create = [&]() -> Result<std::unique_ptr<WritableFile>> {
+    FileDescriptor descriptor(
+        open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC | flags, 0640));
+    if (!descriptor.is_open()) {
+      return make_system_error("cannot create " + path);
+    }
+    return {std::make_unique<File>(std::move(descriptor), path)};
+  };
+  return faults_ == nullptr ? create() : faults_->create_faulty_file(path, create);
 }
 
 Result<std::unique_ptr<WritableFile>> DiskFileSystem::create_file(const std::string& name) {

@@ -11,7 +11,7 @@ namespace tickwire {
 class DiskFileSystem final : public FileSystem {
  public:
   // `faults` may be null, and must otherwise outlive this object and its files.
-  explicit DiskFileSystem(std::filesystem::path directory, const FaultFile* faults = nullptr)
+  explicit DiskFileSystem(std::filesystem::path directory, const FaultInjector* faults = nullptr)
       : directory_(std::move(directory)), faults_(faults) {}
 
   [[nodiscard]] Result<std::vector<FileInfo>> list_files() const override;
@@ -30,7 +30,7 @@ class DiskFileSystem final : public FileSystem {
   Result<std::unique_ptr<WritableFile>> open_new_file(const std::string& name, int flags);
 
   std::filesystem::path directory_;
-  const FaultFile* faults_;
+  const FaultInjector* faults_;
 };
 
 }  // namespace tickwire

@@ -12,7 +12,7 @@ constexpr Duration kProbeTimeout = 3s;
 
 }  // namespace
 
-EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultFile* faults)
+EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultInjector* faults)
     : options_(std::move(options)),
       observer_(std::move(observer)),
       faults_(faults),

@@ -6,7 +6,7 @@
 
 #include "replication/config_store.h"
 #include "runtime/etcd/etcd_gateway.h"
-#include "runtime/process/fault_file.h"
+#include "runtime/process/fault_injector.h"
 
 namespace tickwire {
 
@@ -38,7 +38,7 @@ class EtcdClient final : public StoreService {
   using Observer = std::function<void(const Status& status, Duration latency)>;
 
   explicit EtcdClient(EtcdOptions options, Observer observer = {},
-                      const FaultFile* faults = nullptr);
+                      const FaultInjector* faults = nullptr);
 
   void submit(StoreAttempt attempt, Callback callback) override;
 
@@ -54,7 +54,7 @@ class EtcdClient final : public StoreService {
 
   EtcdOptions options_;
   Observer observer_;
-  const FaultFile* faults_;
+  const FaultInjector* faults_;
   mutable std::mutex mutex_;
   std::vector<EtcdHealth> member_healths_;
   HttpClient http_client_;  // Last, so that its thread ends first.

@@ -4,8 +4,11 @@
 
 namespace tickwire {
 
-WorkerNetwork::WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket, std::uint64_t seed)
-    : client_{std::move(client_socket)}, peer_{std::move(peer_socket)}, random_(seed) {
+WorkerNetwork::WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket,
+                             std::unique_ptr<PeerInputFilter> peer_filter)
+    : client_{std::move(client_socket)},
+      peer_{std::move(peer_socket)},
+      peer_filter_(std::move(peer_filter)) {
   // A frame takes two datagrams, and a seed hundreds.
   peer_.socket.enable_gro();
   // Crash notices leave from a signal handler: five to each standby of a worker's primaries.
@@ -14,30 +17,9 @@ WorkerNetwork::WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket, std
 }
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_peers(TimePoint now) {
-  std::span<const ReceivedDatagram> datagrams = peer_input_.receive(peer_.socket);
+  const std::span<const ReceivedDatagram> datagrams = peer_input_.receive(peer_.socket);
   peer_.received_count += datagrams.size();
-  if (faults_.blocks_cluster_input) {
-    datagrams = {};
-  }
-  const bool has_link_faults =
-      faults_.peer_delay > Duration::zero() || faults_.peer_input_loss > 0 || !delayed_.empty();
-  return has_link_faults ? apply_link_faults(datagrams, now) : datagrams;
-}
-
-std::span<const ReceivedDatagram> WorkerNetwork::apply_link_faults(
-    std::span<const ReceivedDatagram> datagrams, TimePoint now) {
-  delayed_.erase(delayed_.begin(), delayed_.begin() + std::ssize(released_));
-  released_.clear();
-  for (const ReceivedDatagram& datagram : datagrams) {
-    if (!random_.draw_bool(faults_.peer_input_loss)) {
-      delayed_.push_back({datagram.receive_time + faults_.peer_delay, datagram.source,
-                          Bytes(datagram.bytes.begin(), datagram.bytes.end())});
-    }
-  }
-  for (auto next = delayed_.begin(); next != delayed_.end() && next->release_time <= now; ++next) {
-    released_.push_back({next->source, next->bytes, next->release_time});
-  }
-  return released_;
+  return peer_filter_ ? peer_filter_->filter_datagrams(datagrams, faults_, now) : datagrams;
 }
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_clients(TimePoint now) {
@@ -62,8 +44,7 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
   const bool is_polling_clients = now < last_client_input_time_ + kClientPollInterval;
   const TimePoint client_poll_time =
       is_polling_clients ? last_client_poll_time_ + kClientPollInterval : kNever;
-  const TimePoint release_time =
-      delayed_.size() > released_.size() ? delayed_[released_.size()].release_time : kNever;
+  const TimePoint release_time = peer_filter_ ? peer_filter_->get_release_time() : kNever;
   std::array<pollfd, 3> entries{{{peer_.socket.get_descriptor(), POLLIN},
                                  {wakeup.get_descriptor(), POLLIN},
                                  {client_.socket.get_descriptor(), POLLIN}}};

@@ -1,11 +1,8 @@
 // The two sockets of a worker, the wait for them, and the network faults of the fault layer.
 #pragma once
 
-#include <deque>
-
-#include "runtime/process/node_conditions.h"
+#include "runtime/process/fault_injector.h"
 #include "runtime/process/worker_report.h"
-#include "tickwire/random.h"
 
 namespace tickwire {
 
@@ -15,8 +12,9 @@ inline constexpr Duration kClientPollInterval = 4ms;
 
 class WorkerNetwork {
  public:
-  // `seed` drives the injected loss.
-  WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket, std::uint64_t seed);
+  // `peer_filter` is null without fault injection.
+  WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket,
+                std::unique_ptr<PeerInputFilter> peer_filter);
 
   DatagramSink& get_client_sink() { return client_.output; }
   DatagramSink& get_peer_sink() { return peer_.output; }
@@ -58,14 +56,6 @@ class WorkerNetwork {
       return {received_count, output.get_counters(), output.is_gso_enabled()};
     }
   };
-  struct DelayedDatagram {
-    TimePoint release_time;
-    Address source;
-    Bytes bytes;
-  };
-
-  std::span<const ReceivedDatagram> apply_link_faults(std::span<const ReceivedDatagram> datagrams,
-                                                      TimePoint now);
 
   Channel client_;
   Channel peer_;
@@ -75,9 +65,7 @@ class WorkerNetwork {
   TimePoint last_client_input_time_;
 
   NodeConditions faults_;
-  Random random_;
-  std::deque<DelayedDatagram> delayed_;
-  std::vector<ReceivedDatagram> released_;  // Point into the first elements of `delayed_`.
+  std::unique_ptr<PeerInputFilter> peer_filter_;
 };
 
 }  // namespace tickwire

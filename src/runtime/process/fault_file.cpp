@@ -6,7 +6,10 @@
 
 #include <array>
 #include <cstring>
+#include <thread>
 
+#include "common/error.h"
+#include "runtime/network/faulty_peer_link.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
@@ -15,6 +18,44 @@ namespace {
 using Words = std::array<std::uint64_t, sizeof(NodeConditions) / sizeof(std::uint64_t)>;
 static_assert(sizeof(Words) == sizeof(NodeConditions) &&
               std::is_trivially_copyable_v<NodeConditions>);
+
+Status inject_write_fault(const FaultFile* faults, const std::string& path) {
+  if (!faults->load().is_disk_full) {
+    return {};
+  }
+  errno = ENOSPC;
+  return make_system_error("cannot write " + path);
+}
+
+// Ends early when the fault is removed.
+void inject_sync_delay(const FaultFile* faults) {
+  const TimePoint start_time = read_monotonic_clock();
+  for (Duration remaining = faults->load().fsync_delay; remaining > Duration::zero();
+       remaining = start_time + faults->load().fsync_delay - read_monotonic_clock()) {
+    std::this_thread::sleep_for(std::min<Duration>(remaining, 50ms));
+  }
+}
+
+class FaultInjectingFile final : public WritableFile {
+ public:
+  FaultInjectingFile(std::unique_ptr<WritableFile> file, std::string path, const FaultFile* faults)
+      : file_(std::move(file)), path_(std::move(path)), faults_(faults) {}
+
+  Status append(ByteSpan bytes) override {
+    TICKWIRE_RETURN_IF_ERROR(inject_write_fault(faults_, path_));
+    return file_->append(bytes);
+  }
+
+  Status sync() override {
+    inject_sync_delay(faults_);
+    return file_->sync();
+  }
+
+ private:
+  std::unique_ptr<WritableFile> file_;
+  std::string path_;
+  const FaultFile* faults_;
+};
 
 }  // namespace
 
@@ -47,6 +88,18 @@ NodeConditions FaultFile::load() const {
     words[index] = words_[index];
   }
   return std::bit_cast<NodeConditions>(words);
+}
+
+FaultInjector::FileResult FaultFile::create_faulty_file(
+    const std::string& path, const std::function<FileResult()>& create_file) const {
+  TICKWIRE_RETURN_IF_ERROR(inject_write_fault(this, path));
+  FileResult file = create_file();
+  TICKWIRE_RETURN_IF_ERROR(file);
+  return {std::make_unique<FaultInjectingFile>(*std::move(file), path, this)};
+}
+
+std::unique_ptr<PeerInputFilter> FaultFile::create_peer_input_filter(std::uint64_t seed) const {
+  return std::make_unique<FaultyPeerLink>(seed);
 }
 
 }  // namespace tickwire

@@ -26,7 +26,10 @@ void consume_cpu_time(Duration duration) {
 WorkerThread::WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
                            const WorkerServices& services)
     : services_(services),
-      network_(std::move(client_socket), std::move(peer_socket), options.endpoint.id),
+      network_(std::move(client_socket), std::move(peer_socket),
+               services.faults == nullptr
+                   ? nullptr
+                   : services.faults->create_peer_input_filter(options.endpoint.id)),
       report_{.worker_id = options.endpoint.id},
       thread_([this, options = std::move(options)]() mutable { run_loop(std::move(options)); }) {}
 

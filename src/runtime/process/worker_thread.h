@@ -22,7 +22,7 @@ struct WorkerServices {
   ArchiveThread& archive;
   // Notified when a report holds an event, and when the state changes.
   const WakeupEvent& supervisor_wakeup;
-  const FaultFile* faults = nullptr;
+  const FaultInjector* faults = nullptr;
 };
 
 enum class WorkerState : std::uint8_t { kNotReady, kReady, kStopped };
