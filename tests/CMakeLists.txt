@@ -49,11 +49,11 @@ tickwire_add_tests(arena arena_game tickwire_scenario)
 tickwire_add_tests(box2d_shooter box2d_shooter_game tickwire_scenario)
 tickwire_add_tests(simulation arena_game tickwire_scenario)
 # These start real processes, so scripts/test.sh runs them apart from the others.
-tickwire_add_tests(end_to_end arena_game box2d_shooter_game tickwire_cli)
+tickwire_add_tests(end_to_end arena_game box2d_shooter_game tickwire::server)
 add_dependencies(end_to_end_test tickwire box2d_shooter)
 foreach(number 1 2)
   tickwire_add_internal_executable(test_server_${number} SOURCES end_to_end/test_server/main.cpp
-    LIBRARIES tickwire_cli)
+    LIBRARIES tickwire::server)
   target_compile_definitions(test_server_${number} PRIVATE TEST_SERVER_BUILD="test-${number}")
   add_dependencies(end_to_end_test test_server_${number})
 endforeach()

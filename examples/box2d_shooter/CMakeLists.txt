@@ -15,3 +15,6 @@ set_source_files_properties(map.cpp PROPERTIES
 
 add_executable(box2d_shooter main.cpp)
 target_link_libraries(box2d_shooter PRIVATE box2d_shooter_game tickwire::server)
+
+add_executable(box2d_shooter_node node_main.cpp)
+target_link_libraries(box2d_shooter_node PRIVATE box2d_shooter_game tickwire::node)

@@ -1,22 +1,12 @@
-// The whole command line (nodes, scenarios, replay) for one game.
+// The whole command line (nodes, scenarios, replay) for one game, in the target tickwire::server.
 #pragma once
 
-#include <functional>
-#include <string>
 #include <vector>
 
 #include "tickwire/bot.h"
-#include "tickwire/game.h"
+#include "tickwire/node.h"
 
 namespace tickwire {
-
-// A subcommand of the studio's own, such as a viewer.
-struct ExtraCommand {
-  std::string name;
-  std::string description;
-  // Receives the arguments after the subcommand's name and returns the exit status.
-  std::function<int(const std::vector<std::string>& arguments)> run;
-};
 
 struct Application {
   GameDefinition game;

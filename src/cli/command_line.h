@@ -1,4 +1,4 @@
-// What the command groups share. Each group has one file and one line in run_command_line.cpp.
+// What the command groups share. Each group has one file and one function in commands.h.
 #pragma once
 
 #include <CLI/CLI.hpp>

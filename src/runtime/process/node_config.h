@@ -9,6 +9,7 @@
 
 #include "journal/journal_writer.h"
 #include "runtime/etcd/etcd_client.h"
+#include "runtime/process/fault_injector.h"
 #include "tickwire/address.h"
 
 namespace tickwire {
@@ -40,7 +41,7 @@ struct NodeConfig {
   JournalOptions journal;
   // For tests. Only flags set these.
   bool enables_fault_injection = false;
-  std::string fault_file;
+  std::shared_ptr<const FaultInjector> fault_injector;
   std::string report_file;
 };
 

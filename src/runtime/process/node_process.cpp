@@ -123,7 +123,6 @@ class NodeProcess {
   mutable std::mutex keyring_mutex_;  // The HTTP server's thread reads `keyring_`.
   std::shared_ptr<const Keyring> keyring_;
   ApiCredentials credentials_;
-  std::unique_ptr<FaultFile> faults_;
   std::unique_ptr<DiskFileSystem> journal_files_;
   std::unique_ptr<JournalThread> journal_;
   std::vector<WorkerEndpoint> endpoints_;
@@ -206,17 +205,12 @@ Status NodeProcess::start_fault_injection() {
   if (config_.enables_fault_injection) {
     monitor_.get_logger().log(LogLevel::kWarning, "fault_injection_enabled");
   }
-  if (!config_.fault_file.empty()) {
-    Result<std::unique_ptr<FaultFile>> faults = FaultFile::open(config_.fault_file);
-    TICKWIRE_RETURN_IF_ERROR(faults);
-    faults_ = std::move(*faults);
-  }
   return config_.report_file.empty() ? Status() : monitor_.open_report_file(config_.report_file);
 }
 
 Status NodeProcess::start_journal() {
   journal_files_ = std::make_unique<DiskFileSystem>(get_journal_directory(config_.data_directory),
-                                                    faults_.get());
+                                                    config_.fault_injector.get());
   SystemEntropy entropy;
   auto writer = JournalWriter::open(*journal_files_, config_.journal, entropy);
   TICKWIRE_RETURN_IF_ERROR(writer);
@@ -236,7 +230,7 @@ void NodeProcess::start_store() {
   const auto observe = [this](const Status& status, Duration latency) {
     monitor_.handle_etcd_request(status, latency);
   };
-  auto etcd = std::make_unique<EtcdClient>(config_.etcd, observe, faults_.get());
+  auto etcd = std::make_unique<EtcdClient>(config_.etcd, observe, config_.fault_injector.get());
   etcd->start_probes();
   store_ = std::move(etcd);
   etcd_check_thread_ = std::jthread([this] { monitor_.log_etcd_findings(config_.etcd); });
@@ -266,7 +260,7 @@ Status NodeProcess::start_workers() {
     workers_.push_back(std::make_unique<WorkerThread>(
         std::move(options), std::move(sockets[index].first), std::move(sockets[index].second),
         WorkerServices{game_, *store_, journal_->get_queue(index), *archive_, wakeup_,
-                       faults_.get()}));
+                       config_.fault_injector.get()}));
   }
   return {};
 }

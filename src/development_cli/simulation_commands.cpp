@@ -5,9 +5,9 @@
 #include <csignal>
 #include <iostream>
 
-#include "cli/commands.h"
-#include "cli/scenario_options.h"
 #include "common/error.h"
+#include "development_cli/commands.h"
+#include "development_cli/scenario_options.h"
 #include "runtime/system/child_process.h"
 #include "runtime/system/system.h"
 #include "scenario/runner/run_directory.h"

@@ -2,9 +2,9 @@
 #include <charconv>
 
 #include "cli/api_options.h"
-#include "cli/commands.h"
-#include "cli/scenario_options.h"
 #include "common/error.h"
+#include "development_cli/commands.h"
+#include "development_cli/scenario_options.h"
 #include "runtime/disk/journal_set.h"
 #include "runtime/system/child_process.h"
 #include "runtime/system/text_encoding.h"

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "cli/commands.h"
 #include "common/error.h"
+#include "development_cli/commands.h"
 #include "runtime/http/json_mapping.h"
 #include "runtime/local/local_cluster.h"
 #include "runtime/system/signals.h"
@@ -118,6 +118,10 @@ void add_cluster_commands(CommandLine& command_line) {
   command.add_option(
       "--directory", arguments->directory,
       "Keep keys, data and logs here (default: a temporary directory, removed at exit)");
+  command
+      .add_option("--node-executable", options.executable,
+                  "Run the nodes with this program, such as a production build (default: this one)")
+      ->check(CLI::ExistingFile);
   command.add_flag("--enable-fault-injection", options.enable_fault_injection,
                    "For tests only: accept matches whose players can crash a node");
   command.add_flag("--json", arguments->prints_json, "When ready, print one line of JSON");

@@ -2,13 +2,8 @@
 
 namespace tickwire {
 
-int run_command_line(const Application& application, int argc, char** argv) {
-  CommandLine command_line(application);
-  add_node_commands(command_line);
-  add_cluster_commands(command_line);
-  add_simulation_commands(command_line);
-  add_scenario_run_commands(command_line);
-  add_bots_commands(command_line);
+void add_production_commands(CommandLine& command_line, NodeConfigHook hook) {
+  add_node_commands(command_line, std::move(hook));
   add_schema_commands(command_line);
   add_fleet_commands(command_line);
   add_match_api_commands(command_line);
@@ -18,6 +13,13 @@ int run_command_line(const Application& application, int argc, char** argv) {
   add_replay_commands(command_line);
   add_bandwidth_commands(command_line);
   add_determinism_commands(command_line);
+}
+
+int run_node_command_line(const GameDefinition& game, int argc, char** argv,
+                          const std::vector<ExtraCommand>& extra_commands) {
+  const Application application{.game = game, .extra_commands = extra_commands};
+  CommandLine command_line(application);
+  add_production_commands(command_line, {});
   add_extra_commands(command_line);
   return command_line.parse_and_run(argc, argv);
 }

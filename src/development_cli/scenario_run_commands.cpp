@@ -1,6 +1,6 @@
-#include "cli/commands.h"
-#include "cli/scenario_options.h"
 #include "common/error.h"
+#include "development_cli/commands.h"
+#include "development_cli/scenario_options.h"
 #include "scenario/runner/process_runner.h"
 #include "scenario/runner/run_directory.h"
 
