@@ -1,4 +1,4 @@
-#include "cli/scenario_options.h"
+#include "development_cli/scenario_options.h"
 
 #include <gmock/gmock.h>
 
