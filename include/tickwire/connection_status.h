@@ -45,8 +45,9 @@ enum class DisconnectReason : std::uint8_t {
   kProtocolError,
   // Reported by the server.
   kViewTooLarge,
+  kPathMtuTooSmall,
 };
-inline constexpr DisconnectReason kLastDisconnectReason = DisconnectReason::kViewTooLarge;
+inline constexpr DisconnectReason kLastDisconnectReason = DisconnectReason::kPathMtuTooSmall;
 
 // These return the name in snake case, such as "match_full".
 [[nodiscard]] std::string_view to_string(ConnectionState state);

@@ -22,7 +22,7 @@ extern "C" {
 
 // Changes when a struct or a signature changes. tw_client_connect refuses another version.
 #define TW_API_VERSION 1
-#define TW_MAX_DATAGRAM_BYTES 1200
+#define TW_MAX_DATAGRAM_BYTES 1452
 #define TW_MAX_INPUT_FIELD_COUNT 16
 #define TW_MAX_EVENT_BYTES 512
 

@@ -46,7 +46,8 @@ struct ObjectId {
   auto operator<=>(const ObjectId&) const = default;
 };
 
-inline constexpr std::size_t kMaxDatagramBytes = 1200;
+// The largest UDP payload. A client with a smaller receive buffer gets smaller datagrams.
+inline constexpr std::size_t kMaxDatagramBytes = 1452;
 inline constexpr std::size_t kMaxPlayerCount = 128;
 inline constexpr std::size_t kMaxSpectatorCount = 64;
 inline constexpr std::size_t kMaxObjectCount = 32768;

@@ -24,7 +24,7 @@ constexpr Duration kConfirmationInterval = 100ms;
 // then large. Their size, and the silence that the server tolerates, are the same at any tick rate.
 constexpr std::size_t kBacklogStepCount = 24;
 constexpr Duration kBacklogStepInterval = Duration(1s) / 60;
-constexpr std::size_t kMaxInputDatagramCount = 4;
+constexpr std::size_t kMaxInputDatagramCount = 6;
 // Datagrams per second to a primary whose network is congested.
 constexpr int kCongestedSendRate = 30;
 constexpr int kClosingRoundCount = 3;

@@ -33,8 +33,12 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
     return {.fault = packet.fault};
   }
   const PacketType type = get_packet_type(datagram);
-  Delivery delivery = type == PacketType::kServerData ? read_delivery(packet.body, false)
-                                                      : receive_shard(type, packet, now);
+  Delivery delivery;
+  if (type == PacketType::kServerData) {
+    delivery = read_delivery(packet.body, false);
+  } else if (type != PacketType::kPathProbe) {
+    delivery = receive_shard(type, packet, now);
+  }
   if (delivery.fault != DatagramFault::kNone) {
     return delivery;
   }
@@ -47,6 +51,7 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
     report_ = {.packet_number = static_cast<std::uint16_t>(packet.number),
                .receive_time = to_report_time(now),
                .received_count = received_count_};
+    reported_number_ = packet.number;
     report_time_ = now;
   }
   unanswered_count_ = 0;
@@ -60,7 +65,8 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
   const ByteSpan shard = reader.get_remaining();
   const PacketType expected_type =
       header.index == 0 ? PacketType::kFirstShard : PacketType::kLaterShard;
-  if (!reader.is_ok() || type != expected_type || header.packet_offset >= packet.number) {
+  if (!reader.is_ok() || type != expected_type || header.packet_offset >= packet.number ||
+      shard.empty()) {
     return {.fault = DatagramFault::kMalformed};
   }
   Delivery delivery = header.index == 0 ? read_delivery(shard, false) : Delivery{};
@@ -68,7 +74,8 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
     return delivery;
   }
   const PacketNumber payload_id = packet.number - header.packet_offset;
-  const ShardLayout layout = ShardLayout::plan(header.payload_size, kMaxShardBytes);
+  // The shards are equal and as few as possible, so their size determines their number.
+  const ShardLayout layout = ShardLayout::plan(header.payload_size, shard.size());
   const ShardOutcome outcome = reassembler_.add_shard(payload_id, layout, header.index, shard);
   if (outcome == ShardOutcome::kInvalid) {
     return {.fault = DatagramFault::kMalformed};
@@ -84,6 +91,7 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
         std::clamp<std::int64_t>((now - report_time_) / kReportTimeUnit, 0, 255));
     report_->idle_time = static_cast<std::uint8_t>(
         std::clamp<std::int64_t>((now - receive_time_) / kIdleTimeUnit, 0, 255));
+    report_->received_mask = cipher_.get_received_mask(reported_number_);
     shard_meter_.fill_report(*report_);
   }
   message.report = report_;

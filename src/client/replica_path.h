@@ -66,6 +66,7 @@ class ReplicaPath {
 
   std::uint8_t received_count_ = 0;  // Wraps.
   std::optional<LinkReport> report_;
+  PacketNumber reported_number_ = 0;
   TimePoint report_time_;
   TimePoint receive_time_;  // Of the last datagram.
   ShardMeter shard_meter_;

@@ -62,7 +62,8 @@ void ShardMeter::record_truncation(TimePoint now) {
 }
 
 void ShardMeter::record_block(PacketNumber number, Tick tick, std::size_t size, TimePoint now) {
-  if (number == block_number_ + 1 && tick == block_tick_ && size >= kMinFirstShardBytes) {
+  if (number == block_number_ + 1 && tick == block_tick_ &&
+      size >= get_min_first_shard_size(kBaseDatagramBytes)) {
     record_gap(size + kShardOverheadBytes, now - block_time_);
   }
   block_number_ = number;

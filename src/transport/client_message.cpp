@@ -53,6 +53,7 @@ void write_client_message(const ClientMessage& message, Bytes& output) {
     writer.write_fixed(message.report->shard_loss_rate);
     writer.write_fixed(message.report->burst_rate);
     writer.write_fixed(message.report->idle_time);
+    writer.write_fixed(message.report->received_mask);
   }
   if (message.path_response) {
     writer.write_fixed(*message.path_response);
@@ -83,7 +84,8 @@ std::optional<ClientMessage> parse_client_message(ByteSpan body) {
                       .shard_loss_rate = reader.read_fixed<std::uint8_t>(),
                       .burst_rate = reader.read_fixed<std::uint16_t>(),
                       .idle_time = reader.read_fixed<std::uint8_t>(),
-                      .is_truncating = is_truncating};
+                      .is_truncating = is_truncating,
+                      .received_mask = reader.read_fixed<std::uint16_t>()};
   }
   if (has_path_response) {
     message.path_response = reader.read_fixed<std::uint64_t>();

@@ -14,6 +14,7 @@ inline constexpr Duration kReportTimeUnit = 250us;
 inline constexpr Duration kIdleTimeUnit = 4ms;
 inline constexpr double kBurstRateUnit = 250;  // Bytes per second.
 inline constexpr std::size_t kMaxEventRangeCount = 32;
+inline constexpr int kReceivedMaskBits = 16;
 
 constexpr std::uint16_t to_report_time(TimePoint time) {
   return static_cast<std::uint16_t>(time.time_since_epoch() / kReportTimeUnit);
@@ -34,6 +35,8 @@ struct LinkReport {
   std::uint8_t idle_time = 0;
   // The latest bursts of shards have arrived without their ends, as from a queue that overflows.
   bool is_truncating = false;
+  // Bit i is set if packet `packet_number - 1 - i` has arrived.
+  std::uint16_t received_mask = 0;
 
   bool operator==(const LinkReport&) const = default;
 };
@@ -63,7 +66,7 @@ struct ClientMessage {
 
 // Returns the size limit of a message with that many event ranges, apart from its input block.
 constexpr std::size_t get_max_client_header_size(std::size_t range_count) {
-  return 33 + 10 * range_count;
+  return 35 + 10 * range_count;
 }
 
 void write_client_message(const ClientMessage& message, Bytes& output);

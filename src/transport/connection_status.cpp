@@ -34,6 +34,7 @@ constexpr auto kReasonTexts = std::to_array<ReasonText>({
     {"closed_by_client", "The client closed the connection."},
     {"protocol_error", "The server sent data that the client cannot decode."},
     {"view_too_large", "A snapshot of this client's view exceeds the limit of 1,024 datagrams."},
+    {"path_mtu_too_small", "The network path drops UDP datagrams of 768 bytes, the minimum size."},
 });
 static_assert(kReasonTexts.size() == static_cast<std::size_t>(kLastDisconnectReason) + 1);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <limits>
 
 namespace tickwire {
 namespace {
@@ -104,6 +105,15 @@ OpenedPacket PacketCipher::open(ByteSpan datagram, std::span<std::byte> output) 
 bool PacketCipher::accept(PacketNumber number) {
   replay_window_.record(number);
   return number == replay_window_.get_highest_sequence();
+}
+
+std::uint16_t PacketCipher::get_received_mask(PacketNumber number) const {
+  unsigned mask = 0;
+  for (unsigned bit = 0; bit < std::numeric_limits<std::uint16_t>::digits && bit + 1 < number;
+       ++bit) {
+    mask |= replay_window_.is_fresh(number - 1 - bit) ? 0 : 1U << bit;
+  }
+  return static_cast<std::uint16_t>(mask);
 }
 
 }  // namespace tickwire

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "transport/datagram_fault.h"
+#include "transport/datagram_sizes.h"
 #include "transport/handshake.h"
 #include "transport/packet_type.h"
 #include "transport/replay_window.h"
@@ -19,9 +20,9 @@ using PacketNumber = std::uint64_t;
 inline constexpr std::size_t kClientHeaderBytes = 12;
 inline constexpr std::size_t kServerHeaderBytes = 3;
 inline constexpr std::size_t kMaxClientBodyBytes =
-    kMaxDatagramBytes - kClientHeaderBytes - kAeadTagBytes;
-inline constexpr std::size_t kMaxServerBodyBytes =
-    kMaxDatagramBytes - kServerHeaderBytes - kAeadTagBytes;
+    kMinDatagramBytes - kClientHeaderBytes - kAeadTagBytes;
+// What a server's datagram adds to its body.
+inline constexpr std::size_t kServerOverheadBytes = kServerHeaderBytes + kAeadTagBytes;
 
 // Returns the number nearest to `expected` whose low `bit_count` bits are `truncated`.
 [[nodiscard]] std::uint64_t expand_truncated(std::uint64_t truncated, unsigned bit_count,
@@ -65,6 +66,8 @@ class PacketCipher {
   [[nodiscard]] OpenedPacket open(ByteSpan datagram, std::span<std::byte> output);
   // Refuses `number` from now on. Returns true if it is the highest so far.
   bool accept(PacketNumber number);
+  // Returns a bit for each of the packets before `number` that was accepted, the nearest lowest.
+  [[nodiscard]] std::uint16_t get_received_mask(PacketNumber number) const;
 
   void prefetch_for_seal() const { send_cipher_.prefetch(kMaxDatagramBytes); }
   void prefetch_for_open(std::size_t size) const { receive_cipher_.prefetch(size); }

@@ -20,6 +20,7 @@ enum class PacketType : std::uint8_t {
   kServerData,
   kFirstShard,
   kLaterShard,
+  kPathProbe,
 };
 
 inline PacketType get_packet_type(ByteSpan datagram) {

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "transport/datagram_sizes.h"
 #include "transport/peer_link.h"
 
 namespace tickwire {
@@ -47,7 +48,7 @@ struct PeerHeader {
     header.destination_id = reader.read_fixed<WorkerId>();
     header.sequence = reader.read_fixed<std::uint64_t>();
     if (version != kPeerFormatVersion || header.kind > PeerDatagramKind::kGone ||
-        reader.get_remaining().size() < kAeadTagBytes || datagram.size() > kMaxDatagramBytes) {
+        reader.get_remaining().size() < kAeadTagBytes || datagram.size() > kBaseDatagramBytes) {
       return std::nullopt;
     }
     return header;
@@ -72,7 +73,7 @@ struct PeerFragmentHeader {
 };
 
 inline constexpr std::size_t kMaxPeerBodyBytes =
-    kMaxDatagramBytes - PeerHeader::kSize - kAeadTagBytes;
+    kBaseDatagramBytes - PeerHeader::kSize - kAeadTagBytes;
 inline constexpr std::size_t kMaxPeerShardBytes = kMaxPeerBodyBytes - PeerFragmentHeader::kSize;
 static_assert(kMaxUnfragmentedPeerMessageBytes + sizeof(std::uint16_t) <= kMaxPeerBodyBytes);
 

@@ -39,7 +39,10 @@ struct ServerMessage {
 inline constexpr std::size_t kMaxShortMessageBytes = 40;
 inline constexpr std::size_t kMaxLongMessageBytes =
     kMaxShortMessageBytes + 1 + kMaxReplicaCount * 29;
-inline constexpr std::size_t kMaxEventBlockBytes = kMaxServerBodyBytes - kMaxShortMessageBytes;
+
+constexpr std::size_t get_max_event_block_size(std::size_t datagram_size) {
+  return datagram_size - kServerOverheadBytes - kMaxShortMessageBytes;
+}
 
 // Lets a client name the list that it has in two bytes. Independent of the order, and never 0.
 [[nodiscard]] std::uint16_t hash_replica_list(const ReplicaList& replicas);
@@ -62,10 +65,17 @@ void write_shard_header(const ShardHeader& header, Bytes& output);
 [[nodiscard]] ShardHeader read_shard_header(ByteReader& reader);
 
 inline constexpr std::size_t kMaxShardHeaderBytes = 8;
-inline constexpr std::size_t kMaxShardBytes = kMaxServerBodyBytes - kMaxShardHeaderBytes;
 // What a datagram adds to its shard, with IPv4 and UDP headers.
-inline constexpr std::size_t kShardOverheadBytes = 28 + kMaxDatagramBytes - kMaxShardBytes;
+inline constexpr std::size_t kShardOverheadBytes = 28 + kServerOverheadBytes + kMaxShardHeaderBytes;
+
+constexpr std::size_t get_max_shard_size(std::size_t datagram_size) {
+  return datagram_size - kServerOverheadBytes - kMaxShardHeaderBytes;
+}
+
 // Shards are equal, so the first of several has at least this size.
-inline constexpr std::size_t kMinFirstShardBytes = kMaxShardBytes / 2;
+constexpr std::size_t get_min_first_shard_size(std::size_t datagram_size) {
+  return get_max_shard_size(datagram_size) / 2;
+}
+static_assert(kMaxLongMessageBytes <= get_min_first_shard_size(kMinDatagramBytes));
 
 }  // namespace tickwire

@@ -10,7 +10,8 @@ class ShardMeterTest : public testing::Test {
   // Each payload has `shard_count` shards, of which the first `arrived_count` arrive, 10 ms apart.
   LinkReport receive_payloads(int payload_count, std::uint16_t shard_count,
                               std::uint16_t arrived_count, bool is_one_burst = true) {
-    const ShardLayout layout = ShardLayout::plan(shard_count * kMaxShardBytes, kMaxShardBytes);
+    constexpr std::size_t kShardSize = get_max_shard_size(kBaseDatagramBytes);
+    const ShardLayout layout = ShardLayout::plan(shard_count * kShardSize, kShardSize);
     for (int count = 0; count < payload_count; ++count) {
       ++payload_id_;
       for (std::uint16_t index = 0; index < arrived_count; ++index) {

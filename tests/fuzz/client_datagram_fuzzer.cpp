@@ -42,6 +42,7 @@ Bytes make_body(FuzzedDataProvider& input, SessionCluster& cluster, PlayerIndex 
                     input.ConsumeIntegral<std::uint8_t>(),
                     input.ConsumeIntegral<std::uint8_t>(),
                     input.ConsumeIntegral<std::uint16_t>()};
+  message.report->received_mask = input.ConsumeIntegral<std::uint16_t>();
   Bytes body;
   write_client_message(message, body);
   mutate_bytes(input, body, kMaxClientBodyBytes);
@@ -77,7 +78,7 @@ void fuzz_server(FuzzedDataProvider& input) {
       case 1: {
         Bytes datagram =
             honest_datagrams[input.ConsumeIntegral<std::uint8_t>() % honest_datagrams.size()];
-        mutate_bytes(input, datagram, 1300);
+        mutate_bytes(input, datagram, kMaxDatagramBytes + 100);
         inject_unauthenticated(cluster, other_address, datagram);
         break;
       }

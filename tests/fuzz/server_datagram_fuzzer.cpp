@@ -5,6 +5,7 @@
 #include "support/recording_sink.h"
 #include "support/test_game.h"
 #include "transport/event_block.h"
+#include "transport/path_mtu.h"
 #include "transport/server_message.h"
 
 namespace tickwire::test {
@@ -26,19 +27,23 @@ class HostileServer {
 
   void run_step() {
     const auto replica = input_.ConsumeIntegralInRange<std::size_t>(0, 1);
-    const int action = input_.ConsumeIntegralInRange(0, 5);
+    const int action = input_.ConsumeIntegralInRange(0, 6);
     if (action == 0) {
       send_challenge({.nonce = nonce_}, {}, sink_);
     } else if (action == 1 || client_.get_admission() == nullptr) {
       send_reply();
     } else if (action == 2) {
       ciphers_[replica].send(PacketType::kServerData, make_message(), {}, sink_);
+    } else if (action == 3) {
+      const auto size =
+          input_.ConsumeIntegralInRange<std::size_t>(0, kMaxDatagramBytes - kServerOverheadBytes);
+      ciphers_[replica].send(PacketType::kPathProbe, Bytes(size), {}, sink_);
     } else {
       send_shards(ciphers_[replica]);
     }
     for (RecordedDatagram& datagram : sink_.take_datagrams()) {
       if (input_.ConsumeIntegralInRange(0, 7) == 7) {
-        mutate_bytes(input_, datagram.bytes, 1300);
+        mutate_bytes(input_, datagram.bytes, kMaxDatagramBytes + 100);
       }
       deliver(kReplicas[replica].address, datagram.bytes);
     }
@@ -83,7 +88,8 @@ class HostileServer {
   void send_shards(PacketCipher& cipher) {
     Bytes payload = make_message();
     payload.resize(payload.size() + input_.ConsumeIntegralInRange<std::size_t>(0, 4000));
-    const ShardLayout layout = ShardLayout::plan(payload.size(), kMaxShardBytes);
+    const ShardLayout layout = ShardLayout::plan(
+        payload.size(), get_max_shard_size(input_.PickValueInArray(kDatagramSizes)));
     const auto shard_count = static_cast<std::uint16_t>(layout.data_count + 1);
     for (std::uint16_t index = 0; index < shard_count; ++index) {
       Bytes body;

@@ -5,6 +5,7 @@
 #include "client/event_lane.h"
 #include "tickwire/random.h"
 #include "transport/event_block.h"
+#include "transport/server_message.h"
 
 namespace tickwire {
 namespace {
@@ -24,7 +25,9 @@ struct EventPath {
     sender->write_tail(log.get_next_sequence(), EventSender::TailMode::kAllAlways, 300, block);
     std::vector<Bytes> blocks;
     while (blocks.size() < max_count &&
-           (!block.empty() || sender->write_block(log.get_next_sequence(), ++packet, 0, block))) {
+           (!block.empty() ||
+            sender->write_block(log.get_next_sequence(), ++packet, 0,
+                                get_max_event_block_size(kBaseDatagramBytes), block))) {
       blocks.push_back(std::exchange(block, {}));
     }
     return blocks;

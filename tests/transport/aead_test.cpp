@@ -36,7 +36,7 @@ TEST(AeadTest, SealsToTheSameBytesWithEitherLibrary) {
     aead.seal(size << 50 | size, packet, kHeaderSize);
     digest = derive_secret(digest, "", packet);
   }
-  EXPECT_EQ(to_hex(digest), "a4f9b08e108bf9b3d37a6084a48a82577be7d5030e2c2c66da292800f1a8d6a4");
+  EXPECT_EQ(to_hex(digest), "7efc0b546fc294be0af4b11e7179a67fe63a24074b36be136d2f3be2f62ca242");
 }
 
 TEST(AeadTest, OpensWhatItSealedAtEverySize) {

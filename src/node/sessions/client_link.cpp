@@ -46,6 +46,7 @@ bool ClientLink::accept(const OpenedPacket& packet, const ClientMessage& message
     validate_path(message, source, is_newest, receive_time);
   } else if (is_newest && message.report) {
     const auto sample = estimator_.handle_report(*message.report, receive_time);
+    path_mtu_.handle_report(*message.report, estimator_.get_round_trip_time(), receive_time);
     if (sample) {
       burst_limit_.handle_sample(*sample, budget_.get_rate(), estimator_.get_round_trip_time());
       budget_.handle_sample(*sample, estimator_);
@@ -79,6 +80,10 @@ void ClientLink::validate_path(const ClientMessage& message, const Address& sour
 
 void ClientLink::set_address(const Address& address) {
   if (address != address_) {
+    // A new port alone comes from a NAT on the same path.
+    if (address_ && address_->ip != address.ip) {
+      path_mtu_ = {};
+    }
     address_ = address;
     candidate_.reset();
     restart();
@@ -111,7 +116,8 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
   payload.clear();
   write_server_message(message, payload);
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
-  const ShardLayout layout = ShardLayout::plan(payload.size(), kMaxShardBytes);
+  const ShardLayout layout =
+      ShardLayout::plan(payload.size(), get_max_shard_size(get_datagram_size()));
   if (!layout.is_valid()) {
     return false;
   }
@@ -180,11 +186,37 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
   }
 }
 
+void ClientLink::send_path_probe(TimePoint now) {
+  const bool has_room = !has_unsent_shards() && !gateway_.is_congested &&
+                        !estimator_.has_stalled_recently(now) &&
+                        budget_.has_credit(now + SendBudget::kBurstTime);
+  const auto send_probe = [&](std::size_t size) {
+    const std::span<std::byte> datagram =
+        gateway_.io.get_client_sink().add_datagram(*address_, size);
+    std::ranges::fill(datagram, std::byte{});
+    cipher_.seal(PacketType::kPathProbe, datagram);
+    charge_datagram(size, now);
+  };
+  const std::size_t probe_size = path_mtu_.get_due_probe_size(has_room, now);
+  if (probe_size > 0) {
+    path_mtu_.record_probe(cipher_.get_next_number());
+    send_probe(probe_size);
+  }
+  if (probe_size > 0 || path_mtu_.take_small_probe(estimator_.get_round_trip_time(), now)) {
+    send_probe(kServerOverheadBytes);
+  }
+}
+
 void ClientLink::record_send(std::size_t size, TimePoint now) {
+  path_mtu_.record_send(cipher_.get_next_number() - 1, size, now);
+  charge_datagram(size, now);
+  send_time_ = now;
+}
+
+void ClientLink::charge_datagram(std::size_t size, TimePoint now) {
   size += address_->is_ipv4() ? kIpv4OverheadBytes : kIpv6OverheadBytes;
   estimator_.record_send(cipher_.get_next_number() - 1, size, now);
   budget_.charge(size, now);
-  send_time_ = now;
 }
 
 bool ClientLink::check_snapshot_credit(TimePoint now) {

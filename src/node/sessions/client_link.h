@@ -3,6 +3,7 @@
 
 #include "node/sessions/gateway_state.h"
 #include "transport/burst_limit.h"
+#include "transport/path_mtu.h"
 #include "transport/send_budget.h"
 #include "transport/server_message.h"
 
@@ -23,15 +24,17 @@ class ClientLink {
   // Forgets what is in flight and the budget, at the start of a term.
   void restart();
 
-  // The next three require an address.
+  // The next four require an address.
   void send_message(const ServerMessage& message, TimePoint now);
   // Sends the first burst of a snapshot's shards. Requires `!has_unsent_shards()`, and a `message`
-  // that fits in kMinFirstShardBytes. Returns false if the snapshot exceeds kMaxDataShardCount.
+  // that fits in the first shard. Returns false if the snapshot exceeds kMaxDataShardCount.
   bool send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
                      TimePoint now);
   // Sends the next burst of a snapshot, if the budget allows, or all of it if `ignores_budget`.
   // Requires `has_unsent_shards()`.
   void send_unsent_shards(bool ignores_budget, TimePoint now);
+  // Sends a probe of the path's MTU, if one is due. Call after the other datagrams of a tick.
+  void send_path_probe(TimePoint now);
 
   // Returns true if the budget has room for a snapshot. While events have a backlog, snapshots get
   // a fixed share of the budget, and the events the rest.
@@ -53,6 +56,10 @@ class ClientLink {
     return !estimator_.has_stalled_recently(now) || !estimator_.has_low_loss();
   }
   [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
+  // Returns the largest UDP payload that the path carries now.
+  [[nodiscard]] std::size_t get_datagram_size() const { return path_mtu_.get_datagram_size(); }
+  [[nodiscard]] PathMtu& get_path_mtu() { return path_mtu_; }
+  [[nodiscard]] const PathMtu& get_path_mtu() const { return path_mtu_; }
   [[nodiscard]] TimePoint get_send_time() const { return send_time_; }
   [[nodiscard]] const PacketCipher& get_cipher() const { return cipher_; }
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
@@ -85,6 +92,8 @@ class ClientLink {
   void send_burst(ByteSpan payload, bool ignores_budget, TimePoint now);
   // Accounts for the datagram that was sealed last.
   void record_send(std::size_t size, TimePoint now);
+  // The same, except for the path's MTU.
+  void charge_datagram(std::size_t size, TimePoint now);
 
   GatewayState& gateway_;
   std::optional<Address> address_;
@@ -96,6 +105,7 @@ class ClientLink {
   Transfer transfer_;
   SendBudget budget_;
   BurstLimit burst_limit_;
+  PathMtu path_mtu_;
   PacketCipher cipher_;
   std::optional<Candidate> candidate_;
   Bytes unsent_payload_;

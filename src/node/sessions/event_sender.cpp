@@ -7,7 +7,8 @@
 
 namespace tickwire {
 
-static_assert(kMaxEventBlockBytes >= kMaxEventBytes + 2 * kMaxEventOverheadBytes);
+static_assert(get_max_event_block_size(kMinDatagramBytes) >=
+              kMaxEventBytes + 2 * kMaxEventOverheadBytes);
 
 EventSender::EventSender(const EventLog& log, PlayerIndex viewer, EventSequence first_event)
     : log_(log),
@@ -131,7 +132,8 @@ void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_s
   }
 }
 
-bool EventSender::add_block(EventSequence end, PacketNumber number, Bytes& output) {
+bool EventSender::add_block(EventSequence end, PacketNumber number, std::size_t max_size,
+                            Bytes& output) {
   // What another replica has delivered is not sent again.
   EventSequence start = get_tail_start();
   for (const EventRange& range : ranges_) {
@@ -140,7 +142,7 @@ bool EventSender::add_block(EventSequence end, PacketNumber number, Bytes& outpu
       start = get_tail_start();
     }
   }
-  const auto [written_end, is_complete] = write_events({start, end}, kMaxEventBlockBytes, output);
+  const auto [written_end, is_complete] = write_events({start, end}, max_size, output);
   is_tail_too_large_ = !is_complete;
   if (output.empty()) {
     return false;
@@ -164,12 +166,12 @@ EventSender::Block* EventSender::find_block_to_repeat(PacketNumber repeat_end) {
 }
 
 bool EventSender::write_block(EventSequence end, PacketNumber number, PacketNumber repeat_end,
-                              Bytes& output) {
+                              std::size_t max_size, Bytes& output) {
   Block* block = nullptr;
   if (lost_count_ > 0) {
     --lost_count_;
     block = &*std::ranges::find(blocks_, Block::State::kLost, &Block::state);
-  } else if (can_add_block() && add_block(end, number, output)) {
+  } else if (can_add_block() && add_block(end, number, max_size, output)) {
     return true;
   } else {
     block = find_block_to_repeat(repeat_end);
@@ -177,11 +179,12 @@ bool EventSender::write_block(EventSequence end, PacketNumber number, PacketNumb
   if (block == nullptr) {
     return false;
   }
-  const auto [written_end, is_complete] = write_events(block->range, kMaxEventBlockBytes, output);
+  const auto [written_end, is_complete] = write_events(block->range, max_size, output);
   block->last_packet = number;
   block->state = Block::State::kInFlight;
   if (!is_complete) {
-    // The client has dropped events that it got in several datagrams. The rest is cut anew.
+    // The path has shrunk, or the client has dropped events that it got in several datagrams. The
+    // rest is cut anew.
     block->range.end = written_end;
     blocks_.resize(static_cast<std::size_t>(block - blocks_.data()) + 1);
     is_tail_too_large_ = true;

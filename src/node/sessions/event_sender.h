@@ -49,8 +49,9 @@ class EventSender {
   [[nodiscard]] bool has_blocks() const { return !blocks_.empty() || is_tail_too_large_; }
   // Replaces `output` with the block to send in packet `number`: the oldest lost block, or else a
   // new one, or else one in flight whose last packet precedes `repeat_end`. Returns false if there
-  // is none.
-  bool write_block(EventSequence end, PacketNumber number, PacketNumber repeat_end, Bytes& output);
+  // is none. A block that exceeds `max_size` bytes is split.
+  bool write_block(EventSequence end, PacketNumber number, PacketNumber repeat_end,
+                   std::size_t max_size, Bytes& output);
 
  private:
   struct Block {
@@ -71,7 +72,7 @@ class EventSender {
   // and whether that includes the last event of the audience in `range`.
   std::pair<EventSequence, bool> write_events(EventRange range, std::size_t max_size,
                                               Bytes& output);
-  bool add_block(EventSequence end, PacketNumber number, Bytes& output);
+  bool add_block(EventSequence end, PacketNumber number, std::size_t max_size, Bytes& output);
   Block* find_block_to_repeat(PacketNumber repeat_end);
 
   const EventLog& log_;

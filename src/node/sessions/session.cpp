@@ -35,14 +35,16 @@ SessionKeys derive_keys(GatewayState& gateway, const SessionIdentity& identity) 
 }
 
 // True if a message with `event_block` is readable from the first datagram of its payload.
-bool fits_first_shard(ByteSpan event_block, std::size_t snapshot_size, bool has_replica_list) {
+bool fits_first_shard(ByteSpan event_block, std::size_t snapshot_size, bool has_replica_list,
+                      std::size_t datagram_size) {
   const std::size_t max_message_size =
       event_block.size() + (has_replica_list ? kMaxLongMessageBytes : kMaxShortMessageBytes);
-  if (max_message_size <= kMinFirstShardBytes) {
+  if (max_message_size <= get_min_first_shard_size(datagram_size)) {
     return true;
   }
   const std::size_t max_count =
-      ShardLayout::plan(max_message_size + snapshot_size, kMaxShardBytes).data_count;
+      ShardLayout::plan(max_message_size + snapshot_size, get_max_shard_size(datagram_size))
+          .data_count;
   return max_count == 1 || max_message_size * max_count <= event_block.size() + snapshot_size;
 }
 
@@ -272,7 +274,8 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   const bool repeats = can_repeat_events(update.tick, must_send, now);
   const ByteSpan tail = write_event_tail(repeats ? TailMode::kAllAlways : get_first_tail_mode(now));
   const bool is_tail_inline =
-      must_send && fits_first_shard(tail, has_snapshot ? update.snapshot.size() : 0, is_list_due);
+      must_send && fits_first_shard(tail, has_snapshot ? update.snapshot.size() : 0, is_list_due,
+                                    link_.get_datagram_size());
   if (!tail.empty() && !is_tail_inline) {
     send_events(tail, now);
   }
@@ -289,6 +292,10 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
     send_tick_message(message, update, has_snapshot, now);
   }
   send_event_blocks(repeats, get_tick_offset(1, context_.tick_rate), now);
+  link_.send_path_probe(now);
+  if (link_.get_path_mtu().is_below_minimum()) {
+    end(DisconnectReason::kPathMtuTooSmall, true, now);
+  }
 }
 
 // The status also tells a client that the primary hears it.
@@ -372,9 +379,9 @@ Tick Session::measure_event_backlog() {
 }
 
 ByteSpan Session::write_event_tail(TailMode mode) {
-  const double max_size =
-      std::clamp(link_.get_budget().get_rate() * kEventTailShare / context_.tick_rate,
-                 kMinEventTailBytes, double{kMaxEventBlockBytes});
+  const double max_size = std::clamp(
+      link_.get_budget().get_rate() * kEventTailShare / context_.tick_rate, kMinEventTailBytes,
+      static_cast<double>(get_max_event_block_size(link_.get_datagram_size())));
   Bytes& tail = context_.gateway.scratch.event_block;
   events_.write_tail(get_event_end(), mode, static_cast<std::size_t>(max_size), tail);
   return tail;
@@ -395,7 +402,7 @@ void Session::send_event_blocks(bool repeats, Duration interval, TimePoint now) 
     for (int count = 0;
          count <= max_count && link_.check_block_credit(events_.has_backlog(), interval, now) &&
          events_.write_block(get_event_end(), link_.get_cipher().get_next_number(), repeat_end,
-                             block);
+                             get_max_event_block_size(link_.get_datagram_size()), block);
          ++count) {
       send_events(block, now);
     }
@@ -421,7 +428,7 @@ void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
       ending.event_end = seat.first_event;
     }
   }
-  if (reason == DisconnectReason::kTooFarBehind) {
+  if (reason == DisconnectReason::kTooFarBehind || reason == DisconnectReason::kPathMtuTooSmall) {
     ending.event_end = 0;
   }
   ending_ = ending;
@@ -452,6 +459,7 @@ void Session::send_ending_messages(TimePoint now) {
     // Without a block, the message only makes the client report what it has received.
     send_events(write_event_tail(TailMode::kAllAlways), now);
     send_event_blocks(/*repeats=*/true, kEndingBlockInterval, now);
+    link_.send_path_probe(now);
     return;
   }
   ServerMessage message = make_message();

@@ -39,6 +39,9 @@ class Session {
   void start_leading(TimePoint now);
   void assume_progress(std::optional<Tick> baseline, EventSequence next_event);
   void assume_send_rate(double rate) { link_.get_budget().assume_rate(rate); }
+  void assume_datagram_size_index(std::size_t index) {
+    link_.get_path_mtu().assume_size_index(index);
+  }
 
   // The next six are for the primary, and a session that has not ended.
   void take_inputs(std::vector<FrameInput>& output);
@@ -71,6 +74,13 @@ class Session {
   [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }
   [[nodiscard]] std::optional<Tick> get_baseline() const { return pacer_.get_baseline(); }
   [[nodiscard]] double get_send_rate() const { return link_.get_budget().get_mean_rate(); }
+  // Zero until it is measured.
+  [[nodiscard]] Duration get_round_trip_time() const {
+    return link_.get_estimator().get_round_trip_time();
+  }
+  [[nodiscard]] std::size_t get_datagram_size_index() const {
+    return link_.get_path_mtu().get_size_index();
+  }
   [[nodiscard]] EventSequence get_acknowledged_event() const { return events_.get_acknowledged(); }
   // Returns how many ticks old the oldest unacknowledged saved event is. Returns 0 if there is
   // none, and until the client has told this primary: a newly seeded one knows only its first

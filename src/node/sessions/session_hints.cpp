@@ -33,7 +33,8 @@ void apply_slow_links(ByteReader& reader, const SessionTable& table, Tick tick) 
 }  // namespace
 
 // The tick and the next event, the slow links, and then for each seat the distance of its client
-// from that tick and event. A baseline distance of 0 means that there is none.
+// from that tick and event. A baseline distance of 0 means that there is none. The event distance
+// shares its number with the index of the client's datagram size.
 void write_session_hints(const SessionContext& context, const SessionTable& table, Bytes& output) {
   const Tick tick = context.match.get_tick();
   const EventSequence next_event = context.event_log.get_next_sequence();
@@ -43,7 +44,10 @@ void write_session_hints(const SessionContext& context, const SessionTable& tabl
   for (const std::unique_ptr<Session>& session : table.get_sessions()) {
     const std::optional<Tick> baseline = session ? session->get_baseline() : std::nullopt;
     writer.write_varint(baseline && *baseline <= tick ? tick + 1 - *baseline : 0);
-    writer.write_varint(session ? next_event - session->get_acknowledged_event() : 0);
+    writer.write_varint(session ? (next_event - session->get_acknowledged_event()) *
+                                          kDatagramSizes.size() +
+                                      session->get_datagram_size_index()
+                                : 0);
   }
 }
 
@@ -54,7 +58,8 @@ void apply_session_hints(ByteSpan hints, const SessionTable& table) {
   apply_slow_links(reader, table, tick);
   for (const std::unique_ptr<Session>& session : table.get_sessions()) {
     const Tick baseline_distance = reader.read_varint();
-    const EventSequence event_distance = reader.read_varint();
+    const std::uint64_t event_and_size = reader.read_varint();
+    const EventSequence event_distance = event_and_size / kDatagramSizes.size();
     if (!reader.is_ok() || baseline_distance > tick || event_distance > next_event) {
       return;
     }
@@ -62,6 +67,7 @@ void apply_session_hints(ByteSpan hints, const SessionTable& table) {
       session->assume_progress(
           baseline_distance != 0 ? std::optional(tick + 1 - baseline_distance) : std::nullopt,
           next_event - event_distance);
+      session->assume_datagram_size_index(event_and_size % kDatagramSizes.size());
     }
   }
 }

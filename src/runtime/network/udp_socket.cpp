@@ -10,7 +10,7 @@ namespace tickwire {
 namespace {
 
 // A GSO message holds at most 64 segments and 65,507 bytes.
-constexpr std::size_t kMaxSegmentCount = 48;
+constexpr std::size_t kMaxSegmentCount = 65507 / kMaxDatagramBytes;
 // A kernel timestamp is on the wall clock. A greater age means that the clock has stepped.
 constexpr Duration kMaxDatagramAge = 10s;
 
@@ -77,8 +77,13 @@ Result<UdpSocket> UdpSocket::open(const Address& bind_address, int buffer_bytes)
   set_socket_option(result.descriptor_, SOL_SOCKET, SO_RCVBUF, buffer_bytes);
   set_socket_option(result.descriptor_, SOL_SOCKET, SO_SNDBUF, buffer_bytes);
   set_socket_option(result.descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  // No datagram needs fragmenting, and the kernel computes no IP id for one that forbids it.
+  // Path MTU discovery requires that nothing is fragmented, and that ICMP changes no limit. The
+  // kernel also computes no IP id for such a datagram.
   set_socket_option(result.descriptor_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  if (family == AF_INET6) {
+    set_socket_option(result.descriptor_, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+    set_socket_option(result.descriptor_, IPPROTO_IPV6, IPV6_DONTFRAG, 1);
+  }
 
   SocketAddress address = SocketAddress::from_address(bind_address, family);
   socklen_t size = address.get_size();
@@ -202,8 +207,9 @@ void SendBatch::prepare_headers(int family) {
   }
 }
 
-// EIO and EINVAL can mean that GSO is refused, or that the destination is bad. Only the first case
-// lets the segments leave one by one, so one bad destination cannot disable GSO.
+// EIO and EINVAL can mean that GSO is refused, that the destination is bad, or that a segment
+// exceeds the device's MTU. Only the first case lets all segments leave one by one, so the others
+// cannot disable GSO.
 void SendBatch::handle_send_error(const UdpSocket& socket, std::size_t message_index) {
   const Message& message = messages_[message_index];
   const SocketAddress& destination = storage_[message_index].destination;
@@ -215,7 +221,7 @@ void SendBatch::handle_send_error(const UdpSocket& socket, std::size_t message_i
                            std::min(message.segment_bytes, message.size - offset), MSG_DONTWAIT,
                            &destination.generic, destination.get_size()) >= 0;
     }
-    is_gso_enabled_ = is_gso_enabled_ && !(is_gso_refused && sent_count > 0);
+    is_gso_enabled_ = is_gso_enabled_ && !(is_gso_refused && sent_count == message.segment_count);
   }
   counters_.dropped_datagram_count += message.segment_count - sent_count;
 }

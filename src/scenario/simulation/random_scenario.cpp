@@ -41,6 +41,7 @@ class ScenarioGenerator {
     draw_tick_cost();
     draw_match_age();
     draw_long_fault();
+    draw_mtu();
     return std::move(scenario_);
   }
 
@@ -110,6 +111,12 @@ class ScenarioGenerator {
     const double load = random_.draw_bool(0.5) ? draw_number(0.05, 0.3) : draw_number(0.69, 0.72);
     scenario_.match.extra_tick_cost_us =
         std::round(1e6 * load / scenario_.match.tick_rate / scenario_.match.count);
+  }
+
+  // A sweep has small snapshots, so it is the events of a storm that meet a small MTU.
+  void draw_mtu() {
+    scenario_.links.front().options.mtu =
+        choose<std::size_t>({{800, 1}, {1100, 1}, {1228, 1}, {1280, 2}, {1420, 1}, {1500, 4}});
   }
 
   // Some state exists only in an old match: its first events are older than a client's backlog may
