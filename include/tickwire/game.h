@@ -20,6 +20,10 @@
 
 namespace tickwire {
 
+// The limits of one tick of a game that is not deterministic: the output of Game::save, and the
+// encoded change of the World. Exceeding either ends the match with an error.
+inline constexpr std::size_t kMaxSavedStateBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxWorldDeltaBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxLogMessageBytes = 1024;
 inline constexpr int kMaxLogMessagesPerSecond = 10;  // Per match, after an initial burst.
 
@@ -82,15 +86,15 @@ enum class LeaveReason : std::uint8_t {
   kCrashedGame,  // The player's input crashed an earlier primary.
 };
 
-// One match. Every replica runs the same calls and must reach bit-identical state: read no clock,
-// file or address, and iterate over no unordered container. Within a tick the order is: seat
-// changes, backend commands, each player's inputs and commands, then `step`. An exception ends
-// this match only.
+// One match. The primary runs it, and the standbys receive the World and the output of `save` after
+// every tick, so the game need not be deterministic. Within a tick the order is: seat changes,
+// backend commands, each player's inputs and commands, then `step`. An exception ends this match
+// only.
 class Game {
  public:
   virtual ~Game() = default;
 
-  // Populates the world of a new match. A replica that starts from a checkpoint gets `load`.
+  // Populates the world of a new match. An instance that continues a match gets `restore` instead.
   virtual void start(TickContext& context) = 0;
 
   virtual void handle_join(TickContext& context, const JoinInfo& join) = 0;
@@ -114,8 +118,14 @@ class Game {
 
   virtual void step(TickContext& context) = 0;
 
-  // Appends all state that is not in the World to `output`; `load` restores it.
+  // Appends all state that is not in the World to `output`. It may run after every tick, and the
+  // bytes that have changed go to each standby.
   virtual void save(Bytes& /*output*/) const {}
+  // Continues the match from the World and the output of `save` at one tick. Called once, on an
+  // instance that has not run. Players may be waiting for it after a failover, so load the level in
+  // GameDefinition::create_match. An error ends the match.
+  virtual Status restore(const World& /*world*/, ByteSpan saved) { return load(saved); }
+  // Override this instead of `restore` if the saved bytes suffice.
   virtual Status load(ByteSpan /*saved*/) { return {}; }
 };
 
@@ -130,6 +140,10 @@ struct MatchSetup {
   std::unique_ptr<Game> game;
   std::shared_ptr<const RelevanceRule> relevance = make_whole_world_rule();
   std::map<TypeId, std::size_t> capacities{};  // Overrides TypeOptions::capacity.
+  // Promises that the same calls give bit-identical state in every instance, also after `restore`:
+  // the game reads no clock, file or address, and iterates over no unordered container. Standbys
+  // then repeat the simulation whenever that costs less than receiving the state.
+  bool is_deterministic = false;
 };
 
 struct GameDefinition {

@@ -47,6 +47,12 @@ Status JournalReplay::advance() {
   }
   has_frame_ = false;
   TICKWIRE_RETURN_IF_ERROR(log.read_frame(tick, frame_, buffer_));
+  if (frame_.kind == FrameKind::kInput && match_->is_game_outdated() &&
+      match_->can_replace_game()) {
+    Result<MatchSetup> setup = create_match_setup(game_, match_->get_spec());
+    TICKWIRE_RETURN_IF_ERROR(setup);
+    match_->replace_game(*std::move(setup));
+  }
   if (Status status = match_->apply_frame(frame_); !status.is_ok()) {
     restore_tick(tick - 1);
     return status;

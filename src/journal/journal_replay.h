@@ -1,4 +1,5 @@
-// Simulates a match again from its journal, and verifies the hash of every tick.
+// Plays a match back from its journal: simulates input frames, applies state frames, and verifies
+// the hash of every tick.
 #pragma once
 
 #include <map>

@@ -150,7 +150,8 @@ Status DeterminismVerifier::run_tick(Frame& frame, bool is_recorded) {
 void DeterminismVerifier::reload_instance() {
   const Result<Bytes> checkpoint = reloaded_->save_checkpoint();
   auto match = checkpoint.is_ok() ? Match::load(*game_, *checkpoint) : checkpoint.get_status();
-  const Status status = match.get_status();
+  const Status status =
+      match.is_ok() ? (*match)->restore_game(/*requires_equal_bytes=*/true) : match.get_status();
   if (status.is_ok()) {
     reloaded_ = *std::move(match);
   }

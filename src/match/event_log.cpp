@@ -54,20 +54,6 @@ void EventLog::append(const EventView& event, const ViewerMask& group_members) {
   memory_bytes_ += block.size() - old_size + sizeof(Entry);
 }
 
-EventLog EventLog::copy_tail(EventSequence first_sequence) const {
-  EventLog tail;
-  for (EventSequence sequence = first_sequence; sequence < get_next_sequence(); ++sequence) {
-    const EventView event = get_event(sequence);
-    ViewerMask group_members{};
-    if (is_for_group(event.audience)) {
-      std::memcpy(group_members.data(), event.payload.data() + event.payload.size(),
-                  sizeof group_members);
-    }
-    tail.append(event, group_members);
-  }
-  return tail;
-}
-
 void EventLog::save(ByteWriter& writer) const {
   writer.write_varint(entries_.size());
   for (const auto& block : blocks_) {

@@ -1,7 +1,6 @@
 // All events of a match, by sequence.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -12,9 +11,6 @@ namespace tickwire {
 
 // A match whose events take more memory than this ends with an error.
 inline constexpr std::size_t kMaxEventLogBytes = std::size_t{256} << 20;
-
-// One bit per PlayerIndex.
-using ViewerMask = std::array<std::uint8_t, (kMaxPlayerCount + kMaxSpectatorCount) / 8>;
 
 // Grows in blocks, so appending never copies old events, and payload spans stay valid. The blocks
 // hold the encoding that `save` writes, which makes a checkpoint late in a match cheap.
@@ -33,8 +29,6 @@ class EventLog {
   // `event.sequence` is ignored. `group_members` is used only for a group audience.
   void append(const EventView& event, const ViewerMask& group_members);
 
-  // Returns the events from `first_sequence` on, numbered from 1.
-  [[nodiscard]] EventLog copy_tail(EventSequence first_sequence) const;
   void save(ByteWriter& writer) const;
   // Appends the saved events. Fails `reader` if they are malformed, or older than the last event.
   void load(ByteReader& reader);

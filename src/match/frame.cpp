@@ -13,6 +13,8 @@ constexpr std::uint8_t kEndRequestFlag = 2;
 constexpr std::uint8_t kEventsFlag = 4;
 constexpr std::uint8_t kLastFlag = 8;
 constexpr std::uint8_t kRoundTripsFlag = 16;
+constexpr std::uint8_t kDivergedFlag = 32;
+constexpr int kKindShift = 6;
 constexpr std::size_t kMaxViewerCount = kMaxPlayerCount + kMaxSpectatorCount;
 
 // Returns the flags.
@@ -24,6 +26,10 @@ std::uint8_t read_header(ByteReader& reader, FrameHeader& header) {
   const auto flags = reader.read_fixed<std::uint8_t>();
   read_values(reader, header.tick, header.term);
   header.state_hash = reader.read_fixed<std::uint64_t>();
+  header.kind = static_cast<FrameKind>(flags >> kKindShift);
+  if (header.kind > (version == 1 ? FrameKind::kInput : FrameKind::kFullState)) {
+    reader.fail();
+  }
   header.has_events = (flags & kEventsFlag) != 0;
   header.is_last = (flags & kLastFlag) != 0;
   return flags;
@@ -109,16 +115,24 @@ void write_events(ByteWriter& writer, const Frame& frame) {
   writer.write_varint(frame.events.size());
   for (std::size_t index = 0; index < frame.events.size(); ++index) {
     write_event_content(writer, frame.get_event(index));
+    if (const FrameEvent& event = frame.events[index];
+        event.audience.kind == Audience::Kind::kGroup) {
+      write_values(writer, event.group_members);
+    }
   }
 }
 
-void read_events(ByteReader& reader, Frame& frame) {
+void read_events(ByteReader& reader, bool has_group_members, Frame& frame) {
   std::size_t count = read_element_count(reader);
   if (count == 0 || count > kMaxEventsPerTick) {
     reader.fail();
   }
   for (; count > 0 && reader.is_ok(); --count) {
     frame.add_event(read_event_content(reader));
+    if (FrameEvent& event = frame.events.back();
+        has_group_members && event.audience.kind == Audience::Kind::kGroup) {
+      read_values(reader, event.group_members);
+    }
   }
 }
 
@@ -145,9 +159,20 @@ EventView read_event_content(ByteReader& reader) {
   return event;
 }
 
+void StateChange::clear() {
+  random_state = 0;
+  prior_event_counts.clear();
+  kicked_players.clear();
+  world_delta.clear();
+  private_delta.clear();
+  full_state.clear();
+}
+
 void Frame::reset(Tick new_tick, Term new_term) {
   tick = new_tick;
   term = new_term;
+  kind = FrameKind::kInput;
+  has_diverged = false;
   is_catching_up = false;
   seat_changes.clear();
   backend_commands.clear();
@@ -160,6 +185,7 @@ void Frame::reset(Tick new_tick, Term new_term) {
   is_last = false;
   result.clear();
   state_hash = 0;
+  state_change.clear();
 }
 
 EventView Frame::get_event(std::size_t index) const {
@@ -168,9 +194,9 @@ EventView Frame::get_event(std::size_t index) const {
           ByteSpan(event_payloads).subspan(event.payload_offset, event.payload_size)};
 }
 
-void Frame::add_event(const EventView& event) {
+void Frame::add_event(const EventView& event, const ViewerMask& group_members) {
   events.push_back({event.type, event.audience, static_cast<std::uint32_t>(event_payloads.size()),
-                    static_cast<std::uint32_t>(event.payload.size())});
+                    static_cast<std::uint32_t>(event.payload.size()), group_members});
   ByteWriter(event_payloads).write_bytes(event.payload);
 }
 
@@ -180,7 +206,8 @@ void encode_frame(const Frame& frame, Bytes& output) {
   writer.write_fixed(static_cast<std::uint8_t>(
       (frame.is_catching_up ? kCatchingUpFlag : 0) | (frame.has_end_request ? kEndRequestFlag : 0) |
       (frame.events.empty() ? 0 : kEventsFlag) | (frame.is_last ? kLastFlag : 0) |
-      (frame.round_trips.empty() ? 0 : kRoundTripsFlag)));
+      (frame.round_trips.empty() ? 0 : kRoundTripsFlag) | (frame.has_diverged ? kDivergedFlag : 0) |
+      static_cast<int>(frame.kind) << kKindShift));
   write_values(writer, frame.tick, frame.term);
   writer.write_fixed(frame.state_hash);
   write_values(writer, frame.first_event, frame.seat_changes, frame.backend_commands);
@@ -194,6 +221,9 @@ void encode_frame(const Frame& frame, Bytes& output) {
   if (frame.is_last) {
     write_values(writer, frame.result);
   }
+  if (frame.kind != FrameKind::kInput) {
+    write_values(writer, frame.state_change);
+  }
 }
 
 Status decode_frame(ByteSpan bytes, Frame& frame) {
@@ -202,6 +232,8 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   const std::uint8_t flags = read_header(reader, header);
   frame.reset(header.tick, header.term);
   frame.state_hash = header.state_hash;
+  frame.kind = header.kind;
+  frame.has_diverged = (flags & kDivergedFlag) != 0;
   frame.is_catching_up = (flags & kCatchingUpFlag) != 0;
   frame.has_end_request = (flags & kEndRequestFlag) != 0;
   frame.is_last = header.is_last;
@@ -211,10 +243,13 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
     read_round_trips(reader, frame);
   }
   if (header.has_events) {
-    read_events(reader, frame);
+    read_events(reader, /*has_group_members=*/bytes.front() != std::byte{1}, frame);
   }
   if (header.is_last) {
     read_values(reader, frame.result);
+  }
+  if (header.kind != FrameKind::kInput) {
+    read_values(reader, frame.state_change);
   }
   if (!reader.is_complete() || frame.result.size() > kMaxResultBytes ||
       !std::ranges::all_of(frame.seat_changes, is_valid_seat_change)) {

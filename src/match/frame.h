@@ -1,6 +1,7 @@
 // A frame is one tick of a match: everything that went into it, and what came out.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,7 +13,7 @@
 namespace tickwire {
 
 inline constexpr std::uint8_t kFrameFormatVersion = 2;
-// Version 1 has no round trips.
+// Version 1 has only input frames, without round trips and the members of groups.
 inline constexpr std::uint8_t kOldestFrameFormatVersion = 1;
 
 // Identifies the session that holds a seat. It contains no secret.
@@ -46,6 +47,11 @@ struct SeatChange {
   TICKWIRE_FIELDS(kind, player, player_id, player_data, session, wall_time, leave_reason)
   bool operator==(const SeatChange&) const = default;
 };
+
+// The change that TickContext::kick causes.
+[[nodiscard]] inline SeatChange make_kick(PlayerIndex player) {
+  return {.kind = SeatChange::Kind::kLeave, .player = player, .leave_reason = LeaveReason::kKicked};
+}
 
 // One entry of a player's input sequence: a command if `command` is set, and otherwise an input.
 struct FrameInput {
@@ -84,19 +90,48 @@ void write_event_content(ByteWriter& writer, const EventView& event);
 // The payload points into the reader's input.
 [[nodiscard]] EventView read_event_content(ByteReader& reader);
 
+// One bit per PlayerIndex.
+using ViewerMask = std::array<std::uint8_t, (kMaxPlayerCount + kMaxSpectatorCount) / 8>;
+
 struct FrameEvent {
   EventType type;
   Audience audience;
   std::uint32_t payload_offset = 0;  // In Frame::event_payloads.
   std::uint32_t payload_size = 0;
+  ViewerMask group_members{};  // For a group audience, at the time of emission.
 
   bool operator==(const FrameEvent&) const = default;
+};
+
+enum class FrameKind : std::uint8_t {
+  kInput,      // A standby repeats the simulation.
+  kState,      // A standby applies the StateChange.
+  kFullState,  // The same, and a standby that has diverged continues from the full state.
+};
+
+// What the simulation of a tick has done, apart from its events and its result.
+struct StateChange {
+  std::uint64_t random_state = 0;
+  // For each seat change of the frame, the number of the tick's events that preceded it.
+  std::vector<std::uint32_t> prior_event_counts;
+  std::vector<PlayerIndex> kicked_players;
+  Bytes world_delta;    // From write_world_delta.
+  Bytes private_delta;  // From PrivateState::write_delta.
+  Bytes full_state;     // For FrameKind::kFullState: a checkpoint's compressed state section.
+
+  // Keeps the capacity.
+  void clear();
+  TICKWIRE_FIELDS(random_state, prior_event_counts, kicked_players, world_delta, private_delta,
+                  full_state)
+  bool operator==(const StateChange&) const = default;
 };
 
 // Reuse one Frame with `reset` or `decode_frame`: both keep its capacity.
 struct Frame {
   Tick tick = 0;
   Term term = 0;  // Of the primary that simulated it.
+  FrameKind kind = FrameKind::kInput;
+  bool has_diverged = false;  // A standby has failed to repeat an earlier tick of this match.
   bool is_catching_up = false;
   std::vector<SeatChange> seat_changes;
   std::vector<std::string> backend_commands;
@@ -113,13 +148,14 @@ struct Frame {
   std::string result;  // If `is_last`.
   // Covers the state after this tick, its events, and the hash of the frame before it.
   std::uint64_t state_hash = 0;
+  StateChange state_change;  // Empty in an input frame.
 
   // Empties the frame.
   void reset(Tick new_tick, Term new_term);
   // The payload points into this frame.
   [[nodiscard]] EventView get_event(std::size_t index) const;
   // Copies the type, audience and payload.
-  void add_event(const EventView& event);
+  void add_event(const EventView& event, const ViewerMask& group_members = {});
   bool operator==(const Frame&) const = default;
 };
 
@@ -132,6 +168,7 @@ Status decode_frame(ByteSpan bytes, Frame& frame);
 struct FrameHeader {
   Tick tick = 0;
   Term term = 0;
+  FrameKind kind = FrameKind::kInput;
   bool has_seat_changes = false;
   bool has_events = false;
   bool is_last = false;

@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <atomic>
-#include <exception>
 
 #include "common/error.h"
+#include "match/game_exception.h"
 #include "match/simulation.h"
+#include "match/state_frame.h"
 
 namespace tickwire {
 namespace {
@@ -19,36 +20,41 @@ void set_executing_match(const Match* match) {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
-// Returns the result of `function`, or the exception of the game as an error.
-template <class Function>
-auto catch_game_exception(Function function) -> decltype(function()) {
-  try {
-    return function();
-  } catch (const std::exception& exception) {
-    return make_error(StatusCode::kInternal, "the game threw an exception: {}", exception.what());
-  } catch (...) {
-    return make_error(StatusCode::kInternal, "the game threw an exception of an unknown type");
+Result<std::shared_ptr<const WorldLayout>> create_layout(const GameDefinition& game,
+                                                         const MatchSpec& spec,
+                                                         const MatchSetup& setup) {
+  std::vector<std::size_t> capacities;
+  for (const TypeInfo& type : game.schema->get_types()) {
+    capacities.push_back(type.options.capacity);
   }
+  for (const auto& [type, capacity] : setup.capacities) {
+    if (type.index >= capacities.size()) {
+      return make_error(StatusCode::kInternal,
+                        "MatchSetup::capacities names the undeclared type {}", type.index);
+    }
+    capacities[type.index] = capacity;
+  }
+  return WorldLayout::create(game.schema, capacities,
+                             spec.player_capacity + spec.spectator_capacity);
 }
 
-void normalize_inputs(Simulation& simulation, std::vector<FrameInput>& inputs) {
-  std::erase_if(inputs, [&](const FrameInput& entry) {
-    return !simulation.get_seat_table().is_occupied(entry.player);
-  });
+void normalize_inputs(const MatchState& state, std::vector<FrameInput>& inputs) {
+  std::erase_if(inputs,
+                [&](const FrameInput& entry) { return !state.seats.is_occupied(entry.player); });
   if (!std::ranges::is_sorted(inputs, {}, &FrameInput::player)) {
     // Unlike a stable sort, this does not allocate.
     std::ranges::sort(inputs, {}, [](const FrameInput& entry) {
       return std::pair(entry.player, entry.sequence);
     });
   }
-  const auto& fields = simulation.get_world().get_schema().get_input_fields();
+  const auto& fields = state.world.get_schema().get_input_fields();
   for (FrameInput& entry : inputs) {
     if (entry.command) {
       entry.input = {};
       entry.view_time = {};
       continue;
     }
-    entry.view_time = simulation.get_rewind_history().clamp_time(entry.view_time);
+    entry.view_time = state.rewind_history.clamp_time(entry.view_time);
     for (std::size_t index = 0; index < kMaxInputFieldCount; ++index) {
       std::int32_t& value = entry.input.values[index];
       value = index < fields.size() ? std::clamp(value, fields[index].min, fields[index].max) : 0;
@@ -58,28 +64,72 @@ void normalize_inputs(Simulation& simulation, std::vector<FrameInput>& inputs) {
 
 }  // namespace
 
-Match::Match(std::unique_ptr<Simulation> simulation) : simulation_(std::move(simulation)) {}
+struct Match::Parts {
+  Parts(MatchSpec spec, const std::shared_ptr<const WorldLayout>& layout, MatchSetup setup)
+      : state(std::move(spec), layout), simulation(state, std::move(setup)), codec(state) {}
+
+  MatchState state;
+  Simulation simulation;
+  StateFrameCodec codec;
+};
+
+Match::Match(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 
 Match::~Match() = default;
 
+Result<std::unique_ptr<Match>> Match::construct(const GameDefinition& game, MatchSpec spec,
+                                                MatchSetup setup) {
+  TICKWIRE_RETURN_IF_ERROR(validate_match_build(spec, game));
+  TICKWIRE_RETURN_IF_ERROR(validate_match_spec(spec, game));
+  spec.build = game.build;
+  const auto layout = create_layout(game, spec, setup);
+  TICKWIRE_RETURN_IF_ERROR(layout);
+  return std::unique_ptr<Match>(
+      new Match(std::make_unique<Parts>(std::move(spec), *layout, std::move(setup))));
+}
+
+Result<std::unique_ptr<Match>> Match::create(const GameDefinition& game, MatchSpec spec,
+                                             MatchSetup setup) {
+  Result<std::unique_ptr<Match>> match = construct(game, std::move(spec), std::move(setup));
+  TICKWIRE_RETURN_IF_ERROR(match);
+  TICKWIRE_RETURN_IF_ERROR(
+      catch_game_exception([&] { return (*match)->parts_->simulation.start_game(); }));
+  return match;
+}
+
+Result<std::unique_ptr<Match>> Match::load(const GameDefinition& game, ByteSpan checkpoint,
+                                           MatchSetup setup) {
+  const Result<Checkpoint> decoded = decode_checkpoint(checkpoint);
+  TICKWIRE_RETURN_IF_ERROR(decoded);
+  const CheckpointHeader& header = decoded->header;
+  Result<std::unique_ptr<Match>> match = construct(game, header.spec, std::move(setup));
+  TICKWIRE_RETURN_IF_ERROR(match);
+  MatchState& state = (*match)->parts_->state;
+  if (header.schema_hash != state.header.schema_hash) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "match \"{}\" has the schema hash {:016x}, but this build has {:016x}",
+                      header.spec.match_id, header.schema_hash, state.header.schema_hash);
+  }
+  TICKWIRE_RETURN_IF_ERROR(read_checkpoint_events(*decoded, state.events));
+  const Result<Bytes> section = read_checkpoint_state(*decoded);
+  TICKWIRE_RETURN_IF_ERROR(section);
+  TICKWIRE_RETURN_IF_ERROR(state.load_section(*section, header.tick));
+  state.header = header;
+  return match;
+}
+
 Result<std::unique_ptr<Match>> Match::create(const GameDefinition& game, const MatchSpec& spec) {
-  return catch_game_exception([&]() -> Result<std::unique_ptr<Match>> {
-    auto simulation = Simulation::create(game, spec);
-    TICKWIRE_RETURN_IF_ERROR(simulation);
-    TICKWIRE_RETURN_IF_ERROR((*simulation)->start());
-    return std::unique_ptr<Match>(new Match(std::move(*simulation)));
-  });
+  Result<MatchSetup> setup = create_match_setup(game, spec);
+  TICKWIRE_RETURN_IF_ERROR(setup);
+  return create(game, spec, *std::move(setup));
 }
 
 Result<std::unique_ptr<Match>> Match::load(const GameDefinition& game, ByteSpan checkpoint) {
-  return catch_game_exception([&]() -> Result<std::unique_ptr<Match>> {
-    const Result<Checkpoint> decoded = decode_checkpoint(checkpoint);
-    TICKWIRE_RETURN_IF_ERROR(decoded);
-    auto simulation = Simulation::create(game, decoded->header.spec);
-    TICKWIRE_RETURN_IF_ERROR(simulation);
-    TICKWIRE_RETURN_IF_ERROR((*simulation)->load(*decoded));
-    return std::unique_ptr<Match>(new Match(std::move(*simulation)));
-  });
+  const Result<Checkpoint> decoded = decode_checkpoint(checkpoint);
+  TICKWIRE_RETURN_IF_ERROR(decoded);
+  Result<MatchSetup> setup = create_match_setup(game, decoded->header.spec);
+  TICKWIRE_RETURN_IF_ERROR(setup);
+  return load(game, checkpoint, *std::move(setup));
 }
 
 template <class Step>
@@ -95,80 +145,184 @@ Status Match::run_step(Step step) {
 Status Match::produce_frame(Frame& frame, bool is_primary) {
   return run_step([&]() -> Status {
     check(frame.tick == get_tick() + 1 && !is_over(), "the frame does not follow the match's tick");
-    const EventLog& events = get_event_log();
-    frame.first_event = events.get_next_sequence();
-    simulation_->begin_tick(frame, is_primary);
+    auto& [state, simulation, codec] = *parts_;
+    TICKWIRE_RETURN_IF_ERROR(prepare_game(/*requires_equal_bytes=*/false));
+    if (frame.kind != FrameKind::kInput) {
+      codec.begin_tick();
+    }
+    simulation.begin_tick(frame, is_primary);
     for (auto change = frame.seat_changes.begin(); change != frame.seat_changes.end();) {
       change =
-          simulation_->apply_seat_change(*change) ? change + 1 : frame.seat_changes.erase(change);
+          simulation.apply_seat_change(*change) ? change + 1 : frame.seat_changes.erase(change);
     }
-    normalize_inputs(*simulation_, frame.inputs);
-    TICKWIRE_RETURN_IF_ERROR(simulation_->complete_tick(frame));
-    simulation_->commit_tick(frame);
-
-    simulation_->remove_unread_round_trips(frame);
-    frame.events.clear();
-    frame.event_payloads.clear();
-    for (auto sequence = frame.first_event; sequence < events.get_next_sequence(); ++sequence) {
-      frame.add_event(events.get_event(sequence));
+    normalize_inputs(state, frame.inputs);
+    TICKWIRE_RETURN_IF_ERROR(simulation.complete_tick(frame));
+    TICKWIRE_RETURN_IF_ERROR(record_outputs(frame));
+    state.append_events(frame);
+    if (state.events.get_memory_bytes() > kMaxEventLogBytes) {
+      return make_error(StatusCode::kInternal, "tick {}: the match's events exceed {} bytes",
+                        frame.tick, kMaxEventLogBytes);
     }
-    frame.is_last = is_over();
-    frame.result = get_result();
-    frame.state_hash = get_state_hash();
+    state.commit_tick(frame);
+    simulation.finish_tick();
+    if (frame.kind == FrameKind::kFullState) {
+      codec.record_full_state(frame);
+    }
     return {};
   });
 }
 
-Status Match::apply_frame(const Frame& frame) {
-  return run_step([&]() -> Status {
-    if (frame.tick != get_tick() + 1 || is_over()) {
-      return make_error(StatusCode::kDataLoss, "frame {} does not follow tick {}{}", frame.tick,
-                        get_tick(), is_over() ? ", which was the last" : "");
+Status Match::record_outputs(Frame& frame) {
+  auto& [state, simulation, codec] = *parts_;
+  const Frame& outputs = simulation.get_outputs();
+  simulation.remove_unread_round_trips(frame);
+  frame.first_event = outputs.first_event;
+  frame.events = outputs.events;
+  frame.event_payloads = outputs.event_payloads;
+  frame.is_last = outputs.is_last;
+  frame.result = outputs.result;
+  if (frame.kind != FrameKind::kInput) {
+    frame.state_change = outputs.state_change;
+    Status status = codec.record_change(simulation.save_game(), frame);
+    if (status.is_ok()) {
+      frame.state_hash = state.compute_state_frame_hash(frame);
     }
-    simulation_->begin_tick(frame, false);
+    if (status.is_ok() || !is_deterministic()) {
+      return status;
+    }
+    frame.kind = FrameKind::kInput;
+  }
+  frame.state_change.clear();
+  frame.state_hash = simulation.hash_input_tick();
+  return {};
+}
+
+Status Match::apply_frame(const Frame& frame) {
+  if (frame.kind == FrameKind::kInput) {
+    return simulate_frame(frame);
+  }
+  return run_step([&]() -> Status {
+    TICKWIRE_RETURN_IF_ERROR(validate_order(frame));
+    parts_->simulation.set_outdated();
+    return parts_->codec.apply_change(frame);
+  });
+}
+
+Status Match::simulate_frame(const Frame& frame) {
+  return run_step([&]() -> Status {
+    MatchState& state = parts_->state;
+    Simulation& simulation = parts_->simulation;
+    TICKWIRE_RETURN_IF_ERROR(validate_order(frame));
+    TICKWIRE_RETURN_IF_ERROR(prepare_game(/*requires_equal_bytes=*/true));
+    simulation.begin_tick(frame, false);
     for (const SeatChange& change : frame.seat_changes) {
-      if (!simulation_->apply_seat_change(change)) {
+      if (!simulation.apply_seat_change(change)) {
         return make_error(StatusCode::kDataLoss, "tick {}: a change does not fit seat {}",
                           frame.tick, change.player);
       }
     }
-    TICKWIRE_RETURN_IF_ERROR(simulation_->complete_tick(frame));
-    if (get_state_hash() != frame.state_hash) {
-      return make_error(StatusCode::kDataLoss,
-                        "tick {}: the state hash is {:016x}, but the primary's was {:016x}",
-                        frame.tick, get_state_hash(), frame.state_hash);
+    TICKWIRE_RETURN_IF_ERROR(simulation.complete_tick(frame));
+    const Frame& outputs = simulation.get_outputs();
+    if (frame.kind != FrameKind::kInput) {
+      state.private_state.set_bytes(simulation.save_game());
     }
-    simulation_->commit_tick(frame);
+    TICKWIRE_RETURN_IF_ERROR(MatchState::verify_hash(
+        frame, frame.kind == FrameKind::kInput ? simulation.hash_input_tick()
+                                               : state.compute_state_frame_hash(outputs)));
+    // The events of a version 1 frame lack the members of groups.
+    state.append_events(outputs);
+    state.commit_tick(frame);
+    simulation.finish_tick();
     return {};
   });
 }
 
+Status Match::recover_frame(const Frame& frame) {
+  MatchState& state = parts_->state;
+  if (error_.is_ok() || frame.tick != get_tick() + skipped_frame_count_ + 1 ||
+      frame.first_event != state.events.get_next_sequence()) {
+    return make_error(StatusCode::kDataLoss,
+                      "frame {} does not follow the failed or skipped frames", frame.tick);
+  }
+  if (frame.kind != FrameKind::kFullState) {
+    ++skipped_frame_count_;
+    state.append_events(frame);
+    state.header.state_hash = frame.state_hash;
+    return {};
+  }
+  parts_->simulation.set_outdated();
+  error_ = parts_->codec.apply_full_state(frame);
+  skipped_frame_count_ = error_.is_ok() ? 0 : skipped_frame_count_;
+  return error_;
+}
+
+Status Match::validate_order(const Frame& frame) const {
+  if (frame.tick != get_tick() + 1 || is_over()) {
+    return make_error(StatusCode::kDataLoss, "frame {} does not follow tick {}{}", frame.tick,
+                      get_tick(), is_over() ? ", which was the last" : "");
+  }
+  return {};
+}
+
+Status Match::restore_game(bool requires_equal_bytes) {
+  return run_step([&] { return prepare_game(requires_equal_bytes); });
+}
+
+Status Match::prepare_game(bool requires_equal_bytes) {
+  Simulation& simulation = parts_->simulation;
+  if (is_game_outdated()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "the game instance is outdated at tick {}, and was not replaced", get_tick());
+  }
+  if (!is_game_unused()) {
+    return {};
+  }
+  TICKWIRE_RETURN_IF_ERROR(simulation.restore_game());
+  if (requires_equal_bytes &&
+      !std::ranges::equal(simulation.save_game(), parts_->state.private_state.get_bytes())) {
+    return make_error(StatusCode::kDataLoss,
+                      "after Game::load of tick {}, Game::save writes other bytes than were loaded",
+                      get_tick());
+  }
+  return {};
+}
+
+bool Match::is_game_outdated() const {
+  return parts_->simulation.get_game_status() == GameStatus::kOutdated;
+}
+
+bool Match::is_game_unused() const {
+  return parts_->simulation.get_game_status() == GameStatus::kUnused;
+}
+
+bool Match::can_replace_game() const { return error_.is_ok() && parts_->state.has_private_state; }
+
+MatchSetup Match::replace_game(MatchSetup setup) {
+  check(can_replace_game(), "replace_game requires can_replace_game");
+  return parts_->simulation.replace_game(std::move(setup));
+}
+
+bool Match::is_deterministic() const { return parts_->simulation.get_setup().is_deterministic; }
+
+// Later state frames are deltas against the recorded bytes, which Game::save need not repeat.
+ByteSpan Match::get_private_bytes() const {
+  const MatchState& state = parts_->state;
+  return state.has_private_state ? state.private_state.get_bytes() : parts_->simulation.save_game();
+}
+
 Result<Bytes> Match::save_checkpoint() const {
   TICKWIRE_RETURN_IF_ERROR(error_);
-  return catch_game_exception(
-      [&]() -> Result<Bytes> { return simulation_->save(get_event_log()); });
-}
-
-Result<Bytes> Match::save_update(EventSequence first_event) const {
-  TICKWIRE_RETURN_IF_ERROR(error_);
-  if (first_event == 0 || first_event > get_event_log().get_next_sequence()) {
-    return make_error(StatusCode::kInvalidArgument, "first_event ({}) must be from 1 to {}",
-                      first_event, get_event_log().get_next_sequence());
-  }
-  return catch_game_exception(
-      [&]() -> Result<Bytes> { return simulation_->save(get_event_log().copy_tail(first_event)); });
-}
-
-Status Match::apply_update(const GameDefinition& game, ByteSpan update) {
-  return run_step([&]() -> Status {
-    const Result<Checkpoint> checkpoint = decode_checkpoint(update);
-    TICKWIRE_RETURN_IF_ERROR(checkpoint);
-    return simulation_->load_update(game, *checkpoint);
+  return catch_game_exception([&]() -> Result<Bytes> {
+    const MatchState& state = parts_->state;
+    return encode_checkpoint(state.header, state.events, state.save_section(get_private_bytes()));
   });
 }
 
 Result<Bytes> Match::save_private_state() const {
-  return catch_game_exception([&]() -> Result<Bytes> { return simulation_->save_private_state(); });
+  return catch_game_exception([&]() -> Result<Bytes> {
+    const ByteSpan bytes = get_private_bytes();
+    return Bytes(bytes.begin(), bytes.end());
+  });
 }
 
 Status Match::call_game_code(const std::function<void()>& function) const {
@@ -181,38 +335,44 @@ Status Match::call_game_code(const std::function<void()>& function) const {
   return status;
 }
 
-const MatchSpec& Match::get_spec() const { return simulation_->get_header().spec; }
+const MatchSpec& Match::get_spec() const { return parts_->state.header.spec; }
 
-Tick Match::get_tick() const { return simulation_->get_header().tick; }
+Tick Match::get_tick() const { return parts_->state.header.tick; }
 
-Term Match::get_term() const { return simulation_->get_header().term; }
+FrameKind Match::get_frame_kind() const { return parts_->state.frame_kind; }
 
-std::uint64_t Match::get_state_hash() const { return simulation_->get_header().state_hash; }
+bool Match::has_diverged() const { return parts_->state.has_diverged; }
 
-const World& Match::get_world() const { return simulation_->get_world(); }
+Term Match::get_term() const { return parts_->state.header.term; }
+
+std::uint64_t Match::get_state_hash() const { return parts_->state.header.state_hash; }
+
+const World& Match::get_world() const { return parts_->state.world; }
 
 const std::shared_ptr<const RelevanceRule>& Match::get_relevance_rule() const {
-  return simulation_->get_relevance_rule();
+  return parts_->simulation.get_setup().relevance;
 }
 
-const SeatTable& Match::get_seat_table() const { return simulation_->get_seat_table(); }
+const SeatTable& Match::get_seat_table() const { return parts_->state.seats; }
 
-const EventLog& Match::get_event_log() const { return simulation_->get_event_log(); }
+const EventLog& Match::get_event_log() const { return parts_->state.events; }
 
-bool Match::is_over() const { return simulation_->get_header().is_over; }
+bool Match::is_over() const { return parts_->state.header.is_over; }
 
-const std::string& Match::get_result() const { return simulation_->get_header().result; }
+const std::string& Match::get_result() const { return parts_->state.header.result; }
 
 bool Match::is_executing() const { return executing_match == this; }
 
 bool Match::is_executing_on_this_thread() { return executing_match != nullptr; }
 
-PlayerIndex Match::get_executing_player() const { return simulation_->get_executing_player(); }
+PlayerIndex Match::get_executing_player() const {
+  return parts_->simulation.get_executing_player();
+}
 
-void Match::set_crash_hook(CrashHook hook) { simulation_->set_crash_hook(std::move(hook)); }
+void Match::set_crash_hook(CrashHook hook) { parts_->simulation.set_crash_hook(std::move(hook)); }
 
 void Match::set_log_handler(GameLogHandler handler) {
-  simulation_->set_log_handler(std::move(handler));
+  parts_->simulation.set_log_handler(std::move(handler));
 }
 
 }  // namespace tickwire

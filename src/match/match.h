@@ -1,4 +1,4 @@
-// The deterministic state machine of one match replica.
+// The state machine of one match replica.
 #pragma once
 
 #include <memory>
@@ -7,21 +7,25 @@
 #include "match/fault_injection.h"
 #include "match/frame.h"
 #include "match/game_log.h"
-#include "match/match_spec.h"
+#include "match/match_setup.h"
 #include "match/seat_table.h"
 
 namespace tickwire {
 
-class Simulation;
-
 // Performs no I/O and reads no clock. Not thread-safe. After any error from a step, the state is
-// incomplete: further steps return that error, and `get_tick` stays at the last good tick.
+// incomplete: further steps return that error until `recover_frame` has reached a full state, and
+// `get_tick` stays at the last good tick.
 class Match {
  public:
-  // Validates `spec` and runs Game::start: the match is at tick 0, term 0.
+  // Runs Game::start: the match is at tick 0, term 0. `setup` is from create_match_setup.
+  static Result<std::unique_ptr<Match>> create(const GameDefinition& game, MatchSpec spec,
+                                               MatchSetup setup);
+  // Returns kDataLoss if `checkpoint` is corrupt, and kFailedPrecondition if it is of another build
+  // or schema. The spec is in the checkpoint. The game stays unused until a tick is simulated.
+  static Result<std::unique_ptr<Match>> load(const GameDefinition& game, ByteSpan checkpoint,
+                                             MatchSetup setup);
+  // These two call create_match_setup, which may take seconds.
   static Result<std::unique_ptr<Match>> create(const GameDefinition& game, const MatchSpec& spec);
-  // Returns kDataLoss if `checkpoint` is corrupt or Game::load does not restore the saved state,
-  // and kFailedPrecondition if it is of another build or schema. The spec is in the checkpoint.
   static Result<std::unique_ptr<Match>> load(const GameDefinition& game, ByteSpan checkpoint);
   ~Match();
 
@@ -30,24 +34,41 @@ class Match {
   // free seats, sorts inputs by player, and clamps input values and view times. Then simulates and
   // fills the outputs. Returns kInternal if the game throws or exceeds a limit, or if an input's
   // sequence is not its seat's next. `is_primary` is the value of TickContext::is_primary.
+  // `frame.kind` selects the outputs. It is lowered if a state frame would exceed a limit and the
+  // game is deterministic, or if the full state is too large.
   Status produce_frame(Frame& frame, bool is_primary = true);
-  // The step of a standby or a replay. Returns kDataLoss if the frame does not follow this state or
-  // the outputs differ, which means that the replica has diverged; kInternal if the game throws.
+  // The step of a standby or a replay: simulates an input frame, and applies a state frame without
+  // the game. Returns kDataLoss if the frame does not follow this state or the outputs differ,
+  // which means that the replica has diverged; kInternal if the game throws.
   Status apply_frame(const Frame& frame);
+  // The same, but simulates either kind, so that the game stays current.
+  Status simulate_frame(const Frame& frame);
+  // After one of those two has failed, pass the failed frame and each later one, up to a
+  // FrameKind::kFullState. The match is then at that tick, with an outdated game.
+  Status recover_frame(const Frame& frame);
+
+  // Calls Game::restore if the game is unused. The steps that simulate do that themselves. If
+  // `requires_equal_bytes`, returns kDataLoss unless Game::save then writes the restored bytes.
+  Status restore_game(bool requires_equal_bytes);
+  // True if the game has run and the match has since advanced without it. No tick can then be
+  // simulated before `replace_game`.
+  [[nodiscard]] bool is_game_outdated() const;
+  [[nodiscard]] bool is_game_unused() const;
+  // True after a state frame or a checkpoint.
+  [[nodiscard]] bool can_replace_game() const;
+  // Installs an unused game with its relevance rule, and returns the previous ones. Requires
+  // `can_replace_game()`.
+  MatchSetup replace_game(MatchSetup setup);
+  [[nodiscard]] bool is_deterministic() const;
 
   // Returns the whole state, compressed, with all events so far. Equal states give equal bytes.
   [[nodiscard]] Result<Bytes> save_checkpoint() const;
 
-  // Returns a checkpoint without the events before `first_event`, which is the next event of the
-  // replica that will apply it.
-  [[nodiscard]] Result<Bytes> save_update(EventSequence first_event) const;
-  // A step that jumps to the later tick of `update`. References to the world, the seats and the
-  // events stay valid. `game` is the one that the match was created with.
-  Status apply_update(const GameDefinition& game, ByteSpan update);
-
   [[nodiscard]] const MatchSpec& get_spec() const;
   [[nodiscard]] Tick get_tick() const;
-  // These two are of the last frame.
+  // These four are of the last frame. A checkpoint does not hold the first two.
+  [[nodiscard]] FrameKind get_frame_kind() const;
+  [[nodiscard]] bool has_diverged() const;
   [[nodiscard]] Term get_term() const;
   [[nodiscard]] std::uint64_t get_state_hash() const;
   [[nodiscard]] const World& get_world() const;
@@ -76,13 +97,22 @@ class Match {
   void set_log_handler(GameLogHandler handler);
 
  private:
-  explicit Match(std::unique_ptr<Simulation> simulation);
+  struct Parts;
+
+  explicit Match(std::unique_ptr<Parts> parts);
+  static Result<std::unique_ptr<Match>> construct(const GameDefinition& game, MatchSpec spec,
+                                                  MatchSetup setup);
 
   // Runs `step` unless an earlier one failed, and keeps its error.
   template <class Step>
   Status run_step(Step step);
+  Status prepare_game(bool requires_equal_bytes);
+  [[nodiscard]] Status validate_order(const Frame& frame) const;
+  Status record_outputs(Frame& frame);
+  [[nodiscard]] ByteSpan get_private_bytes() const;
 
-  std::unique_ptr<Simulation> simulation_;
+  std::unique_ptr<Parts> parts_;
+  Tick skipped_frame_count_ = 0;  // By `recover_frame`.
   Status error_;
 };
 

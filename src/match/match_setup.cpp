@@ -4,24 +4,26 @@
 
 namespace tickwire {
 
+Status validate_match_build(const MatchSpec& spec, const GameDefinition& game) {
+  if (!spec.build.empty() && spec.build != game.build) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      R"(match "{}" requires build "{}", but this is build "{}")", spec.match_id,
+                      spec.build, game.build);
+  }
+  return {};
+}
+
 Result<MatchSetup> create_match_setup(const GameDefinition& game, const MatchSpec& spec) {
+  TICKWIRE_RETURN_IF_ERROR(validate_match_spec(spec, game));
+  TICKWIRE_RETURN_IF_ERROR(validate_match_build(spec, game));
   Result<MatchSetup> setup = catch_game_exception([&] {
     return game.create_match({*MatchParameters::create(game.parameters, spec.parameters),
                               spec.player_capacity, spec.tick_rate, spec.match_id});
   });
-  TICKWIRE_RETURN_IF_ERROR(setup);
-  if (setup->game == nullptr || setup->relevance == nullptr) {
+  if (setup.is_ok() && (setup->game == nullptr || setup->relevance == nullptr)) {
     return make_error(StatusCode::kInternal, "create_match returned a null game or relevance rule");
   }
   return setup;
-}
-
-GameDefinition bind_match_setup(GameDefinition game, MatchSetup setup) {
-  game.create_match = [instance = std::make_shared<MatchSetup>(std::move(setup))](
-                          const MatchInfo& /*info*/) -> Result<MatchSetup> {
-    return std::move(*instance);
-  };
-  return game;
 }
 
 }  // namespace tickwire

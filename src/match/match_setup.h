@@ -1,17 +1,15 @@
-// An instance of the game that has not run: the result of GameDefinition::create_match.
+// Creates an instance of the game.
 #pragma once
 
 #include "match/match_spec.h"
-#include "tickwire/game.h"
 
 namespace tickwire {
 
-// Calls GameDefinition::create_match, which may take seconds. Requires a valid `spec`. Returns an
-// exception of the game as kInternal.
-Result<MatchSetup> create_match_setup(const GameDefinition& game, const MatchSpec& spec);
+// Returns kFailedPrecondition if `spec` names another build than that of `game`.
+Status validate_match_build(const MatchSpec& spec, const GameDefinition& game);
 
-// Returns a copy of `game` for one call of Match::create or Match::load, which then uses `setup`
-// instead of a new instance.
-[[nodiscard]] GameDefinition bind_match_setup(GameDefinition game, MatchSetup setup);
+// Validates `spec` and calls GameDefinition::create_match, which may take seconds. Returns the
+// game's exception as kInternal. Safe on any thread.
+Result<MatchSetup> create_match_setup(const GameDefinition& game, const MatchSpec& spec);
 
 }  // namespace tickwire

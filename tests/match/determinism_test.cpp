@@ -103,22 +103,6 @@ TEST(DeterminismTest, CheckpointTakenWhileAJoinIsQueuedConvergesByteForByte) {
   EXPECT_EQ(standby->get_world(), primary.get_match().get_world());
 }
 
-TEST(DeterminismTest, StandbyThatJumpsByUpdatesEqualsOneThatSimulates) {
-  const GameDefinition game = make_test_game();
-  ScriptedMatch primary(game);
-  const auto standby = *Match::create(game, make_test_spec());
-  primary.add_players(8);
-  Bytes update;
-  for (int round = 0; round < 5; ++round) {
-    primary.run_ticks(30);
-    update = *primary.get_match().save_update(standby->get_event_log().get_next_sequence());
-    ASSERT_TRUE(standby->apply_update(game, update).is_ok());
-    ASSERT_TRUE(apply_encoded(*standby, primary.run_tick()).is_ok());
-  }
-  EXPECT_EQ(*standby->save_checkpoint(), *primary.get_match().save_checkpoint());
-  EXPECT_THAT(standby->apply_update(game, update).get_message(), HasSubstr("does not follow"));
-}
-
 TEST(DeterminismTest, FrameThatDoesNotFollowIsRejected) {
   ScriptedMatch primary(make_test_game());
   const auto standby = *Match::create(make_test_game(), make_test_spec());
@@ -159,9 +143,9 @@ TEST(DeterminismTest, LoadThatLosesPrivateStateIsRefused) {
   ScriptedMatch primary(make_test_game());
   primary.add_players(1);
   primary.run_tick();
-  EXPECT_THAT(Match::load(make_test_game<GameWithoutLoad>(), *primary.get_match().save_checkpoint())
-                  .get_status()
-                  .get_message(),
+  const auto standby =
+      *Match::load(make_test_game<GameWithoutLoad>(), *primary.get_match().save_checkpoint());
+  EXPECT_THAT(standby->apply_frame(primary.run_tick()).get_message(),
               HasSubstr("Game::save writes other bytes"));
 }
 

@@ -27,6 +27,9 @@ class ScriptedMatch {
   Frame& get_next_frame() { return next_frame_; }
   [[nodiscard]] const Frame& get_last_frame() const { return last_frame_; }
 
+  // Of the frames from the next one on.
+  void set_frame_kind(FrameKind kind) { next_frame_.kind = frame_kind_ = kind; }
+
   // Seats the players "player-0" and so on in the next frame.
   void add_players(PlayerIndex count) {
     for (PlayerIndex player = 0; player < count; ++player) {
@@ -49,6 +52,7 @@ class ScriptedMatch {
     Status status = match_->produce_frame(next_frame_);
     std::swap(last_frame_, next_frame_);
     next_frame_.reset(match_->get_tick() + 1, term_);
+    next_frame_.kind = frame_kind_;
     return status;
   }
 
@@ -73,6 +77,7 @@ class ScriptedMatch {
   std::unique_ptr<Match> match_;
   Random random_;
   Term term_;
+  FrameKind frame_kind_ = FrameKind::kInput;
   Frame next_frame_;
   Frame last_frame_;
 };

@@ -1,0 +1,99 @@
+#include "match/match_state.h"
+
+#include <xxhash.h>
+
+#include "common/error.h"
+#include "world/world_access.h"
+
+namespace tickwire {
+
+MatchState::MatchState(MatchSpec spec, const std::shared_ptr<const WorldLayout>& layout)
+    : header{.spec = std::move(spec), .schema_hash = layout->schema->compute_hash()},
+      world(layout),
+      random(header.spec.seed),
+      seats(header.spec.player_capacity, header.spec.spectator_capacity),
+      rewind_history(layout, header.spec.tick_rate) {}
+
+Bytes MatchState::save_section(ByteSpan private_bytes) const {
+  Bytes section;
+  // Usually covers the seats and the rewind history too.
+  section.reserve(3 * world.get_words().size_bytes() + private_bytes.size());
+  ByteWriter writer(section);
+  WorldAccess::save(world, writer);
+  seats.save(writer);
+  rewind_history.save(writer);
+  write_values(writer, random.get_state(), next_private_hash_tick, private_bytes);
+  return section;
+}
+
+Status MatchState::load_section(ByteSpan section, Tick tick) {
+  ByteReader reader(section);
+  TICKWIRE_RETURN_IF_ERROR(WorldAccess::load(world, reader));
+  seats.load(reader);
+  rewind_history.load(reader, tick);
+  std::uint64_t random_state = 0;
+  ByteSpan private_bytes;
+  read_values(reader, random_state, next_private_hash_tick, private_bytes);
+  if (!reader.is_complete() || world.get_tick() != tick) {
+    return make_error(StatusCode::kDataLoss, "the checkpoint of tick {} has a malformed state",
+                      tick);
+  }
+  random = Random(random_state);
+  private_state.set_bytes(private_bytes);
+  has_private_state = true;
+  return {};
+}
+
+void MatchState::seal_world() {
+  WorldAccess::canonicalize(world);
+  rewind_history.record(world);
+}
+
+std::uint64_t MatchState::compute_hash(const Frame& frame, Bytes& hash_input) const {
+  ByteWriter writer(hash_input);
+  write_values(writer, WorldAccess::compute_hash(world), random.get_state(),
+               seats.get_change_count(), frame.is_last, frame.result);
+  for (std::size_t index = 0; index < frame.events.size(); ++index) {
+    write_event_content(writer, frame.get_event(index));
+  }
+  return XXH3_64bits_withSeed(hash_input.data(), hash_input.size(), header.state_hash);
+}
+
+std::uint64_t MatchState::compute_state_frame_hash(const Frame& frame) const {
+  thread_local Bytes hash_input;
+  hash_input.clear();
+  const Bytes& bytes = private_state.get_bytes();
+  ByteWriter(hash_input).write_fixed<std::uint64_t>(XXH3_64bits(bytes.data(), bytes.size()));
+  return compute_hash(frame, hash_input);
+}
+
+Status MatchState::verify_hash(const Frame& frame, std::uint64_t state_hash) {
+  if (state_hash != frame.state_hash) {
+    return make_error(StatusCode::kDataLoss,
+                      "tick {}: the state hash is {:016x}, but the primary's was {:016x}",
+                      frame.tick, state_hash, frame.state_hash);
+  }
+  return {};
+}
+
+void MatchState::append_events(const Frame& frame) {
+  for (std::size_t index = 0; index < frame.events.size(); ++index) {
+    events.append(frame.get_event(index), frame.events[index].group_members);
+  }
+}
+
+void MatchState::commit_tick(const Frame& frame) {
+  header.tick = frame.tick;
+  header.term = frame.term;
+  header.state_hash = frame.state_hash;
+  header.is_over = frame.is_last;
+  header.result = frame.result;
+  frame_kind = frame.kind;
+  has_diverged = frame.has_diverged;
+  has_private_state = frame.kind != FrameKind::kInput;
+  if (has_private_state) {
+    next_private_hash_tick = 0;
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,38 @@
+// The output of Game::save at one tick, and its change from tick to tick in a state frame.
+// journal/state-frames.md compares the encodings.
+#pragma once
+
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+class PrivateState {
+ public:
+  [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
+  void set_bytes(ByteSpan bytes) { bytes_.assign(bytes.begin(), bytes.end()); }
+
+  // Appends the change to `bytes` to `delta`, which is nothing if they are equal, and keeps a copy
+  // of them. Unless `has_baseline`, the delta does not depend on the previous bytes.
+  void write_delta(ByteSpan bytes, bool has_baseline, Bytes& delta);
+  // Returns false if `delta` is malformed, or gives more than kMaxSavedStateBytes.
+  [[nodiscard]] bool apply_delta(ByteSpan delta);
+
+ private:
+  // The first byte of a delta. A zstd frame follows it.
+  enum class Encoding : std::uint8_t {
+    kStandalone,
+    // The exclusive or with the previous bytes, by byte of each 32-bit word. The high bytes of
+    // floats that change slowly then form runs of zeros.
+    kXorPlanes,
+    // The previous bytes are zstd's prefix. For data that moves, as after an erase from a vector.
+    kPrefix,
+  };
+
+  void encode_delta(Encoding encoding, ByteSpan bytes, Bytes& delta) const;
+
+  Bytes bytes_;
+  Encoding encoding_ = Encoding::kXorPlanes;  // The smaller one at the last comparison.
+  std::size_t delta_count_ = 0;
+};
+
+}  // namespace tickwire
