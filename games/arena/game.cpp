@@ -220,7 +220,8 @@ tickwire::MatchSetup create_match(const tickwire::MatchInfo& info) {
                      {schema.grenade.type, settings.grenade_count + kSpareProjectileCapacity},
                      {schema.ball.type, std::max<std::size_t>(settings.ball_count, 1)},
                      {schema.drone.type, std::max<std::size_t>(settings.drone_count, 1)},
-                     {schema.pickup.type, std::max<std::size_t>(settings.pickup_count, 1)}}};
+                     {schema.pickup.type, std::max<std::size_t>(settings.pickup_count, 1)}},
+      .is_deterministic = info.parameters.get_bool("declares_determinism")};
   if (info.parameters.get_string("relevance") == "nearby") {
     setup.relevance =
         tickwire::make_radius_rule(info.parameters.get_number("relevance_radius_m") * kMeter);

@@ -32,6 +32,7 @@ std::vector<ParameterSpec> get_parameter_specs() {
       {.name = "hotspot_share", .default_value = 0.3, .max = 1},
       {.name = "hotspot_radius_m", .default_value = 24.0, .min = 1, .max = 2048},
       {.name = "float_physics", .default_value = false},
+      {.name = "declares_determinism", .default_value = true},
       {.name = "event_rate_hz", .default_value = 20.0, .max = 1000},
       {.name = "match_duration_s", .default_value = 600.0, .min = 1, .max = 86400},
       {.name = "relevance", .default_value = "nearby"s, .choices = {"nearby", "all"}},

@@ -275,7 +275,8 @@ GameDefinition make_test_game() {
                              ? make_whole_world_rule()
                              : make_radius_rule(parameters.get_number("relevance_radius_m")),
             .capacities = {{get_test_schema().ball,
-                            static_cast<std::size_t>(parameters.get_int("ball_count")) + 1}}};
+                            static_cast<std::size_t>(parameters.get_int("ball_count")) + 1}},
+            .is_deterministic = true};
       },
   };
 }
