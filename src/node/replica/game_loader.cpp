@@ -62,9 +62,9 @@ void GameLoader::start_match(Callback<Result<LoadedMatch>> callback) {
 
 void GameLoader::restore_match(MatchSetup setup, Bytes seed, Tick tick,
                                Callback<Result<LoadedMatch>> callback) {
-  auto restore = [game = bind_match_setup(context_.game, std::move(setup)), spec = spec_,
-                  seed = std::move(seed), tick]() mutable -> Result<LoadedMatch> {
-    Result<std::unique_ptr<Match>> match = Match::load(game, seed);
+  auto restore = [&game = context_.game, instance = std::make_shared<MatchSetup>(std::move(setup)),
+                  spec = spec_, seed = std::move(seed), tick]() mutable -> Result<LoadedMatch> {
+    Result<std::unique_ptr<Match>> match = Match::load(game, seed, std::move(*instance));
     TICKWIRE_RETURN_IF_ERROR(match);
     if ((*match)->get_tick() != tick || (*match)->get_spec() != spec) {
       return make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
