@@ -50,6 +50,7 @@ TEST_F(WorldTest, WallsHideBodiesFromPlayersButNotFromSpectators) {
     ObjectMask mask(world.get_layout());
     rule->select_objects(world, 0, mask);
     std::vector<bool> visibility;
+    visibility.reserve(bodies.size());
     for (const ObjectId body : bodies) {
       visibility.push_back(mask.test(body.index));
     }

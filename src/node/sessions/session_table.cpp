@@ -264,6 +264,10 @@ void SessionTable::fill_frame(Frame& frame, TimePoint now) {
     } else if (sessions_[player] &&
                context_.seats.get_seat(player).state == SeatState::kConnected) {
       sessions_[player]->take_inputs(frame.inputs);
+      if (const Duration time = sessions_[player]->get_round_trip_time(); time > 0s) {
+        frame.round_trips.push_back(
+            {player, static_cast<std::uint16_t>(std::min<Duration>(time, 65535ms) / 1ms)});
+      }
     }
   }
 }
