@@ -339,7 +339,7 @@ const MatchSpec& Match::get_spec() const { return parts_->state.header.spec; }
 
 Tick Match::get_tick() const { return parts_->state.header.tick; }
 
-FrameKind Match::get_frame_kind() const { return parts_->state.frame_kind; }
+bool Match::uses_state_frames() const { return get_tick() == 0 || parts_->state.has_private_state; }
 
 bool Match::has_diverged() const { return parts_->state.has_diverged; }
 

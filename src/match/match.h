@@ -66,8 +66,9 @@ class Match {
 
   [[nodiscard]] const MatchSpec& get_spec() const;
   [[nodiscard]] Tick get_tick() const;
-  // These four are of the last frame. A checkpoint does not hold the first two.
-  [[nodiscard]] FrameKind get_frame_kind() const;
+  // True unless the last step was an input frame.
+  [[nodiscard]] bool uses_state_frames() const;
+  // These three are of the last frame. A checkpoint does not hold the first.
   [[nodiscard]] bool has_diverged() const;
   [[nodiscard]] Term get_term() const;
   [[nodiscard]] std::uint64_t get_state_hash() const;

@@ -218,9 +218,9 @@ TEST_F(StateFrameTest, SavedStateAboveTheLimitIsRefused) {
 TEST_F(StateFrameTest, DeterministicGameAboveTheLimitGetsInputFrames) {
   start_match(make_declared_game<OversizedGame<3>>(true));
   follow_ticks(2);
-  EXPECT_EQ(standby->get_frame_kind(), FrameKind::kState);
+  EXPECT_TRUE(standby->uses_state_frames());
   follow_ticks(2);
-  EXPECT_EQ(standby->get_frame_kind(), FrameKind::kInput);
+  EXPECT_FALSE(standby->uses_state_frames());
 }
 
 }  // namespace

@@ -45,6 +45,8 @@ class TickHistory {
   [[nodiscard]] const TickLog& get_log() const { return log_; }
   [[nodiscard]] const CodecPlan& get_plan() const { return *plan_; }
   [[nodiscard]] const RelevanceRule& get_rule() const { return *rule_; }
+  // `rule` must select the same objects. Requires that no encoder uses this history.
+  void set_rule(std::shared_ptr<const RelevanceRule> rule) { rule_ = std::move(rule); }
 
  private:
   // `previous` is null if the tick before `world` is not available.
