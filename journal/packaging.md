@@ -45,6 +45,8 @@ slowest call now is `tw_client_handle_datagram`, which decodes the snapshot.
 
 ## Windows
 
+This was replaced by [a self-contained build](self-contained-client.md).
+
 The UDP driver uses Asio, so no source file tests for an operating system, except for the export macro.
 Debian has MinGW-w64 but none of the dependencies for it, so CI only compiles. To learn whether that check
 means anything, they were built once from Debian's source packages:

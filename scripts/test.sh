@@ -2,13 +2,13 @@
 # Installs missing packages, builds, and runs the stages in the arguments, by default all of them:
 #   release, asan, tsan   the tests: optimized, with ASan, UBSan and the fuzzers, and with TSan
 #   lint                  clang-format, clang-tidy and shellcheck
-#   packaging, viewer     scripts/test_packaging.sh and scripts/test_viewer.sh
+#   arm64, client, packaging, viewer    scripts/test_NAME.sh
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source scripts/packages.sh
 source tests/support/background_jobs.sh
 
-ALL_STAGES=(release asan tsan lint packaging viewer)
+ALL_STAGES=(release asan tsan lint arm64 client packaging viewer)
 stages=("${@:-${ALL_STAGES[@]}}")
 presets=()
 for stage in "${stages[@]}"; do
@@ -45,6 +45,10 @@ if has_stage lint; then
   print_step "Linting"
   nice scripts/lint.sh
 fi
+if has_stage arm64; then
+  print_step "Running the arm64 test"
+  nice scripts/test_arm64.sh
+fi
 for preset in "${presets[@]}"; do
   print_step "Waiting for the tests of $preset, whose progress is in build/$preset/ctest.log"
   exit_status=0
@@ -59,7 +63,7 @@ for preset in "${presets[@]}"; do
   select_ctest_command "$preset"
   "${ctest_command[@]}" --parallel "$((($(nproc) + 7) / 8))" --label-regex end_to_end
 done
-for stage in packaging viewer; do
+for stage in client packaging viewer; do
   if has_stage "$stage"; then
     print_step "Running the $stage test"
     scripts/build.sh >/dev/null

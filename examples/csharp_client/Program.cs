@@ -55,8 +55,9 @@ static class Program
         FindFields(schema);
         RequireOk(tw_client_options_init(out ClientOptions options, ApiVersion),
                   "the library has another version");
-        options.PredictInput = Marshal.GetFunctionPointerForDelegate(PredictInputDelegate);
-        options.HandlePrimaryChange = Marshal.GetFunctionPointerForDelegate(PrimaryChangeDelegate);
+        options.Callbacks.PredictInput = Marshal.GetFunctionPointerForDelegate(PredictInputDelegate);
+        options.Callbacks.HandlePrimaryChange =
+            Marshal.GetFunctionPointerForDelegate(PrimaryChangeDelegate);
         RequireOk(tw_client_connect(schema, ref options, token, out client, out error), error.Message);
         tw_schema_destroy(schema);
     }

@@ -13,6 +13,7 @@
 #include "runtime/local/port_reservation.h"
 #include "runtime/network/udp_socket.h"
 #include "runtime/system/child_process.h"
+#include "transport/gcm_cipher.h"
 
 namespace tickwire {
 namespace {
@@ -155,6 +156,10 @@ std::string_view to_string(Severity severity) {
 }
 
 std::vector<Finding> diagnose_node(const NodeConfig& config) {
+  // The check of the keys would abort.
+  if (const Status status = check_cipher_support(); !status.is_ok()) {
+    return {make_finding("processor", status)};
+  }
   std::vector<Finding> findings;
   if (!config.is_standalone) {
     findings = diagnose_etcd(config.etcd);

@@ -45,6 +45,11 @@ HWY_INLINE void gather_rows(const RecordBatch& batch, const Value* column,
   }
 }
 
+void gather_generations(const RecordBatch& batch, const std::uint16_t* generations,
+                        std::int32_t* rows) {
+  gather_rows(batch, generations, rows);
+}
+
 void select_rows(const RecordBatch& batch, ConstMaskSpan slots, const std::int32_t* column,
                  std::int32_t* rows) {
   constexpr std::size_t kMinRowsPerVector = 2;
@@ -151,6 +156,7 @@ namespace {
 
 HWY_EXPORT(list_slots);
 HWY_EXPORT(measure_dense_span);
+HWY_EXPORT(gather_generations);
 HWY_EXPORT(select_rows);
 HWY_EXPORT(subtract_motion);
 HWY_EXPORT(compute_position_regressors);
@@ -389,7 +395,7 @@ const std::int32_t* BatchBuilder::get_rows(const std::int32_t* column) {
 
 void BatchBuilder::add_world_columns(const TypePlan& type) {
   std::int32_t* generations = allocate_column();
-  HWY_STATIC_DISPATCH(gather_rows)
+  HWY_DYNAMIC_DISPATCH(gather_generations)
   (batch_, &WorldAccess::get_generations(*world_)[type.range.first_index], generations);
   batch_.sources[kGenerationValue] = {.values = generations, .value_mask = kGenerationMask};
   for (const std::uint8_t index : type.public_columns) {
