@@ -36,6 +36,14 @@ struct ClusterSection {
   [[nodiscard]] int get_machine_count() const { return get_machine_index(node_count - 1) + 1; }
 };
 
+// How `sim` wraps the game. See SelfCheckingGame.
+enum class GameVariant : std::uint8_t {
+  kUnchanged,
+  kSelfChecking,      // As deterministic as the game.
+  kNondeterministic,  // No two instances simulate alike, and `restore` loses some saved bytes.
+  kMisdeclared,       // Keeps the game's declaration, but its standbys diverge.
+};
+
 // Conditions that only `sim` creates.
 struct SimulationSection {
   double link_jitter_ms = 0;          // Between nodes. Drawn per datagram, so it reorders.
@@ -45,6 +53,8 @@ struct SimulationSection {
   double etcd_timeout_percent = 0;    // Requests that time out, and may commit at once or later.
   double failure_timeout_ms = 100;    // WorkerOptions::failure_timeout.
   double extra_snapshot_cost_us = 0;  // Lets a few players overload a worker.
+  GameVariant game_variant = GameVariant::kUnchanged;
+  int private_state_kib = 0;  // Random bytes that a wrapped game adds to `save`, new in each tick.
 
   bool operator==(const SimulationSection&) const = default;
 };

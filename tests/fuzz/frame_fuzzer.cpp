@@ -1,4 +1,5 @@
-// Decodes mutations of valid frames, and runs those that decode on a standby and on a primary.
+// Decodes mutations of valid frames of every kind, and runs those that decode on a standby and on a
+// primary.
 #include "support/fuzz_bytes.h"
 #include "support/scripted_match.h"
 
@@ -15,6 +16,7 @@ void run_frames(FuzzedDataProvider& input) {
   Frame second_decoding;
   while (input.remaining_bytes() > 0 && source.get_match().get_tick() < 30) {
     Bytes bytes;
+    source.set_frame_kind(static_cast<FrameKind>(input.ConsumeIntegralInRange(0, 2)));
     encode_frame(source.run_tick(), bytes);
     mutate_bytes(input, bytes, 2000);
     if (input.ConsumeIntegralInRange(0, 15) == 15) {
@@ -32,8 +34,11 @@ void run_frames(FuzzedDataProvider& input) {
     const bool has_valid_values = std::ranges::all_of(frame.inputs, [](const FrameInput& entry) {
       return std::ranges::all_of(entry.input.values, [](int value) { return value / 4 == 0; });
     });
-    if (has_valid_values) {
-      std::ignore = standby->apply_frame(frame);
+    if (standby->is_game_outdated() && standby->can_replace_game()) {
+      standby->replace_game(*create_match_setup(game, make_test_spec()));
+    }
+    if (has_valid_values && !standby->apply_frame(frame).is_ok()) {
+      std::ignore = standby->recover_frame(frame);
     }
     frame.tick = primary->get_tick() + 1;
     if (!primary->is_over()) {

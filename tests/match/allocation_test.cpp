@@ -6,11 +6,14 @@
 namespace tickwire {
 namespace {
 
+using AllocationTest = testing::TestWithParam<FrameKind>;
+
 // The event log is all that grows, and it does so in blocks.
-TEST(AllocationTest, OnlyEventsAllocateInSteadyState) {
+TEST_P(AllocationTest, OnlyEventsAllocateInSteadyState) {
   const GameDefinition game = test::make_test_game();
   test::ScriptedMatch primary(game);
   const auto standby = *Match::create(game, test::make_test_spec());
+  primary.set_frame_kind(GetParam());
   primary.add_players(8);
   Bytes bytes;
   Frame frame;
@@ -28,6 +31,9 @@ TEST(AllocationTest, OnlyEventsAllocateInSteadyState) {
   }
   EXPECT_LT(allocating_tick_count, 50);
 }
+
+INSTANTIATE_TEST_SUITE_P(Kinds, AllocationTest,
+                         testing::Values(FrameKind::kInput, FrameKind::kState));
 
 }  // namespace
 }  // namespace tickwire

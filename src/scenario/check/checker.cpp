@@ -19,14 +19,20 @@ Tick find_last_authoritative_tick(const MatchHistory& history, const MatchJourna
   return history.is_aborted ? journal.get_saved_tick() : journal.get_last_tick();
 }
 
-Status replay_match(JournalReplay& replay, const MatchJournal& journal,
-                    Tick last_authoritative_tick, ViewCheck& views, SessionTracker& sessions) {
+// Returns the first tick that followed a divergence, or 0.
+Result<Tick> replay_match(JournalReplay& replay, const MatchJournal& journal,
+                          Tick last_authoritative_tick, ViewCheck& views,
+                          SessionTracker& sessions) {
   TICKWIRE_RETURN_IF_ERROR(replay.seek(journal.get_first_tick()));
+  Tick recovery_tick = 0;
   while (true) {
+    if (recovery_tick == 0 && replay.get_match().has_diverged()) {
+      recovery_tick = replay.get_match().get_tick();
+    }
     views.check_tick(replay.get_match(), replay.get_match().get_tick() <= last_authoritative_tick);
     sessions.record_tick(replay.get_match(), replay.get_frame());
     if (replay.is_at_end()) {
-      return {};
+      return recovery_tick;
     }
     TICKWIRE_RETURN_IF_ERROR(replay.advance());
   }
@@ -115,12 +121,19 @@ struct Checker::State {
 
     const MatchJournal journal(*find_newest_log(surviving_logs), logs);
     check_log_agreement(journal, copies, result);
-    check_divergence(copies, result);
     JournalReplay replay(game, journal);
     SessionTracker sessions;
-    if (const Status status = replay_match(
-            replay, journal, find_last_authoritative_tick(history, journal), views, sessions);
-        !status.is_ok()) {
+    const Result<Tick> recovery_tick = replay_match(
+        replay, journal, find_last_authoritative_tick(history, journal), views, sessions);
+    if (!options.allows_divergence) {
+      check_divergence(copies, result);
+      if (recovery_tick.is_ok() && *recovery_tick != 0) {
+        result.failures.push_back(
+            fmt::format("a standby diverged, and the match changed to state frames at tick {}",
+                        *recovery_tick));
+      }
+    }
+    if (const Status status = recovery_tick.get_status(); !status.is_ok()) {
       result.add_violation(ViolationKind::kHistoryForked,
                            fmt::format("the replay failed: {}", status.get_message()));
       return;

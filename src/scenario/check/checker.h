@@ -89,6 +89,7 @@ struct CheckerOptions {
   std::size_t missing_disk_count = 0;
   // Set if the faults destroyed more than one disk: the replay may then read lost disks.
   bool allows_data_loss = false;
+  bool allows_divergence = false;  // For a game that is misdeclared on purpose.
   std::size_t thread_count = 1;
 };
 

@@ -38,6 +38,8 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "game_crash",
                                                                            "event_storm",
                                                                            "join_storm"});
+inline constexpr auto kGameVariantNames = std::to_array<std::string_view>(
+    {"unchanged", "self_checking", "nondeterministic", "misdeclared"});
 inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(
     {"primary", "standby", "random_node", "random_zone", "all_nodes", "etcd_leader", "etcd_all"});
 inline constexpr auto kFaultTriggerNames =
@@ -75,6 +77,8 @@ void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("etcd_request_rate", simulation.etcd_request_rate, 1, 7700);
   visitor.visit_number("etcd_delay_ms", simulation.etcd_delay_ms, 0, 180);
   visitor.visit_number("etcd_timeout_percent", simulation.etcd_timeout_percent, 0, 50);
+  visitor.visit_choice("game_variant", simulation.game_variant, kGameVariantNames);
+  visitor.visit_number("private_state_kib", simulation.private_state_kib, 0, 2048);
   visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);
   visitor.visit_number("extra_snapshot_cost_us", simulation.extra_snapshot_cost_us, 0, 100'000);
 }

@@ -9,6 +9,7 @@
 #include "scenario/runner/director.h"
 #include "scenario/runner/run_schedule.h"
 #include "scenario/simulation/random_duration.h"
+#include "scenario/simulation/self_checking_game.h"
 #include "scenario/simulation/simulated_cluster.h"
 
 namespace tickwire {
@@ -44,17 +45,17 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
  public:
   ScenarioSimulation(const Scenario& scenario, const Application& application, std::ostream* trace)
       : scenario_(scenario),
-        application_(application),
         trace_(trace),
         random_(Random(scenario.seed).draw_bits()),
         entropy_(random_.draw_bits()),
-        cluster_(application.game, make_cluster_options(scenario)),
+        game_(application.game, scenario.simulation),
+        cluster_(game_.get_node_definition(), make_cluster_options(scenario)),
         start_time_(cluster_.get_time()),
         measured_interval_(get_measured_interval(scenario, start_time_)),
         director_timer_(cluster_.get_queue(), [this] { run_director(); }),
         player_timer_(cluster_.get_queue(), [this] { run_players(); }),
         players_(scenario, application, *this, start_time_),
-        director_(scenario, *this, start_time_) {
+        director_(scenario, *this, start_time_, {.allows_aborts = is_misdeclared()}) {
     cluster_.set_observer(
         {.handle_event = [this](int node, const NodeEvent& event) { forward_event(node, event); },
          .handle_crash = [this](int node) { forward_crash(node); },
@@ -78,14 +79,21 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       options.handle_disks(sources);
     }
     const bool allows_data_loss = count_machines_with_lost_disks(sources) > 1;
-    const Checker checker(
-        application_.game, std::move(sources),
-        {.allows_data_loss = allows_data_loss, .thread_count = options.checker_thread_count});
+    const Checker checker(game_.get_replay_definition(), std::move(sources),
+                          {.allows_data_loss = allows_data_loss,
+                           .allows_divergence = is_misdeclared(),
+                           .thread_count = options.checker_thread_count});
     result.check_result = check_run(scenario_, checker, result.record);
+    result.check_result.merge({.failures = game_.get_failures()});
     return result;
   }
 
  private:
+  // A diverged standby cannot lead until it has recovered, so one fault can end such a match.
+  [[nodiscard]] bool is_misdeclared() const {
+    return scenario_.simulation.game_variant == GameVariant::kMisdeclared;
+  }
+
   static std::size_t count_machines_with_lost_disks(const std::vector<JournalSource>& sources) {
     std::set<std::string> machines;
     for (const JournalSource& source : sources) {
@@ -238,10 +246,10 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   [[nodiscard]] TimePoint get_time() const { return cluster_.get_time(); }
 
   const Scenario& scenario_;
-  const Application& application_;
   std::ostream* trace_;
   Random random_;
   SeededEntropy entropy_;
+  SelfCheckingGame game_;
   SimulatedCluster cluster_;
   TimePoint start_time_;
   TimeInterval measured_interval_;
