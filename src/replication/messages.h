@@ -11,6 +11,8 @@ namespace tickwire::replication {
 
 // The peer link delivers a message of several datagrams whole or not at all, so slices are small.
 inline constexpr std::size_t kMaxSliceBytes = 4096;
+// One TakeoverQuery is answered with the slices of up to this many bytes.
+inline constexpr std::size_t kMaxFetchBytes = 32 * kMaxSliceBytes;
 inline constexpr std::size_t kSeedChunkBytes = 1024;
 inline constexpr std::size_t kMaxSeedBytes = std::size_t{256} << 20;
 
@@ -32,15 +34,17 @@ struct StreamMessage {
 };
 
 struct StandbyHealth {
-  bool is_diverged = false;
+  bool is_diverged = false;  // Permanently.
+  Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
+  bool is_game_outdated = false;
   bool is_leaving = false;
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
   std::uint8_t load_percent = 0;    // Of its worker.
 
-  TICKWIRE_FIELDS(is_diverged, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
-                  load_percent)
+  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_leaving, is_lagging,
+                  is_probed_by_clients, is_missing_clients, load_percent)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
@@ -111,6 +115,7 @@ struct TakeoverReply {
   bool has_lost_primary = false;
   bool is_sealed = false;  // The fields below are final for this term only if this is set.
   bool is_diverged = false;
+  bool is_game_outdated = false;
   LogOffset start_offset = 0;
   LogPosition last_position;
   LogOffset offset = 0;
@@ -118,8 +123,8 @@ struct TakeoverReply {
   std::optional<ByteSpan> crash_notice;
   TakeoverBid bid;
 
-  TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, start_offset, last_position, offset,
-                  slice, crash_notice, bid)
+  TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, is_game_outdated, start_offset,
+                  last_position, offset, slice, crash_notice, bid)
 };
 
 // Carries the envelope's configuration, and is never answered.

@@ -117,8 +117,9 @@ void Primary::request_abort(std::string reason) {
 
 void Primary::propose_finish_if_due(TimePoint now) {
   const auto may_succeed = [&](const Follower& follower) {
-    return followers_.is_listed(follower) && !follower.is_gone() &&
-           !follower.get_progress().health.is_diverged;
+    const StandbyHealth& health = follower.get_progress().health;
+    return followers_.is_listed(follower) && !follower.is_gone() && !health.is_diverged &&
+           health.diverged_tick == 0;
   };
   if (state_.is_diverged && std::ranges::none_of(followers_, may_succeed)) {
     request_abort("no replica can reproduce the match's frames");
@@ -149,6 +150,14 @@ bool Primary::has_promotable_standby() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
     return followers_.is_listed(follower) && follower.is_promotable();
   });
+}
+
+Tick Primary::get_diverged_tick() const {
+  Tick tick = 0;
+  for (const Follower& follower : followers_) {
+    tick = std::max(tick, follower.get_progress().health.diverged_tick);
+  }
+  return tick;
 }
 
 void Primary::report_protection() {

@@ -22,6 +22,7 @@ class Primary {
   void request_abort(std::string reason);
   Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_promotable_standby() const;
+  [[nodiscard]] Tick get_diverged_tick() const;
 
  private:
   [[nodiscard]] bool has_following_standby() const;

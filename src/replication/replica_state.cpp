@@ -86,7 +86,7 @@ void ReplicaState::record_crash_notice(ReplicaId sender, ByteSpan notice) {
 }
 
 void ReplicaState::trim_log() {
-  log.trim(is_diverged ? trim_tick : std::min(trim_tick, simulated_tick));
+  log.trim(is_diverged && !awaits_full_state ? trim_tick : std::min(trim_tick, simulated_tick));
 }
 
 }  // namespace tickwire::replication

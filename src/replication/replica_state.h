@@ -74,7 +74,9 @@ class ReplicaState {
 
   bool has_loaded_game = false;
   bool is_diverged = false;
+  bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;
+  bool is_game_outdated = false;
   bool is_leaving = false;
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;

@@ -111,7 +111,9 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
           .last_tick = last_tick,
           .simulated_tick = state_.simulated_tick,
           .durable_tick = state_.durable_tick,
-          .health = {.is_diverged = state_.is_diverged,
+          .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
+                     .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
+                     .is_game_outdated = state_.is_game_outdated,
                      .is_leaving = state_.is_leaving,
                      .is_lagging = is_lagging,
                      .is_probed_by_clients = state_.is_probed_by_clients,
@@ -138,6 +140,7 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
   TakeoverReply reply{.has_lost_primary = has_lost_primary(now),
                       .is_sealed = state_.is_sealed(),
                       .is_diverged = state_.is_diverged,
+                      .is_game_outdated = state_.is_game_outdated,
                       .start_offset = log.get_start().offset,
                       .last_position = log.get_last_position(),
                       .offset = query.offset,
@@ -146,10 +149,12 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
   if (takeover_) {
     reply.bid.decision = takeover_->get_decision();
   }
-  if (query.is_seal) {
-    reply.slice = log.get_slice(query.offset, kMaxSliceBytes);
-  }
-  state_.send(sender, reply, kAnyRevision);
+  do {
+    reply.slice = query.is_seal ? log.get_slice(reply.offset, kMaxSliceBytes) : ByteSpan();
+    state_.send(sender, reply, kAnyRevision);
+    reply.offset += reply.slice.size();
+  } while (!reply.slice.empty() && reply.offset < log.get_end_offset() &&
+           reply.offset - query.offset < kMaxFetchBytes);
   if (takeover_) {
     takeover_->handle_query(sender.id, query, now);
   }

@@ -94,7 +94,8 @@ void Takeover::start_sealing(TimePoint now) {
 
 void Takeover::update_selection(TimePoint now) {
   if (peer_ && has_sealed_all() && peer_->log->last_position.tick == state_.log.get_last_tick() &&
-      can_lead() && selection_.update_decision(state_.get_takeover_load_permille()) &&
+      can_lead() && !state_.is_game_outdated &&
+      selection_.update_decision(state_.get_takeover_load_permille()) &&
       selection_.get_decision() == TakeoverBid::Decision::kDeclined) {
     query_time_ = now;
   }
@@ -113,6 +114,7 @@ void Takeover::send_queries(TimePoint now) {
                               .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
                               .bid = {get_decision(), state_.get_takeover_load_permille()}};
     state_.send(peer->endpoint, query, 0);
+    fetch_end_offset_ = query.offset + kMaxFetchBytes;
   }
   // This finds out if the primary has restarted or knows a later revision, and tells a new primary
   // that has not learned of its election.
@@ -131,6 +133,7 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
     return;
   }
   peer_->has_lost_primary = reply.has_lost_primary;
+  peer_->is_game_outdated = reply.is_game_outdated;
   selection_.handle_peer_bid(reply.bid);
   if (!reply.is_sealed || !fetched_frames_) {
     return;
@@ -141,10 +144,9 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
   if (reply.crash_notice) {
     state_.record_crash_notice(state_.config.primary.id, *reply.crash_notice);
   }
-  const LogOffset previous_offset = fetched_frames_->get_end_offset();
   fetched_frames_->append_slice(reply.offset, reply.slice);
   const LogOffset offset = fetched_frames_->get_end_offset();
-  if (offset > previous_offset && offset < reply.last_position.offset) {
+  if (offset >= fetch_end_offset_ && offset < reply.last_position.offset) {
     query_time_ = now;
   }
 }
@@ -195,7 +197,7 @@ bool Takeover::can_peer_lead() const {
 
 // If the shorter log wins, the standby that it lists already holds every frame.
 bool Takeover::is_peer_preferred() const {
-  if (!can_peer_lead()) {
+  if (!can_peer_lead() || peer_->is_game_outdated) {
     return false;
   }
   const Tick own_tick = state_.log.get_last_tick();
@@ -210,7 +212,7 @@ void Takeover::propose_if_ready(TimePoint now) {
       is_peer_answering(now) ? kAnsweringPeerPreferenceDelay : kPreferenceDelay;
   const Tick longest_tick = get_longest_tick();
   // Simulating its whole log first shows that this replica has not diverged.
-  if (!can_lead() || fetched_frames_->get_last_tick() < longest_tick ||
+  if (!can_lead() || state_.is_game_outdated || fetched_frames_->get_last_tick() < longest_tick ||
       state_.simulated_tick < state_.log.get_last_tick() ||
       (is_peer_preferred() && now - *sealed_all_time_ < preference_delay)) {
     return;

@@ -48,6 +48,7 @@ class Takeover {
     TimePoint message_time;
     bool has_lost_primary = false;
     bool is_gone = false;
+    bool is_game_outdated = false;
     std::optional<SealedLog> log;
   };
 
@@ -78,6 +79,7 @@ class Takeover {
   CandidateSelection selection_;
   TimePoint start_time_;
   TimePoint query_time_;
+  LogOffset fetch_end_offset_ = 0;  // Where the answer to the last query ends at most.
   // Since this time, this replica has run and has reached the store without interruption.
   TimePoint observation_start_;
   std::optional<FrameLog> fetched_frames_;  // Set once sealing has started.

@@ -253,7 +253,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
              was_handover_hit_by_election(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kStandbyDiverged:
-      return false;
+      return state.scenario.simulation.game_variant == GameVariant::kMisdeclared;
     case Incident::Kind::kNotDrained:
       return was_match_disabled(state, match, interval);
   }
