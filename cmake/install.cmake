@@ -32,7 +32,12 @@ if(TARGET tickwire-play)
   set(CPACK_DEBIAN_VIEWER_PACKAGE_DEPENDS "tickwire (= ${PROJECT_VERSION}), fonts-dejavu-core")
 endif()
 install(DIRECTORY include/tickwire TYPE INCLUDE)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(CODE "
+  set(source_directory [[${PROJECT_SOURCE_DIR}]])
+  set(doc_directory [[${CMAKE_INSTALL_DOCDIR}]])
+  set(data_directory [[${CMAKE_INSTALL_DATADIR}/tickwire]])
+  set(include_directory [[${CMAKE_INSTALL_INCLUDEDIR}]])
+  include([[${CMAKE_CURRENT_LIST_DIR}/install_manual.cmake]])")
 install(DIRECTORY examples DESTINATION ${CMAKE_INSTALL_DATADIR}/tickwire PATTERN build EXCLUDE)
 
 # A release that breaks the source of a game needs a new major version.

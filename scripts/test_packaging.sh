@@ -47,6 +47,16 @@ test_find_package() {
   play_scenario hockey/hockey
 }
 
+test_manual_links() {
+  prepare_installation
+  local links link
+  links=$(grep -ohP '\]\(\K[^):# ]+(?=[)#])' prefix/share/doc/tickwire/*.md | sort -u)
+  [[ $links == *deploy/node.toml* ]]
+  for link in $links; do
+    run_quietly ls "prefix/share/doc/tickwire/$link"
+  done
+}
+
 run_cpp_client() { exec stdbuf -oL hockey/hockey_client "$1"; }
 run_c_client() { exec c_client/hockey_c_client hockey.schema "$1"; }
 run_csharp_client() { LD_LIBRARY_PATH=prefix/lib exec mono HockeyClient.exe hockey.schema "$1"; }
@@ -103,7 +113,7 @@ test_deb() {
 }
 
 tests=("$@")
-((${#tests[@]} > 0)) || tests=(find_package c_api client_only fetch_content deb)
+((${#tests[@]} > 0)) || tests=(find_package manual_links c_api client_only fetch_content deb)
 for name in "${tests[@]}"; do
   echo "Packaging test: $name"
   "test_$name"
