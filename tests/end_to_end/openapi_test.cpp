@@ -50,6 +50,7 @@ class OpenApiTest : public ClusterTest {
     if (content_type != "application/json") {
       return {};
     }
+    response_indices.push_back(samples.size());
     add_sample(response, Json::parse(reply.body));
     return samples.back();
   }
@@ -59,9 +60,29 @@ class OpenApiTest : public ClusterTest {
     samples.push_back(sample);
   }
 
-  CommandResult validate_samples() {
+  // Makes every object schema under `json` refuse the fields that it does not list.
+  static void forbid_unlisted_fields(Json& json) {
+    if (json.is_object() && json.value("type", Json()) == "object") {
+      json.emplace("additionalProperties", false);
+    }
+    if (json.is_structured()) {
+      std::ranges::for_each(json, forbid_unlisted_fields);
+    }
+  }
+
+  // Adds a field to every object under `json`, as a later release may.
+  static void add_unlisted_fields(Json& json) {
+    if (json.is_structured()) {
+      std::ranges::for_each(json, add_unlisted_fields);
+    }
+    if (json.is_object()) {
+      json["unlisted"] = 1;
+    }
+  }
+
+  CommandResult validate_samples(const Json& components) {
     const Json schema{{"$schema", "https://json-schema.org/draft/2020-12/schema"},
-                      {"components", document["components"]},
+                      {"components", components},
                       {"prefixItems", sample_schemas}};
     return run_command({"jsonschema", "--instance", write_file("samples.json", samples.dump()),
                         write_file("schema.json", schema.dump())});
@@ -80,6 +101,7 @@ class OpenApiTest : public ClusterTest {
   std::set<std::string> succeeded_operations;
   Json samples = Json::array();
   Json sample_schemas = Json::array();
+  std::vector<std::size_t> response_indices;  // In `samples`.
   std::size_t node_index = 0;
 };
 
@@ -140,9 +162,16 @@ TEST_F(OpenApiTest, DescribesTheWholeLifeOfAMatchAndANode) {
   call_operation("drainNode", 200);
 
   EXPECT_EQ(succeeded_operations.size(), operations.size());
-  EXPECT_THAT(validate_samples(), exits_with(0));
-  samples.back()["undocumented"] = 1;
-  EXPECT_THAT(validate_samples(), exits_with(1, "undocumented"));
+  Json strict_components = document["components"];
+  forbid_unlisted_fields(strict_components);
+  EXPECT_THAT(validate_samples(strict_components), exits_with(0));
+  for (const std::size_t index : response_indices) {
+    add_unlisted_fields(samples[index]);
+  }
+  EXPECT_THAT(validate_samples(strict_components), exits_with(1, "unlisted"));
+  EXPECT_THAT(validate_samples(document["components"]), exits_with(0));
+  add_unlisted_fields(samples);
+  EXPECT_THAT(validate_samples(document["components"]), exits_with(1, "unlisted"));
 }
 
 }  // namespace
