@@ -16,6 +16,8 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kStopTimeout = 5s;
+// A placement can miss a worker that registered less than this long ago.
+constexpr Duration kWorkerDiscoveryTime = 50ms;
 
 // What a test needs of a node that runs with fault injection.
 struct NodeInstrumentation {
@@ -213,6 +215,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOpti
   for (std::size_t index = 0; index < options.node_count; ++index) {
     TICKWIRE_RETURN_IF_ERROR(cluster->wait_until_node_ready(index));
   }
+  std::this_thread::sleep_for(kWorkerDiscoveryTime);
   return cluster;
 }
 
