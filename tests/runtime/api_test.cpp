@@ -1,9 +1,11 @@
 // The API's client, server, router and codec together, with a scripted worker.
+#include <deque>
 #include <future>
 
 #include "runtime/http/api_client.h"
 #include "runtime/http/api_router.h"
 #include "runtime/local/port_reservation.h"
+#include "runtime/network/udp_socket.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
@@ -14,6 +16,7 @@ using testing::HasSubstr;
 class ApiTest : public testing::Test {
  protected:
   ApiTest() {
+    router.add_route("GET", "/healthz", std::nullopt, [] { return HttpResponse(); });
     check(server->start(std::bind_front(&ApiRouter::handle_request, &router)).is_ok(), "no server");
   }
 
@@ -207,6 +210,52 @@ TEST_F(ApiTest, PendingRequestsHoldUpNoOtherAndAreAnsweredAtShutdown) {
   EXPECT_THAT(all, testing::Each(testing::Property(&Status::get_code, StatusCode::kUnavailable)));
   EXPECT_THAT(client.call(url, GetMatchRequest{"m"}).status,
               is_error(StatusCode::kUnavailable, url));
+}
+
+// Returns a connection that has sent `text`, and whose reads wait for at most kTestTimeout.
+FileDescriptor open_connection(const Address& address, std::string_view text) {
+  FileDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const timeval timeout{.tv_sec = kTestTimeout / 1s};
+  setsockopt(connection.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof timeout);
+  const SocketAddress destination = SocketAddress::from_address(address, AF_INET);
+  EXPECT_EQ(connect(connection.get(), &destination.generic, destination.get_size()), 0);
+  ::send(connection.get(), text.data(), text.size(), MSG_NOSIGNAL);
+  return connection;
+}
+
+std::string receive_text(const FileDescriptor& connection) {
+  std::string text(4096, '\0');
+  text.resize(std::max<ssize_t>(recv(connection.get(), text.data(), text.size(), 0), 0));
+  return text;
+}
+
+TEST_F(ApiTest, SlowConnectionsDisplaceNeitherNewNorAuthenticatedOnes) {
+  raise_descriptor_limit();
+  const std::string request =
+      "GET /v1/matches/m HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer admin\r\n\r\n";
+  const FileDescriptor idle = open_connection(server->get_address(), request);
+  take_requests(1).front().second({});
+  ASSERT_THAT(receive_text(idle), HasSubstr("200 OK"));
+  const FileDescriptor waiting = open_connection(server->get_address(), request);
+  const HttpResponder responder = take_requests(1).front().second;
+
+  const std::array<std::string_view, 4> slow_requests{
+      "", "GET /healthz HTTP/1.1\r\nHost",
+      "POST /v1/matches HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\n{",
+      "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n"};
+  std::deque<FileDescriptor> slow_connections;
+  for (std::size_t index = 0; index < 3200; ++index) {
+    slow_connections.push_back(
+        open_connection(server->get_address(), slow_requests.at(index % slow_requests.size())));
+  }
+
+  // Before the idle timeout of 30 s can free a connection.
+  EXPECT_EQ(http.call({.url = url + "/healthz", .timeout = 20s}).status_code, 200);
+  responder({});
+  EXPECT_THAT(receive_text(waiting), HasSubstr("200 OK"));
+  ::send(idle.get(), request.data(), request.size(), MSG_NOSIGNAL);
+  take_requests(1).front().second({});
+  EXPECT_THAT(receive_text(idle), HasSubstr("200 OK"));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include "runtime/local/restartable_process.h"
 #include "runtime/process/report_file.h"
 #include "runtime/system/signals.h"
-#include "support/runtime_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace tickwire::test {
 namespace {
@@ -82,6 +82,19 @@ TEST(CrashHandlerDeathTest, RunsBeforeTheProcessEndsEvenWithoutStack) {
   EXPECT_DEATH(crash_with_handler([] { overflow_stack(0); }), "crash notice");
   EXPECT_EXIT(crash_with_handler([] { std::abort(); }), testing::KilledBySignal(SIGABRT),
               "crash notice");
+}
+
+TEST_F(ProcessTest, RaisedFatalSignalEndsTheFirstProcessOfAContainer) {
+  if (is_in_test_namespaces()) {
+    ASSERT_EQ(getpid(), 1);
+    crash_with_handler([] { std::raise(SIGSEGV); });
+    return;
+  }
+  if (!can_create_namespaces("-rpf")) {
+    GTEST_SKIP() << "user and PID namespaces are not available";
+  }
+  EXPECT_THAT(run_test_in_namespaces("-rp", get_path("log")), testing::Optional(testing::Ne(0)));
+  EXPECT_THAT(*read_file(get_path("log")), testing::HasSubstr("crash notice"));
 }
 
 }  // namespace
