@@ -56,6 +56,21 @@ std::vector<std::string> read_alarms(const json& status) {
   return alarms;
 }
 
+// Returns the remedy for an etcd that is set up in a way that Tickwire cannot use, or "".
+std::string_view find_setup_hint(const HttpReply& reply) {
+  if (reply.status_code == 404) {
+    return "; its JSON gateway is off, which is the default of etcd 3.4 with --config-file: add "
+           "`enable-grpc-gateway: true` to that file";
+  }
+  // The second is the answer to a client certificate with a common name.
+  if (reply.body.find("user name is empty") != std::string::npos ||
+      reply.body.find("CommonName of client") != std::string::npos) {
+    return "; Tickwire does not use etcd's users: run `etcdctl auth disable`, and restrict access "
+           "with --client-cert-auth";
+  }
+  return "";
+}
+
 // Calls `read(body)` for a successful reply, and turns a malformed body into an error.
 template <class Function>
 auto decode_reply(const HttpReply& reply, const Function& read) -> Result<decltype(read(json()))> {
@@ -63,9 +78,10 @@ auto decode_reply(const HttpReply& reply, const Function& read) -> Result<declty
   try {
     const json body = json::parse(reply.body, nullptr, false);
     if (reply.status_code != 200 || !body.contains("header")) {
-      return make_error(StatusCode::kUnavailable, "etcd answered with HTTP status {}: {}",
+      return make_error(StatusCode::kUnavailable, "etcd answered with HTTP status {}: {}{}",
                         reply.status_code,
-                        quote_text(body.is_object() ? body.value("message", "") : reply.body));
+                        quote_text(body.is_object() ? body.value("message", "") : reply.body),
+                        find_setup_hint(reply));
     }
     return read(body);
   } catch (const std::exception& error) {
