@@ -3,7 +3,9 @@
 namespace tickwire::replication {
 namespace {
 
-constexpr std::size_t kWindowBytes = std::size_t{64} << 10;
+// The unacknowledged bytes: this many, or the frames of this time if they are more.
+constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10;
+constexpr Duration kWindowTime = 150ms;
 // Covers the other tasks that a standby's worker may run before it reads its socket.
 constexpr Duration kAckDelayAllowance = 3ms;
 constexpr int kMaxBackoffExponent = 4;
@@ -49,7 +51,8 @@ void Follower::send_new_slices(ByteSpan hints, TimePoint now) {
     return;
   }
   const FrameLog& log = state_->log;
-  while (sent_offset_ - acknowledged_offset_.value_or(sent_offset_) < kWindowBytes) {
+  const std::size_t window_bytes = state_->scale_byte_limit(kMinWindowBytes, kWindowTime);
+  while (sent_offset_ - acknowledged_offset_.value_or(sent_offset_) < window_bytes) {
     const ByteSpan slice = log.get_slice(sent_offset_, kMaxSliceBytes);
     if (slice.empty()) {
       return;

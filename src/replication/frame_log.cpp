@@ -9,7 +9,10 @@ using RecordHeader = std::uint32_t;
 constexpr RecordHeader kHasEventsBit = 1;
 constexpr RecordHeader kIsLastBit = 2;
 constexpr int kSizeShift = 2;
-constexpr std::size_t kMaxEarlySliceCount = 64;
+// The limit of early slices is the first, plus one for each so many bytes of a mean frame.
+constexpr std::size_t kMinEarlySliceLimit = 64;
+constexpr std::size_t kFrameBytesPerEarlySlice = 128;
+constexpr std::size_t kMeanFrameCount = 16;
 
 // A buffer that a stall has grown past this size is released once it is mostly empty.
 constexpr std::size_t kMaxIdleCapacityBytes = std::size_t{256} << 10;
@@ -27,7 +30,8 @@ void FrameLog::append_frame(ByteSpan frame, FrameFlags flags) {
 
 void FrameLog::append_slice(LogOffset offset, ByteSpan slice) {
   if (offset > get_end_offset()) {
-    if (!slice.empty() && early_slices_.size() < kMaxEarlySliceCount) {
+    if (!slice.empty() &&
+        early_slices_.size() < kMinEarlySliceLimit + mean_frame_bytes_ / kFrameBytesPerEarlySlice) {
       early_slices_.try_emplace(offset, slice.begin(), slice.end());
     }
     return;
@@ -59,6 +63,7 @@ void FrameLog::index_complete_frames() {
                 .offset = position.offset + sizeof header + size,
                 .is_final = (header & kIsLastBit) != 0};
     frames_.push_back(position);
+    mean_frame_bytes_ = (mean_frame_bytes_ * (kMeanFrameCount - 1) + size) / kMeanFrameCount;
     if ((header & (kHasEventsBit | kIsLastBit)) != 0) {
       last_event_tick_ = position.tick;
     }

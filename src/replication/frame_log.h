@@ -53,6 +53,8 @@ class FrameLog {
   // Includes a partial frame.
   [[nodiscard]] LogOffset get_end_offset() const { return buffer_offset_ + buffer_.size(); }
   [[nodiscard]] std::size_t get_byte_count() const { return get_end_offset() - start_.offset; }
+  // The mean size of about the last 16 frames.
+  [[nodiscard]] std::size_t get_mean_frame_bytes() const { return mean_frame_bytes_; }
   // The newest appended frame with events, or 0.
   [[nodiscard]] Tick get_last_event_tick() const { return last_event_tick_; }
 
@@ -67,6 +69,7 @@ class FrameLog {
   std::vector<LogPosition> frames_;  // Those before first_index_ are trimmed.
   std::size_t first_index_ = 0;
   Tick last_event_tick_ = 0;
+  std::size_t mean_frame_bytes_ = 0;
   std::map<LogOffset, Bytes> early_slices_;
 };
 

@@ -5,8 +5,10 @@
 namespace tickwire::replication {
 namespace {
 
-// A standby that does not simulate stops answering at this size, and is removed as silent.
+// A standby that does not simulate stops answering at this size, or at the frames of this time if
+// they are more, and is removed as silent.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
+constexpr Duration kMaxLogTime = 4s;
 constexpr Duration kSparePollInterval = 200ms;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
 
@@ -43,7 +45,8 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
   const bool is_from_seeder = stream.term == 0 && seeder_ && sender.id == seeder_->endpoint.id;
   const bool is_from_primary = state_.revision != 0 && stream.term == state_.config.term &&
                                sender.id == state_.config.primary.id;
-  if (is_from_primary && state_.log.get_byte_count() > kMaxLogBytes) {
+  if (is_from_primary &&
+      state_.log.get_byte_count() > state_.scale_byte_limit(kMaxLogBytes, kMaxLogTime)) {
     return;
   }
   AckMessage ack;

@@ -10,6 +10,8 @@ constexpr std::size_t kMaxUnreplicatedBytes = std::size_t{4} << 20;
 // Replicated frames that only a slow or silent follower needs. Past this, it must be seeded again.
 constexpr std::size_t kMaxRetainedBytes = std::size_t{4} << 20;
 constexpr Duration kMaxRetainedTime = 30s;
+// Large frames are retained for this long, also beyond kMaxRetainedBytes.
+constexpr Duration kMinRetainedTime = 2s;
 
 Tick get_highest_acknowledged_tick(const FollowerSet& followers,
                                    std::span<const ReplicaEndpoint> standbys) {
@@ -46,8 +48,9 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
     }
   }
   tick = std::max(tick, log.get_start().tick);
+  const std::size_t max_bytes = state.scale_byte_limit(kMaxRetainedBytes, kMinRetainedTime);
   while (limit - tick > state.count_ticks(kMaxRetainedTime) ||
-         log.get_position(limit).offset - log.get_position(tick).offset > kMaxRetainedBytes) {
+         log.get_position(limit).offset - log.get_position(tick).offset > max_bytes) {
     ++tick;
   }
   return tick;
