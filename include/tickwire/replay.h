@@ -11,6 +11,13 @@
 
 namespace tickwire {
 
+// Both ends are included.
+struct TickRange {
+  Tick first_tick = 0;
+  Tick last_tick = 0;
+  bool operator==(const TickRange&) const = default;
+};
+
 struct ReplayInfo {
   std::string match_id;
   MatchInfo match;
@@ -20,6 +27,8 @@ struct ReplayInfo {
   Tick saved_tick = 0;  // Events of later ticks may never have reached a client.
   // Each names a file and an offset. The replay uses only data that is intact.
   std::vector<std::string> corruptions;
+  // The ticks that the match is known to have run, and whose frames are in none of the directories.
+  std::vector<TickRange> missing_ticks;
 };
 
 struct ReplayPlayer {

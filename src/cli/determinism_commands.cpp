@@ -106,6 +106,8 @@ Result<DeterminismVerifier> verify_recorded_match(const GameDefinition& game,
   TICKWIRE_RETURN_IF_ERROR(report_corruptions((*journals)->get_corruptions()));
   const Result<MatchJournal> journal = (*journals)->assemble_match();
   TICKWIRE_RETURN_IF_ERROR(journal);
+  // Any part of a match can show a divergence, so the command goes on.
+  std::ignore = report_missing_ticks((*journals)->list_missing_ticks(*journal));
   Bytes bytes;
   TICKWIRE_RETURN_IF_ERROR(
       journal->get_pieces().front().log->read_bytes(journal->get_first_tick(), bytes));

@@ -54,4 +54,16 @@ Status report_corruptions(const std::vector<std::string>& corruptions) {
   return {StatusCode::kDataLoss, "some journal data is corrupt; only intact data was used"};
 }
 
+Status report_missing_ticks(const std::vector<TickRange>& ranges) {
+  for (const auto& [first_tick, last_tick] : ranges) {
+    fmt::print(stderr, "missing: ticks {} to {}\n", first_tick, last_tick);
+  }
+  if (ranges.empty()) {
+    return {};
+  }
+  return {StatusCode::kDataLoss,
+          "some ticks were not verified: their journals are on other nodes, or have been deleted "
+          "for journal.quota_mib or journal.min_free_mib"};
+}
+
 }  // namespace tickwire

@@ -29,5 +29,7 @@ std::string format_event_text(const Schema* schema, const ReplayEvent& event);
 
 // Prints each corruption to standard error. Returns kDataLoss if there is one.
 Status report_corruptions(const std::vector<std::string>& corruptions);
+// Prints each range to standard error. Returns kDataLoss if there is one.
+Status report_missing_ticks(const std::vector<TickRange>& ranges);
 
 }  // namespace tickwire

@@ -159,6 +159,11 @@ Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) 
   TICKWIRE_RETURN_IF_ERROR(replay);
   const ReplayInfo& info = replay->get_info();
   Status integrity = report_corruptions(info.corruptions);
+  // The state of one tick is exact whatever is missing elsewhere.
+  if (Status status = report_missing_ticks(info.missing_ticks);
+      integrity.is_ok() && !arguments.tick && !arguments.event) {
+    integrity = std::move(status);
+  }
   const Result<Tick> verified_count = play_to_target(*replay, arguments);
   TICKWIRE_RETURN_IF_ERROR(verified_count);
   const Result<Json> description =
@@ -168,12 +173,17 @@ Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) 
   const Tick tick = replay->get_world().get_tick();
   const std::string state_hash = fmt::format("{:016x}", replay->get_state_hash());
   if (arguments.journal.prints_json) {
+    Json missing_ticks = Json::array();
+    for (const auto& [first_tick, last_tick] : info.missing_ticks) {
+      missing_ticks.push_back({{"first_tick", first_tick}, {"last_tick", last_tick}});
+    }
     Json output{{"match_id", info.match_id},
                 {"first_tick", info.first_tick},
                 {"last_tick", info.last_tick},
                 {"saved_tick", info.saved_tick},
                 {"verified_tick_count", *verified_count},
                 {"corruptions", info.corruptions},
+                {"missing_ticks", missing_ticks},
                 {"tick", tick},
                 {"state_hash", state_hash}};
     output.update(*description);
@@ -220,7 +230,9 @@ void add_replay_commands(CommandLine& command_line) {
   command.footer(
       "To explain a hit, find its event with `match export`, show it with --event, and then show\n"
       "the ticks of the shooter's view_time with --tick and --viewer.\n"
-      "Exit status: 0 every hash matched, 1 one differed or data is corrupt, 2 bad input.");
+      "Exit status: 0 every hash matched, 1 one differed or data is corrupt, 2 bad input.\n"
+      "Without --tick and --event, it is also 1 if the directories lack some of the match's "
+      "ticks.");
 }
 
 }  // namespace tickwire

@@ -1,5 +1,7 @@
 #include "journal/archive_store.h"
 
+#include <limits>
+
 #include "common/error.h"
 #include "journal/match_export.h"
 
@@ -7,6 +9,7 @@ namespace tickwire {
 namespace {
 
 constexpr const char* kTemporaryName = "archive.tmp";
+constexpr const char* kOriginsName = "origins.two";
 
 Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& name,
                                    std::string_view match_id) {
@@ -45,11 +48,31 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies() {
   return ArchiveRecovery{*std::move(match_ids), std::move(index.corruptions)};
 }
 
+Result<ArchiveOrigins> ArchiveStore::attach_to_store(const StoreAttachment& attachment) {
+  Bytes bytes;
+  const Status status =
+      files_.read_file(kOriginsName, 0, std::numeric_limits<std::uint32_t>::max(), bytes);
+  if (!status.is_ok() && status.get_code() != StatusCode::kNotFound) {
+    return status;
+  }
+  const ArchiveOrigins previous = status.is_ok() ? decode_archive_origins(bytes) : ArchiveOrigins();
+  const ArchiveOrigins origins = previous.attach(attachment);
+  // An unchanged file needs no free space, but its own directory sync may have failed.
+  TICKWIRE_RETURN_IF_ERROR(origins == previous
+                               ? files_.sync_directory()
+                               : replace_file(kOriginsName, encode_archive_origins(origins)));
+  return origins;
+}
+
 Status ArchiveStore::write_copy(const std::string& match_id, ByteSpan bytes) {
+  const Result<ArchiveSummary> existing = verify_copy(match_id);
+  if (const StatusCode code = existing.get_status().get_code();
+      !existing.is_ok() && code != StatusCode::kNotFound && code != StatusCode::kDataLoss) {
+    return existing.get_status();  // It may be the newer one.
+  }
   const Status written = write_temporary_file(bytes);
   const Result<ArchiveSummary> summary =
       written.is_ok() ? verify_file(files_, kTemporaryName, match_id) : written;
-  const Result<ArchiveSummary> existing = verify_copy(match_id);
   if (summary.is_ok() && (!existing.is_ok() || existing->position < summary->position)) {
     TICKWIRE_RETURN_IF_ERROR(files_.rename_file(kTemporaryName, make_archive_name(match_id)));
   } else {
@@ -57,6 +80,20 @@ Status ArchiveStore::write_copy(const std::string& match_id, ByteSpan bytes) {
   }
   TICKWIRE_RETURN_IF_ERROR(summary);
   // Also for an existing copy, whose own directory sync may have failed.
+  return files_.sync_directory();
+}
+
+Result<std::string> ArchiveStore::write_orphaned_copy(const std::string& match_id,
+                                                      ReplicaId replica_id, ByteSpan bytes) {
+  const std::string name =
+      fmt::format("{}.{:016x}.orphaned", make_archive_name(match_id), replica_id);
+  TICKWIRE_RETURN_IF_ERROR(replace_file(name, bytes));
+  return files_.get_path(name);
+}
+
+Status ArchiveStore::replace_file(const std::string& name, ByteSpan bytes) {
+  TICKWIRE_RETURN_IF_ERROR(write_temporary_file(bytes));
+  TICKWIRE_RETURN_IF_ERROR(files_.rename_file(kTemporaryName, name));
   return files_.sync_directory();
 }
 
@@ -86,14 +123,16 @@ Status ArchiveStore::read_bytes(const std::string& match_id, std::uint64_t offse
   return files_.read_file(make_archive_name(match_id), offset, size, output);
 }
 
-Status ArchiveStore::remove_copy(const ArchiveSummary& summary) {
+Result<bool> ArchiveStore::remove_copy(const ArchiveSummary& summary) {
   const Result<ArchiveReader> reader = open_copy(summary.match_id);
   TICKWIRE_RETURN_IF_ERROR(reader);
   if (reader->get_summary() != summary) {
-    return {};
+    return false;
   }
   TICKWIRE_RETURN_IF_ERROR(files_.remove_file(make_archive_name(summary.match_id)));
-  return files_.sync_directory();
+  // A copy that a power loss brings back is deleted again.
+  std::ignore = files_.sync_directory();
+  return true;
 }
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "journal/archive_file.h"
+#include "journal/archive_origins.h"
 
 namespace tickwire {
 
@@ -21,20 +22,29 @@ class ArchiveStore {
 
   // Writes a copy of every replica that earlier runs did not close. Repeat it after an error.
   Result<ArchiveRecovery> recover_copies();
+  // Makes it durable that further copies belong to the store of `attachment`, and returns the
+  // stores of the earlier ones. Repeat it after an error.
+  Result<ArchiveOrigins> attach_to_store(const StoreAttachment& attachment);
 
   // Makes `bytes`, from encode_archive, the match's durable copy, unless that is as new and intact.
-  // Returns kDataLoss if `bytes` is corrupt or of another match.
+  // Returns kDataLoss if `bytes` is corrupt or of another match. Changes nothing if the existing
+  // copy cannot be read.
   Status write_copy(const std::string& match_id, ByteSpan bytes);
+  // For a match whose id another match has taken: writes a file that no node reads or deletes, and
+  // returns its path.
+  Result<std::string> write_orphaned_copy(const std::string& match_id, ReplicaId replica_id,
+                                          ByteSpan bytes);
   [[nodiscard]] Result<ArchiveReader> open_copy(const std::string& match_id) const;
   // Reads the whole copy. A corrupt one is renamed to *.corrupt, and kDataLoss is returned.
   Result<ArchiveSummary> verify_copy(const std::string& match_id);
   Status read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
                     Bytes& output) const;
-  // Does nothing if the copy has been replaced since `summary` was read.
-  Status remove_copy(const ArchiveSummary& summary);
+  // Does nothing, and returns false, if the copy has been replaced since `summary` was read.
+  Result<bool> remove_copy(const ArchiveSummary& summary);
 
  private:
   Status write_temporary_file(ByteSpan bytes);
+  Status replace_file(const std::string& name, ByteSpan bytes);
 
   FileSystem& files_;
   SegmentRange recovery_range_;

@@ -20,6 +20,20 @@ Result<MatchExport> export_archive(const ArchiveReader& archive) {
 
 }  // namespace
 
+Status export_frame(const Frame& frame, MatchExport& output) {
+  if (frame.first_event != output.events.get_next_sequence()) {
+    return make_error(StatusCode::kDataLoss, "frame {} starts at event {}, but {} is next",
+                      frame.tick, frame.first_event, output.events.get_next_sequence());
+  }
+  for (std::size_t index = 0; index < frame.events.size(); ++index) {
+    output.events.append(frame.get_event(index), {});
+  }
+  output.summary.position = {frame.term, frame.tick};
+  output.summary.is_over = frame.is_last;
+  output.summary.result = frame.result;
+  return {};
+}
+
 Result<MatchExport> export_log(const ReplicaLog& log) {
   MatchExport output{{log.seed.spec.match_id, log.seed.spec.build, log.replica_id,
                       log.get_position(), log.get_confirmed_tick(), log.is_over, log.seed.result,
@@ -37,14 +51,7 @@ Result<MatchExport> export_log(const ReplicaLog& log) {
       continue;
     }
     TICKWIRE_RETURN_IF_ERROR(log.read_frame(tick, frame, bytes));
-    if (frame.first_event != output.events.get_next_sequence()) {
-      return make_error(StatusCode::kDataLoss, "frame {} starts at event {}, but {} is next", tick,
-                        frame.first_event, output.events.get_next_sequence());
-    }
-    for (std::size_t index = 0; index < frame.events.size(); ++index) {
-      output.events.append(frame.get_event(index), {});
-    }
-    output.summary.result = frame.result;
+    TICKWIRE_RETURN_IF_ERROR(export_frame(frame, output));
   }
   return output;
 }

@@ -12,6 +12,9 @@ struct MatchExport {
   EventLog events;  // From the first of the match. Group membership is not restored.
 };
 
+// Extends `output` to `frame`. The frames between its position and `frame` must have no events.
+Status export_frame(const Frame& frame, MatchExport& output);
+
 // Needs no game.
 Result<MatchExport> export_log(const ReplicaLog& log);
 

@@ -74,6 +74,10 @@ Status MemoryFileSystem::read_file(const std::string& name, std::uint64_t offset
   if (entry == files_.end()) {
     return make_not_found_error(name);
   }
+  if (name == unreadable_name_) {
+    return make_error(StatusCode::kUnavailable, "cannot read {}: Input/output error",
+                      get_path(name));
+  }
   ByteSpan bytes = entry->second->bytes;
   bytes = bytes.subspan(std::min<std::uint64_t>(offset, bytes.size()));
   bytes = bytes.first(std::min(size, bytes.size()));

@@ -28,6 +28,8 @@ class MemoryFileSystem final : public FileSystem {
   void set_full(bool is_full) { is_full_ = is_full; }
   // A failed sync zeroes the bytes that it should have written, as the loss of dirty pages does.
   void set_sync_failing(bool is_failing) { is_sync_failing_ = is_failing; }
+  // Reads of the file fail with kUnavailable, until this is called with another name.
+  void set_unreadable_file(std::string name) { unreadable_name_ = std::move(name); }
   // The size of the disk. Appends past it fail.
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
 
@@ -64,6 +66,7 @@ class MemoryFileSystem final : public FileSystem {
   [[nodiscard]] Status make_not_found_error(const std::string& name) const;
 
   std::string directory_;
+  std::string unreadable_name_;
   Directory files_;
   Directory durable_files_;
   std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40;

@@ -52,8 +52,14 @@ void ConfigChannel::propose(MatchConfig config, StorePriority priority, bool is_
   submit_request(now);
 }
 
+void ConfigChannel::start_restoration(TimePoint now) {
+  is_restoring_ = true;
+  retry_time_ = now;
+}
+
 void ConfigChannel::set_revision(Revision revision) {
   revision_ = revision;
+  is_key_missing_ = is_restoring_ = false;
   proposal_.reset();
 }
 
@@ -69,7 +75,7 @@ void ConfigChannel::submit_request(TimePoint now) {
   if (proposal_) {
     request.kind = StoreRequest::Kind::kCompareAndSwap;
     request.value = format_match_config(*proposal_);
-    request.expected_revision = revision_;
+    request.expected_revision = is_restoring_ ? 0 : revision_;
     request.is_handover = is_handover_;
   }
   is_request_pending_ = true;
@@ -85,7 +91,16 @@ void ConfigChannel::submit_request(TimePoint now) {
 
 void ConfigChannel::handle_response(const StoreResponse& response, std::uint64_t request_number,
                                     Revision min_revision, TimePoint submit_time, TimePoint now) {
-  const Result<StoredConfig> stored = parse_response(response, min_revision);
+  Result<StoredConfig> stored = parse_response(response, min_revision);
+  const bool is_lost = stored.get_status().get_code() == StatusCode::kDataLoss;
+  if (is_lost && min_revision != revision_) {
+    stored = Status(StatusCode::kUnavailable, "the answer is older than the known revision");
+  } else if (response.is_answered && request_number == request_count_) {
+    is_key_missing_ = is_lost && response.entries.empty();
+    is_restoring_ &= is_key_missing_;
+  } else if (is_lost) {
+    stored = Status(StatusCode::kUnavailable, "a later request is about to be answered");
+  }
   if (stored.is_ok()) {
     answer_time_ = now;
     latency_ = now - submit_time;

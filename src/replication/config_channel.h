@@ -30,6 +30,10 @@ class ConfigChannel {
   bool poll_availability(Duration max_age) { return store_.poll_availability(max_age); }
   // Requires that no proposal is pending.
   void propose(MatchConfig config, StorePriority priority, bool is_handover, TimePoint now);
+  // Requires is_key_missing. Makes the pending proposal, or else the next, create the key.
+  void start_restoration(TimePoint now);
+  // Requires is_key_missing, which means that the proposal can no longer commit.
+  void drop_proposal() { proposal_.reset(); }
   // Records the newest known revision, which decides a pending proposal.
   void set_revision(Revision revision);
   void resend_proposal_if_due(TimePoint now);
@@ -41,10 +45,14 @@ class ConfigChannel {
   [[nodiscard]] bool has_answered_since(TimePoint time) const {
     return answer_time_ && *answer_time_ >= time;
   }
+  // True from an answer that the key of the known revision has been deleted, until it is back. The
+  // key is read again and again meanwhile.
+  [[nodiscard]] bool is_key_missing() const { return is_key_missing_; }
+  [[nodiscard]] bool is_restoring() const { return is_restoring_; }
   // Of the last request that was answered.
   [[nodiscard]] Duration get_latency() const { return latency_; }
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return proposal_ && !is_request_pending_ ? retry_time_ : kNever;
+    return (proposal_ || is_key_missing_) && !is_request_pending_ ? retry_time_ : kNever;
   }
 
  private:
@@ -61,6 +69,8 @@ class ConfigChannel {
   Revision revision_ = 0;
   std::optional<MatchConfig> proposal_;
   bool is_handover_ = false;  // Of the proposal.
+  bool is_key_missing_ = false;
+  bool is_restoring_ = false;
   std::uint64_t request_count_ = 0;
   // Of the latest request.
   StorePriority priority_ = StorePriority::kFailover;

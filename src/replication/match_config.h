@@ -19,6 +19,13 @@ inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is st
 inline constexpr std::string_view kMatchKeyPrefix = "matches/";
 inline constexpr std::string_view kMatchKeyRangeEnd = "matches0";
 
+// The end reasons of a record that was written from an archive file, and so lacks the other
+// members; and of a replica that has found the record of another match under its match's id.
+inline constexpr const char* kRestoredEndReason =
+    "the match's record was restored from a node's disk";
+inline constexpr const char* kReplacedEndReason =
+    "the match's record was lost, and another match has taken its id";
+
 enum class MatchPhase : std::uint8_t { kRunning, kEnded, kAborted };
 
 // Returns "running", "ended" or "aborted".

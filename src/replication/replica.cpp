@@ -77,6 +77,12 @@ void Replica::handle_worker_gone(WorkerId id, TimePoint now) {
   implementation_->update(now);
 }
 
+void Replica::refresh_record(TimePoint now) {
+  if (get_role() == ReplicaRole::kPrimary) {
+    implementation_->get_state().store.refresh(-1ns, now);
+  }
+}
+
 void Replica::handle_timeout(TimePoint now) { implementation_->update(now); }
 
 TimePoint Replica::get_next_deadline() const { return implementation_->get_next_deadline(); }

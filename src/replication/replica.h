@@ -89,6 +89,8 @@ class Replica {
   // Both are ignored unless they concern a replica of this match.
   void handle_replica_gone(ReplicaId id, TimePoint now);
   void handle_worker_gone(WorkerId id, TimePoint now);
+  // Reads the match's key, because the host has seen it at another revision.
+  void refresh_record(TimePoint now);
 
   // In steady state the deadline moves with every tick and is never reached. Deliver the messages
   // that have arrived before calling `handle_timeout`.

@@ -20,6 +20,7 @@ enum class ReplicaEventKind : std::uint8_t {
   kStandbySetComplete,      // The configuration lists `standby_count` standbys again.
   kStandbyDiverged,         // Reported by the diverged replica.
   kNoPromotableStandby,     // Reported by the primary, when the condition begins.
+  kRecordLost,              // This replica has found the key of its running match missing.
   kMatchEnded,              // This replica's proposal has ended the match.
   kMatchAborted,            // This replica's proposal has aborted the match.
 };

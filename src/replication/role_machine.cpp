@@ -119,7 +119,13 @@ void RoleMachine::handle_store_result(const Result<StoredConfig>& stored, TimePo
   if (stored.is_ok()) {
     adopt_config(stored->config, stored->revision, now);
   } else if (stored.get_status().get_code() == StatusCode::kDataLoss && !is_final()) {
-    discard(stored.get_status(), now);
+    if (!state_.store.is_key_missing()) {
+      // Revisions have been reused, so no later one can be trusted to be newer.
+      state_.host.report_event(ReplicaEventKind::kRecordLost, stored.get_status().get_message());
+      finish_without_record(kLostRecordEndReason, now);
+    } else if (!record_recovery_.handle_missing_key(state_, now)) {
+      finish_without_record(kLostRecordEndReason, now);
+    }
   }
 }
 
@@ -293,6 +299,11 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
   if (revision <= state_.revision || get_role() == ReplicaRole::kEmpty || is_final()) {
     return;
   }
+  if (state_.revision != 0 && !is_successor(state_.config, config)) {
+    finish_without_record(is_of_lost_record(config) ? kLostRecordEndReason : kReplacedEndReason,
+                          now);
+    return;
+  }
   const MatchConfig* const proposal = state_.store.get_proposal();
   const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id &&
                                proposal->primary == config.primary;
@@ -304,7 +315,9 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
     announce_config(previous);
   }
 
-  if (!config.has_member(state_.get_id()) && !may_be_listed_later()) {
+  // An abort can be written from an outdated configuration, after the record was lost.
+  const bool keeps_copy = is_of_lost_record(config) && previous.term != 0;
+  if (!config.has_member(state_.get_id()) && !may_be_listed_later() && !keeps_copy) {
     discard(
         get_role() == ReplicaRole::kCreating
             ? make_error(StatusCode::kAlreadyExists, "match {} already exists",
@@ -404,6 +417,16 @@ void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
         has_ended ? ReplicaEventKind::kMatchEnded : ReplicaEventKind::kMatchAborted,
         state_.config.end_reason);
   }
+}
+
+void RoleMachine::finish_without_record(std::string reason, TimePoint now) {
+  const LogPosition last = state_.log.get_last_position();
+  MatchConfig& config = state_.config;
+  config.phase =
+      last.is_final && state_.saved_tick == last.tick ? MatchPhase::kEnded : MatchPhase::kAborted;
+  config.end_reason = std::move(reason);
+  config.end_time = state_.host.get_wall_time();
+  finish(/*is_own_proposal=*/false, now);
 }
 
 void RoleMachine::discard(Status reason, TimePoint now) {

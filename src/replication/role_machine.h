@@ -5,6 +5,7 @@
 
 #include "replication/creation.h"
 #include "replication/primary.h"
+#include "replication/record_recovery.h"
 #include "replication/seed_transfer.h"
 #include "replication/standby.h"
 
@@ -67,12 +68,16 @@ class RoleMachine {
   void lead(const MatchConfig& previous, bool is_own_proposal, TimePoint now);
   void follow(const MatchConfig& previous, TimePoint now);
   void finish(bool is_own_proposal, TimePoint now);
+  // For a match whose record no longer says what has become of it. This replica may hold one of
+  // the last copies of saved events, so it must not be discarded.
+  void finish_without_record(std::string reason, TimePoint now);
   void discard(Status reason, TimePoint now);
   [[nodiscard]] bool may_be_listed_later();
   [[nodiscard]] bool is_final() const { return get_role() >= ReplicaRole::kFinished; }
 
   ReplicaState state_;
   FollowerSet followers_;
+  RecordRecovery record_recovery_;
   // In the order of ReplicaRole.
   std::variant<Empty, Creation, Standby, Primary, Finished, Discarded> role_;
   Status discard_reason_;

@@ -1,7 +1,10 @@
 // The commands that read journals, on the committed fixture and on a recording.
 #include <fstream>
 
+#include "journal/archive_store.h"
 #include "support/cluster_fixture.h"
+#include "support/journaled_node.h"
+#include "support/scripted_match.h"
 #include "support/test_game.h"
 #include "tickwire/replay.h"
 
@@ -110,6 +113,43 @@ TEST_F(JournalToolsTest, CorruptionFailsEveryToolWithTheFileAndOffset) {
     EXPECT_EQ(result.exit_status, 1);
     EXPECT_THAT(result.output, HasSubstr(kSegmentName + std::string(", offset ")));
   }
+}
+
+// The logs of discarded replicas are deleted when their disks fill up.
+TEST_F(JournalToolsTest, ReplayFailsAndNamesTheTicksThatNoJournalHas) {
+  const GameDefinition game = make_test_game();
+  ScriptedMatch primary(game);
+  JournaledNode node;
+  const auto run_ticks = [&](int count, ReplicaId replica_id) {
+    if (replica_id != 0) {
+      node.start_replica(replica_id, primary.get_match());
+    }
+    for (; count > 0; --count) {
+      const Frame& frame = primary.run_tick();
+      if (replica_id != 0) {
+        node.append_frame(replica_id, frame);
+      }
+    }
+  };
+  for (const ReplicaId replica_id : {0, 1, 0, 2, 0}) {
+    run_ticks(10, replica_id);
+  }
+  ASSERT_TRUE(node.commit());
+  const Bytes archive = encode_archive({.match_id = "match-1", .position = {1, 50}}, {});
+  ASSERT_TRUE(ArchiveStore(node.get_disk(), {}).write_copy("match-1", archive).is_ok());
+  const std::string directory = get_path("");
+  for (const std::string& name : {std::string(kSegmentName), make_archive_name("match-1")}) {
+    Bytes bytes;
+    ASSERT_TRUE(node.get_disk().read_file(name, 0, 1 << 24, bytes).is_ok());
+    std::ofstream(get_path(name)) << to_string_view(bytes);
+  }
+
+  const char* const missing =
+      "missing: ticks 1 to 10\nmissing: ticks 21 to 30\nmissing: ticks 41 to 50\n";
+  EXPECT_THAT(run_tool({"replay", "match-1", directory}), exits_with(1, missing));
+  EXPECT_THAT(run_tool({"replay", "match-1", directory, "--tick=35"}), exits_with(0, missing));
+  EXPECT_THAT(run_tool({"verify-determinism", "--match=match-1", "--journal", directory}),
+              exits_with(0, missing));
 }
 
 TEST_F(JournalToolsTest, OutputThatCannotBeWrittenFailsTheCommand) {

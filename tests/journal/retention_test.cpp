@@ -145,6 +145,39 @@ TEST_F(RetentionTest, ArchiveFileIsDurableAndOnlyANewerIntactCopyReplacesIt) {
   EXPECT_THAT(*list_archives(node.get_disk()), ElementsAre("match-1"));
 }
 
+TEST_F(RetentionTest, CopyThatCannotBeReadIsNotReplacedByAnOlderOne) {
+  commit_ticks(10);
+  const Bytes older = encode_copy();
+  commit_ticks(10);
+  ArchiveStore store = open_store();
+  ASSERT_TRUE(store.write_copy("match-1", encode_copy()).is_ok());
+  node.get_disk().set_unreadable_file(make_archive_name("match-1"));
+  EXPECT_EQ(store.write_copy("match-1", older).get_code(), StatusCode::kUnavailable);
+  node.get_disk().set_unreadable_file({});
+  EXPECT_EQ(store.verify_copy("match-1")->position.tick, 20U);
+}
+
+TEST_F(RetentionTest, EachCopyKeepsTheStoreUnderWhichItWasWritten) {
+  using testing::Pair;
+  ArchiveStore store = open_store();
+  node.stop();
+  const auto attach = [&](const StoreAttachment& attachment) {
+    ArchiveOrigins origins = *store.attach_to_store(attachment);
+    Random random(1);
+    node.get_disk().lose_power(random);
+    return origins.other_store_ids;
+  };
+  // Copy "a" is of release 0.2.0, and "b" is written under store 1.
+  EXPECT_THAT(attach({1, false, {"a"}}), ElementsAre(Pair("a", 0)));
+  EXPECT_THAT(attach({2, true, {"a", "b"}}), ElementsAre(Pair("b", 1)));
+  EXPECT_THAT(attach({1, true, {"a", "b"}}), ElementsAre(Pair("a", 2)));
+  node.get_disk().set_unreadable_file("origins.two");
+  EXPECT_FALSE(store.attach_to_store({1, true, {"a", "b"}}).is_ok());
+  node.get_disk().set_unreadable_file({});
+  node.get_disk().corrupt_byte("origins.two", 3);
+  EXPECT_THAT(attach({1, true, {"a", "b"}}), testing::SizeIs(2));
+}
+
 TEST_F(RetentionTest, EveryFlippedByteOfAnArchiveFileIsDetected) {
   commit_ticks(20);
   const Bytes bytes = encode_copy();

@@ -2,98 +2,15 @@
 
 #include "journal/archive_file.h"
 #include "match/envelope.h"
-#include "match/fault_injection.h"
 #include "node/archive/record_expiry.h"
 #include "node/archive/store_continuity.h"
-#include "node/cluster_fixture.h"
+#include "node/archive_fixture.h"
 
 namespace tickwire::test {
 namespace {
 
 using testing::IsEmpty;
 using testing::SizeIs;
-
-class ArchiveTest : public ClusterTest {
- protected:
-  // Plays until the match has several pages of events, and reads them from its primary.
-  void play_match(const SimulatedClusterOptions& options = {.cluster = {.node_count = 6}}) {
-    start_cluster(options);
-    play_match_on_cluster();
-  }
-
-  void play_match_on_cluster() {
-    MatchSpec spec = make_test_spec("m");
-    spec.allows_fault_injection = true;
-    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
-    for (int storm = 0; storm < 2; ++storm) {
-      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(2500)});
-    }
-    cluster->run_for(1s);
-    for (EventPage page; !(page = read_page(live_events.size() + 1, 0)).events.empty();) {
-      append_events(page, live_events);
-      if (page.events.size() < 100) {
-        break;
-      }
-    }
-    ASSERT_GT(live_events.size(), 5000U);
-  }
-
-  void end_match() {
-    call<AppliedTick>(EndMatchRequest{"m"});
-    cluster->run_for(1s);
-  }
-
-  EventPage read_page(EventSequence first_sequence, int node_index) {
-    return call<EventPage>(ReadEventsRequest{"m", first_sequence}, node_index);
-  }
-
-  static void append_events(const EventPage& page, std::vector<Event>& output) {
-    for (const SavedEvent& saved : page.events) {
-      output.push_back(saved.event);
-    }
-  }
-
-  // Expects that a running node serves every event that the primary once served, and a result.
-  MatchResult expect_complete_archive() {
-    int node_index = 0;
-    while (!cluster->get_node(node_index).is_running()) {
-      ++node_index;
-    }
-    std::vector<Event> archived;
-    for (EventPage page; !page.is_last_page && !HasFailure();) {
-      page = read_page(archived.size() + 1, node_index);
-      append_events(page, archived);
-    }
-    EXPECT_GE(archived.size(), live_events.size());
-    archived.resize(live_events.size());
-    EXPECT_TRUE(archived == live_events);
-    return call<MatchResult>(GetResultRequest{"m"}, node_index);
-  }
-
-  // Returns the running nodes that have a copy on disk.
-  std::vector<SimulatedNode*> find_holders() {
-    std::vector<SimulatedNode*> holders;
-    for (int index = 0; index < cluster->get_node_count(); ++index) {
-      SimulatedNode& node = cluster->get_node(index);
-      if (node.is_running() && !list_archives(node.get_disk())->empty()) {
-        holders.push_back(&node);
-      }
-    }
-    return holders;
-  }
-
-  void restart_cluster_after_power_loss() {
-    for (int index = 0; index < cluster->get_node_count(); ++index) {
-      cluster->get_node(index).lose_power();
-    }
-    for (int index = 0; index < cluster->get_node_count(); ++index) {
-      cluster->get_node(index).restart();
-    }
-  }
-
-  MatchSummary match;
-  std::vector<Event> live_events;
-};
 
 TEST_F(ArchiveTest, EveryNodeAnswersRightAfterTheEnd) {
   play_match();
@@ -115,18 +32,15 @@ TEST_F(ArchiveTest, EveryNodeAnswersRightAfterTheEnd) {
 
 TEST_F(ArchiveTest, OneWriteToTheStoreListsAllThreeCopies) {
   play_match();
-  const auto read_record = [&] {
-    return cluster->get_store().get_data().execute({.key = get_match_key("m")}).entries.at(0);
-  };
   std::set<Revision> revisions;
   const auto collect_revision = [&] {
-    revisions.insert(read_record().revision);
+    revisions.insert(get_store_data().execute({.key = get_match_key("m")}).get_revision());
     return false;
   };
   cluster->submit_request(0, EndMatchRequest{"m"}, [](const ControlResponse&) {});
   cluster->run_until(collect_revision, 11s);
   EXPECT_THAT(revisions, SizeIs(3));  // Running, the end, and the copies.
-  EXPECT_THAT(parse_match_config(read_record().value)->archive_copies, SizeIs(3));
+  EXPECT_THAT(read_record().archive_copies, SizeIs(3));
 }
 
 TEST_F(ArchiveTest, AcknowledgementDeletesEveryCopyEvenOnANodeThatWasDown) {
@@ -327,11 +241,6 @@ class ExpiredRecordTest : public ArchiveTest {
     cluster->run_for(30s);
   }
 
-  MemoryStore& get_store_data() { return cluster->get_store().get_data(); }
-  bool has_record() {
-    return !get_store_data().execute({.key = get_match_key("m")}).entries.empty();
-  }
-
   // Returns the node of that primary, which stays down.
   SimulatedNode& end_match_without_its_first_primary() {
     play_match_on_cluster();
@@ -346,12 +255,6 @@ class ExpiredRecordTest : public ArchiveTest {
   void acknowledge_and_wait_for_deletion() {
     call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
     ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 90s));
-  }
-
-  void stop_cluster() {
-    for (int index = 0; index < cluster->get_node_count(); ++index) {
-      cluster->get_node(index).lose_power();
-    }
   }
 
   // Restarts the nodes that had no replica of the match at once, and the others after `delay`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "journal/match_export.h"
+
 namespace tickwire {
 namespace {
 
@@ -10,8 +12,10 @@ namespace {
 constexpr Duration kRepairDelay = 3s;
 constexpr Duration kMinProbeInterval = 5s;
 constexpr Duration kProbeIntervalPerCopy = 20ms;
-// How often the file and the record are read although the partner answers.
-constexpr Duration kAuditInterval = 1h;
+// How often the file and the record are read although the partner answers. The interval doubles, so
+// a lost record is restored soon after the end, when the backend is likely to ask for it.
+constexpr Duration kMinAuditInterval = 5s;
+constexpr Duration kMaxAuditInterval = 1h;
 // The primary lists the copies of all members with one write, once they have had time to make
 // theirs. A standby lists its own only if the primary has not, and is no longer trying to.
 constexpr Duration kPrimaryListingDelay = 10ms;
@@ -20,10 +24,29 @@ constexpr Duration kStandbyListingDelay = 500ms;
 constexpr Duration kCheckSpacing = 2ms;
 constexpr Duration kEvacuationTimeout = 10s;
 
+// Returns the events of `match` and those of the frames that follow its tick. The failed step may
+// have added events to the match that its primary never had.
+MatchExport export_failed_match(const ArchiveSummary& summary, const Match& match,
+                                std::span<const Bytes> later_frames) {
+  MatchExport output{summary};
+  const EventLog& events = match.get_event_log();
+  const EventSequence last_sequence = events.count_events_through(match.get_tick());
+  for (EventSequence sequence = 1; sequence <= last_sequence; ++sequence) {
+    output.events.append(events.get_event(sequence), {});
+  }
+  Frame frame;
+  for (const Bytes& bytes : later_frames) {
+    if (!decode_frame(bytes, frame).is_ok() || !export_frame(frame, output).is_ok()) {
+      break;  // The malformed frame is what the replica has reported as its divergence.
+    }
+  }
+  return output;
+}
+
 }  // namespace
 
-ArchiveManager::ArchiveManager(WorkerContext& context, WorkerDirectory& directory)
-    : context_(context), directory_(directory) {
+ArchiveManager::ArchiveManager(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys)
+    : context_(context), directory_(directory), keys_(keys) {
   if (context_.options.worker_index == 0) {
     unchecked_match_ids_.reset();
     ++pending_write_count_;
@@ -40,38 +63,86 @@ void ArchiveManager::recover_copies() {
           context_.scheduler.run_after(kMinProbeInterval, [this] { recover_copies(); });
           return;
         }
-        --pending_write_count_;
         for (const std::string& corruption : recovery->corruptions) {
           report_error({}, corruption);
         }
         unchecked_match_ids_.emplace(recovery->match_ids.begin(), recovery->match_ids.end());
-        const Duration spacing = context_.options.is_standalone ? 0s : kCheckSpacing;
-        Duration delay{};
-        for (const std::string& match_id : recovery->match_ids) {
-          schedule_check(match_id, std::exchange(delay, delay + spacing));
-        }
-        context_.append_journal_record(
-            serialize(JournalRecord{kEarlierRunsId, ReplicaCloseRecord{}}),
-            /*is_urgent=*/false);
+        close_log(kEarlierRunsId, {});
+        identify_store(context_, keys_,
+                       [this, match_ids = recovery->match_ids](const StoreIdentity& identity) {
+                         attach_to_store({identity.id, identity.has_own_keys, match_ids});
+                       });
       });
 }
 
-void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick,
+void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
+  context_.archive.submit(
+      [attachment](ArchiveStore& store) { return store.attach_to_store(attachment); },
+      [this, attachment](const Result<ArchiveOrigins>& origins) {
+        if (!origins.is_ok()) {
+          report_error({}, origins.get_status().get_message());
+          context_.scheduler.run_after(kMinProbeInterval,
+                                       [this, attachment] { attach_to_store(attachment); });
+          return;
+        }
+        const Duration spacing = context_.options.is_standalone ? 0s : kCheckSpacing;
+        Duration delay{};
+        for (const std::string& match_id : attachment.match_ids) {
+          if (origins->other_store_ids.contains(match_id)) {
+            copies_[match_id].origin =
+                attachment.has_own_keys ? CopyOrigin::kOtherStore : CopyOrigin::kOtherCluster;
+          }
+          schedule_check(match_id, std::exchange(delay, delay + spacing));
+        }
+      });
+}
+
+void ArchiveManager::close_log(ReplicaId replica_id, const ReplicaCloseRecord& close) {
+  --pending_write_count_;
+  context_.append_journal_record(serialize(JournalRecord{replica_id, close}), /*is_urgent=*/false);
+}
+
+void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
+                                     std::span<const Bytes> later_frames, Tick saved_tick,
                                      Duration age, const StoredConfig& record) {
   const ArchiveSummary summary{.match_id = match.get_spec().match_id,
                                .build = match.get_spec().build,
                                .replica_id = replica_id,
                                .position = {match.get_term(), match.get_tick()},
-                               .saved_tick = std::min(saved_tick, match.get_tick()),
                                .is_over = match.is_over(),
                                .result = match.is_over() ? match.get_result() : "",
                                .creation_time = context_.io.get_wall_time() - age};
+  MatchExport output = later_frames.empty() ? MatchExport{summary}
+                                            : export_failed_match(summary, match, later_frames);
+  output.summary.saved_tick = std::min(saved_tick, output.summary.position.tick);
+  const auto bytes = std::make_shared<const Bytes>(
+      encode_archive(output.summary, later_frames.empty() ? match.get_event_log() : output.events));
   ++pending_write_count_;
   // A cordoned node can get another replica after its evacuation has started.
   evacuation_deadline_ = std::max(evacuation_deadline_, context_.get_now() + kEvacuationTimeout);
-  write_replica_copy(summary.match_id,
-                     std::make_shared<const Bytes>(encode_archive(summary, match.get_event_log())),
-                     replica_id, record);
+  if (record.config.end_reason == kReplacedEndReason) {
+    write_orphaned_copy(summary.match_id, bytes, replica_id);
+  } else {
+    write_replica_copy(summary.match_id, bytes, replica_id, record);
+  }
+}
+
+void ArchiveManager::write_orphaned_copy(const std::string& match_id,
+                                         const std::shared_ptr<const Bytes>& bytes,
+                                         ReplicaId replica_id) {
+  context_.archive.submit(
+      [=](ArchiveStore& store) { return store.write_orphaned_copy(match_id, replica_id, *bytes); },
+      [=, this](const Result<std::string>& path) {
+        if (path.is_ok()) {
+          close_log(replica_id, {CloseKind::kAborted, kReplacedEndReason});
+          report_error(match_id,
+                       fmt::format("{}; its events are only in {}", kReplacedEndReason, *path));
+          return;
+        }
+        report_error(match_id, path.get_status().get_message());
+        context_.scheduler.run_after(
+            kMinProbeInterval, [=, this] { write_orphaned_copy(match_id, bytes, replica_id); });
+      });
 }
 
 void ArchiveManager::write_replica_copy(const std::string& match_id,
@@ -81,13 +152,10 @@ void ArchiveManager::write_replica_copy(const std::string& match_id,
       [match_id, bytes](ArchiveStore& store) { return store.write_copy(match_id, *bytes); },
       [=, this](const Status& status) {
         if (status.is_ok()) {
-          --pending_write_count_;
           const MatchConfig& config = record.config;
-          const ReplicaCloseRecord close{
-              config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
-              config.end_reason};
-          context_.append_journal_record(serialize(JournalRecord{replica_id, close}),
-                                         /*is_urgent=*/false);
+          close_log(replica_id,
+                    {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
+                     config.end_reason});
           copies_[match_id].partner.reset();
           if (config.primary.id == replica_id) {
             schedule_check(match_id, kPrimaryListingDelay, record);
@@ -166,12 +234,18 @@ void ArchiveManager::start_evacuation() {
 
 bool ArchiveManager::is_evacuated() const {
   return is_evacuating_ && (context_.get_now() >= evacuation_deadline_ ||
-                            (pending_write_count_ == 0 && copies_.empty()));
+                            (pending_write_count_ == 0 && copies_.empty() && is_recovered()));
 }
 
 void ArchiveManager::report_remaining_copies() {
-  if (const std::size_t count = unevacuated_count_ + pending_write_count_ + copies_.size();
-      count > 0) {
+  std::size_t count = unevacuated_count_ + pending_write_count_ + copies_.size();
+  if (unchecked_match_ids_) {
+    // They are not in `copies_` until the store has been identified.
+    count += std::ranges::count_if(*unchecked_match_ids_, [&](const std::string& match_id) {
+      return !copies_.contains(match_id);
+    });
+  }
+  if (count > 0) {
     report_error({}, fmt::format("the node stops with {} unacknowledged results that may not be on "
                                  "two other machines; keep its data directory",
                                  count));
@@ -234,7 +308,7 @@ void ArchiveManager::verify_file(const Check& check,
           finish_check(check, /*has_enough_copies=*/false);
         } else if (Copy* const copy = find_copy(check)) {
           copy->partner.reset();
-          list_copy(context_, *summary, known_record,
+          list_copy(context_, *summary, copy->origin, known_record,
                     std::bind_front(&ArchiveManager::handle_listing, this, check, *summary));
         }
       });
@@ -259,7 +333,10 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
       repeat_check(check, {}, outcome.record);
       break;
     case ListingOutcome::Kind::kObsolete:
-      remove_copy(check, summary);
+      remove_copy(check, summary, outcome.proof);
+      break;
+    case ListingOutcome::Kind::kForeign:
+      abandon_foreign_copy(check);
       break;
     case ListingOutcome::Kind::kUnknown:
       repeat_check(check, outcome.retry_delay);
@@ -286,21 +363,41 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
   } else {
     if (!survey->get_confirmed_copies().empty()) {
       copy->partner = survey->get_confirmed_copies().front();
-      copy->next_audit_time = context_.get_now() + kAuditInterval;
+      copy->audit_interval =
+          std::clamp(2 * copy->audit_interval, kMinAuditInterval, kMaxAuditInterval);
+      copy->next_audit_time = context_.get_now() + copy->audit_interval;
     }
     finish_check(check, /*has_enough_copies=*/true);
   }
 }
 
-void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summary) {
-  context_.archive.submit([summary](ArchiveStore& store) { return store.remove_copy(summary); },
-                          [this, check](const Status& status) {
-                            if (status.is_ok()) {
-                              forget_copy(check);
-                            } else {
-                              finish_check(check, /*has_enough_copies=*/true);
-                            }
-                          });
+void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summary,
+                                 std::string_view proof) {
+  context_.archive.submit(
+      [summary](ArchiveStore& store) { return store.remove_copy(summary); },
+      [=, this](const Result<bool>& is_removed) {
+        if (!is_removed.is_ok()) {
+          finish_check(check, /*has_enough_copies=*/true);
+          return;
+        }
+        if (*is_removed) {
+          context_.io.report_event({NodeEventKind::kResultDeleted, context_.get_now(),
+                                    check.match_id, summary.position.term, summary.position.tick,
+                                    std::string(proof)});
+        }
+        forget_copy(check);
+      });
+}
+
+// The next run compares the copy with its store again.
+void ArchiveManager::abandon_foreign_copy(const Check& check) {
+  if (find_copy(check) != nullptr) {
+    ++unevacuated_count_;
+    report_error(check.match_id,
+                 "the archive file was written under another etcd cluster or key prefix, so it is "
+                 "kept but not served; check etcd.endpoints and etcd.key_prefix");
+    forget_copy(check);
+  }
 }
 
 void ArchiveManager::mark_checked(const std::string& match_id) {

@@ -10,6 +10,7 @@
 #include "match/match.h"
 #include "node/archive/copy_listing.h"
 #include "node/archive/copy_survey.h"
+#include "node/archive/store_identity.h"
 #include "node/control/worker_directory.h"
 #include "replication/stored_config.h"
 
@@ -19,13 +20,14 @@ namespace tickwire {
 // earlier runs. Per copy it holds a few hundred bytes; the events stay on disk.
 class ArchiveManager {
  public:
-  ArchiveManager(WorkerContext& context, WorkerDirectory& directory);
+  ArchiveManager(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys);
 
   // Writes the copy of a replica of a finished match, and then closes the replica's log. Until
   // then the log stays open, so that a restart recovers the copy from it.
   // `age` is the time since the match's creation, and `record` the one that says that the match is
-  // over.
-  void archive_replica(ReplicaId replica_id, const Match& match, Tick saved_tick, Duration age,
+  // over. `later_frames` are those that the replica has journaled, but `match` has failed to run.
+  void archive_replica(ReplicaId replica_id, const Match& match,
+                       std::span<const Bytes> later_frames, Tick saved_tick, Duration age,
                        const StoredConfig& record);
   // Writes a copy that another node sent, and answers whether it is durable.
   void add_copy(const std::string& match_id, Bytes bytes, const Callback<bool>& callback);
@@ -55,6 +57,8 @@ class ArchiveManager {
     // Another machine's copy that was as new. While it answers, the store is not consulted.
     std::optional<ArchiveCopy> partner;
     TimePoint next_audit_time;
+    Duration audit_interval{};
+    CopyOrigin origin = CopyOrigin::kThisStore;
     bool had_failure = false;  // The last check found too few copies, or a holder without one.
   };
   struct Check {
@@ -63,6 +67,10 @@ class ArchiveManager {
   };
 
   void recover_copies();
+  void attach_to_store(const StoreAttachment& attachment);
+  void write_orphaned_copy(const std::string& match_id, const std::shared_ptr<const Bytes>& bytes,
+                           ReplicaId replica_id);
+  void close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
   void write_replica_copy(const std::string& match_id, const std::shared_ptr<const Bytes>& bytes,
                           ReplicaId replica_id, const StoredConfig& record);
   void wait_for_listing(const std::string& match_id, const WorkerEndpoint& primary);
@@ -77,7 +85,8 @@ class ArchiveManager {
                       const ListingOutcome& outcome);
   void repair_copies(const Check& check, const ArchiveSummary& summary, const StoredConfig& record,
                      const std::shared_ptr<CopySurvey>& survey);
-  void remove_copy(const Check& check, const ArchiveSummary& summary);
+  void remove_copy(const Check& check, const ArchiveSummary& summary, std::string_view proof);
+  void abandon_foreign_copy(const Check& check);
 
   void mark_checked(const std::string& match_id);
   // Returns null if the copy is gone or a later check has started.
@@ -89,12 +98,14 @@ class ArchiveManager {
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
+  KeyMonitor& keys_;
   std::map<std::string, Copy> copies_;
   // Of earlier runs. Absent until the disk has been read.
   std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
-  std::size_t unevacuated_count_ = 0;  // Of the copies that the evacuation has given up.
+  // Of the copies that the evacuation has given up, or that belong to another store.
+  std::size_t unevacuated_count_ = 0;
   bool is_accepting_ = true;
   bool is_evacuating_ = false;
   TimePoint evacuation_deadline_;

@@ -26,14 +26,18 @@ std::vector<std::string> list_missing_nodes(const MatchConfig& config) {
 }
 
 // Returns the listed copies that may answer.
-std::vector<ArchiveCopy> select_copies(const MatchConfig& config, WallTime now) {
+std::vector<ArchiveCopy> select_copies(WorkerContext& context, const MatchConfig& config) {
+  // A restored record does not name the other holders.
+  const bool may_lack_copies =
+      !list_missing_nodes(config).empty() ||
+      (config.end_reason == kRestoredEndReason && !context.options.is_standalone);
   std::vector<ArchiveCopy> copies = config.archive_copies;
   if (config.phase == MatchPhase::kEnded) {
     // The copy of a deposed primary can end after the match's last tick.
     std::erase_if(copies,
                   [&](const ArchiveCopy& copy) { return copy.position.tick != config.min_tick; });
-  } else if (!list_missing_nodes(config).empty() &&
-             std::chrono::abs(now - config.end_time) < kAbortedCopyWait) {
+  } else if (may_lack_copies &&
+             std::chrono::abs(context.io.get_wall_time() - config.end_time) < kAbortedCopyWait) {
     return {};
   }
   if (!copies.empty()) {
@@ -146,7 +150,7 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
                         match_id)});
     return;
   }
-  const std::vector<ArchiveCopy> copies = select_copies(config, context.io.get_wall_time());
+  const std::vector<ArchiveCopy> copies = select_copies(context, config);
   if (copies.empty()) {
     respond(
         {make_error(StatusCode::kUnavailable,

@@ -4,6 +4,7 @@
 
 #include "node/archive/archive_calls.h"
 #include "node/archive/record_expiry.h"
+#include "node/control/replica_probe.h"
 
 namespace tickwire {
 namespace {
@@ -12,6 +13,10 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
+
+ListingOutcome make_obsolete_outcome(std::string_view proof) {
+  return {.kind = Kind::kObsolete, .proof = proof};
+}
 
 void add_listing(MatchConfig& config, const ArchiveCopy& added) {
   std::vector<ArchiveCopy>& copies = config.archive_copies;
@@ -63,10 +68,11 @@ void add_copies(WorkerContext& context, const ArchiveSummary& summary, const Sto
   const auto config = std::make_shared<MatchConfig>(record.config);
   const bool lists_standbys = config->archive_copies.empty() && config->primary.worker == self;
   add_listing(*config, {self, summary.position});
-  // The record may have been restored from a copy that ends before the match did.
-  if (config->end_reason == kRestoredEndReason && summary.is_over &&
+  // The record may have been restored from a copy that ends before the match did, or from that
+  // of a deposed primary.
+  if (config->end_reason == kRestoredEndReason &&
       summary.position > LogPosition{config->term, config->min_tick}) {
-    config->phase = MatchPhase::kEnded;
+    config->phase = summary.is_over ? MatchPhase::kEnded : MatchPhase::kAborted;
     config->term = summary.position.term;
     config->min_tick = summary.position.tick;
   }
@@ -95,6 +101,12 @@ void add_copies(WorkerContext& context, const ArchiveSummary& summary, const Sto
 // from a backup. Without a record, nobody could read or acknowledge the copy.
 void restore_record(WorkerContext& context, const ArchiveSummary& summary,
                     const Callback<ListingOutcome>& callback) {
+  if (!context.options.is_standalone) {
+    context.io.report_event(
+        {NodeEventKind::kRecordLost, context.get_now(), summary.match_id, summary.position.term,
+         summary.position.tick,
+         "the match has no record in etcd; restoring it from the archive file"});
+  }
   write_record(context, summary.match_id, {},
                {.build = summary.build,
                 .term = std::max<Term>(summary.position.term, 1),
@@ -106,35 +118,68 @@ void restore_record(WorkerContext& context, const ArchiveSummary& summary,
                callback);
 }
 
-void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary,
+void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
                            const Callback<ListingOutcome>& callback) {
-  if (summary.position.tick == 0) {
-    callback({Kind::kObsolete});  // The match's creation did not finish.
+  const bool is_own_store = origin == CopyOrigin::kThisStore;
+  if (summary.position.tick == 0 && origin != CopyOrigin::kOtherCluster) {
+    callback(make_obsolete_outcome("the match has no record, and the copy has no tick"));
     return;
   }
-  check_record_deletion(context, summary, [=, &context](const Result<bool>& is_deleted) {
-    if (!is_deleted.is_ok()) {
+  if (is_own_store && !may_have_expired(context, summary)) {
+    restore_record(context, summary, callback);
+    return;
+  }
+  find_deletion_evidence(context, summary, [=, &context](const Result<DeletionEvidence>& evidence) {
+    if (!evidence.is_ok()) {
       callback({.retry_delay = kReadRetryDelay});
-    } else if (*is_deleted) {
-      callback({Kind::kObsolete});
+    } else if (*evidence == DeletionEvidence::kByReplicaId ||
+               (*evidence == DeletionEvidence::kByTime && is_own_store)) {
+      callback(make_obsolete_outcome("the result was acknowledged, and its record has expired"));
+    } else if (*evidence == DeletionEvidence::kByTime || origin == CopyOrigin::kOtherCluster) {
+      // A store that was in use beside the match's own has not replaced that one.
+      callback({Kind::kForeign});
     } else {
       restore_record(context, summary, callback);
     }
   });
 }
 
-void compare_with_record(WorkerContext& context, const ArchiveSummary& summary,
+// A record can be from a backup, so only a primary that answers proves that the copy's events are
+// still held elsewhere.
+void confirm_continuation(WorkerContext& context, const ReplicaEndpoint& primary,
+                          const Callback<ListingOutcome>& callback) {
+  context.rpc.call(primary.worker, FindReplicaRequest{primary.id}, {kCopyProbeTimeout},
+                   [callback](const Result<bool>& is_found) {
+                     callback(is_found.is_ok() && *is_found
+                                  ? make_obsolete_outcome("the match continues on other replicas")
+                                  : ListingOutcome{.retry_delay = kReadRetryDelay});
+                   });
+}
+
+// Another cluster may have a match with the same id.
+bool is_record_of_copy(const MatchConfig& config, const ArchiveSummary& summary,
+                       CopyOrigin origin) {
+  return origin == CopyOrigin::kThisStore || config.has_member(summary.replica_id) ||
+         (origin == CopyOrigin::kOtherStore && config.end_reason == kRestoredEndReason);
+}
+
+void compare_with_record(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
                          const StoredConfig& record, const Callback<ListingOutcome>& callback) {
   const MatchConfig& config = record.config;
   const bool is_running = config.phase == MatchPhase::kRunning;
-  if (is_running &&
-      (config.has_member(summary.replica_id) || summary.position.term > config.term)) {
+  if (!is_record_of_copy(config, summary, origin)) {
+    callback({Kind::kForeign});
+  } else if (is_running &&
+             (config.has_member(summary.replica_id) || summary.position.term > config.term)) {
     // The node has restarted, or the record is from a backup that is older than the copy. The match
     // is about to fail over or to be aborted.
     callback({.retry_delay = kRetryDelay});
-  } else if (is_running || config.is_result_acknowledged ||
-             is_of_earlier_match(context, summary, config)) {
-    callback({Kind::kObsolete});
+  } else if (is_running) {
+    confirm_continuation(context, config.primary, callback);
+  } else if (config.is_result_acknowledged) {
+    callback(make_obsolete_outcome("the backend has acknowledged the result"));
+  } else if (is_of_earlier_match(context, summary, config)) {
+    callback(make_obsolete_outcome("the record has expired, and a later match has its id"));
   } else if (std::ranges::count(config.archive_copies,
                                 ArchiveCopy{context.options.endpoint, summary.position}) > 0) {
     callback({Kind::kListed, record});
@@ -145,11 +190,11 @@ void compare_with_record(WorkerContext& context, const ArchiveSummary& summary,
 
 }  // namespace
 
-void list_copy(WorkerContext& context, const ArchiveSummary& summary,
+void list_copy(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
                const std::optional<StoredConfig>& known_record,
                const Callback<ListingOutcome>& callback) {
   if (known_record) {
-    compare_with_record(context, summary, *known_record, callback);
+    compare_with_record(context, summary, origin, *known_record, callback);
     return;
   }
   context.store.submit(
@@ -157,9 +202,9 @@ void list_copy(WorkerContext& context, const ArchiveSummary& summary,
       [=, &context](const StoreResponse& response, TimePoint) {
         const Result<StoredConfig> record = parse_stored_config(summary.match_id, response);
         if (record.is_ok()) {
-          compare_with_record(context, summary, *record, callback);
+          compare_with_record(context, summary, origin, *record, callback);
         } else if (record.get_status().get_code() == StatusCode::kNotFound) {
-          handle_missing_record(context, summary, callback);
+          handle_missing_record(context, summary, origin, callback);
         } else {
           callback({.retry_delay = kReadRetryDelay});
         }

@@ -7,25 +7,31 @@
 
 namespace tickwire {
 
-inline constexpr const char* kRestoredEndReason =
-    "the match's record was restored from a node's disk";
+// The store under which a copy was written.
+enum class CopyOrigin : std::uint8_t {
+  kThisStore,
+  kOtherStore,    // This one has the node's keys, so it may replace one that was lost.
+  kOtherCluster,  // This one has other keys.
+};
 
 struct ListingOutcome {
   enum class Kind : std::uint8_t {
     kListed,    // `record` lists the copy.
     kWritten,   // `record` is the one after a write, whether or not its comparison held.
     kObsolete,  // The result is acknowledged, or the match has gone on without the copy.
+    kForeign,   // The store is not the one of the copy's match.
     kUnknown,   // Ask again after `retry_delay`.
   };
 
   Kind kind = Kind::kUnknown;
   StoredConfig record;
   Duration retry_delay{};
+  std::string_view proof;  // For kObsolete. A literal.
 };
 
 // Lists the copy with `summary` in the record, which it reads unless `known_record` is given, and
 // restores if the store has lost it.
-void list_copy(WorkerContext& context, const ArchiveSummary& summary,
+void list_copy(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
                const std::optional<StoredConfig>& known_record,
                const Callback<ListingOutcome>& callback);
 

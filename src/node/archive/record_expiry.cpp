@@ -73,16 +73,21 @@ void replace_record_with_tombstone(WorkerContext& context, const ExpiredRecord& 
                        });
 }
 
-bool is_tombstone_of(const StoreEntry& entry, const ArchiveSummary& summary,
-                     Duration clock_margin) {
+DeletionEvidence evaluate_tombstone(const StoreResponse& response, const ArchiveSummary& summary,
+                                    Duration clock_margin) {
   Tombstone tombstone;
-  if (!deserialize(to_byte_span(entry.value), tombstone) ||
+  if (response.entries.empty() ||
+      !deserialize(to_byte_span(response.entries.front().value), tombstone) ||
       tombstone.version != kTombstoneFormatVersion) {
-    return false;
+    return DeletionEvidence::kNone;
   }
-  return summary.creation_time == WallTime()
-             ? std::ranges::count(tombstone.member_ids, summary.replica_id) > 0
-             : summary.creation_time <= tombstone.end_time + clock_margin;
+  if (std::ranges::count(tombstone.member_ids, summary.replica_id) > 0) {
+    return DeletionEvidence::kByReplicaId;
+  }
+  return summary.creation_time != WallTime() &&
+                 summary.creation_time <= tombstone.end_time + clock_margin
+             ? DeletionEvidence::kByTime
+             : DeletionEvidence::kNone;
 }
 
 }  // namespace
@@ -118,18 +123,18 @@ void delete_expired_records(WorkerContext& context, std::vector<ExpiredRecord> r
   });
 }
 
-void check_record_deletion(WorkerContext& context, const ArchiveSummary& summary,
-                           const Callback<Result<bool>>& callback) {
-  // No record expires this early, even if the clocks of nodes differ.
-  if (context.io.get_wall_time() - context.options.record_retention / 2 < summary.creation_time) {
-    callback(false);
-    return;
-  }
+bool may_have_expired(const WorkerContext& context, const ArchiveSummary& summary) {
+  return summary.creation_time <= context.io.get_wall_time() - context.options.record_retention / 2;
+}
+
+void find_deletion_evidence(WorkerContext& context, const ArchiveSummary& summary,
+                            const Callback<Result<DeletionEvidence>>& callback) {
   const Duration margin = get_clock_margin(context);
   const auto check_continuity =
       [=, time = summary.creation_time](const Result<ContinuityRecord>& continuity) {
         if (continuity.is_ok()) {
-          callback(continuity->covers(time - margin, time + margin));
+          callback(continuity->covers(time - margin, time + margin) ? DeletionEvidence::kByTime
+                                                                    : DeletionEvidence::kNone);
         } else {
           callback(continuity.get_status());
         }
@@ -137,11 +142,11 @@ void check_record_deletion(WorkerContext& context, const ArchiveSummary& summary
   context.store.submit(
       {.key = get_tombstone_key(summary.match_id), .priority = StorePriority::kBackground},
       [=, &context](const StoreResponse& response, TimePoint) {
+        const DeletionEvidence evidence = evaluate_tombstone(response, summary, margin);
         if (!response.is_answered) {
           callback(response.get_status());
-        } else if (!response.entries.empty() &&
-                   is_tombstone_of(response.entries.front(), summary, margin)) {
-          callback(true);
+        } else if (evidence != DeletionEvidence::kNone) {
+          callback(evidence);
         } else {
           read_continuity(context, check_continuity);
         }

@@ -26,9 +26,20 @@ struct ExpiredRecord {
 // Makes one attempt per record.
 void delete_expired_records(WorkerContext& context, std::vector<ExpiredRecord> records);
 
-// For a copy whose match has no record: passes true only if `delete_expired_records` has deleted
-// it. The error is kUnavailable.
-void check_record_deletion(WorkerContext& context, const ArchiveSummary& summary,
-                           const Callback<Result<bool>>& callback);
+// What a store says about a match that has no record.
+enum class DeletionEvidence : std::uint8_t {
+  kNone,
+  // If the match was in this store, then `delete_expired_records` has deleted its record.
+  kByTime,
+  kByReplicaId,  // The match was in this store, and its record was deleted.
+};
+
+// The error is kUnavailable.
+void find_deletion_evidence(WorkerContext& context, const ArchiveSummary& summary,
+                            const Callback<Result<DeletionEvidence>>& callback);
+
+// False if the match is too recent for its record to have expired, even if the clocks of nodes
+// differ.
+[[nodiscard]] bool may_have_expired(const WorkerContext& context, const ArchiveSummary& summary);
 
 }  // namespace tickwire

@@ -12,6 +12,7 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxProbeCount = 8;
+constexpr std::size_t kMaxMismatchCount = 4096;
 constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kMinCheckInterval = 2s;
 constexpr Duration kReportInterval = 1min;
@@ -33,6 +34,10 @@ void KeyMonitor::handle_forged_datagram(const Address& source, ByteSpan datagram
   if (!header || header->destination_id != self.id) {
     return;
   }
+  if (mismatch_times_.size() == kMaxMismatchCount) {
+    mismatch_times_.clear();
+  }
+  mismatch_times_[header->source.id] = context_.get_now();
   if (const auto probe = probes_.find(header->source.id); probe != probes_.end()) {
     probe->second.state = std::max(probe->second.state, ProbeState::kRejected);
   } else {
@@ -50,6 +55,11 @@ void KeyMonitor::handle_forged_datagram(const Address& source, ByteSpan datagram
     std::ranges::copy(rejection,
                       context_.io.get_peer_sink().add_datagram(source, kRejectionBytes).begin());
   }
+}
+
+bool KeyMonitor::has_other_keys(WorkerId worker, TimePoint time) const {
+  const auto entry = mismatch_times_.find(worker);
+  return entry != mismatch_times_.end() && entry->second >= time;
 }
 
 void KeyMonitor::start_check() {
@@ -94,6 +104,7 @@ void KeyMonitor::handle_probe_outcome(WorkerId worker, StatusCode outcome) {
 void KeyMonitor::finish_check() {
   const std::size_t agreeing_count = count_probes(ProbeState::kAnswered) + 1;
   const std::size_t rejecting_count = count_probes(ProbeState::kRejected);
+  rejection_count_ = rejecting_count;
   are_keys_accepted_ = rejecting_count <= agreeing_count;
   registration_.set_suspended(!are_keys_accepted_);
   is_check_pending_ = false;

@@ -24,6 +24,10 @@ class KeyMonitor {
   void handle_forged_datagram(const Address& source, ByteSpan datagram);
   // True after the first check, unless the last found a mismatch.
   [[nodiscard]] bool are_keys_accepted() const { return are_keys_accepted_; }
+  // Absent until the first check has finished: the nodes with other keys in the last one.
+  [[nodiscard]] std::optional<std::size_t> get_rejection_count() const { return rejection_count_; }
+  // True if `worker` has sent a datagram with other keys since `time`, and so was running.
+  [[nodiscard]] bool has_other_keys(WorkerId worker, TimePoint time) const;
 
  private:
   enum class ProbeState : std::uint8_t { kSilent, kRejected, kAnswered };
@@ -43,7 +47,9 @@ class KeyMonitor {
   WorkerRegistration& registration_;
   WorkerDirectory& directory_;
   RateLimiter<1000, 1000> rejection_limiter_;
-  std::map<WorkerId, Probe> probes_;  // Of the running check.
+  std::map<WorkerId, Probe> probes_;              // Of the running check.
+  std::map<WorkerId, TimePoint> mismatch_times_;  // Of the last such datagram.
+  std::optional<std::size_t> rejection_count_;
   std::size_t pending_probe_count_ = 0;
   TimePoint next_check_time_ = TimePoint::min();
   TimePoint next_report_time_ = TimePoint::min();

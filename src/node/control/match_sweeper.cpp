@@ -4,6 +4,8 @@
 
 #include "node/archive/record_expiry.h"
 #include "node/control/match_scan.h"
+#include "node/control/replica_probe.h"
+#include "replication/messages.h"
 
 namespace tickwire {
 namespace {
@@ -17,13 +19,8 @@ constexpr Duration kFleetPageInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
 // Rounds, and not a duration, so that a pause of this process does not count as silence.
 constexpr int kSilentRoundCount = 9;
-
-struct FindReplicaRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kFindReplica;
-  using Response = bool;
-  ReplicaId replica_id = 0;
-  TICKWIRE_FIELDS(replica_id)
-};
+// Longer than the RecordVerifier of a large fleet takes to read every record.
+constexpr int kAnnouncementRoundCount = 300;
 
 struct ProbeMembersRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kProbeMembers;
@@ -43,8 +40,13 @@ MemberState to_member_state(const Result<bool>& is_found) {
 }  // namespace
 
 MatchSweeper::MatchSweeper(WorkerContext& context, const WorkerRegistration& registration,
-                           WorkerDirectory& directory, const MatchTable& matches)
-    : context_(context), registration_(registration), directory_(directory), matches_(matches) {
+                           WorkerDirectory& directory, const KeyMonitor& keys,
+                           const MatchTable& matches)
+    : context_(context),
+      registration_(registration),
+      directory_(directory),
+      keys_(keys),
+      matches_(matches) {
   context_.rpc.serve<FindReplicaRequest>(
       [this](const FindReplicaRequest& request, const Callback<bool>& respond) {
         const HostedMatch* const match = matches_.find_replica(request.replica_id);
@@ -105,6 +107,7 @@ void MatchSweeper::schedule_next_page(Duration min_interval) {
       context_.scheduler.run_after(context_.draw_delay(kMinPageInterval),
                                    [=, this] { schedule_next_page(min_interval); });
     } else {
+      verifier_.set_worker_count(worker_count);
       context_.scheduler.run_after(context_.draw_delay(interval), [this] { read_next_page(); });
     }
   });
@@ -143,8 +146,12 @@ void MatchSweeper::probe_members(const std::vector<ReplicaEndpoint>& members,
   context_.rpc.call(members.front().worker, FindReplicaRequest{members.front().id},
                     {kProbeTimeout / (kMaxStandbyCount + 1)},
                     [this, others = std::vector(members.begin() + 1, members.end()),
-                     callback = std::move(callback)](const Result<bool>& is_found) {
-                      const MemberState state = to_member_state(is_found);
+                     callback = std::move(callback), worker_id = members.front().worker.id,
+                     send_time = context_.get_now()](const Result<bool>& is_found) {
+                      // A worker with other keys cannot answer, and its matches are not ours.
+                      const MemberState state = keys_.has_other_keys(worker_id, send_time)
+                                                    ? MemberState::kAlive
+                                                    : to_member_state(is_found);
                       if (state == MemberState::kAlive) {
                         callback(state);
                       } else {
@@ -219,6 +226,27 @@ void MatchSweeper::abort_match(const std::string& match_id, const StoredConfig& 
         if (!response.entries.empty() && response.entries.front().value == record) {
           context_.io.report_event({NodeEventKind::kMatchAborted, now, match_id, config.term,
                                     config.min_tick, config.end_reason});
+          announce_abort({config, response.get_revision()}, kAnnouncementRoundCount);
+        }
+      });
+}
+
+// The standbys read the record once their primary is silent.
+void MatchSweeper::announce_abort(const StoredConfig& aborted, int remaining_round_count) {
+  const ReplicaEndpoint& primary = aborted.config.primary;
+  const ReplicaId sender = aborted.config.attempt_id;  // Any id that no replica has.
+  Bytes notice;
+  replication::encode_message({.sender = sender,
+                               .revision = aborted.revision,
+                               .config = aborted.config,
+                               .body = replication::ConfigNotice{}},
+                              notice);
+  context_.sender.send(to_peer(primary.worker), ReplicaMessage{sender, primary.id, notice});
+  context_.rpc.call(
+      primary.worker, FindReplicaRequest{primary.id}, {kProbeTimeout},
+      [=, this](const Result<bool>& is_found) {
+        if (to_member_state(is_found) != MemberState::kGone && remaining_round_count > 1) {
+          announce_abort(aborted, remaining_round_count - 1);
         }
       });
 }

@@ -6,6 +6,8 @@
 
 #include "node/archive/store_continuity.h"
 #include "node/control/config_cache.h"
+#include "node/control/key_monitor.h"
+#include "node/control/record_verifier.h"
 #include "node/worker/match_table.h"
 
 namespace tickwire {
@@ -21,7 +23,7 @@ class MatchSweeper {
  public:
   // Starts to read the records, one page at a time and more slowly in a larger fleet.
   MatchSweeper(WorkerContext& context, const WorkerRegistration& registration,
-               WorkerDirectory& directory, const MatchTable& matches);
+               WorkerDirectory& directory, const KeyMonitor& keys, const MatchTable& matches);
 
   // Aborts the match if every member is gone, or if those that are not stay silent for 10 s both
   // to this worker and to one on another machine.
@@ -37,11 +39,15 @@ class MatchSweeper {
   void run_probe_round(const std::string& match_id, const StoredConfig& stored, int round);
   void confirm_silence(const std::string& match_id, const StoredConfig& stored);
   void abort_match(const std::string& match_id, const StoredConfig& stored, std::string reason);
+  // Silence is no proof of death, so the primary is told of the abort until it has stopped.
+  void announce_abort(const StoredConfig& aborted, int remaining_round_count);
 
   WorkerContext& context_;
   const WorkerRegistration& registration_;
   WorkerDirectory& directory_;
+  const KeyMonitor& keys_;
   const MatchTable& matches_;
+  RecordVerifier verifier_{context_, matches_};
   ContinuityRecorder continuity_{context_, registration_};
   std::set<std::string> checked_match_ids_;
 };

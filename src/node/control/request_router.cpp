@@ -324,7 +324,8 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
   const std::string& match_id = get_match_id(operation->request);
   if (std::holds_alternative<GetMatchRequest>(operation->request)) {
     finish(operation, {.body = MatchStatus{summarize_match(match_id, stored.config)}});
-  } else if (std::holds_alternative<EndMatchRequest>(operation->request)) {
+  } else if (std::holds_alternative<EndMatchRequest>(operation->request) &&
+             stored.config.phase == MatchPhase::kEnded) {
     finish(operation, {.body = AppliedTick{stored.config.min_tick}});
   } else if (is_archive_request(operation->request)) {
     serve_archive_request(context_, operation->request, stored, operation->attempt_count,

@@ -20,7 +20,8 @@ NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
       NodeEventKind::kHandoverStarted, NodeEventKind::kPrimaryChanged,
       NodeEventKind::kStandbyRemoved,  NodeEventKind::kStandbySetComplete,
       NodeEventKind::kStandbyDiverged, NodeEventKind::kNoPromotableStandby,
-      NodeEventKind::kMatchEnded,      NodeEventKind::kMatchAborted};
+      NodeEventKind::kRecordLost,      NodeEventKind::kMatchEnded,
+      NodeEventKind::kMatchAborted};
   static_assert(kKinds.size() == static_cast<std::size_t>(ReplicaEventKind::kMatchAborted) + 1);
   return kKinds.at(static_cast<std::size_t>(kind));
 }
@@ -320,7 +321,8 @@ void HostedMatch::close() {
   runner_->get_backend_queue().cancel_requests();
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
-  archives_.archive_replica(id_, runner_->get_match(), replica_.get_saved_tick(), get_age(),
+  archives_.archive_replica(id_, runner_->get_match(), unsimulated_frames_,
+                            replica_.get_saved_tick(), get_age(),
                             {config, replica_.get_revision()});
   runner_->get_sessions().close(
       has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
@@ -441,6 +443,11 @@ bool HostedMatch::report_progress(const Status& status) {
     replica_.set_simulated_tick(runner_->get_tick(), context_.get_now());
   } else {
     has_failed_ = true;
+    // Their fsync here may be one of the two that have saved an event.
+    for (Tick tick = runner_->get_tick() + 1; tick <= replica_.get_last_tick(); ++tick) {
+      const ByteSpan frame = replica_.get_frame(tick);
+      unsimulated_frames_.emplace_back(frame.begin(), frame.end());
+    }
     replica_.set_diverged(status.get_message(), context_.get_now());
   }
   return status.is_ok();

@@ -60,6 +60,7 @@ class HostedMatch final : private ReplicaHost {
   void handle_replica_gone(ReplicaId id);
   void handle_worker_gone(WorkerId id);
   void handle_durable_records(std::uint64_t durable_record_count);
+  void refresh_record() { replica_.refresh_record(context_.get_now()); }
   void set_leaving(bool is_leaving);
   void request_handover(const HandoverRequest& request);
   void set_load(double load) { replica_.set_load(load); }
@@ -148,6 +149,8 @@ class HostedMatch final : private ReplicaHost {
   std::string seeder_machine_;
   int snapshot_rate_limit_ = kMaxTickRate;
 
+  // The frames that followed the last good tick when the match failed to run one.
+  std::vector<Bytes> unsimulated_frames_;
   Revision known_revision_ = 0;
   TimePoint simulation_time_;  // When the last tick or frame finished running.
   bool has_failed_ = false;    // The match has diverged or thrown, and cannot be stepped again.

@@ -23,10 +23,10 @@ class Worker::Implementation final : private PeerReceiver {
         machine_traffic(context),
         directory(context),
         key_monitor(context, registration, directory),
-        archives(context, directory),
+        archives(context, directory, key_monitor),
         copy_service(context, archives),
         matches(context, directory, archives, machine_traffic),
-        sweeper(context, registration, directory, matches),
+        sweeper(context, registration, directory, key_monitor, matches),
         router(context, directory, matches, sweeper) {
     serve_primary_requests(context, directory, matches);
     matches.get_gateway().set_match_locator(std::bind_front(&RequestRouter::locate_match, &router));

@@ -86,4 +86,29 @@ Result<MatchJournal> JournalSet::assemble_match() const {
   return MatchJournal(*find_newest_log(logs_), logs_);
 }
 
+std::vector<TickRange> JournalSet::list_missing_ticks(const MatchJournal& journal) const {
+  std::vector<TickRange> ranges;
+  Tick covered_tick = 0;
+  const auto add_gap = [&](Tick last_tick) {
+    if (covered_tick < last_tick) {
+      ranges.push_back({covered_tick + 1, last_tick});
+    }
+  };
+  for (const JournalPiece& piece : journal.get_pieces()) {
+    add_gap(piece.log->seed.tick);
+    covered_tick = piece.last_tick;
+  }
+  // An archive file outlives the log of the match's last replicas.
+  Tick known_tick = journal.get_saved_tick();
+  for (const FileSystem* files : directories_) {
+    const auto archive = ArchiveReader::open(*files, make_archive_name(match_id_));
+    if (archive.is_ok() &&
+        archive->get_summary().position > journal.get_newest_log().get_position()) {
+      known_tick = std::max(known_tick, archive->get_summary().position.tick);
+    }
+  }
+  add_gap(known_tick);
+  return ranges;
+}
+
 }  // namespace tickwire

@@ -7,6 +7,7 @@
 
 #include "journal/match_journal.h"
 #include "runtime/disk/disk_file_system.h"
+#include "tickwire/replay.h"
 
 namespace tickwire {
 
@@ -29,6 +30,8 @@ class JournalSet {
 
   // Requires a set that was opened for one match. Returns kNotFound if it has no log.
   [[nodiscard]] Result<MatchJournal> assemble_match() const;
+  // Returns the ticks before, between and after the pieces of `journal`, from `assemble_match`.
+  [[nodiscard]] std::vector<TickRange> list_missing_ticks(const MatchJournal& journal) const;
 
  private:
   std::string match_id_;

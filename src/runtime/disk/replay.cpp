@@ -37,7 +37,8 @@ Result<Replay> Replay::open(const GameDefinition& game,
                  state->journal.get_first_tick(),
                  state->journal.get_last_tick(),
                  state->journal.get_saved_tick(),
-                 state->journals->get_corruptions()};
+                 state->journals->get_corruptions(),
+                 state->journals->list_missing_ticks(state->journal)};
   return Replay(std::move(state));
 }
 

@@ -15,13 +15,23 @@ constexpr std::size_t kMaxQueuedDatagramCount = 8192;
 void SimulatedNetwork::send_datagram(const Address& source, const Address& destination,
                                      Bytes payload, TimePoint send_time, const PathOptions& path) {
   const auto socket = sockets_.find(make_key(destination));
-  if (socket == sockets_.end() || random_.draw_bool(path.loss_share)) {
+  if (socket == sockets_.end() ||
+      partitioned_keys_.contains(make_key(source)) != partitioned_keys_.contains(socket->first) ||
+      random_.draw_bool(path.loss_share)) {
     return;
   }
   socket->second->enqueue_datagram(
       {.arrival_time = send_time + draw_duration(random_, path.delay, path.delay + path.jitter),
        .source = source,
        .payload = std::move(payload)});
+}
+
+void SimulatedNetwork::set_partitioned(const Address& address, bool is_partitioned) {
+  if (is_partitioned) {
+    partitioned_keys_.insert(make_key(address));
+  } else {
+    partitioned_keys_.erase(make_key(address));
+  }
 }
 
 std::uint64_t SimulatedNetwork::make_key(const Address& address) {

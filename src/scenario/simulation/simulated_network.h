@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "common/time.h"
 #include "tickwire/address.h"
@@ -33,6 +34,8 @@ class SimulatedNetwork {
   // A datagram to an address without a socket is lost.
   void send_datagram(const Address& source, const Address& destination, Bytes payload,
                      TimePoint send_time, const PathOptions& path);
+  // Datagrams between a partitioned address and one that is not are lost.
+  void set_partitioned(const Address& address, bool is_partitioned);
 
  private:
   friend class SimulatedSocket;
@@ -42,6 +45,7 @@ class SimulatedNetwork {
 
   Random random_;
   std::unordered_map<std::uint64_t, SimulatedSocket*> sockets_;  // Never iterated.
+  std::unordered_set<std::uint64_t> partitioned_keys_;
 };
 
 class SimulatedSocket {

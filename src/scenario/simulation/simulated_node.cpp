@@ -98,6 +98,11 @@ void SimulatedNode::post_to_workers(const SimulatedWorker::Message& message) {
 
 void SimulatedNode::set_conditions(const NodeConditions& conditions) {
   process_.conditions = conditions;
+  for (int index = 0; index < environment_.options.cluster.threads_per_node; ++index) {
+    environment_.network.set_partitioned(
+        Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstPeerPort + index),
+        conditions.is_partitioned);
+  }
   for (const auto& worker : workers_) {
     worker->resume();
   }

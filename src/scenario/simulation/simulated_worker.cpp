@@ -227,7 +227,8 @@ void SimulatedWorker::submit_store_attempt(std::uint64_t attempt_id, StoreAttemp
   const auto respond_with_timeout = [&queue = environment_.queue, respond, timeout_time] {
     queue.post(timeout_time, [respond] { respond({}); });
   };
-  if (process_.conditions.blocks_cluster_output || has_crashed()) {
+  if (process_.conditions.blocks_cluster_output || process_.conditions.is_partitioned ||
+      has_crashed()) {
     apply_effect(respond_with_timeout);
     return;
   }

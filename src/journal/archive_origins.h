@@ -1,0 +1,39 @@
+// Which configuration store each archive file of a data directory belongs to. The content of any
+// other store, such as one behind a wrong `etcd.key_prefix`, proves nothing about that file.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/serialization.h"
+#include "tickwire/status.h"
+
+namespace tickwire {
+
+// Random, and never 0. A store that has been emptied gets another.
+using StoreId = std::uint64_t;
+
+struct StoreAttachment {
+  StoreId store_id = 0;
+  // Decides whether the files of release 0.2.0, which recorded no store, belong to this one.
+  bool has_own_keys = false;
+  std::vector<std::string> match_ids;  // Of the archive files from earlier runs.
+};
+
+struct ArchiveOrigins {
+  StoreId store_id = 0;  // Of every file that is not in `other_store_ids`. 0: not recorded.
+  std::map<std::string, StoreId> other_store_ids;  // By match id.
+
+  // Returns the origins for a node that uses the store of `attachment` from now on.
+  [[nodiscard]] ArchiveOrigins attach(const StoreAttachment& attachment) const;
+
+  TICKWIRE_FIELDS(store_id, other_store_ids)
+  bool operator==(const ArchiveOrigins&) const = default;
+};
+
+[[nodiscard]] Bytes encode_archive_origins(const ArchiveOrigins& origins);
+// If `bytes` is corrupt, every file belongs to a store that does not exist.
+[[nodiscard]] ArchiveOrigins decode_archive_origins(ByteSpan bytes);
+
+}  // namespace tickwire

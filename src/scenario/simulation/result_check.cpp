@@ -1,0 +1,116 @@
+#include "scenario/simulation/result_check.h"
+
+#include <fmt/core.h>
+
+#include "common/error.h"
+#include "replication/stored_config.h"
+#include "scenario/check/content_hash.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+// Longer than it takes to abort a match whose replicas are silent.
+constexpr Duration kTimeout = 30s;
+
+void undo_faults(SimulatedCluster& cluster, const ClusterSection& section) {
+  for (int index = 0; index < section.etcd_member_count; ++index) {
+    cluster.get_store().set_member_state(index, StoreMemberState::kRunning);
+  }
+  for (int index = 0; index < cluster.get_node_count(); ++index) {
+    cluster.get_node(index).set_conditions({});
+    cluster.get_node(index).restart();  // A running node does so only if its drain ends it.
+  }
+}
+
+// Repeats `attempt`, which gets a node's index, until it succeeds. Returns its last status.
+Status poll_until_ok(SimulatedCluster& cluster, const std::function<Status(int)>& attempt) {
+  const TimePoint deadline = cluster.get_time() + kTimeout;
+  for (int count = 0;; ++count) {
+    Status status = attempt(count % cluster.get_node_count());
+    if (status.is_ok() || cluster.get_time() >= deadline) {
+      return status;
+    }
+    cluster.run_for(kPollInterval);
+  }
+}
+
+// Sends no request about a finished match, because that could be what stops its replicas.
+Status end_running_matches(SimulatedCluster& cluster, int node_index) {
+  const StoreResponse records =
+      cluster.get_store().get_data().execute({.kind = StoreRequest::Kind::kList,
+                                              .key = std::string(kMatchKeyPrefix),
+                                              .range_end = std::string(kMatchKeyRangeEnd)});
+  Status status;
+  for (const StoreEntry& entry : records.entries) {
+    if (parse_match_config(entry.value)->phase == MatchPhase::kRunning) {
+      const std::string match_id = entry.key.substr(kMatchKeyPrefix.size());
+      cluster.call_node(node_index, EndMatchRequest{match_id});
+      status = make_error(StatusCode::kUnavailable, "{} neither ends nor aborts", match_id);
+    }
+  }
+  return status;
+}
+
+Status find_primary(SimulatedCluster& cluster, const ClusterSection& section) {
+  for (int index = 0; index < cluster.get_node_count(); ++index) {
+    const SimulatedNode& node = cluster.get_node(index);
+    for (int worker = 0; node.is_running() && worker < section.threads_per_node; ++worker) {
+      if (node.get_worker_stats(worker).primary_count > 0) {
+        return make_error(StatusCode::kUnavailable, "{} leads a match that has no running record",
+                          SimulatedNode::make_name(index));
+      }
+    }
+  }
+  return {};
+}
+
+Status compare_events(SimulatedCluster& cluster, int node_index, const MatchHistory& history) {
+  std::vector<std::uint64_t> hashes;
+  for (bool is_last_page = false; !is_last_page;) {
+    const ControlResponse response =
+        cluster.call_node(node_index, ReadEventsRequest{history.match_id, hashes.size() + 1});
+    TICKWIRE_RETURN_IF_ERROR(response.status);
+    const auto& page = std::get<EventPage>(response.body);
+    for (const SavedEvent& saved : page.events) {
+      hashes.push_back(hash_event(saved.event.tick, saved.event.type, saved.event.payload));
+    }
+    is_last_page = page.is_last_page || page.events.empty();
+  }
+  for (const ClientHistory& client : history.clients) {
+    for (const EventRecord& event : client.events) {
+      if (event.sequence > hashes.size() || hashes.at(event.sequence - 1) != event.content_hash) {
+        return make_error(StatusCode::kDataLoss, "its {} events lack event {}, which {} received",
+                          hashes.size(), event.sequence, client.player_id);
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterSection& section,
+                                       const PlayerRecord& players, bool allows_data_loss) {
+  undo_faults(cluster, section);
+  const Status agreement = poll_until_ok(cluster, [&](int node_index) {
+    TICKWIRE_RETURN_IF_ERROR(end_running_matches(cluster, node_index));
+    return find_primary(cluster, section);
+  });
+  if (!agreement.is_ok()) {
+    return {"after the last fault, " + agreement.get_message()};
+  }
+  std::vector<std::string> failures;
+  for (const auto& [match_id, match] : players.matches) {
+    const auto compare = [&, &history = match.history](int node_index) {
+      return compare_events(cluster, node_index, history);
+    };
+    if (const Status status = allows_data_loss ? Status() : poll_until_ok(cluster, compare);
+        !status.is_ok()) {
+      failures.push_back(fmt::format("the result of {}: {}", match_id, status.get_message()));
+    }
+  }
+  return failures;
+}
+
+}  // namespace tickwire
