@@ -23,6 +23,10 @@ Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& n
   return reader->get_summary();
 }
 
+std::string make_orphan_name(std::string_view match_id, ReplicaId replica_id) {
+  return fmt::format("{}.{:016x}.orphaned", make_archive_name(match_id), replica_id);
+}
+
 }  // namespace
 
 Result<ArchiveRecovery> ArchiveStore::recover_copies() {
@@ -85,9 +89,15 @@ Status ArchiveStore::write_copy(const std::string& match_id, ByteSpan bytes) {
 
 Result<std::string> ArchiveStore::write_orphaned_copy(const std::string& match_id,
                                                       ReplicaId replica_id, ByteSpan bytes) {
-  const std::string name =
-      fmt::format("{}.{:016x}.orphaned", make_archive_name(match_id), replica_id);
+  const std::string name = make_orphan_name(match_id, replica_id);
   TICKWIRE_RETURN_IF_ERROR(replace_file(name, bytes));
+  return files_.get_path(name);
+}
+
+Result<std::string> ArchiveStore::orphan_copy(const ArchiveSummary& summary) {
+  const std::string name = make_orphan_name(summary.match_id, summary.replica_id);
+  TICKWIRE_RETURN_IF_ERROR(files_.rename_file(make_archive_name(summary.match_id), name));
+  TICKWIRE_RETURN_IF_ERROR(files_.sync_directory());
   return files_.get_path(name);
 }
 

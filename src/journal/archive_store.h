@@ -34,6 +34,8 @@ class ArchiveStore {
   // returns its path.
   Result<std::string> write_orphaned_copy(const std::string& match_id, ReplicaId replica_id,
                                           ByteSpan bytes);
+  // Turns the copy into such a file.
+  Result<std::string> orphan_copy(const ArchiveSummary& summary);
   [[nodiscard]] Result<ArchiveReader> open_copy(const std::string& match_id) const;
   // Reads the whole copy. A corrupt one is renamed to *.corrupt, and kDataLoss is returned.
   Result<ArchiveSummary> verify_copy(const std::string& match_id);

@@ -1,4 +1,6 @@
 // Matches that are aborted while their replicas are alive, and the copies of aborted matches.
+#include <fmt/format.h>
+
 #include "node/archive_fixture.h"
 
 namespace tickwire::test {
@@ -130,6 +132,23 @@ TEST_F(AbortTest, AbortByAStandbyReachesThePartitionedOthers) {
   cluster->run_for(10s);
   set_member_conditions({});
   expect_agreement_within(12s);
+}
+
+TEST_F(AbortTest, AcknowledgementDoesNotDeleteEventsThatTheBackendCouldNotRead) {
+  start_playing();
+  set_member_conditions({.is_partitioned = true});
+  wait_for_abort();
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
+  cluster->run_for(5s);
+  set_member_conditions({});
+  cluster->run_for(10s);
+  const auto reader = ArchiveReader::open(
+      cluster->find_node(match.primary.worker.node).get_disk(),
+      fmt::format("{}.{:016x}.orphaned", make_archive_name("m"), match.primary.id));
+  ASSERT_TRUE(reader.is_ok());
+  EXPECT_GE(reader->get_event_count(), player->get_events().back().sequence);
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 3);
+  EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), 0);
 }
 
 TEST_F(AbortTest, EndRequestForAnAbortedMatchFails) {

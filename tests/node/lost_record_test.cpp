@@ -1,4 +1,6 @@
 // A store that loses a match's record under running nodes, and nodes on the wrong store.
+#include <fmt/format.h>
+
 #include "node/archive/store_identity.h"
 #include "node/archive_fixture.h"
 
@@ -275,6 +277,7 @@ TEST_F(UpgradeTest, ContinuityOfNodesWithOtherKeysIsNoProof) {
                               Worker& worker, TimePoint now) { worker.set_keyring(keyring, now); });
   cluster->run_for(20s);
   EXPECT_THAT(find_holders(), SizeIs(1));
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 1);
   EXPECT_THAT(get_store_data().execute({.key = std::string(kIdentityKey)}).entries, IsEmpty());
 }
 

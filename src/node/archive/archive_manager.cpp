@@ -23,6 +23,8 @@ constexpr Duration kStandbyListingDelay = 500ms;
 // Spreads the checks of many copies over time.
 constexpr Duration kCheckSpacing = 2ms;
 constexpr Duration kEvacuationTimeout = 10s;
+// A replica that can reach the store or the other members learns of an abort within this time.
+constexpr Duration kMaxAbortNoticeDelay = 1s;
 
 // Returns the events of `match` and those of the frames that follow its tick. The failed step may
 // have added events to the match that its primary never had.
@@ -157,6 +159,9 @@ void ArchiveManager::write_replica_copy(const std::string& match_id,
                     {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
                      config.end_reason});
           copies_[match_id].partner.reset();
+          copies_[match_id].has_unseen_events =
+              config.phase == MatchPhase::kAborted &&
+              context_.io.get_wall_time() - config.end_time > kMaxAbortNoticeDelay;
           if (config.primary.id == replica_id) {
             schedule_check(match_id, kPrimaryListingDelay, record);
             copies_[match_id].is_listing_members = true;
@@ -319,8 +324,13 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
   if (outcome.kind != ListingOutcome::Kind::kUnknown) {
     mark_checked(check.match_id);
   }
+  Copy* const copy = find_copy(check);
+  if (copy == nullptr) {
+    return;
+  }
   switch (outcome.kind) {
     case ListingOutcome::Kind::kListed: {
+      copy->has_unseen_events = false;
       const std::size_t required_count = is_evacuating_ ? 2 : 1;
       const auto survey =
           std::make_shared<CopySurvey>(context_, directory_, check.match_id, summary.position,
@@ -333,7 +343,11 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
       repeat_check(check, {}, outcome.record);
       break;
     case ListingOutcome::Kind::kObsolete:
-      remove_copy(check, summary, outcome.proof);
+      if (copy->has_unseen_events) {
+        orphan_copy(check, summary);
+      } else {
+        remove_copy(check, summary, outcome.proof);
+      }
       break;
     case ListingOutcome::Kind::kForeign:
       abandon_foreign_copy(check);
@@ -389,15 +403,29 @@ void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summa
       });
 }
 
+void ArchiveManager::orphan_copy(const Check& check, const ArchiveSummary& summary) {
+  context_.archive.submit(
+      [summary](ArchiveStore& store) { return store.orphan_copy(summary); },
+      [=, this](const Result<std::string>& path) {
+        if (!path.is_ok()) {
+          finish_check(check, /*has_enough_copies=*/true);
+          return;
+        }
+        report_error(check.match_id,
+                     fmt::format("the aborted result was acknowledged while this replica was cut "
+                                 "off; its events up to tick {} are in {}",
+                                 summary.position.tick, *path));
+        forget_copy(check);
+      });
+}
+
 // The next run compares the copy with its store again.
 void ArchiveManager::abandon_foreign_copy(const Check& check) {
-  if (find_copy(check) != nullptr) {
-    ++unevacuated_count_;
-    report_error(check.match_id,
-                 "the archive file was written under another etcd cluster or key prefix, so it is "
-                 "kept but not served; check etcd.endpoints and etcd.key_prefix");
-    forget_copy(check);
-  }
+  ++unevacuated_count_;
+  report_error(check.match_id,
+               "the archive file was written under another etcd cluster or key prefix, so it is "
+               "kept but not served; check etcd.endpoints and etcd.key_prefix");
+  forget_copy(check);
 }
 
 void ArchiveManager::mark_checked(const std::string& match_id) {

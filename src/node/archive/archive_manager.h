@@ -58,6 +58,8 @@ class ArchiveManager {
     std::optional<ArchiveCopy> partner;
     TimePoint next_audit_time;
     Duration audit_interval{};
+    // Its replica ran on after the match was aborted, and the record has not listed it yet.
+    bool has_unseen_events = false;
     CopyOrigin origin = CopyOrigin::kThisStore;
     bool had_failure = false;  // The last check found too few copies, or a holder without one.
   };
@@ -86,6 +88,7 @@ class ArchiveManager {
   void repair_copies(const Check& check, const ArchiveSummary& summary, const StoredConfig& record,
                      const std::shared_ptr<CopySurvey>& survey);
   void remove_copy(const Check& check, const ArchiveSummary& summary, std::string_view proof);
+  void orphan_copy(const Check& check, const ArchiveSummary& summary);
   void abandon_foreign_copy(const Check& check);
 
   void mark_checked(const std::string& match_id);

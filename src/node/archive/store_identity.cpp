@@ -36,58 +36,73 @@ StoreIdentity parse_identity(WorkerContext& context, const StoreEntry& entry) {
   return {record.id, std::ranges::find_first_of(own, record.key_fingerprints) != own.end()};
 }
 
-void write_identity(WorkerContext& context, KeyMonitor& keys,
-                    const Callback<StoreIdentity>& callback);
+class Identification : public std::enable_shared_from_this<Identification> {
+ public:
+  Identification(WorkerContext& context, KeyMonitor& keys, Callback<StoreIdentity> callback)
+      : context_(context), keys_(keys), callback_(std::move(callback)) {}
 
-void identify_after_delay(WorkerContext& context, KeyMonitor& keys,
-                          const Callback<StoreIdentity>& callback) {
-  context.scheduler.run_after(context.draw_delay(kRetryDelay),
-                              [=, &context, &keys] { identify_store(context, keys, callback); });
-}
-
-void submit_request(WorkerContext& context, KeyMonitor& keys, StoreRequest request,
-                    const Callback<StoreIdentity>& callback) {
-  request.key = kIdentityKey;
-  request.priority = StorePriority::kUpkeep;
-  context.store.submit(std::move(request),
-                       [=, &context, &keys](const StoreResponse& response, TimePoint) {
-                         if (!response.is_answered) {
-                           identify_after_delay(context, keys, callback);
-                         } else if (response.entries.empty()) {
-                           write_identity(context, keys, callback);
-                         } else {
-                           callback(parse_identity(context, response.entries.front()));
-                         }
-                       });
-}
-
-// A store without an identity may be in use by another cluster that runs release 0.2.0. Its nodes
-// reject this one's keys.
-void write_identity(WorkerContext& context, KeyMonitor& keys,
-                    const Callback<StoreIdentity>& callback) {
-  const std::optional<std::size_t> rejection_count = keys.get_rejection_count();
-  if (!rejection_count) {
-    context.scheduler.run_after(kKeyCheckPollInterval,
-                                [=, &context, &keys] { write_identity(context, keys, callback); });
-  } else if (*rejection_count > 0) {
-    keys.request_check();
-    identify_after_delay(context, keys, callback);
-  } else {
-    const IdentityRecord record{
-        .id = context.io.get_entropy().draw_id(),
-        .key_fingerprints = list_key_fingerprints(*context.options.keyring)};
-    submit_request(context, keys,
-                   {.kind = StoreRequest::Kind::kCompareAndSwap,
-                    .value = std::string(to_string_view(serialize(record)))},
-                   callback);
+  void submit_request(StoreRequest request) {
+    request.key = kIdentityKey;
+    request.priority = StorePriority::kUpkeep;
+    context_.store.submit(std::move(request), [this, self = shared_from_this()](
+                                                  const StoreResponse& response, TimePoint) {
+      if (!response.is_answered) {
+        read_after_delay();
+      } else if (response.entries.empty()) {
+        write_identity();
+      } else {
+        callback_(parse_identity(context_, response.entries.front()));
+      }
+    });
   }
-}
+
+ private:
+  void read_after_delay() {
+    context_.scheduler.run_after(context_.draw_delay(kRetryDelay),
+                                 [self = shared_from_this()] { self->submit_request({}); });
+  }
+
+  // A store without an identity may be in use by another cluster that runs release 0.2.0. Its nodes
+  // reject this one's keys.
+  void write_identity() {
+    const std::optional<std::size_t> rejection_count = keys_.get_rejection_count();
+    if (!rejection_count) {
+      context_.scheduler.run_after(kKeyCheckPollInterval,
+                                   [self = shared_from_this()] { self->write_identity(); });
+    } else if (*rejection_count > 0) {
+      report_shared_store();
+      keys_.request_check();
+      read_after_delay();
+    } else {
+      const IdentityRecord record{
+          .id = context_.io.get_entropy().draw_id(),
+          .key_fingerprints = list_key_fingerprints(*context_.options.keyring)};
+      submit_request({.kind = StoreRequest::Kind::kCompareAndSwap,
+                      .value = std::string(to_string_view(serialize(record)))});
+    }
+  }
+
+  void report_shared_store() {
+    if (!std::exchange(has_reported_, true)) {
+      context_.io.report_event(
+          {.kind = NodeEventKind::kArchiveError,
+           .time = context_.get_now(),
+           .detail = "nodes with other cluster keys use this etcd.key_prefix; until they stop, "
+                     "archive files of earlier runs are kept but not served"});
+    }
+  }
+
+  WorkerContext& context_;
+  KeyMonitor& keys_;
+  Callback<StoreIdentity> callback_;
+  bool has_reported_ = false;
+};
 
 }  // namespace
 
 void identify_store(WorkerContext& context, KeyMonitor& keys,
                     const Callback<StoreIdentity>& callback) {
-  submit_request(context, keys, {}, callback);
+  std::make_shared<Identification>(context, keys, callback)->submit_request({});
 }
 
 }  // namespace tickwire
