@@ -1,5 +1,8 @@
 #include "cli/api_paging.h"
 
+#include "cli/response_text.h"
+#include "common/error.h"
+
 namespace tickwire {
 namespace {
 
@@ -39,11 +42,32 @@ ControlResponse fetch_all_pages(ApiConnection& api, ListWorkersRequest request) 
   });
 }
 
-ControlResponse fetch_all_pages(ApiConnection& api, ReadEventsRequest request) {
-  return merge_pages(api, request, &EventPage::events, [&](const EventPage& page) {
-    request.first_sequence = page.events.empty() ? 0 : page.events.back().event.sequence + 1;
-    return !page.is_last_page && !page.events.empty();
-  });
+Status print_all_events(ApiConnection& api, ReadEventsRequest request, bool prints_json) {
+  for (bool is_first_page = true;; is_first_page = false) {
+    const ControlResponse response = api.call(request);
+    TICKWIRE_RETURN_IF_ERROR(response.status);
+    const auto& page = std::get<EventPage>(response.body);
+    const bool is_final = page.is_last_page || page.events.empty();
+    std::string text;
+    if (prints_json) {
+      text = is_first_page ? "{\n  \"events\": [" : "";
+      bool needs_comma = !is_first_page;
+      for (const Json body = encode_response_body(response.body);
+           const Json& event : body["events"]) {
+        text += (std::exchange(needs_comma, true) ? ",\n    " : "\n    ") + format_json(event);
+      }
+      text +=
+          is_final ? fmt::format("\n  ],\n  \"is_last_page\": {}\n}}\n", page.is_last_page) : "";
+    } else {
+      text = format_response(response.body);
+      text.erase(0, is_first_page ? 0 : text.find('\n') + 1);  // The table's heading.
+    }
+    fmt::print("{}", text);
+    if (is_final) {
+      return {};
+    }
+    request.first_sequence = page.events.back().event.sequence + 1;
+  }
 }
 
 }  // namespace tickwire

@@ -1,4 +1,4 @@
-// Fetches all pages of a listing, and returns them as one.
+// Fetches all pages of a listing.
 #pragma once
 
 #include "cli/api_options.h"
@@ -7,7 +7,9 @@ namespace tickwire {
 
 ControlResponse fetch_all_pages(ApiConnection& api, ListMatchesRequest request);
 ControlResponse fetch_all_pages(ApiConnection& api, ListWorkersRequest request);
-// For a running match, these are the events that are saved so far.
-ControlResponse fetch_all_pages(ApiConnection& api, ReadEventsRequest request);
+
+// Prints each page as it arrives, because a match may have millions of events. For a running match,
+// these are the events that are saved so far. After an error the output is incomplete.
+Status print_all_events(ApiConnection& api, ReadEventsRequest request, bool prints_json);
 
 }  // namespace tickwire

@@ -20,7 +20,9 @@ RequestCommand<Request> add_request_command(CommandLine& command_line, const std
                                             const std::string& description) {
   const auto request = std::make_shared<Request>();
   const auto send = [request](ApiConnection& api, bool prints_json) {
-    if constexpr (requires { fetch_all_pages(api, *request); }) {
+    if constexpr (std::is_same_v<Request, ReadEventsRequest>) {
+      return print_all_events(api, *request, prints_json);
+    } else if constexpr (requires { fetch_all_pages(api, *request); }) {
       return print_response(fetch_all_pages(api, *request), prints_json);
     } else {
       return print_response(api.call(*request), prints_json);

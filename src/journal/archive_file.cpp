@@ -8,37 +8,54 @@ namespace {
 
 constexpr std::string_view kNamePrefix = "archive-";
 constexpr std::string_view kNameSuffix = ".twa";
-constexpr std::size_t kPageBytes = 32768;
 constexpr std::size_t kMaxTrailerBytes = 64;
 
 }  // namespace
 
-Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events) {
-  ArchiveReader::Header header{summary, events.count_events_through(summary.position.tick)};
-  Bytes pages;
-  Bytes content;
-  for (EventSequence sequence = 1; sequence <= header.event_count;) {
-    content.clear();
-    ByteWriter writer(content);
-    ArchiveReader::Page& page = header.pages.emplace_back();
-    for (; sequence <= header.event_count && content.size() < kPageBytes; ++page.event_count) {
-      const EventView event = events.get_event(sequence++);
-      writer.write_varint(event.tick);
-      write_event_content(writer, event);
-    }
-    const Bytes block = wrap_content(kArchiveFormatVersion, content);
-    page.size = static_cast<std::uint32_t>(block.size());
-    ByteWriter(pages).write_bytes(block);
+Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePage> pages) {
+  ArchiveReader::Header header{summary, 0, std::move(pages)};
+  for (const ArchivePage& page : header.pages) {
+    header.event_count += page.event_count;
   }
-  const Bytes header_block = wrap_content(kArchiveFormatVersion, serialize(header));
-  const Bytes trailer_block = wrap_content(kArchiveFormatVersion, serialize(summary.creation_time));
+  const Bytes block = wrap_content(kArchiveFormatVersion, serialize(header));
   Bytes bytes;
-  bytes.reserve(sizeof(std::uint32_t) + header_block.size() + pages.size() + trailer_block.size());
+  bytes.reserve(sizeof(std::uint32_t) + block.size());
   ByteWriter writer(bytes);
-  writer.write_fixed(static_cast<std::uint32_t>(header_block.size()));
-  writer.write_bytes(header_block);
-  writer.write_bytes(pages);
-  writer.write_bytes(trailer_block);
+  writer.write_fixed(static_cast<std::uint32_t>(block.size()));
+  writer.write_bytes(block);
+  return bytes;
+}
+
+ArchivePage append_archive_page(const EventLog& events, EventSequence first, EventSequence end,
+                                Bytes& output) {
+  Bytes content;
+  ByteWriter writer(content);
+  for (EventSequence sequence = first; sequence < end; ++sequence) {
+    const EventView event = events.get_event(sequence);
+    writer.write_varint(event.tick);
+    write_event_content(writer, event);
+  }
+  const Bytes block = wrap_content(kArchiveFormatVersion, content);
+  ByteWriter(output).write_bytes(block);
+  return {static_cast<std::uint32_t>(end - first), static_cast<std::uint32_t>(block.size())};
+}
+
+Bytes encode_archive_trailer(const ArchiveSummary& summary) {
+  return wrap_content(kArchiveFormatVersion, serialize(summary.creation_time));
+}
+
+Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events) {
+  const EventSequence end = events.count_events_through(summary.position.tick) + 1;
+  std::vector<ArchivePage> pages;
+  Bytes page_bytes;
+  for (EventSequence first = 1; first < end; first += pages.back().event_count) {
+    pages.push_back(append_archive_page(
+        events, first, events.find_batch_end(first, end, kArchivePageBytes), page_bytes));
+  }
+  Bytes bytes = encode_archive_header(summary, std::move(pages));
+  ByteWriter writer(bytes);
+  writer.write_bytes(page_bytes);
+  writer.write_bytes(encode_archive_trailer(summary));
   return bytes;
 }
 
@@ -78,7 +95,7 @@ Result<ArchiveReader> ArchiveReader::open(const FileSystem& files, std::string n
 
 Status ArchiveReader::read_trailer() {
   std::uint64_t offset = first_page_offset_;
-  for (const Page& page : header_.pages) {
+  for (const ArchivePage& page : header_.pages) {
     offset += page.size;
   }
   Bytes buffer;
@@ -97,7 +114,7 @@ Status ArchiveReader::read_events(EventSequence first_sequence,
   Bytes buffer;
   std::uint64_t offset = first_page_offset_;
   EventSequence end_sequence = 1;
-  for (const Page& page : header_.pages) {
+  for (const ArchivePage& page : header_.pages) {
     const std::uint64_t page_offset = std::exchange(offset, offset + page.size);
     EventSequence sequence = std::exchange(end_sequence, end_sequence + page.event_count);
     if (end_sequence <= first_sequence) {

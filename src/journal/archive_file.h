@@ -27,7 +27,22 @@ struct ArchiveSummary {
   bool operator==(const ArchiveSummary&) const = default;
 };
 
-// Returns the file's content, with the events up to `summary.position.tick`.
+// A file is a header, the pages and a trailer.
+inline constexpr std::size_t kArchivePageBytes = 32768;
+
+struct ArchivePage {
+  std::uint32_t event_count = 0;
+  std::uint32_t size = 0;
+  TICKWIRE_FIELDS(event_count, size)
+};
+
+[[nodiscard]] Bytes encode_archive_header(const ArchiveSummary& summary,
+                                          std::vector<ArchivePage> pages);
+// Appends the page of the events from `first` up to `end` to `output`.
+ArchivePage append_archive_page(const EventLog& events, EventSequence first, EventSequence end,
+                                Bytes& output);
+[[nodiscard]] Bytes encode_archive_trailer(const ArchiveSummary& summary);
+// Returns a whole file, with the events up to `summary.position.tick`.
 [[nodiscard]] Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events);
 
 [[nodiscard]] std::string make_archive_name(std::string_view match_id);
@@ -49,18 +64,13 @@ class ArchiveReader {
   Status verify_events() const;
 
  private:
-  struct Page {
-    std::uint32_t event_count = 0;
-    std::uint32_t size = 0;
-    TICKWIRE_FIELDS(event_count, size)
-  };
   struct Header {
     ArchiveSummary summary;
     EventSequence event_count = 0;
-    std::vector<Page> pages;
+    std::vector<ArchivePage> pages;
     TICKWIRE_FIELDS(summary, event_count, pages)
   };
-  friend Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events);
+  friend Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePage> pages);
 
   ArchiveReader(const FileSystem& files, std::string name)
       : files_(&files), name_(std::move(name)) {}

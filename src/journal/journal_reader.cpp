@@ -32,7 +32,16 @@ class JournalScanner {
     }
   }
 
-  JournalIndex take_index() { return std::move(index_); }
+  // A replica's disk does not count towards saving an event until its history is complete.
+  JournalIndex take_index() {
+    std::vector<ReplicaLog> logs = std::exchange(index_.logs, {});
+    for (std::size_t index = 0; index < logs.size(); ++index) {
+      if (history_ends_[index] == logs[index].first_seed_event) {
+        index_.logs.push_back(std::move(logs[index]));
+      }
+    }
+    return std::move(index_);
+  }
 
  private:
   void scan_segment(const SegmentFile& segment, const Result<SegmentHeader>& header,
@@ -96,7 +105,13 @@ class JournalScanner {
     if (const auto* const frame = std::get_if<FrameRecord>(&record->body)) {
       return index_frame(log, frame->frame);
     }
-    if (const auto* const saved = std::get_if<SavedTickRecord>(&record->body)) {
+    if (const auto* const history = std::get_if<EventHistoryRecord>(&record->body)) {
+      EventSequence& history_end = history_ends_[entry->second];
+      if (history->first_sequence <= history_end) {
+        log.history[history->first_sequence] = locate_bytes(history->events);
+        history_end = std::max(history_end, history->end_sequence);
+      }
+    } else if (const auto* const saved = std::get_if<SavedTickRecord>(&record->body)) {
       log.saved_tick = std::max(log.saved_tick, saved->saved_tick);
     } else {
       log.close = std::get<ReplicaCloseRecord>(record->body);
@@ -116,10 +131,12 @@ class JournalScanner {
     const auto entry = log_indices_.find(replica_id);
     if (entry == log_indices_.end() || index_.logs[entry->second].seed != seed) {
       log_indices_[replica_id] = index_.logs.size();
+      history_ends_.push_back(1);
       index_.logs.push_back({.files = &files_,
                              .replica_id = replica_id,
                              .start_time = start.wall_time,
                              .seed = seed,
+                             .first_seed_event = checkpoint->first_event,
                              .last_tick = seed.tick,
                              .last_term = seed.term,
                              .is_over = seed.is_over});
@@ -180,6 +197,7 @@ class JournalScanner {
   const ScanOptions& options_;
   JournalIndex index_;
   std::map<ReplicaId, std::size_t> log_indices_;
+  std::vector<EventSequence> history_ends_;  // By log: the end of its history without a gap.
   SegmentIndex segment_index_ = 0;
   Bytes bytes_;  // Of that segment.
 };
@@ -204,6 +222,22 @@ Status ReplicaLog::read_bytes(Tick tick, Bytes& bytes) const {
   const JournalLocation& location = get_location(tick);
   return files->read_file(make_segment_name(location.segment_index), location.offset, location.size,
                           bytes);
+}
+
+Result<EventLog> ReplicaLog::read_history() const {
+  EventLog events;
+  Bytes bytes;
+  for (auto entry = history.begin(); entry != history.end();) {
+    const JournalLocation& location = entry++->second;
+    const std::string name = make_segment_name(location.segment_index);
+    TICKWIRE_RETURN_IF_ERROR(files->read_file(name, location.offset, location.size, bytes));
+    if (!events.load(bytes) ||
+        events.get_next_sequence() != (entry == history.end() ? first_seed_event : entry->first)) {
+      return make_error(StatusCode::kDataLoss, "{}, offset {}: the event history is malformed",
+                        files->get_path(name), location.offset);
+    }
+  }
+  return events;
 }
 
 Status ReplicaLog::read_frame(Tick tick, Frame& frame, Bytes& buffer) const {

@@ -1,6 +1,7 @@
 // Indexes the replica logs in one node's journal directory.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,6 +39,9 @@ struct ReplicaLog {
   WallTime start_time;
   CheckpointHeader seed;
   JournalLocation seed_location;
+  // The events before `first_seed_event` are in EventHistoryRecords, here by their first sequence.
+  EventSequence first_seed_event = 1;
+  std::map<EventSequence, JournalLocation> history;
   std::vector<FrameEntry> frames;  // Empty without ScanOptions::indexes_frames.
   Tick last_tick = 0;
   Term last_term = 0;
@@ -54,6 +58,8 @@ struct ReplicaLog {
 
   // Replaces `bytes` with the seed or the encoded frame of `tick`.
   Status read_bytes(Tick tick, Bytes& bytes) const;
+  // Returns the events before `first_seed_event`.
+  [[nodiscard]] Result<EventLog> read_history() const;
   // Requires `seed.tick < tick <= last_tick`. `buffer` is scratch space.
   Status read_frame(Tick tick, Frame& frame, Bytes& buffer) const;
 };
@@ -65,7 +71,7 @@ struct ScanOptions {
 };
 
 struct JournalIndex {
-  std::vector<ReplicaLog> logs;  // In the order of their starts.
+  std::vector<ReplicaLog> logs;  // In the order of their starts. None lacks a part of its history.
   // Each names a file and an offset. The logs end before their first affected frame.
   std::vector<std::string> corruptions;
   bool has_read_error = false;   // The scan is incomplete, and another may find more.

@@ -90,7 +90,11 @@ Tick JournalReplay::find_start_tick(Tick tick) const {
 
 Status JournalReplay::load_seed(const ReplicaLog& log) {
   TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, buffer_));
-  return load_checkpoint(buffer_);
+  Result<EventLog> history = log.read_history();
+  TICKWIRE_RETURN_IF_ERROR(history);
+  TICKWIRE_RETURN_IF_ERROR(load_checkpoint(buffer_));
+  match_->get_event_log().prepend(*std::move(history));
+  return {};
 }
 
 Status JournalReplay::load_checkpoint(ByteSpan checkpoint) {

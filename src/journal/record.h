@@ -1,5 +1,6 @@
 // The records that a replica appends to its node's journal: one start, then frames in tick order
-// with saved ticks between them, and one close.
+// with saved ticks between them, and one close. History records follow a start whose checkpoint
+// lacks the older events.
 #pragma once
 
 #include <optional>
@@ -53,9 +54,20 @@ struct ReplicaCloseRecord {
   TICKWIRE_FIELDS(kind, reason)
 };
 
+// Events that precede the first of the start record's checkpoint. These records are in order, from
+// sequence 1 on, and a log counts only once it has them all.
+struct EventHistoryRecord {
+  EventSequence first_sequence = 0;
+  EventSequence end_sequence = 0;
+  ByteSpan events;  // From EventLog::save.
+  TICKWIRE_FIELDS(first_sequence, end_sequence, events)
+};
+
 struct JournalRecord {
   ReplicaId replica_id = 0;
-  std::variant<ReplicaStartRecord, FrameRecord, SavedTickRecord, ReplicaCloseRecord> body;
+  std::variant<ReplicaStartRecord, FrameRecord, SavedTickRecord, ReplicaCloseRecord,
+               EventHistoryRecord>
+      body;
   TICKWIRE_FIELDS(replica_id, body)
 };
 

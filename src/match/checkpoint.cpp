@@ -8,8 +8,8 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxStateBytes = std::size_t{1} << 30;
-// A checkpoint is made between the ticks of other matches, so time counts more than size. Events
-// grow with the match and compress badly. journal/state-hash-and-checkpoints.md has the figures.
+// A match may be waiting for its seed, so time counts more than size, and events compress badly.
+// journal/state-hash-and-checkpoints.md has the figures.
 constexpr int kStateCompressionLevel = -1;
 constexpr int kEventCompressionLevel = -200;
 
@@ -20,28 +20,33 @@ Status make_section_error(const Checkpoint& checkpoint, std::string_view section
 
 }  // namespace
 
-// Page faults in fresh buffers are most of the cost, so one buffer serves twice and none grows.
-Bytes encode_checkpoint(const CheckpointHeader& header, const EventLog& events, ByteSpan state) {
-  constexpr std::size_t kHeaderReserveBytes = 4096;
+Bytes encode_checkpoint(const CheckpointContent& content) {
+  const EventLog& events = content.events;
   Bytes bytes;
-  bytes.reserve(events.get_memory_bytes() + state.size() + kHeaderReserveBytes);
   ByteWriter writer(bytes);
-  events.save(writer);
+  events.save(writer, events.get_first_sequence(), events.get_next_sequence());
   const Bytes compressed_events = compress_bytes(bytes, kEventCompressionLevel);
-  const Bytes compressed_state = compress_bytes(state, kStateCompressionLevel);
+  const Bytes compressed_state = compress_bytes(content.state, kStateCompressionLevel);
   bytes.clear();
   writer.write_fixed(kCheckpointFormatVersion);
-  write_values(writer, Checkpoint{header, compressed_events, compressed_state});
+  write_values(writer, Checkpoint{content.header, compressed_events, compressed_state,
+                                  events.get_first_sequence()});
   append_checksum(bytes);
   return bytes;
 }
 
 Result<Checkpoint> decode_checkpoint(ByteSpan bytes) {
+  const bool is_version_1 = !bytes.empty() && bytes.front() == std::byte{1};
   const Result<ByteSpan> content =
-      unwrap_content("the checkpoint", kCheckpointFormatVersion, bytes);
+      unwrap_content("the checkpoint", is_version_1 ? 1 : kCheckpointFormatVersion, bytes);
   TICKWIRE_RETURN_IF_ERROR(content);
   Checkpoint checkpoint;
-  if (!deserialize(*content, checkpoint) ||
+  ByteReader reader(*content);
+  read_values(reader, checkpoint.header, checkpoint.compressed_events, checkpoint.compressed_state);
+  if (!is_version_1) {
+    read_values(reader, checkpoint.first_event);
+  }
+  if (!reader.is_complete() || checkpoint.first_event - 1 > kMaxEventLogBytes ||
       !validate_identifier("match_id", checkpoint.header.spec.match_id).is_ok()) {
     return make_section_error(checkpoint, "header");
   }
@@ -49,11 +54,9 @@ Result<Checkpoint> decode_checkpoint(ByteSpan bytes) {
 }
 
 Status read_checkpoint_events(const Checkpoint& checkpoint, EventLog& events) {
-  const Bytes bytes =
-      decompress_bytes(checkpoint.compressed_events, kMaxEventLogBytes).value_or(Bytes());
-  ByteReader reader(bytes);
-  events.load(reader);
-  if (!reader.is_complete() ||
+  events = EventLog(checkpoint.first_event);
+  if (!events.load(
+          decompress_bytes(checkpoint.compressed_events, kMaxEventLogBytes).value_or(Bytes())) ||
       events.count_events_through(checkpoint.header.tick) + 1 != events.get_next_sequence()) {
     return make_section_error(checkpoint, "event");
   }

@@ -8,7 +8,7 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kCheckpointFormatVersion = 1;
+inline constexpr std::uint8_t kCheckpointFormatVersion = 2;
 
 struct CheckpointHeader {
   MatchSpec spec;
@@ -29,16 +29,24 @@ struct Checkpoint {
   CheckpointHeader header;
   ByteSpan compressed_events;  // EventLog::save.
   ByteSpan compressed_state;   // Everything else.
+  // Of `compressed_events`. Version 1 lacks the field, and has all events.
+  EventSequence first_event = 1;
 
-  TICKWIRE_FIELDS(header, compressed_events, compressed_state)
+  TICKWIRE_FIELDS(header, compressed_events, compressed_state, first_event)
 };
 
-[[nodiscard]] Bytes encode_checkpoint(const CheckpointHeader& header, const EventLog& events,
-                                      ByteSpan state);
+// A checkpoint before its compression, which any thread may do.
+struct CheckpointContent {
+  CheckpointHeader header;
+  EventLog events;
+  Bytes state;
+};
+
+[[nodiscard]] Bytes encode_checkpoint(const CheckpointContent& content);
 
 // Verifies the version and the checksum, and decompresses nothing.
 Result<Checkpoint> decode_checkpoint(ByteSpan bytes);
-// Appends to `events`.
+// Replaces `events` with a log that starts at `first_event`.
 Status read_checkpoint_events(const Checkpoint& checkpoint, EventLog& events);
 Result<Bytes> read_checkpoint_state(const Checkpoint& checkpoint);
 

@@ -1,7 +1,6 @@
-// All events of a match, by sequence.
+// The events of a match that are in memory: a contiguous range of sequences up to the newest.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <vector>
 
@@ -9,43 +8,84 @@
 
 namespace tickwire {
 
-// A match whose events take more memory than this ends with an error.
+// A match whose `get_total_bytes` exceeds this ends with an error.
 inline constexpr std::size_t kMaxEventLogBytes = std::size_t{256} << 20;
 
-// Grows in blocks, so appending never copies old events, and payload spans stay valid. The blocks
-// hold the encoding that `save` writes, which makes a checkpoint late in a match cheap.
+// Grows in chunks, so appending never copies old events, and a payload span stays valid until its
+// event is dropped. Not thread-safe, also for reading, but a slice may go to another thread.
 class EventLog {
  public:
-  [[nodiscard]] EventSequence get_next_sequence() const { return entries_.size() + 1; }
-  // Requires `1 <= sequence < get_next_sequence()`, as does `is_in_audience`.
+  EventLog() : EventLog(1) {}
+  // An empty log, whose first event will have `first_sequence`.
+  explicit EventLog(EventSequence first_sequence);
+  EventLog(EventLog&&) = default;
+  EventLog& operator=(EventLog&&) = default;
+
+  [[nodiscard]] EventSequence get_first_sequence() const { return first_sequence_; }
+  [[nodiscard]] EventSequence get_next_sequence() const { return next_sequence_; }
+  // Requires `get_first_sequence() <= sequence < get_next_sequence()`, as does `is_in_audience`.
   [[nodiscard]] EventView get_event(EventSequence sequence) const;
   // Uses the group membership at the time of emission. Seats are reused, so a session receives
   // only the events from its Seat::first_event on.
   [[nodiscard]] bool is_in_audience(EventSequence sequence, PlayerIndex viewer) const;
   // Returns the number of events with a tick of at most `tick`: the sequence of the last of them.
+  // All events before the first count.
   [[nodiscard]] EventSequence count_events_through(Tick tick) const;
-  [[nodiscard]] std::size_t get_memory_bytes() const { return memory_bytes_; }
+  // No event of `viewer`'s audience lies between the result and the first sequence.
+  [[nodiscard]] EventSequence get_last_dropped_sequence(PlayerIndex viewer) const;
+  // The memory that the appended events take, or took before they were dropped.
+  [[nodiscard]] std::size_t get_total_bytes() const { return total_bytes_; }
+  // Returns the start of the newest whole chunks that together take at least `byte_count`.
+  [[nodiscard]] EventSequence find_tail_start(std::size_t byte_count) const;
+  // Returns the end of the events from `first` on, at least one and at most up to `end`, whose
+  // saved form takes about `byte_count`.
+  [[nodiscard]] EventSequence find_batch_end(EventSequence first, EventSequence end,
+                                             std::size_t byte_count) const;
 
   // `event.sequence` is ignored. `group_members` is used only for a group audience.
   void append(const EventView& event, const ViewerMask& group_members);
+  // Appends the events of `other` from get_next_sequence() on, which it must hold, up to `end`.
+  void append_range(const EventLog& other, EventSequence end);
+  // Requires that `older` ends where this log starts, and that this log has dropped nothing.
+  void prepend(EventLog older);
+  // Frees the events before `sequence`, which is at most get_next_sequence().
+  void drop_before(EventSequence sequence);
+  // Returns the events from `first` up to `end`. It shares all chunks but one with this log.
+  [[nodiscard]] EventLog slice(EventSequence first, EventSequence end) const;
 
-  void save(ByteWriter& writer) const;
-  // Appends the saved events. Fails `reader` if they are malformed, or older than the last event.
-  void load(ByteReader& reader);
+  // Writes the events from `first` up to `end`.
+  void save(ByteWriter& writer, EventSequence first, EventSequence end) const;
+  // Appends the events that `save` wrote. Returns false if `bytes` is malformed, or its events are
+  // older than the last one.
+  [[nodiscard]] bool load(ByteSpan bytes);
 
  private:
   struct Entry {
     Tick tick = 0;
-    const std::byte* data = nullptr;  // The payload; for a group, followed by a ViewerMask.
+    std::uint16_t offset = 0;  // Of the payload; for a group, a ViewerMask follows that.
     std::uint16_t payload_size = 0;
     EventType type;
     Audience audience;
   };
+  // Only the last chunk of a log changes, and that one is never shared.
+  struct Chunk {
+    EventSequence first_sequence = 0;
+    std::vector<Entry> entries;
+    Bytes data;  // It never grows past its first capacity.
+  };
 
-  std::deque<Entry> entries_;
-  // None ever grows past its first capacity. Entries point into them, so a log cannot be copied.
-  std::vector<std::unique_ptr<Bytes>> blocks_;
-  std::size_t memory_bytes_ = 0;
+  [[nodiscard]] std::size_t find_chunk_index(EventSequence sequence) const;
+  // Returns the entry and its payload.
+  [[nodiscard]] std::pair<const Entry&, const std::byte*> find_entry(EventSequence sequence) const;
+  [[nodiscard]] ViewerMask get_group_members(EventSequence sequence) const;
+
+  std::vector<std::shared_ptr<Chunk>> chunks_;
+  mutable std::size_t cached_chunk_index_ = 0;
+  EventSequence first_sequence_;
+  EventSequence next_sequence_;
+  std::size_t total_bytes_ = 0;
+  EventSequence last_dropped_for_all_;
+  std::vector<EventSequence> last_dropped_by_viewer_;  // Empty until a drop.
 };
 
 }  // namespace tickwire

@@ -159,7 +159,7 @@ Status Match::produce_frame(Frame& frame, bool is_primary) {
     TICKWIRE_RETURN_IF_ERROR(simulation.complete_tick(frame));
     TICKWIRE_RETURN_IF_ERROR(record_outputs(frame));
     state.append_events(frame);
-    if (state.events.get_memory_bytes() > kMaxEventLogBytes) {
+    if (state.events.get_total_bytes() > kMaxEventLogBytes) {
       return make_error(StatusCode::kInternal, "tick {}: the match's events exceed {} bytes",
                         frame.tick, kMaxEventLogBytes);
     }
@@ -310,12 +310,21 @@ ByteSpan Match::get_private_bytes() const {
   return state.has_private_state ? state.private_state.get_bytes() : parts_->simulation.save_game();
 }
 
-Result<Bytes> Match::save_checkpoint() const {
+Result<CheckpointContent> Match::capture_checkpoint(EventSequence first_event) const {
   TICKWIRE_RETURN_IF_ERROR(error_);
-  return catch_game_exception([&]() -> Result<Bytes> {
+  return catch_game_exception([&]() -> Result<CheckpointContent> {
     const MatchState& state = parts_->state;
-    return encode_checkpoint(state.header, state.events, state.save_section(get_private_bytes()));
+    return CheckpointContent{state.header,
+                             state.events.slice(first_event, state.events.get_next_sequence()),
+                             state.save_section(get_private_bytes())};
   });
+}
+
+Result<Bytes> Match::save_checkpoint() const {
+  const Result<CheckpointContent> content =
+      capture_checkpoint(get_event_log().get_first_sequence());
+  TICKWIRE_RETURN_IF_ERROR(content);
+  return encode_checkpoint(*content);
 }
 
 Result<Bytes> Match::save_private_state() const {
@@ -356,6 +365,8 @@ const std::shared_ptr<const RelevanceRule>& Match::get_relevance_rule() const {
 const SeatTable& Match::get_seat_table() const { return parts_->state.seats; }
 
 const EventLog& Match::get_event_log() const { return parts_->state.events; }
+
+EventLog& Match::get_event_log() { return parts_->state.events; }
 
 bool Match::is_over() const { return parts_->state.header.is_over; }
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "match/event_log.h"
+#include "match/checkpoint.h"
 #include "match/fault_injection.h"
 #include "match/frame.h"
 #include "match/game_log.h"
@@ -63,6 +63,8 @@ class Match {
 
   // Returns the whole state, compressed, with all events so far. Equal states give equal bytes.
   [[nodiscard]] Result<Bytes> save_checkpoint() const;
+  // Copies the same state without compressing it, and leaves out the events before `first_event`.
+  [[nodiscard]] Result<CheckpointContent> capture_checkpoint(EventSequence first_event) const;
 
   [[nodiscard]] const MatchSpec& get_spec() const;
   [[nodiscard]] Tick get_tick() const;
@@ -76,6 +78,8 @@ class Match {
   [[nodiscard]] const std::shared_ptr<const RelevanceRule>& get_relevance_rule() const;
   [[nodiscard]] const SeatTable& get_seat_table() const;
   [[nodiscard]] const EventLog& get_event_log() const;
+  // For dropping and prepending old events. Only a step may append.
+  EventLog& get_event_log();
   // True after the frame with `is_last`.
   [[nodiscard]] bool is_over() const;
   [[nodiscard]] const std::string& get_result() const;

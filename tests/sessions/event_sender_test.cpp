@@ -43,6 +43,24 @@ struct EventPath {
   PacketNumber packet = 0;
 };
 
+TEST(EventSenderTest, NeverSkipsADroppedEventOfItsAudience) {
+  EventPath path;
+  append_events(path.log, 2, 10, {Audience::Kind::kPlayer, 5});
+  append_events(path.log, 3, 10);
+  path.log.drop_before(3);
+  const std::vector<Bytes> blocks = path.send_backlog();
+  ASSERT_EQ(blocks.size(), 1);
+
+  path.log.drop_before(4);
+  EXPECT_TRUE(path.send_backlog().empty());
+  EXPECT_EQ(path.sender->find_oldest_tick(path.log.get_next_sequence()), 0);
+
+  path.lane.handle_block(blocks[0]);
+  path.acknowledge();
+  append_events(path.log, 1, 10);
+  EXPECT_EQ(path.send_backlog().size(), 1);
+}
+
 TEST(EventSenderTest, OnlyLostBlocksAreRetransmitted) {
   EventPath path;
   append_events(path.log, 20, 500);

@@ -72,6 +72,11 @@ void EventSender::update_blocks(PacketNumber reported_packet) {
   }
 }
 
+bool EventSender::lacks_dropped_event() const {
+  return acknowledged_ < log_.get_first_sequence() &&
+         acknowledged_ <= log_.get_last_dropped_sequence(viewer_);
+}
+
 bool EventSender::can_add_block() const {
   return is_tail_too_large_ && blocks_.size() < kMaxHeldBlockCount;
 }
@@ -81,7 +86,7 @@ EventSequence EventSender::get_tail_start() const {
 }
 
 EventSequence EventSender::find_event(EventSequence sequence, EventSequence end) const {
-  sequence = std::max(sequence, oldest_event_);
+  sequence = std::max({sequence, oldest_event_, log_.get_first_sequence()});
   while (sequence < end && !log_.is_in_audience(sequence, viewer_)) {
     ++sequence;
   }
@@ -89,6 +94,9 @@ EventSequence EventSender::find_event(EventSequence sequence, EventSequence end)
 }
 
 std::optional<Tick> EventSender::find_oldest_tick(EventSequence end) {
+  if (lacks_dropped_event()) {
+    return acknowledged_ < end ? std::optional<Tick>(0) : std::nullopt;
+  }
   oldest_event_ = find_event(oldest_event_, end);
   return oldest_event_ < end ? std::optional(log_.get_event(oldest_event_).tick) : std::nullopt;
 }
@@ -116,6 +124,9 @@ std::pair<EventSequence, bool> EventSender::write_events(EventRange range, std::
 void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_size,
                              Bytes& output) {
   output.clear();
+  if (lacks_dropped_event()) {
+    return;
+  }
   oldest_event_ = find_event(oldest_event_, end);
   const EventSequence new_start = std::max(sent_end_, get_tail_start());
   if (is_tail_too_large_ || oldest_event_ >= end ||
@@ -167,6 +178,9 @@ EventSender::Block* EventSender::find_block_to_repeat(PacketNumber repeat_end) {
 
 bool EventSender::write_block(EventSequence end, PacketNumber number, PacketNumber repeat_end,
                               std::size_t max_size, Bytes& output) {
+  if (lacks_dropped_event()) {
+    return false;
+  }
   Block* block = nullptr;
   if (lost_count_ > 0) {
     --lost_count_;

@@ -5,11 +5,15 @@
 #include <span>
 #include <vector>
 
+#include "common/time.h"
 #include "match/event_log.h"
 #include "transport/client_message.h"
 #include "transport/packet_cipher.h"
 
 namespace tickwire {
+
+// A client that has not acknowledged an event of this age is disconnected.
+inline constexpr Duration kMaxEventBacklogAge = std::chrono::seconds(30);
 
 // The unacknowledged events are a series of blocks, followed by a tail. Usually there is only the
 // tail, which is small and is repeated as a whole. A tail that outgrows its size limit is cut into
@@ -38,6 +42,7 @@ class EventSender {
   [[nodiscard]] EventSequence get_sent_end() const { return sent_end_; }
 
   // Returns the tick of the oldest unacknowledged event of this client's audience, if there is one.
+  // It is 0 if the log has dropped that event, and nothing is sent then.
   std::optional<Tick> find_oldest_tick(EventSequence end);
 
   // Replaces `output` with the tail. Leaves it empty if `mode` selects no event, or if the events
@@ -64,6 +69,7 @@ class EventSender {
 
   void advance(EventSequence next_event);
   void update_blocks(PacketNumber reported_packet);
+  [[nodiscard]] bool lacks_dropped_event() const;
   [[nodiscard]] bool can_add_block() const;
   [[nodiscard]] EventSequence get_tail_start() const;
   // Returns the first event of the audience from `sequence` on, or `end`.

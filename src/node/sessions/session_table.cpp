@@ -13,7 +13,6 @@ using Kind = SeatChange::Kind;
 constexpr Duration kRecentTime = 300ms;
 // Any other client sends to it more often than this.
 constexpr Duration kMaxKeepAliveSilence = 3s;
-constexpr Duration kMaxEventBacklogAge = 30s;
 constexpr std::size_t kMaxEndedSessionCount = 2 * (kMaxPlayerCount + kMaxSpectatorCount);
 
 DisconnectReason get_end_reason(const Seat& seat) {
@@ -151,6 +150,16 @@ bool SessionTable::is_missing_clients(TimePoint now) const {
     }
   }
   return now - last_receive_time.value_or(now) > kMaxKeepAliveSilence;
+}
+
+EventSequence SessionTable::find_acknowledged_end() const {
+  EventSequence end = context_.event_log.get_next_sequence();
+  for (const auto* const sessions : {&sessions_, &ended_sessions_}) {
+    for (const std::unique_ptr<Session>& session : *sessions) {
+      end = session ? std::min(end, session->get_acknowledged_event()) : end;
+    }
+  }
+  return end;
 }
 
 double SessionTable::get_probing_share(TimePoint now) const {

@@ -22,6 +22,7 @@ class SessionTable {
   void fill_frame(Frame& frame, TimePoint now);
   [[nodiscard]] double get_probing_share(TimePoint now) const;
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
+  [[nodiscard]] EventSequence find_acknowledged_end() const;
   // Call after every tick.
   void follow_seats(TimePoint now);
   // Requires that the context is a primary's. Takes the joins that have waited for one.

@@ -21,7 +21,7 @@ std::optional<TickVersion> find_version(const MatchJournal& journal, Tick tick) 
 // kNever if it never had.
 TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy, Tick tick) {
   const ReplicaLog& log = *copy.log;
-  // A seed has all earlier events.
+  // A seed and its history have all earlier events.
   tick = std::max(tick, log.seed.tick);
   if (tick > log.last_tick || log.seed.spec != journal.get_newest_log().seed.spec ||
       find_version(journal, tick).value_or(log.get_version(tick)) != log.get_version(tick)) {
@@ -30,11 +30,15 @@ TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy,
   if (copy.source->simulated_disk == nullptr) {
     return {};
   }
-  const JournalLocation& location = log.get_location(tick);
-  return copy.source->simulated_disk
-      ->find_sync_time(make_segment_name(location.segment_index),
-                       std::uint64_t{location.offset} + location.size)
-      .value_or(kNever);
+  const auto find_sync_time = [&](const JournalLocation& location) {
+    return copy.source->simulated_disk
+        ->find_sync_time(make_segment_name(location.segment_index),
+                         std::uint64_t{location.offset} + location.size)
+        .value_or(kNever);
+  };
+  // No reader uses the log before its history is complete.
+  return std::max(find_sync_time(log.get_location(tick)),
+                  log.history.empty() ? TimePoint() : find_sync_time(log.history.rbegin()->second));
 }
 
 // Returns the time of the first delivery by sequence, or kNever.
