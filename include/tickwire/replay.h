@@ -1,4 +1,5 @@
-// Plays a match back from the journals of its nodes, by simulating it again.
+// Plays a match back from the journals of its nodes. It applies the recorded state, and simulates
+// only the ticks of a deterministic game that were recorded as inputs.
 #pragma once
 
 #include <filesystem>
@@ -52,6 +53,15 @@ struct ReplayEvent {
   Audience audience;
 };
 
+// The bytes that a tick cost each standby and each journal.
+struct ReplayFrameSize {
+  bool is_state_frame = false;
+  std::size_t total_bytes = 0;
+  // The parts of a state frame for the change of the World and of the output of Game::save.
+  std::size_t world_bytes = 0;
+  std::size_t saved_state_bytes = 0;
+};
+
 // Part of tickwire::server. Not thread-safe.
 //
 //   auto replay = Replay::open(game, {"/var/lib/tickwire"}, "match-1");
@@ -68,7 +78,7 @@ class Replay {
   Replay& operator=(Replay&& other) noexcept;
   ~Replay();
 
-  // Both verify the state hash of every tick that they simulate, and return kDataLoss if the game
+  // Both verify the state hash of every tick that they pass, and return kDataLoss if the game
   // does not reproduce it. After such an error, the replay is at the last tick that it verified.
   //
   // Goes to `tick`, in either direction. Returns kNotFound, and stays, if the journals lack it.
@@ -89,6 +99,8 @@ class Replay {
   [[nodiscard]] std::vector<ReplayInput> list_inputs() const;
   [[nodiscard]] std::vector<std::string> list_backend_commands() const;
   [[nodiscard]] std::vector<ReplayEvent> list_events() const;
+  // Returns nullopt at the first tick, and at the first after a gap.
+  [[nodiscard]] std::optional<ReplayFrameSize> get_frame_size() const;
   // The argument of TickContext::finish, at the last tick of a match that ended.
   [[nodiscard]] std::optional<std::string> get_result() const;
 

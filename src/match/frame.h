@@ -119,6 +119,9 @@ struct StateChange {
   Bytes private_delta;  // From PrivateState::write_delta.
   Bytes full_state;     // For FrameKind::kFullState: a checkpoint's compressed state section.
 
+  [[nodiscard]] std::size_t count_delta_bytes() const {
+    return world_delta.size() + private_delta.size();
+  }
   // Keeps the capacity.
   void clear();
   TICKWIRE_FIELDS(random_state, prior_event_counts, kicked_players, world_delta, private_delta,

@@ -27,6 +27,16 @@ class Replica::Implementation : public RoleMachine {
     }
     update(now);
   }
+
+  void record_divergence(std::string_view detail, bool awaits_full_state, TimePoint now) {
+    ReplicaState& state = get_state();
+    state.awaits_full_state = awaits_full_state;
+    if (!std::exchange(state.is_diverged, true)) {
+      state.divergence_detail = detail;
+      state.host.report_event(ReplicaEventKind::kStandbyDiverged, detail);
+    }
+    report_and_update(now);
+  }
 };
 
 Replica::Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now)
@@ -105,7 +115,11 @@ ByteSpan Replica::get_frame(Tick tick) const {
 
 void Replica::set_simulated_tick(Tick tick, TimePoint now) {
   check(tick <= get_last_tick(), "the simulated tick is past the end of the log");
-  implementation_->get_state().simulated_tick = tick;
+  ReplicaState& state = implementation_->get_state();
+  if (state.awaits_full_state && tick > state.simulated_tick) {
+    state.is_diverged = state.awaits_full_state = false;
+  }
+  state.simulated_tick = tick;
   implementation_->update(now);
 }
 
@@ -124,12 +138,20 @@ void Replica::set_durable_tick(Tick tick, TimePoint now) {
 }
 
 void Replica::set_diverged(std::string_view detail, TimePoint now) {
-  ReplicaState& state = implementation_->get_state();
-  if (!std::exchange(state.is_diverged, true)) {
-    state.divergence_detail = detail;
-    state.host.report_event(ReplicaEventKind::kStandbyDiverged, detail);
-    implementation_->report_and_update(now);
-  }
+  implementation_->record_divergence(detail, /*awaits_full_state=*/false, now);
+}
+
+void Replica::request_full_state(std::string_view detail, TimePoint now) {
+  implementation_->record_divergence(detail, /*awaits_full_state=*/true, now);
+}
+
+Tick Replica::get_diverged_tick() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? 0 : primary->get_diverged_tick();
+}
+
+void Replica::set_game_outdated(bool is_outdated) {
+  implementation_->get_state().is_game_outdated = is_outdated;
 }
 
 void Replica::set_probed_by_clients(bool is_probed) {

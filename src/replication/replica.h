@@ -116,6 +116,14 @@ class Replica {
   // Reports that a frame could not be reproduced. The host stops simulating and reading frames; the
   // replica is replaced and never runs a tick.
   void set_diverged(std::string_view detail, TimePoint now);
+  // The same on a standby, but it keeps its frames and asks the primary for one with the full
+  // state. It can lead again after a `set_simulated_tick` with a later tick.
+  void request_full_state(std::string_view detail, TimePoint now);
+  // Returns the latest tick at which a follower of this primary has done that, or 0 if none waits.
+  [[nodiscard]] Tick get_diverged_tick() const;
+  // Reports that the host must load the game again before it can run a tick. Meanwhile a handover
+  // avoids this replica, and a takeover prefers the other standby.
+  void set_game_outdated(bool is_outdated);
 
   // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
   // ticks are being released, the primary hands over.

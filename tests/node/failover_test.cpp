@@ -68,7 +68,7 @@ class FailoverTest : public ClusterTest {
   MatchSummary match;
 };
 
-TEST_F(FailoverTest, StandbyWithOneFlippedBitIsReplacedAndNeverPromoted) {
+TEST_F(FailoverTest, StandbyWithOneFlippedBitIsPromotedOnlyAfterTheFullState) {
   game = make_test_game<BitFlipGame>();
   BitFlipGame::faulty_instance = 0;
   SimulatedClient& player = start_playing();
@@ -81,7 +81,14 @@ TEST_F(FailoverTest, StandbyWithOneFlippedBitIsReplacedAndNeverPromoted) {
   const MatchSummary summary = get_summary();
   EXPECT_EQ(summary.primary, match.standbys.at(0));
   EXPECT_THAT(summary.standbys, testing::SizeIs(2));
-  EXPECT_THAT(summary.standbys, testing::Not(testing::Contains(match.standbys.at(1))));
+  expect_uninterrupted_play(player);
+
+  // Only the standby that had diverged is left for the handover.
+  ASSERT_EQ(summary.standbys.at(0), match.standbys.at(1));
+  get_node(summary.standbys.at(1)).kill();
+  get_node(summary.primary).start_drain();
+  ASSERT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 2; }, 2s));
+  EXPECT_EQ(get_node(match.standbys.at(1)).get_worker_stats().primary_count, 1U);
   expect_uninterrupted_play(player);
   EXPECT_EQ(count_events(kStandbyDiverged), 1);
 }

@@ -101,7 +101,7 @@ TEST(AlwaysOnChecksTest, JournalsAloneShowADivergedStandby) {
   const Scenario scenario = *parse_scenario("duration_s = 1\nmatch.player_count = 2", "checks.toml",
                                             application.game.parameters);
   EXPECT_THAT(simulate_scenario(scenario, application, {}).check_result.failures,
-              testing::ElementsAre(HasSubstr("diverged: tick")));
+              testing::ElementsAre(HasSubstr("a standby diverged")));
 }
 
 }  // namespace

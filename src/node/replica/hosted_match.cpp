@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kStandbySlack = 30ms;
 // A replica that is catching up delays the due tasks of other matches by at most this.
 constexpr Duration kMaxCatchUpLead = 10ms;
-constexpr int kProbeChecksPerSecond = 15;
 
 NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
   constexpr std::array kKinds{
@@ -89,6 +88,7 @@ void HostedMatch::start_runner(LoadedMatch loaded) {
                                           loaded.checkpoint);
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
   pipeline_.emplace(context_, gateway_, replica_, *runner_);
+  follower_.emplace(context_, replica_, *runner_, loader_, [this] { poll_replica(); });
   context_.io.record_work(WorkKind::kCheckpoint, 1);
 }
 
@@ -243,7 +243,9 @@ void HostedMatch::poll_replica() {
   if (runner_ && !is_closed_) {
     journal_new_frames();
     update_replica_list();
-    const bool is_new_term = is_active() && pipeline_->update_leadership();
+    follower_->poll();
+    const bool may_lead = pipeline_->is_leading() || !runner_->get_match().is_game_outdated();
+    const bool is_new_term = is_active() && may_lead && pipeline_->update_leadership();
     if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
       handle_crash_notice(*notice, /*is_late=*/!is_new_term);
     }
@@ -280,7 +282,7 @@ void HostedMatch::finish_creation() {
 // A standby journals a frame before it simulates it, because an event may be waiting for the fsync.
 void HostedMatch::journal_new_frames() {
   ReplicaJournal& journal = runner_->get_journal();
-  while (!has_failed_ && replica_.get_role() != ReplicaRole::kDiscarded &&
+  while (!follower_->has_failed() && replica_.get_role() != ReplicaRole::kDiscarded &&
          journal.get_last_tick() < replica_.get_last_tick()) {
     const ByteSpan frame = replica_.get_frame(journal.get_last_tick() + 1);
     const FrameHeader header = peek_frame(frame).value_or(FrameHeader());
@@ -313,6 +315,7 @@ void HostedMatch::close() {
     runner_->get_backend_queue().cancel_requests();
     runner_->get_journal().append_close(CloseKind::kDiscarded,
                                         replica_.get_discard_reason().get_message());
+    follower_.reset();
     pipeline_.reset();
     runner_.reset();
     return;
@@ -321,7 +324,7 @@ void HostedMatch::close() {
   runner_->get_backend_queue().cancel_requests();
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
-  archives_.archive_replica(id_, runner_->get_match(), unsimulated_frames_,
+  archives_.archive_replica(id_, runner_->get_match(), follower_->copy_unapplied_frames(),
                             replica_.get_saved_tick(), get_age(),
                             {config, replica_.get_revision()});
   runner_->get_sessions().close(
@@ -330,7 +333,7 @@ void HostedMatch::close() {
 }
 
 bool HostedMatch::has_unsimulated_frame() const {
-  return runner_ && !has_failed_ && runner_->get_tick() < replica_.get_last_tick();
+  return runner_ && !is_closed_ && follower_->has_applicable_frame();
 }
 
 void HostedMatch::select_next_task() {
@@ -381,11 +384,13 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   std::optional<TaskWork> work;
   switch (next_task_.kind) {
     case MatchTask::Kind::kTick:
+      tick_start_time_ = context_.get_now();
+      runner_->get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
       abort_on_error(pipeline_->run_tick());
       work = {Activity::kSimulation, 1};
       break;
     case MatchTask::Kind::kSimulate:
-      simulate_next_frame();
+      follower_->apply_next_frame();
       work = {Activity::kSimulation, 1};
       break;
     case MatchTask::Kind::kEncode: {
@@ -416,45 +421,23 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
 
 void HostedMatch::record_simulation_end() {
   simulation_time_ = context_.get_now();
+  if (const auto start_time = std::exchange(tick_start_time_, std::nullopt);
+      start_time && runner_) {
+    runner_->get_frame_kind_policy().record_tick_cost(simulation_time_ - *start_time);
+  }
   select_next_task();
 }
 
 void HostedMatch::abort_on_error(const Status& status) {
   if (!status.is_ok()) {
-    has_failed_ = true;
+    follower_->set_failed();
     replica_.abort_match(status.get_message(), context_.get_now());
   }
 }
 
-void HostedMatch::simulate_next_frame() {
-  const SeatTable& seats = runner_->get_match().get_seat_table();
-  const std::uint64_t seat_change_count = seats.get_change_count();
-  if (report_progress(runner_->apply_frame(replica_.get_frame(runner_->get_tick() + 1))) &&
-      (runner_->get_tick() % (spec_.tick_rate / kProbeChecksPerSecond) == 0 ||
-       seats.get_change_count() != seat_change_count)) {
-    const MatchSessions& sessions = runner_->get_sessions();
-    replica_.set_probed_by_clients(sessions.get_probing_share(context_.get_now()) > 0.5);
-    replica_.set_missing_clients(sessions.is_missing_clients(context_.get_now()));
-  }
-}
-
-bool HostedMatch::report_progress(const Status& status) {
-  if (status.is_ok()) {
-    replica_.set_simulated_tick(runner_->get_tick(), context_.get_now());
-  } else {
-    has_failed_ = true;
-    // Their fsync here may be one of the two that have saved an event.
-    for (Tick tick = runner_->get_tick() + 1; tick <= replica_.get_last_tick(); ++tick) {
-      const ByteSpan frame = replica_.get_frame(tick);
-      unsimulated_frames_.emplace_back(frame.begin(), frame.end());
-    }
-    replica_.set_diverged(status.get_message(), context_.get_now());
-  }
-  return status.is_ok();
-}
-
 MatchRunner* HostedMatch::find_leading_runner() {
-  const bool is_leading = pipeline_ && pipeline_->is_replicating() && !is_closed_ && !has_failed_;
+  const bool is_leading =
+      pipeline_ && pipeline_->is_replicating() && !is_closed_ && !follower_->has_failed();
   return is_leading ? runner_.get() : nullptr;
 }
 

@@ -6,6 +6,7 @@
 #include "node/archive/archive_manager.h"
 #include "node/capacity/load_controller.h"
 #include "node/control/placement.h"
+#include "node/replica/frame_follower.h"
 #include "node/replica/game_loader.h"
 #include "node/replica/match_runner.h"
 #include "node/replica/primary_pipeline.h"
@@ -86,6 +87,10 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] bool is_primary() const;
   // False once the match is over or goes on without this replica.
   [[nodiscard]] bool is_active() const;
+  // True if this replica runs the game. A standby on state frames does not.
+  [[nodiscard]] bool is_simulating() const {
+    return is_primary() || (runner_ && runner_->is_simulating());
+  }
   // The sessions that this replica serves, or is about to serve as a candidate.
   [[nodiscard]] std::size_t count_sessions() const;
   // The match's sessions as this replica knows them, in any role.
@@ -123,9 +128,6 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] bool has_unsimulated_frame() const;
 
   void abort_on_error(const Status& status);
-  void simulate_next_frame();
-  // Returns false if `status` says that the replica has diverged.
-  bool report_progress(const Status& status);
 
   WorkerContext& context_;
   ClientGateway& gateway_;
@@ -140,8 +142,10 @@ class HostedMatch final : private ReplicaHost {
   std::optional<MatchSetup> unused_game_;             // From the end of `load_game` until the seed.
   std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // By spare.
   StandbyBatch batch_;
-  std::unique_ptr<MatchRunner> runner_;      // From the seed on.
-  std::optional<PrimaryPipeline> pipeline_;  // While there is a runner.
+  std::unique_ptr<MatchRunner> runner_;  // From the seed on.
+  // Both exist while there is a runner.
+  std::optional<PrimaryPipeline> pipeline_;
+  std::optional<FrameFollower> follower_;
   std::optional<std::uint64_t> created_spec_hash_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;
@@ -149,11 +153,9 @@ class HostedMatch final : private ReplicaHost {
   std::string seeder_machine_;
   int snapshot_rate_limit_ = kMaxTickRate;
 
-  // The frames that followed the last good tick when the match failed to run one.
-  std::vector<Bytes> unsimulated_frames_;
   Revision known_revision_ = 0;
-  TimePoint simulation_time_;  // When the last tick or frame finished running.
-  bool has_failed_ = false;    // The match has diverged or thrown, and cannot be stepped again.
+  TimePoint simulation_time_;                 // When the last tick or frame finished running.
+  std::optional<TimePoint> tick_start_time_;  // While a tick of the primary is being measured.
   bool is_closed_ = false;
 };
 

@@ -20,6 +20,7 @@ Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
   auto& [frame, frame_bytes, hints] = context_.scratch;
   frame.reset(tick_ + 1, term);
   frame.is_catching_up = is_catching_up;
+  frame_kind_policy_.select_kind(frame);
   // Removals come first, so that they cannot hit a player who takes the seat in the same frame.
   if (evicted_player_ != kNoPlayer) {
     frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
@@ -30,7 +31,8 @@ Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
   sessions_.fill_frame(frame, context_.get_now());
   sessions_.prepare_tick();
   TICKWIRE_RETURN_IF_ERROR(match_->produce_frame(frame));
-  finish_tick();
+  frame_kind_policy_.record_frame(frame);
+  finish_tick(frame, /*is_simulated=*/true);
   frame_bytes.clear();
   encode_frame(frame, frame_bytes);
   hints.clear();
@@ -42,15 +44,45 @@ Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
   Frame& frame = context_.scratch.frame;
   TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame));
   sessions_.prepare_tick();
-  TICKWIRE_RETURN_IF_ERROR(match_->apply_frame(frame));
-  finish_tick();
+  const bool is_simulated =
+      frame.kind == FrameKind::kInput || (!frame.has_diverged && can_simulate_state_frame());
+  TICKWIRE_RETURN_IF_ERROR(is_simulated ? match_->simulate_frame(frame)
+                                        : match_->apply_frame(frame));
+  finish_tick(frame, is_simulated);
   return {};
 }
 
-void MatchRunner::finish_tick() {
+// A deterministic game that has run stays current, and the replica able to lead, until an unused
+// instance has been loaded.
+bool MatchRunner::can_simulate_state_frame() const {
+  return match_->is_deterministic() && !match_->has_diverged() && !match_->is_game_unused() &&
+         !match_->is_game_outdated();
+}
+
+bool MatchRunner::is_simulating() const {
+  return !match_->uses_state_frames() || can_simulate_state_frame();
+}
+
+Status MatchRunner::recover_frame(ByteSpan frame_bytes) {
+  Frame& frame = context_.scratch.frame;
+  TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame));
+  TICKWIRE_RETURN_IF_ERROR(match_->recover_frame(frame));
+  if (match_->get_tick() == frame.tick) {
+    finish_tick(frame, /*is_simulated=*/false);
+  }
+  return {};
+}
+
+void MatchRunner::finish_tick(const Frame& frame, bool is_simulated) {
   tick_ = match_->get_tick();
   sessions_.record_tick(context_.get_now());
-  context_.io.record_work(WorkKind::kMatchTick, 1);
+  if (is_simulated) {
+    context_.io.record_work(WorkKind::kMatchTick, 1);
+  }
+  if (frame.kind != FrameKind::kInput) {
+    context_.io.record_work(WorkKind::kStateFrame, 1);
+    context_.io.record_work(WorkKind::kStateDeltaByte, frame.state_change.count_delta_bytes());
+  }
 }
 
 }  // namespace tickwire

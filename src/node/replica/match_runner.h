@@ -1,4 +1,4 @@
-// The deterministic state of a seeded replica with its clients and its journal. It runs one tick at
+// The state of a seeded replica with its clients and its journal. It runs one tick at
 // a time, and knows nothing of the replication protocol or of when ticks are due.
 #pragma once
 
@@ -6,6 +6,7 @@
 
 #include "match/match.h"
 #include "node/replica/backend_queue.h"
+#include "node/replica/frame_kind_policy.h"
 #include "node/replica/replica_journal.h"
 #include "node/sessions/match_sessions.h"
 
@@ -24,8 +25,13 @@ class MatchRunner {
   [[nodiscard]] ByteSpan get_frame_bytes() const { return context_.scratch.bytes; }
   [[nodiscard]] ByteSpan get_hints() const { return context_.scratch.hints; }
 
-  // Simulates a frame that a primary produced. After an error the replica has diverged.
+  // Follows a frame that a primary produced. After an error the replica has diverged.
   Status apply_frame(ByteSpan frame_bytes);
+  // These two are those of Match.
+  Status recover_frame(ByteSpan frame_bytes);
+  MatchSetup replace_game(MatchSetup setup) { return match_->replace_game(std::move(setup)); }
+  // True if following a frame like the last one runs the game.
+  [[nodiscard]] bool is_simulating() const;
 
   // Removes `player` in the next frame, before the game sees another of its inputs.
   void evict_player(PlayerIndex player) { evicted_player_ = player; }
@@ -35,14 +41,17 @@ class MatchRunner {
   [[nodiscard]] const Match& get_match() const { return *match_; }
   [[nodiscard]] const MatchSessions& get_sessions() const { return sessions_; }
   MatchSessions& get_sessions() { return sessions_; }
+  FrameKindPolicy& get_frame_kind_policy() { return frame_kind_policy_; }
   ReplicaJournal& get_journal() { return journal_; }
   BackendQueue& get_backend_queue() { return backend_queue_; }
 
  private:
-  void finish_tick();
+  [[nodiscard]] bool can_simulate_state_frame() const;
+  void finish_tick(const Frame& frame, bool is_simulated);
 
   WorkerContext& context_;
   std::unique_ptr<Match, BackgroundDeleter> match_;
+  FrameKindPolicy frame_kind_policy_{*match_};
   MatchSessions sessions_;
   ReplicaJournal journal_;
   BackendQueue backend_queue_;

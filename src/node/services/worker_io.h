@@ -13,7 +13,13 @@ namespace tickwire {
 inline constexpr Duration kBackgroundCommitInterval = 100ms;
 
 // Units of work for which the simulator charges virtual time. It charges datagrams at the sinks.
-enum class WorkKind : std::uint8_t { kMatchTick, kSnapshotEncode, kCheckpoint };
+enum class WorkKind : std::uint8_t {
+  kMatchTick,
+  kSnapshotEncode,
+  kCheckpoint,
+  kStateFrame,
+  kStateDeltaByte
+};
 
 // What a background task does, from which the simulator derives its duration.
 enum class BackgroundWork : std::uint8_t { kGameLoad, kCheckpoint, kDestruction };

@@ -118,6 +118,18 @@ std::vector<ReplayEvent> Replay::list_events() const {
   return events;
 }
 
+std::optional<ReplayFrameSize> Replay::get_frame_size() const {
+  const Frame* const frame = state_->replay.get_frame();
+  if (frame == nullptr) {
+    return std::nullopt;
+  }
+  Bytes bytes;
+  encode_frame(*frame, bytes);
+  return ReplayFrameSize{frame->kind != FrameKind::kInput, bytes.size(),
+                         frame->state_change.world_delta.size(),
+                         frame->state_change.private_delta.size()};
+}
+
 std::optional<std::string> Replay::get_result() const {
   const Match& match = state_->replay.get_match();
   return match.is_over() ? std::optional(match.get_result()) : std::nullopt;

@@ -10,6 +10,9 @@ struct CpuCosts {
   Duration wakeup = 40us;  // After a wait.
   Duration task = 500ns;   // Each pass of the worker's loop.
   Duration match_tick = 57us;
+  // To encode a state frame on the primary, and to apply it on a standby.
+  Duration state_frame = 30us;
+  Duration state_delta_byte = 3ns;
   Duration snapshot_encode = 5200ns;
   Duration checkpoint = 1ms;
   Duration background_task = 1ms;  // Elapses without occupying the worker.

@@ -333,6 +333,12 @@ void SimulatedWorker::record_work(WorkKind kind, std::size_t count) {
       cost =
           options.costs.match_tick + options.extra_tick_cost + process_.conditions.extra_tick_cost;
       break;
+    case WorkKind::kStateFrame:
+      cost = options.costs.state_frame;
+      break;
+    case WorkKind::kStateDeltaByte:
+      cost = options.costs.state_delta_byte;
+      break;
     case WorkKind::kSnapshotEncode:
       cost = options.costs.snapshot_encode;
       break;

@@ -28,6 +28,7 @@ class CodecLoopback {
   void remove_client(PlayerIndex viewer);
 
   void record(const World& world) { history_.record(world); }
+  void set_rule(std::shared_ptr<const RelevanceRule> rule) { history_.set_rule(std::move(rule)); }
   void encode_snapshots();
   // Adds the bits of a snapshot that has a baseline to `usage`, unless that is null.
   Status decode_snapshot(const Client& client, BitUsage* usage);

@@ -1,0 +1,116 @@
+#include "node/replica/frame_follower.h"
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+constexpr int kProbeChecksPerSecond = 15;
+
+}  // namespace
+
+void FrameFollower::poll() {
+  if (has_failed_) {
+    return;
+  }
+  while (search_tick_ && *search_tick_ <= replica_.get_last_tick() &&
+         get_frame_kind(*search_tick_) != FrameKind::kFullState) {
+    ++*search_tick_;
+  }
+  if (!loader_.is_loading() && needs_unused_game()) {
+    loader_.start_load([this](Result<MatchSetup> setup) {
+      handle_loaded_game(std::move(setup));
+      // The handler may destroy this object.
+      const std::function<void()> handle_change = handle_change_;
+      handle_change();
+    });
+  }
+}
+
+FrameKind FrameFollower::get_frame_kind(Tick tick) const {
+  return peek_frame(replica_.get_frame(tick)).value_or(FrameHeader()).kind;
+}
+
+// Game::restore requires an instance that has not run.
+bool FrameFollower::needs_unused_game() const {
+  const Match& match = runner_.get_match();
+  const ReplicaRole role = replica_.get_role();
+  return match.can_replace_game() && !match.is_game_unused() &&
+         (role == ReplicaRole::kStandby ||
+          (role == ReplicaRole::kPrimary && match.is_game_outdated()));
+}
+
+void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
+  const bool is_needed = !has_failed_ && needs_unused_game();
+  if (setup.is_ok()) {
+    context_.background.destroy(is_needed ? runner_.replace_game(*std::move(setup))
+                                          : *std::move(setup));
+    report_progress();
+  } else if (is_needed) {
+    report_failure(setup.get_status());
+  }
+}
+
+bool FrameFollower::has_applicable_frame() const {
+  const Tick tick = search_tick_.value_or(runner_.get_tick() + 1);
+  return !has_failed_ && tick <= replica_.get_last_tick() &&
+         (!runner_.get_match().is_game_outdated() || get_frame_kind(tick) != FrameKind::kInput);
+}
+
+void FrameFollower::apply_next_frame() {
+  const Match& match = runner_.get_match();
+  const std::uint64_t seat_change_count = match.get_seat_table().get_change_count();
+  const bool is_recovery = search_tick_.has_value();
+  const Status status = is_recovery
+                            ? recover_state()
+                            : runner_.apply_frame(replica_.get_frame(runner_.get_tick() + 1));
+  if (!status.is_ok()) {
+    if (is_recovery || replica_.get_role() != ReplicaRole::kStandby) {
+      report_failure(status);
+    } else {
+      search_tick_ = runner_.get_tick() + 1;
+      replica_.request_full_state(status.get_message(), context_.get_now());
+    }
+    return;
+  }
+  report_progress();
+  if (runner_.get_tick() % (match.get_spec().tick_rate / kProbeChecksPerSecond) == 0 ||
+      match.get_seat_table().get_change_count() != seat_change_count) {
+    const MatchSessions& sessions = runner_.get_sessions();
+    replica_.set_probed_by_clients(sessions.get_probing_share(context_.get_now()) > 0.5);
+    replica_.set_missing_clients(sessions.is_missing_clients(context_.get_now()));
+  }
+}
+
+Status FrameFollower::recover_state() {
+  const Tick full_state_tick = *std::exchange(search_tick_, std::nullopt);
+  for (Tick tick = runner_.get_tick() + 1; tick <= full_state_tick; ++tick) {
+    TICKWIRE_RETURN_IF_ERROR(runner_.recover_frame(replica_.get_frame(tick)));
+  }
+  return {};
+}
+
+void FrameFollower::report_progress() {
+  if (!has_failed_ && !search_tick_) {
+    replica_.set_game_outdated(runner_.get_match().is_game_outdated());
+    replica_.set_simulated_tick(runner_.get_tick(), context_.get_now());
+  }
+}
+
+std::vector<Bytes> FrameFollower::copy_unapplied_frames() const {
+  std::vector<Bytes> frames = frames_at_failure_;
+  for (Tick tick = runner_.get_tick() + 1; !has_failed_ && tick <= replica_.get_last_tick();
+       ++tick) {
+    const ByteSpan frame = replica_.get_frame(tick);
+    frames.emplace_back(frame.begin(), frame.end());
+  }
+  return frames;
+}
+
+void FrameFollower::report_failure(const Status& status) {
+  frames_at_failure_ = copy_unapplied_frames();
+  has_failed_ = true;
+  replica_.set_diverged(status.get_message(), context_.get_now());
+}
+
+}  // namespace tickwire

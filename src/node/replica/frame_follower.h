@@ -1,0 +1,55 @@
+// Advances a replica through the frames that another one produced, and keeps it ready to lead: it
+// recovers from a divergence, and replaces a game instance that has run.
+#pragma once
+
+#include "node/replica/game_loader.h"
+#include "node/replica/match_runner.h"
+#include "replication/replica.h"
+
+namespace tickwire {
+
+class FrameFollower {
+ public:
+  // The references must outlive this object. `handle_change` runs after a game has been loaded.
+  FrameFollower(WorkerContext& context, Replica& replica, MatchRunner& runner, GameLoader& loader,
+                std::function<void()> handle_change)
+      : context_(context),
+        replica_(replica),
+        runner_(runner),
+        loader_(loader),
+        handle_change_(std::move(handle_change)) {}
+
+  // Call whenever the replica may have changed.
+  void poll();
+  // True if `apply_next_frame` would advance the match.
+  [[nodiscard]] bool has_applicable_frame() const;
+  void apply_next_frame();
+  // Returns the journaled frames after the last good tick. Their fsync here may be one of the two
+  // that have saved an event.
+  [[nodiscard]] std::vector<Bytes> copy_unapplied_frames() const;
+
+  // Call when the match has failed as the primary.
+  void set_failed() { has_failed_ = true; }
+  // True if the match can never be stepped again.
+  [[nodiscard]] bool has_failed() const { return has_failed_; }
+
+ private:
+  [[nodiscard]] FrameKind get_frame_kind(Tick tick) const;
+  [[nodiscard]] bool needs_unused_game() const;
+  void handle_loaded_game(Result<MatchSetup> setup);
+  Status recover_state();
+  void report_progress();
+  void report_failure(const Status& status);
+
+  WorkerContext& context_;
+  Replica& replica_;
+  MatchRunner& runner_;
+  GameLoader& loader_;
+  std::function<void()> handle_change_;
+  // From a divergence until the recovery: the search for a full state has reached this tick.
+  std::optional<Tick> search_tick_;
+  bool has_failed_ = false;
+  std::vector<Bytes> frames_at_failure_;  // The log drops them afterwards.
+};
+
+}  // namespace tickwire
