@@ -50,17 +50,27 @@ void Follower::send_new_slices(ByteSpan hints, TimePoint now) {
   if (phase_ != Phase::kStreaming || term_ == 0) {
     return;
   }
-  const FrameLog& log = state_->log;
-  const std::size_t window_bytes = state_->scale_byte_limit(kMinWindowBytes, kWindowTime);
-  while (sent_offset_ - acknowledged_offset_.value_or(sent_offset_) < window_bytes) {
-    const ByteSpan slice = log.get_slice(sent_offset_, kMaxSliceBytes);
-    if (slice.empty()) {
-      return;
-    }
-    const bool is_newest = sent_offset_ + slice.size() == log.get_end_offset();
-    send_stream_message(sent_offset_, slice, is_newest ? hints : ByteSpan(), now);
-    sent_offset_ += slice.size();
+  const LogOffset log_end = state_->log.get_end_offset();
+  if (const LogOffset end = std::min(log_end, get_window_end()); end > sent_offset_) {
+    const LogRange range{sent_offset_, end - sent_offset_};
+    sent_offset_ = end;
+    send_range(range, end == log_end ? hints : ByteSpan(), /*is_last=*/true, now);
   }
+}
+
+LogOffset Follower::get_window_end() const {
+  return acknowledged_offset_.value_or(sent_offset_) +
+         state_->scale_byte_limit(kMinWindowBytes, kWindowTime);
+}
+
+void Follower::send_range(LogRange range, ByteSpan hints, bool is_last, TimePoint now) {
+  ByteSpan bytes = state_->log.get_slice(range.offset, range.size);
+  const std::size_t slice_bytes = bytes.size() > kMaxSliceBytes ? kBulkSliceBytes : kMaxSliceBytes;
+  for (; bytes.size() > slice_bytes; bytes = bytes.subspan(slice_bytes)) {
+    send_stream_message(std::exchange(range.offset, range.offset + slice_bytes),
+                        bytes.first(slice_bytes), {}, /*is_last=*/false, now);
+  }
+  send_stream_message(range.offset, bytes, hints, is_last, now);
 }
 
 void Follower::send_probe(TimePoint now) {
@@ -70,16 +80,17 @@ void Follower::send_probe(TimePoint now) {
     return;
   }
   const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
-  const std::size_t size = std::min<std::size_t>(sent_offset_ - offset, kMaxSliceBytes);
-  send_stream_message(offset, state_->log.get_slice(offset, size), {}, now);
+  const std::size_t size = sent_offset_ - offset;
+  send_range({offset, size > kMaxSliceBytes ? kBulkSliceBytes : size}, {}, /*is_last=*/true, now);
 }
 
-void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints,
+void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, bool is_last,
                                    TimePoint now) {
   const StreamMessage message{
       .term = term_,
-      .sequence = ++sequence_,
+      .sequence = is_last ? ++sequence_ : 0,
       .offset = offset,
+      .sent_offset = sent_offset_,
       .slice = slice,
       .hints = hints,
       .replicated_tick = state_->replicated_tick,
@@ -88,7 +99,7 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .match_time = now - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version};
   state_->send(endpoint_, message, known_revision_);
-  if (timed_sequence_ == 0) {
+  if (is_last && timed_sequence_ == 0) {
     timed_sequence_ = sequence_;
     timed_send_time_ = now;
   }
@@ -211,13 +222,31 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
 
 void Follower::advance_stream(const AckMessage& ack, TimePoint now) {
   acknowledged_offset_ = std::max(acknowledged_offset_.value_or(0), ack.end_offset);
-  const bool has_loss = ack.has_gap || ack.sequence == sequence_;
-  if (has_loss && ack.sequence > rewind_sequence_ && *acknowledged_offset_ < sent_offset_) {
-    rewind_sequence_ = sequence_;
-    sent_offset_ = *acknowledged_offset_;
-  }
   sent_offset_ = std::max(sent_offset_, *acknowledged_offset_);
+  if (ack.sequence > repair_sequence_) {
+    repeat_ranges(ack.missing_ranges, now);
+  }
   send_new_slices({}, now);
+}
+
+void Follower::repeat_ranges(std::span<const LogRange> ranges, TimePoint now) {
+  const LogOffset window_end = std::min(sent_offset_, get_window_end());
+  std::optional<LogRange> pending_range;
+  for (const LogRange& range : ranges) {
+    const LogOffset offset = std::max(range.offset, *acknowledged_offset_);
+    const LogOffset end = std::min(range.offset + range.size, window_end);
+    if (offset >= end || offset < state_->log.get_start().offset) {
+      continue;
+    }
+    if (pending_range) {
+      send_range(*pending_range, {}, /*is_last=*/false, now);
+    }
+    pending_range = {offset, end - offset};
+  }
+  if (pending_range) {
+    repair_sequence_ = sequence_;
+    send_range(*pending_range, {}, /*is_last=*/true, now);
+  }
 }
 
 void Follower::record_round_trip(std::uint64_t sequence, TimePoint now) {

@@ -17,7 +17,7 @@ struct FollowerProgress {
   std::optional<TimePoint> ack_time;
 };
 
-// Seeds a replica, then streams the log to it with go-back-N retransmission. Slices serve as
+// Seeds a replica, then streams the log to it and repeats the ranges that it lacks. Slices serve as
 // heartbeats. `state` must outlive the follower.
 class Follower {
  public:
@@ -77,7 +77,12 @@ class Follower {
   enum class Phase : std::uint8_t { kQuerying, kLoadingGame, kAwaitingSeed, kSeeding, kStreaming };
 
   void update_seeding(TimePoint now);
-  void send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, TimePoint now);
+  [[nodiscard]] LogOffset get_window_end() const;
+  // Unless `is_last`, another message follows, and the follower answers only that one.
+  void send_range(LogRange range, ByteSpan hints, bool is_last, TimePoint now);
+  void send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, bool is_last,
+                           TimePoint now);
+  void repeat_ranges(std::span<const LogRange> ranges, TimePoint now);
   void record_send(TimePoint now);
   void record_answer();
   void record_round_trip(std::uint64_t sequence, TimePoint now);
@@ -99,7 +104,7 @@ class Follower {
   LogOffset sent_offset_ = 0;
   std::optional<LogOffset> acknowledged_offset_;  // Unknown before the term's first answer.
   std::uint64_t sequence_ = 0;
-  std::uint64_t rewind_sequence_ = 0;  // Gaps reported for messages up to this one are handled.
+  std::uint64_t repair_sequence_ = 0;  // Gaps reported for messages up to this one are handled.
   std::uint64_t answered_sequence_ = 0;
   TimePoint redundancy_end_time_ = TimePoint::min();
 

@@ -9,9 +9,7 @@ using RecordHeader = std::uint32_t;
 constexpr RecordHeader kHasEventsBit = 1;
 constexpr RecordHeader kIsLastBit = 2;
 constexpr int kSizeShift = 2;
-// The limit of early slices is the first, plus one for each so many bytes of a mean frame.
-constexpr std::size_t kMinEarlySliceLimit = 64;
-constexpr std::size_t kFrameBytesPerEarlySlice = 128;
+constexpr std::size_t kMaxEarlySliceCount = 16384;  // A window of the largest state frames.
 constexpr std::size_t kMeanFrameCount = 16;
 
 // A buffer that a stall has grown past this size is released once it is mostly empty.
@@ -30,9 +28,10 @@ void FrameLog::append_frame(ByteSpan frame, FrameFlags flags) {
 
 void FrameLog::append_slice(LogOffset offset, ByteSpan slice) {
   if (offset > get_end_offset()) {
-    if (!slice.empty() &&
-        early_slices_.size() < kMinEarlySliceLimit + mean_frame_bytes_ / kFrameBytesPerEarlySlice) {
-      early_slices_.try_emplace(offset, slice.begin(), slice.end());
+    if (!slice.empty() && early_slices_.size() < kMaxEarlySliceCount) {
+      if (Bytes& stored = early_slices_[offset]; stored.size() < slice.size()) {
+        stored.assign(slice.begin(), slice.end());
+      }
     }
     return;
   }
@@ -105,6 +104,25 @@ ByteSpan FrameLog::get_slice(LogOffset offset, std::size_t max_bytes) const {
   }
   const ByteSpan remainder = ByteSpan(buffer_).subspan(offset - buffer_offset_);
   return remainder.first(std::min(max_bytes, remainder.size()));
+}
+
+std::vector<LogRange> FrameLog::list_missing_ranges(LogOffset end_offset,
+                                                    std::size_t max_count) const {
+  std::vector<LogRange> ranges;
+  LogOffset offset = get_end_offset();
+  for (auto slice = early_slices_.begin(); offset < end_offset && ranges.size() < max_count;) {
+    const bool is_last = slice == early_slices_.end();
+    if (const LogOffset gap_end = is_last ? end_offset : std::min(slice->first, end_offset);
+        gap_end > offset) {
+      ranges.push_back({offset, gap_end - offset});
+    }
+    if (is_last) {
+      break;
+    }
+    offset = std::max(offset, slice->first + slice->second.size());
+    ++slice;
+  }
+  return ranges;
 }
 
 ByteSpan FrameLog::get_frame(Tick tick) const {

@@ -22,6 +22,14 @@ struct LogPosition {
   TICKWIRE_FIELDS(tick, offset, is_final)
 };
 
+struct LogRange {
+  LogOffset offset = 0;
+  std::size_t size = 0;
+
+  TICKWIRE_FIELDS(offset, size)
+  bool operator==(const LogRange&) const = default;
+};
+
 // The stream is a sequence of records: 32 bits of size and flags, then the frame. Replicas copy it
 // in slices of any length, so a frame may be larger than a message. Does not allocate while its
 // size stays below an earlier one.
@@ -41,6 +49,9 @@ class FrameLog {
 
   // Returns up to `max_bytes` from `offset`, or nothing if `offset` is not retained.
   [[nodiscard]] ByteSpan get_slice(LogOffset offset, std::size_t max_bytes) const;
+  // Returns the first `max_count` ranges before `end_offset` that no slice has covered.
+  [[nodiscard]] std::vector<LogRange> list_missing_ranges(LogOffset end_offset,
+                                                          std::size_t max_count) const;
   // Requires get_start().tick < `tick` <= get_last_tick().
   [[nodiscard]] ByteSpan get_frame(Tick tick) const;
   // Requires get_start().tick <= `tick` <= get_last_tick().

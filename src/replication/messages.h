@@ -9,18 +9,24 @@
 
 namespace tickwire::replication {
 
-// The peer link delivers a message of several datagrams whole or not at all, so slices are small.
+// The peer link delivers a message of several datagrams whole or not at all. So a range of the log
+// that exceeds the first size travels in slices of the second, each of which fits one datagram.
 inline constexpr std::size_t kMaxSliceBytes = 4096;
+inline constexpr std::size_t kBulkSliceBytes = 1024;
+inline constexpr std::size_t kMaxMissingRangeCount = 100;
 // One TakeoverQuery is answered with the slices of up to this many bytes.
-inline constexpr std::size_t kMaxFetchBytes = 32 * kMaxSliceBytes;
+inline constexpr std::size_t kMaxFetchBytes = 128 * kBulkSliceBytes;
 inline constexpr std::size_t kSeedChunkBytes = 1024;
 inline constexpr std::size_t kMaxSeedBytes = std::size_t{256} << 20;
 
 // From a primary: a slice of its log, which may be empty, and the heartbeat.
 struct StreamMessage {
-  Term term = 0;               // 0 from a seeder that is not primary yet: only a heartbeat.
-  std::uint64_t sequence = 0;  // From 1, for each receiver.
+  Term term = 0;  // 0 from a seeder that is not primary yet: only a heartbeat.
+  // From 1, for each receiver. 0 if another slice follows at once: it is then answered only if it
+  // completes a frame.
+  std::uint64_t sequence = 0;
   LogOffset offset = 0;
+  LogOffset sent_offset = 0;  // The end of all slices so far.
   ByteSpan slice;
   ByteSpan hints;  // Of the frame that ends the slice.
   Tick replicated_tick = 0;
@@ -29,8 +35,8 @@ struct StreamMessage {
   Duration match_time{};               // Since tick 0, at the expected time of arrival.
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
 
-  TICKWIRE_FIELDS(term, sequence, offset, slice, hints, replicated_tick, saved_tick, trim_tick,
-                  match_time, schedule_version)
+  TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, replicated_tick, saved_tick,
+                  trim_tick, match_time, schedule_version)
 };
 
 struct StandbyHealth {
@@ -51,15 +57,15 @@ struct StandbyHealth {
 struct AckMessage {
   Term term = 0;
   std::uint64_t sequence = 0;
-  bool is_sealed = false;  // The standby refuses `term`, and this releases nothing.
-  bool has_gap = false;    // The slice started past `end_offset`.
+  bool is_sealed = false;                  // The standby refuses `term`, and this releases nothing.
+  std::vector<LogRange> missing_ranges{};  // Before the `sent_offset` of that message.
   LogOffset end_offset = 0;
   Tick last_tick = 0;
   Tick simulated_tick = 0;
   Tick durable_tick = 0;
   StandbyHealth health;
 
-  TICKWIRE_FIELDS(term, sequence, is_sealed, has_gap, end_offset, last_tick, simulated_tick,
+  TICKWIRE_FIELDS(term, sequence, is_sealed, missing_ranges, end_offset, last_tick, simulated_tick,
                   durable_tick, health)
 };
 

@@ -49,6 +49,7 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
       state_.log.get_byte_count() > state_.scale_byte_limit(kMaxLogBytes, kMaxLogTime)) {
     return;
   }
+  const Tick previous_tick = state_.log.get_last_tick();
   AckMessage ack;
   if (is_from_primary && !state_.is_sealed()) {
     ack = accept_stream(stream, now);
@@ -63,7 +64,9 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
     }
   }
   ack.sequence = stream.sequence;
-  state_.send(is_from_primary ? state_.config.primary : sender, ack, revision);
+  if (stream.sequence != 0 || ack.last_tick > previous_tick) {
+    state_.send(is_from_primary ? state_.config.primary : sender, ack, revision);
+  }
 }
 
 AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
@@ -87,7 +90,9 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   state_.trim_tick = std::max(state_.trim_tick, std::min(stream.trim_tick, last.tick));
 
   AckMessage ack = make_ack(stream.term, now);
-  ack.has_gap = stream.offset > log.get_end_offset();
+  if (stream.sequence != 0) {
+    ack.missing_ranges = log.list_missing_ranges(stream.sent_offset, kMaxMissingRangeCount);
+  }
   return ack;
 }
 
@@ -153,7 +158,7 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
     reply.bid.decision = takeover_->get_decision();
   }
   do {
-    reply.slice = query.is_seal ? log.get_slice(reply.offset, kMaxSliceBytes) : ByteSpan();
+    reply.slice = query.is_seal ? log.get_slice(reply.offset, kBulkSliceBytes) : ByteSpan();
     state_.send(sender, reply, kAnyRevision);
     reply.offset += reply.slice.size();
   } while (!reply.slice.empty() && reply.offset < log.get_end_offset() &&
