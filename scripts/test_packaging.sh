@@ -57,6 +57,13 @@ test_manual_links() {
   done
 }
 
+test_production_node() {
+  prepare_installation
+  build_project prefix/share/tickwire/examples/box2d_shooter shooter -DCMAKE_PREFIX_PATH="$PWD/prefix"
+  run_quietly "$source_directory/tests/packaging/check_production_node.sh" prefix/lib \
+    shooter/box2d_shooter shooter/box2d_shooter_node
+}
+
 run_cpp_client() { exec stdbuf -oL hockey/hockey_client "$1"; }
 run_c_client() { exec c_client/hockey_c_client hockey.schema "$1"; }
 run_csharp_client() { LD_LIBRARY_PATH=prefix/lib exec mono HockeyClient.exe hockey.schema "$1"; }
@@ -113,7 +120,7 @@ test_deb() {
 }
 
 tests=("$@")
-((${#tests[@]} > 0)) || tests=(find_package manual_links c_api client_only fetch_content deb)
+((${#tests[@]} > 0)) || tests=(find_package production_node manual_links c_api client_only fetch_content deb)
 for name in "${tests[@]}"; do
   echo "Packaging test: $name"
   "test_$name"

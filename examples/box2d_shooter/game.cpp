@@ -40,6 +40,11 @@ class ShooterGame final : public Game {
                                              info_.parameters.get_string("map"), crate_count));
   }
 
+  Status restore(const World& world, ByteSpan /*saved*/) override {
+    physics_.synchronize_bodies(world);
+    return {};
+  }
+
   void handle_join(TickContext& context, const JoinInfo& join) override {
     if (join.is_spectator) {
       return;

@@ -1,0 +1,71 @@
+#!/usr/bin/env bash
+# Checks that a program on tickwire::node contains no test code, and that its nodes carry a match of
+# the Box2D example through a failover.
+#
+#   check_production_node.sh LIBRARY_DIRECTORY DEVELOPMENT_PROGRAM PRODUCTION_PROGRAM
+set -euo pipefail
+# shellcheck source=tests/support/background_jobs.sh
+source "$(dirname "$0")/../support/background_jobs.sh"
+
+library_directory=$1
+development=$2
+production=$3
+directory=$(mktemp -d)
+trap 'stop_background_jobs; rm -rf "$directory"' EXIT
+
+fail() { echo "error: $*" >&2 && exit 1; }
+
+# Prints the functions of the program $1 that belong to scenarios, local clusters or fault injection.
+list_test_functions() {
+  nm --defined-only --just-symbols --demangle "$1" >"$directory/symbols"
+  grep -F -x -f "$directory/scenario_functions" "$directory/symbols" || true
+  grep -E 'tickwire::(LocalCluster|FaultFile|FaultyPeerLink)::' "$directory/symbols" || true
+}
+
+nm --defined-only --demangle "$library_directory"/libtickwire_{scenario,development_cli}.a |
+  sed -n 's/^[0-9a-f]* T //p' >"$directory/scenario_functions"
+list_test_functions "$development" >"$directory/found"
+for name in simulate_scenario run_scenario_on_processes LocalCluster FaultFile FaultyPeerLink; do
+  grep -q "tickwire::$name" "$directory/found" || fail "$development lacks $name"
+done
+found=$(list_test_functions "$production")
+[[ -z $found ]] || fail "$production contains: $found"
+
+for arguments in scenario cluster bots check "node --enable-fault-injection"; do
+  status=0
+  # shellcheck disable=SC2086  # The arguments are split on purpose.
+  "$production" $arguments 2>"$directory/error" || status=$?
+  if ((status != 2)) || ! grep -q "not expected" "$directory/error"; then
+    fail "$production accepts \"$arguments\""
+  fi
+done
+
+"$development" cluster up --nodes 4 --node-executable "$production" \
+  --directory "$directory/cluster" --json >"$directory/up.json" &
+cluster_pid=$!
+wait_until test -s "$directory/up.json"
+query_cluster() { jq -r "$1" "$directory/up.json"; }
+TICKWIRE_KEY_DIRECTORY=$(query_cluster .key_directory)
+export TICKWIRE_KEY_DIRECTORY
+cat >"$directory/scenario.toml" <<'END'
+warmup_s = 3
+duration_s = 6
+match = { player_count = 4 }
+world = { crate_count = 100 }
+expect = { primary_change_count = { min = 1 } }
+END
+"$development" bots "$directory/scenario.toml" --history "$directory/history" --quiet \
+  --api-url "$(query_cluster '[.nodes[].api_url] | join(",")')" &
+bots_pid=$!
+
+wait_until grep -q "started on map" "$directory"/cluster/node-*.log
+sleep 4 # The scenario's warm-up.
+primary_node=$("$production" match list --api-url "$(query_cluster '.nodes[0].api_url')" --json |
+  jq -r '.matches[0].primary.node')
+primary_pid=$(query_cluster ".nodes[] | select(.name == \"$primary_node\") | .pid")
+[[ /proc/$primary_pid/exe -ef $production ]] || fail "the primary does not run $production"
+kill -KILL "$primary_pid"
+wait "$bots_pid"
+kill "$cluster_pid"
+wait "$cluster_pid"
+"$development" check "$directory/history" --journal "$directory/cluster"
