@@ -45,7 +45,12 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Journal writes fail or the disk is short of space.
+          summary: Journal writes fail or hang, or the disk is short of space.
+      - alert: TickwireJournalDeleted
+        expr: increase(tickwire_journal_restored_segments_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Something has deleted files in the node's data directory.
       - alert: TickwireArchiveError
         expr: increase(tickwire_events_total{kind="archive_error"}[5m]) > 0
         labels: {severity: critical}
@@ -71,6 +76,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Most etcd requests fail, so matches cannot be created or fail over.
+      - alert: TickwireEtcdAlarm
+        expr: max(tickwire_etcd_alarm) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: etcd has an alarm such as NOSPACE, so matches cannot be created or fail over.
       - alert: TickwireOverloaded
         expr: min by (instance) (tickwire_snapshot_rate_limit_hertz) < 60
         for: 2m

@@ -135,3 +135,22 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TickwireCapacityLow",alertstate="firing"})
         eval_time: 6m
         exp_samples: []
+  - interval: 30s
+    input_series:
+      - {series: 'tickwire_journal_restored_segments_total{instance="healthy"}', values: 3x20}
+      - {series: 'tickwire_journal_restored_segments_total{instance="failing"}', values: 0x8 1x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireJournalDeleted",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
+      - {series: 'tickwire_etcd_alarm{instance="a"}', values: 0x14 1x6}
+      - {series: 'tickwire_etcd_alarm{instance="b"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireEtcdAlarm",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="TickwireEtcdAlarm",alertstate="firing"})
+        eval_time: 6m
+        exp_samples: []

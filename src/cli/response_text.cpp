@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <map>
+#include <set>
+
 #include "common/error.h"
 #include "runtime/http/api_fields.h"
 
@@ -68,6 +71,23 @@ std::string format_body(const MatchPage& page) {
   return format_table(rows);
 }
 
+// One line per reason, because an etcd alarm affects every node.
+std::string format_unready_reasons(const WorkerPage& page) {
+  std::map<std::string, std::set<std::string>> nodes_by_reason;
+  for (const WorkerStatus& worker : page.workers) {
+    if (worker.health && !worker.health->unready_reason.empty()) {
+      nodes_by_reason[worker.health->unready_reason].insert(worker.endpoint.node);
+    }
+  }
+  std::string text = nodes_by_reason.empty() ? "" : "\n";
+  for (const auto& [reason, nodes] : nodes_by_reason) {
+    text += fmt::format("not ready: {}{}: {}\n", *nodes.begin(),
+                        nodes.size() > 1 ? fmt::format(" and {} more", nodes.size() - 1) : "",
+                        escape_text(reason));
+  }
+  return text;
+}
+
 std::string format_body(const WorkerPage& page) {
   Rows rows{{"NODE", "MACHINE", "ZONE", "BUILD", "ADDRESS", "STATE", "PRIMARIES", "STANDBYS",
              "SESSIONS", "LOAD", "RATE"}};
@@ -89,7 +109,7 @@ std::string format_body(const WorkerPage& page) {
     }
     rows.push_back(std::move(row));
   }
-  return format_table(rows);
+  return format_table(rows) + format_unready_reasons(page);
 }
 
 std::string format_body(const IssuedToken& token) { return token.token + "\n"; }

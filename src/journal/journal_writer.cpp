@@ -122,7 +122,6 @@ Status JournalWriter::write_batch() {
     batch_size += size;
   }
   ByteSpan batch = ByteSpan(buffer_).first(batch_size);
-  segments_.back().size += batch_size;
   TICKWIRE_RETURN_IF_ERROR(file_->append(batch));
   TICKWIRE_RETURN_IF_ERROR(file_->sync());
 
@@ -131,6 +130,7 @@ Status JournalWriter::write_batch() {
     batch = batch.subspan(size);
   }
   synced_size_ += batch_size;
+  segments_.back().size = synced_size_;
   durable_record_count_ += record_count;
   buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(batch_size));
   record_sizes_.erase(record_sizes_.begin(),

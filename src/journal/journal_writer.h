@@ -36,6 +36,8 @@ class JournalWriter {
   // writes them again, to a new segment. While the writer is unhealthy, call it about every 100 ms
   // even if nothing is buffered, so that it notices a recovery.
   Status commit();
+  // Makes the next commit start a new segment.
+  void close_segment() { file_.reset(); }
 
   // The first so many appended records are durable.
   [[nodiscard]] std::uint64_t get_durable_record_count() const { return durable_record_count_; }
@@ -47,6 +49,10 @@ class JournalWriter {
   [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }
   // The size of all segments.
   [[nodiscard]] std::uint64_t get_disk_bytes() const;
+  // In order, with their synced sizes.
+  [[nodiscard]] const std::deque<SegmentFile>& get_segments() const { return segments_; }
+  // Returns the first segment that an open replica needs, or the maximum index if none is open.
+  [[nodiscard]] SegmentIndex find_oldest_open_index() const;
 
  private:
   JournalWriter(FileSystem& files, JournalOptions options, std::uint64_t salt);
@@ -59,7 +65,6 @@ class JournalWriter {
   Status write_marker();
   void abandon_segment();
   void track_replica(ByteSpan record);
-  [[nodiscard]] SegmentIndex find_oldest_open_index() const;
   [[nodiscard]] Status check_free_space() const;
   // Returns an error if the disk is still short of space, or a deletion failed.
   Status delete_expired_segments();

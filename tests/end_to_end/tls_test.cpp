@@ -3,6 +3,7 @@
 #include "runtime/local/local_certificates.h"
 #include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
+#include "support/namespace_fixture.h"
 
 namespace tickwire::test {
 namespace {
@@ -93,6 +94,70 @@ TEST_F(TlsTest, ReloadTakesARenewedCertificateAndSurvivesABrokenOne) {
   create_certificate("api", "other-ca");
   node->send_signal(SIGHUP);
   EXPECT_TRUE(wait_until([&] { return is_ready("other-ca"); }));
+}
+
+TEST_F(TlsTest, CaFileReplacesTheCertificatesOfTheSystem) {
+  if (!can_create_namespaces("-rm")) {
+    GTEST_SKIP() << "user and mount namespaces are not available";
+  }
+  start_node();
+  std::filesystem::create_directory(get_path("system"));
+  std::filesystem::copy_file(get_path("ca.pem"), get_path("system/ca-certificates.crt"));
+  ASSERT_THAT(run_command({"openssl", "rehash", get_path("system")}), exits_with(0));
+  const auto run_with_system_ca = [&](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(),
+                     {"unshare", "-rm", "sh", "-c", R"(mount --bind "$0" /etc/ssl/certs && "$@")",
+                      get_path("system"), kTestServer});
+    return run_command(std::move(arguments));
+  };
+  std::vector<std::string> status{"status", "--api-url", api_url, "--key-directory",
+                                  get_path("keys")};
+  ASSERT_THAT(run_with_system_ca(status), exits_with(0));
+
+  status.insert(status.end(), {"--ca-file", get_path("other-ca.pem")});
+  EXPECT_THAT(run_with_system_ca(status), exits_with(1, "certificate"));
+  EXPECT_THAT(run_with_system_ca({"doctor", "--config", get_path("node.toml"), "--etcd-ca-file",
+                                  get_path("other-ca.pem")}),
+              exits_with(1, "certificate"));
+}
+
+TEST_F(TlsTest, NodeNamesATlsErrorAndUsesACorrectedCaFileWithoutARestart) {
+  const std::string authority = *read_file(get_path("ca.pem"));
+  const std::string ca_file = write_file("etcd-ca.pem", *read_file(get_path("other-ca.pem")));
+  node = *ChildProcess::start(
+      {{kTestServer, "node", "--config", get_path("node.toml"), "--etcd-ca-file", ca_file},
+       get_path("node.log")});
+  HttpClient client({get_path("ca.pem")});
+  EXPECT_TRUE(wait_until([&] {
+    return client.call({.url = api_url + "/readyz"}).body.find("certificate") != std::string::npos;
+  }));
+
+  write_file("etcd-ca.pem", authority);
+  EXPECT_TRUE(wait_until([&] { return is_ready("ca"); }));
+}
+
+using TlsClusterTest = ClusterTest;
+
+// Without the client's key, no handshake can succeed.
+TEST_F(TlsClusterTest, SimultaneousTakeoversNeedNoHandshake) {
+  constexpr int kMatchCount = 30;
+  start_cluster({.node_count = 3, .uses_etcd_tls = true});
+  for (int index = 0; index < kMatchCount; ++index) {
+    create_match(0, std::to_string(index));
+  }
+  std::filesystem::remove(cluster->get_directory() / "tls/etcd-client.key");
+  cluster->signal_node(0, SIGKILL);
+
+  for (int index = 0; index < kMatchCount; ++index) {
+    EXPECT_TRUE(wait_until([&] {
+      const auto match = call_api<MatchStatus>(1, GetMatchRequest{std::to_string(index)});
+      return match.progress && get_node_index(match.summary.primary) != 0;
+    }));
+  }
+  for (const std::size_t index : {1, 2}) {
+    EXPECT_THAT(*read_file(cluster->get_nodes()[index].log_file),
+                testing::Not(testing::HasSubstr("etcd-client.key")));
+  }
 }
 
 }  // namespace

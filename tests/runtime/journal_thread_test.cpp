@@ -7,13 +7,15 @@
 namespace tickwire::test {
 namespace {
 
+constexpr std::size_t kSegmentBytes = 1 << 18;
+
 class JournalThreadTest : public DirectoryTest {
  protected:
   JournalThreadTest() {
-    std::filesystem::create_directory(get_path("journal"));
     SeededEntropy entropy(1);
     journal.emplace(
-        *JournalWriter::open(files, {.min_free_bytes = 0}, entropy), 2,
+        *JournalWriter::open(files, {.segment_bytes = kSegmentBytes, .min_free_bytes = 0}, entropy),
+        guard, 2,
         [this](const JournalCommit& commit) { failure_count += commit.status.is_ok() ? 0 : 1; });
   }
 
@@ -24,6 +26,28 @@ class JournalThreadTest : public DirectoryTest {
     if (is_urgent) {
       journal->get_queue(worker_index).start_commit();
     }
+  }
+
+  // Returns when the record is durable.
+  void commit_record(const JournalRecord& record) {
+    const std::uint64_t durable_count = get_progress(0).durable_record_count;
+    Bytes bytes;
+    encode_record(record, bytes);
+    journal->get_queue(0).append_record(bytes, /*is_urgent=*/true);
+    journal->get_queue(0).start_commit();
+    ASSERT_TRUE(wait_until([&] { return get_progress(0).durable_record_count > durable_count; }));
+  }
+
+  // Leaves replica 7 open, with "first" in segment 1 and "second" in segment 2.
+  void write_two_segments() {
+    commit_record({7, ReplicaStartRecord{.checkpoint = to_byte_span("first")}});
+    commit_record({7, FrameRecord{Bytes(kSegmentBytes, std::byte{1})}});
+    commit_record({7, FrameRecord{to_byte_span("second")}});
+  }
+
+  std::string read_segment(SegmentIndex index) {
+    const Result<std::string> content = read_file(files.get_path(make_segment_name(index)));
+    return content.is_ok() ? *content : "";
   }
 
   JournalProgress get_progress(std::size_t worker_index) {
@@ -37,6 +61,7 @@ class JournalThreadTest : public DirectoryTest {
   }
 
   std::unique_ptr<FaultFile> faults = *FaultFile::open(get_path("faults"));
+  JournalGuard guard = *JournalGuard::open(get_path(), get_path("journal"));
   DiskFileSystem files{get_path("journal"), faults.get()};
   std::atomic<int> failure_count = 0;
   std::optional<JournalThread> journal;
@@ -90,6 +115,40 @@ TEST_F(JournalThreadTest, DestructorCommitsTheQueuedRecords) {
 
   EXPECT_THAT(*read_file(files.get_path((*files.list_files()).back().name)),
               testing::HasSubstr("the last record"));
+}
+
+TEST_F(JournalThreadTest, MovedDirectoryIsRestoredAndLockedBeforeTheNextRecordIsDurable) {
+  write_two_segments();
+  std::filesystem::rename(get_path("journal"), get_path("moved"));
+  commit_record({7, FrameRecord{to_byte_span("third")}});
+
+  EXPECT_NE(read_segment(1).find("first"), std::string::npos);
+  EXPECT_NE(read_segment(2).find("second"), std::string::npos);
+  EXPECT_NE(read_segment(3).find("third"), std::string::npos);
+  EXPECT_THAT(JournalGuard::open(get_path("other"), get_path("journal")).get_status(),
+              is_error(StatusCode::kFailedPrecondition, "another node uses"));
+}
+
+TEST_F(JournalThreadTest, IdleThreadRestoresAnEarlierSegmentOnlyWhileAReplicaNeedsIt) {
+  write_two_segments();
+  write_file("journal/" + make_segment_name(1), "replaced");
+  EXPECT_TRUE(wait_until([&] { return read_segment(1).find("first") != std::string::npos; }));
+
+  commit_record({7, ReplicaCloseRecord{}});
+  ASSERT_TRUE(files.remove_file(make_segment_name(1)).is_ok());
+  journal.reset();
+  EXPECT_EQ(read_segment(1), "");
+  EXPECT_EQ(failure_count, 0);
+}
+
+TEST_F(JournalThreadTest, NothingIsDurableAfterASegmentWasTruncated) {
+  write_two_segments();
+  std::filesystem::resize_file(files.get_path(make_segment_name(2)), 0);
+  append_record(0, true);
+
+  ASSERT_TRUE(wait_until([&] { return failure_count >= 3; }));
+  EXPECT_FALSE(get_progress(0).is_healthy);
+  EXPECT_EQ(get_progress(0).durable_record_count, 3);
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "node/control/listing.h"
+#include "node/control/worker_health.h"
 #include "transport/peer_datagram.h"
 
 namespace tickwire {

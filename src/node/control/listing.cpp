@@ -4,12 +4,11 @@
 #include <ranges>
 
 #include "node/control/match_scan.h"
+#include "node/control/worker_health.h"
 #include "node/control/worker_record.h"
 
 namespace tickwire {
 namespace {
-
-constexpr Duration kHealthTimeout = 500ms;
 
 // The page is complete when the last call that refers to it has finished.
 struct PendingWorkerPage {
@@ -32,15 +31,13 @@ void add_health(WorkerContext& context, WorkerPage page,
   const auto pending = std::make_shared<PendingWorkerPage>(
       PendingWorkerPage{std::move(page), worker_count, callback});
   for (WorkerStatus& worker : pending->page.workers) {
-    context.rpc.call(worker.endpoint, GetHealthRequest{}, {kHealthTimeout},
-                     [pending, &worker](const Result<WorkerHealth>& health) {
-                       if (health.is_ok()) {
-                         worker.health = *health;
-                       }
-                       if (--pending->pending_call_count == 0) {
-                         pending->callback({.body = std::move(pending->page)});
-                       }
-                     });
+    fetch_worker_health(context, worker.endpoint,
+                        [pending, &worker](std::optional<WorkerHealth> health) {
+                          worker.health = std::move(health);
+                          if (--pending->pending_call_count == 0) {
+                            pending->callback({.body = std::move(pending->page)});
+                          }
+                        });
   }
 }
 

@@ -5,11 +5,6 @@
 
 namespace tickwire {
 
-struct GetHealthRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kGetHealth;
-  using Response = WorkerHealth;
-};
-
 // Each makes one attempt and calls `callback` once, after returning.
 void list_matches(WorkerContext& context, const ListMatchesRequest& request,
                   const Callback<ControlResponse>& callback);

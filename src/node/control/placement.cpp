@@ -4,6 +4,8 @@
 #include <cmath>
 #include <memory>
 
+#include "node/control/worker_health.h"
+
 namespace tickwire {
 namespace {
 
@@ -104,8 +106,25 @@ class Placement : public std::enable_shared_from_this<Placement> {
       if (sample_age_ == SampleAge::kAny) {
         directory_.expire_sample(replica_.spec.build);  // For the same reason, in the next search.
       }
-      callback_(make_error(StatusCode::kUnavailable, R"(no eligible node of build "{}" answered)",
-                           replica_.spec.build));
+      report_no_candidate();
+    }
+  }
+
+  void report_no_candidate() {
+    const auto report = [self = shared_from_this()](const std::string& reason) {
+      const std::string& build = self->replica_.spec.build;
+      self->callback_(
+          reason.empty()
+              ? make_error(StatusCode::kUnavailable, R"(no eligible node of build "{}" answered)",
+                           build)
+              : make_error(StatusCode::kUnavailable,
+                           R"(no node of build "{}" takes the match; node "{}" says: {})", build,
+                           self->ineligible_worker_->node, reason));
+    };
+    if (replica_.is_new_match && ineligible_worker_) {
+      fetch_unready_reason(context_, *ineligible_worker_, report);
+    } else {
+      report("");
     }
   }
 
@@ -136,6 +155,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
     if (report.is_ok() && report->is_eligible) {
       candidates_.push_back({worker, !report->has_capacity,
                              is_retained(worker, &WorkerEndpoint::zone), report->score});
+    }
+    if (report.is_ok() && !report->is_eligible) {
+      ineligible_worker_ = worker;
     }
     if (round != round_ || pending_probe_count_ == 0) {
       return;
@@ -239,6 +261,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
   std::function<bool()> handle_load_progress_;
   WorkerDirectory::Sample unprobed_workers_;
   std::vector<Candidate> candidates_;
+  std::optional<WorkerEndpoint> ineligible_worker_;
   SampleAge sample_age_{};
   int round_ = 0;
   int last_round_ = 0;  // For the current sample.

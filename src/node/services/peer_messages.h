@@ -40,6 +40,7 @@ enum class RpcMethod : std::uint8_t {
   kIsListingCopies,
   kOfferPrimary,
   kProbeLatency,
+  kGetUnreadyReason,
 };
 
 struct RpcRequestMessage {

@@ -2,9 +2,9 @@
 
 #include "node/archive/copy_service.h"
 #include "node/control/key_monitor.h"
-#include "node/control/listing.h"
 #include "node/control/primary_service.h"
 #include "node/control/request_router.h"
+#include "node/control/worker_health.h"
 
 namespace tickwire {
 namespace {
@@ -189,10 +189,8 @@ class Worker::Implementation final : private PeerReceiver {
 
 Worker::Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
     : implementation_(std::make_unique<Implementation>(std::move(options), game, io, now)) {
-  implementation_->context.rpc.serve<GetHealthRequest>(
-      [this](const GetHealthRequest&, const Callback<WorkerHealth>& respond) {
-        respond({is_ready(), get_stats()});
-      });
+  serve_health_requests(implementation_->context,
+                        [this] { return WorkerHealth{is_ready(), get_stats()}; });
 }
 
 Worker::~Worker() = default;

@@ -29,6 +29,8 @@ struct WorkerOptions {
   Duration record_retention = 24h;
   bool allows_fault_injection = false;
   CrashHook crash_hook = raise_segmentation_fault;  // What an injected game crash does.
+  // Optional. Returns why the node takes no new matches, or "". Must not wait for I/O.
+  std::function<std::string()> get_unready_reason;
 };
 
 struct JournalProgress {

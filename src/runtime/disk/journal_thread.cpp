@@ -9,12 +9,13 @@ void JournalQueue::append_record(ByteSpan record, bool is_urgent) {
   });
 }
 
-JournalThread::JournalThread(std::unique_ptr<JournalWriter> writer, std::size_t worker_count,
-                             Observer observer)
-    : writer_(std::move(writer)), observer_(std::move(observer)) {
+JournalThread::JournalThread(std::unique_ptr<JournalWriter> writer, JournalGuard& guard,
+                             std::size_t worker_count, Observer observer)
+    : writer_(std::move(writer)), guard_(guard), observer_(std::move(observer)) {
   for (std::size_t index = 0; index < worker_count; ++index) {
     queues_.emplace_back(wakeup_).is_healthy_ = writer_->is_healthy();
   }
+  std::ignore = guard_.hold_segments(*writer_);  // The first commit reports an error.
   thread_ = std::thread([this] { run_loop(); });
 }
 
@@ -26,15 +27,22 @@ JournalThread::~JournalThread() {
 
 void JournalThread::run_loop() {
   set_thread_name("journal");
+  using Scope = JournalGuard::Scope;
+  TimePoint next_check_time;
   for (bool is_last_commit = false; !is_last_commit;) {
     std::ignore = wakeup_.wait_until(read_monotonic_clock() + kBackgroundCommitInterval);
     is_last_commit = is_stopping_;
     for (JournalQueue& queue : queues_) {
       collect_records(queue);
     }
-    const bool has_work = writer_->get_buffered_bytes() > 0 || !writer_->is_healthy();
+    // An idle node must also notice that its disk has filled or its directory is gone.
+    const TimePoint now = read_monotonic_clock();
+    const bool is_check_due = now >= next_check_time || is_last_commit;
+    next_check_time = is_check_due ? now + kBackgroundCommitInterval : next_check_time;
+    const bool has_work = writer_->get_buffered_bytes() > 0 || is_check_due;
+    const Scope scope = is_check_due ? Scope::kAllSegments : Scope::kLastSegment;
     // Each attempt after a failure starts a segment, so urgent records must not hasten it.
-    if (has_work && !commit_records().is_ok() && !is_last_commit) {
+    if (has_work && !commit_records(scope).is_ok() && !is_last_commit) {
       std::this_thread::sleep_for(kBackgroundCommitInterval);
       wakeup_.notify();
     }
@@ -50,11 +58,16 @@ void JournalThread::collect_records(JournalQueue& queue) {
   queue.awaits_notification_ |= std::exchange(batch.has_urgent_record, false);
 }
 
-Status JournalThread::commit_records() {
+Status JournalThread::commit_records(JournalGuard::Scope scope) {
   const TimePoint start_time = read_monotonic_clock();
-  Status status = writer_->commit();
-  const Duration latency = read_monotonic_clock() - start_time;
-  const bool is_healthy = writer_->is_healthy();
+  const bool has_records = writer_->get_buffered_bytes() > 0;
+  Status status = guard_.restore_segments(*writer_, scope);
+  status = status.is_ok() ? writer_->commit() : status;
+  status = status.is_ok() ? guard_.hold_segments(*writer_) : status;
+  const std::optional<Duration> latency =
+      has_records ? std::optional(read_monotonic_clock() - start_time) : std::nullopt;
+  const Status& health = status.is_ok() ? writer_->get_health() : status;
+  const bool is_healthy = health.is_ok();
   for (JournalQueue& queue : queues_) {
     bool should_notify = queue.is_healthy_.exchange(is_healthy) != is_healthy;
     if (status.is_ok()) {
@@ -65,7 +78,7 @@ Status JournalThread::commit_records() {
       queue.worker_wakeup_.notify();
     }
   }
-  observer_({status, latency, writer_->get_health(), writer_->get_disk_bytes()});
+  observer_({status, latency, health, writer_->get_disk_bytes(), guard_.get_restored_count()});
   return status;
 }
 

@@ -6,6 +6,7 @@
 
 #include "journal/journal_writer.h"
 #include "node/worker/worker.h"
+#include "runtime/disk/journal_guard.h"
 #include "runtime/system/mailbox.h"
 #include "runtime/system/system.h"
 
@@ -42,17 +43,20 @@ class JournalQueue {
 
 struct JournalCommit {
   Status status;
-  Duration latency{};
+  std::optional<Duration> latency;  // Absent if there were no records.
   Status health;
   std::uint64_t disk_bytes = 0;
+  std::uint64_t restored_segment_count = 0;  // Since the start.
 };
 
 class JournalThread {
  public:
-  // Runs on the journal thread after each commit.
+  // Runs on the journal thread after each commit, also of an idle node.
   using Observer = std::function<void(const JournalCommit&)>;
 
-  JournalThread(std::unique_ptr<JournalWriter> writer, std::size_t worker_count, Observer observer);
+  // `guard` is for the directory of `writer`, and must outlive this object.
+  JournalThread(std::unique_ptr<JournalWriter> writer, JournalGuard& guard,
+                std::size_t worker_count, Observer observer);
   // Tries once to commit what is queued.
   ~JournalThread();
 
@@ -61,9 +65,10 @@ class JournalThread {
  private:
   void run_loop();
   void collect_records(JournalQueue& queue);
-  Status commit_records();
+  Status commit_records(JournalGuard::Scope scope);
 
   std::unique_ptr<JournalWriter> writer_;
+  JournalGuard& guard_;
   Observer observer_;
   WakeupEvent wakeup_;
   std::deque<JournalQueue> queues_;

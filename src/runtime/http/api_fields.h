@@ -82,6 +82,7 @@ inline void map_fields(JsonMapper& mapper, WorkerStats& stats) {
 
 inline void map_fields(JsonMapper& mapper, WorkerHealth& health) {
   mapper.map("is_ready", health.is_ready);
+  mapper.map("unready_reason", health.unready_reason);
   map_fields(mapper, health.stats);
 }
 

@@ -27,11 +27,10 @@ void set_value(prometheus::Gauge& gauge, Number value) {
 NodeMetrics::NodeMetrics(const std::string& game, const std::string& build)
     : commit_latency_(get_histogram("tickwire_journal_commit_seconds",
                                     "Write and fsync of one batch of journal records")),
-      journal_health_(get_gauge("tickwire_journal_healthy",
-                                "0 while journal writes fail or the disk is short of space")),
+      restored_segments_(get_counter("tickwire_journal_restored_segments_total",
+                                     "Segments in use that were deleted, and written again")),
       journal_size_(get_gauge("tickwire_journal_bytes", "Size of the journal on disk")) {
   get_gauge("tickwire_build_info", "Always 1", {{"game", game}, {"build", build}}).Set(1);
-  journal_health_.Set(1);
   for (std::size_t kind = 0; kind < kNodeEventKindCount; ++kind) {
     get_event_counter(static_cast<NodeEventKind>(kind));
   }
@@ -120,8 +119,10 @@ void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& sta
 }
 
 void NodeMetrics::record_journal_commit(const JournalCommit& commit) {
-  commit_latency_.Observe(to_seconds(commit.latency));
-  set_value(journal_health_, commit.health.is_ok());
+  if (commit.latency) {
+    commit_latency_.Observe(to_seconds(*commit.latency));
+  }
+  set_total(restored_segments_, commit.restored_segment_count);
   set_value(journal_size_, commit.disk_bytes);
 }
 
@@ -141,8 +142,13 @@ void NodeMetrics::record_api_request(const std::string& route, int status_code, 
   }
 }
 
-void NodeMetrics::record_readiness(bool is_ready) {
-  set_value(get_gauge("tickwire_ready", "1 while the node takes new matches"), is_ready);
+void NodeMetrics::record_health(const Health& health) {
+  set_value(get_gauge("tickwire_ready", "1 while the node takes new matches"), health.is_ready);
+  set_value(get_gauge("tickwire_journal_healthy",
+                      "0 while journal writes fail or hang, or the disk is short of space"),
+            health.is_journal_healthy);
+  set_value(get_gauge("tickwire_etcd_alarm", "1 while etcd has an alarm and refuses writes"),
+            health.has_etcd_alarm);
 }
 
 std::string NodeMetrics::format_text() {

@@ -17,7 +17,12 @@ class NodeMetrics {
   void record_journal_commit(const JournalCommit& commit);
   void record_etcd_request(const Status& status, Duration latency);
   void record_api_request(const std::string& route, int status_code, Duration latency);
-  void record_readiness(bool is_ready);
+  struct Health {
+    bool is_ready = false;
+    bool is_journal_healthy = false;
+    bool has_etcd_alarm = false;
+  };
+  void record_health(const Health& health);
 
   // Returns Prometheus's text format.
   [[nodiscard]] std::string format_text();
@@ -35,7 +40,7 @@ class NodeMetrics {
 
   prometheus::Registry registry_;
   prometheus::Histogram& commit_latency_;
-  prometheus::Gauge& journal_health_;
+  prometheus::Counter& restored_segments_;
   prometheus::Gauge& journal_size_;
 };
 

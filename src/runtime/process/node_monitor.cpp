@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kMinWorkerSilence = 4 * kWorkerReportInterval;
 constexpr Duration kMaxWorkerSilence = 5s;
+constexpr Duration kMaxJournalSilence = 5s;
 constexpr Duration kStallConfirmationTime = 2s;
 
 LogLevel get_log_level(NodeEventKind kind) {
@@ -82,8 +83,18 @@ void NodeMonitor::log_event(std::size_t worker_index, const NodeEvent& event) co
 
 void NodeMonitor::handle_journal_commit(const JournalCommit& commit) {
   metrics_.record_journal_commit(commit);
+  if (const std::uint64_t count = commit.restored_segment_count - restored_segment_count_;
+      count > 0) {
+    restored_segment_count_ += count;
+    logger_.log(LogLevel::kError, "journal_restored",
+                {{"detail", fmt::format("{} segments in use had been deleted, moved or replaced; "
+                                        "archive files are not restored",
+                                        count)}});
+  }
   const bool is_healthy = commit.health.is_ok();
-  if (std::exchange(is_journal_healthy_, is_healthy) == is_healthy) {
+  const std::scoped_lock lock(mutex_);
+  journal_commit_time_ = read_monotonic_clock();
+  if (std::exchange(journal_health_, commit.health).is_ok() == is_healthy) {
     return;
   }
   if (is_healthy) {
@@ -91,6 +102,18 @@ void NodeMonitor::handle_journal_commit(const JournalCommit& commit) {
   } else {
     logger_.log(LogLevel::kError, "journal_unhealthy", {{"detail", commit.health.get_message()}});
   }
+}
+
+Status NodeMonitor::check_journal_health(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  if (now - journal_commit_time_ > kMaxJournalSilence) {
+    return make_error(StatusCode::kUnavailable, "the journal has waited over {} s for the disk",
+                      kMaxJournalSilence / 1s);
+  }
+  return journal_health_.is_ok()
+             ? Status()
+             : make_error(StatusCode::kUnavailable, "the journal is unhealthy: {}",
+                          journal_health_.get_message());
 }
 
 void NodeMonitor::handle_etcd_request(const Status& status, Duration latency) {

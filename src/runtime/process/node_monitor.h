@@ -20,6 +20,9 @@ class NodeMonitor {
   void handle_journal_commit(const JournalCommit& commit);
   void handle_etcd_request(const Status& status, Duration latency);
 
+  // Thread-safe. An error while the journal is unhealthy, or has finished no commit for 5 s.
+  Status check_journal_health(TimePoint now) const;
+
   // Logs what `doctor` would find wrong with etcd. Blocks.
   void log_etcd_findings(const EtcdOptions& options) const;
 
@@ -42,12 +45,14 @@ class NodeMonitor {
   Logger logger_;
   NodeMetrics metrics_;
   FileDescriptor report_file_;
-  bool is_journal_healthy_ = true;
+  std::uint64_t restored_segment_count_ = 0;
   bool is_etcd_answering_ = true;
   TimePoint stall_deadline_ = kNever;
   Status stall_error_;
   mutable std::mutex mutex_;
   std::vector<WorkerReport> latest_reports_;
+  Status journal_health_;
+  TimePoint journal_commit_time_ = read_monotonic_clock();
 };
 
 }  // namespace tickwire

@@ -1,9 +1,6 @@
 #include "runtime/process/node_process.h"
 
-#include <fcntl.h>
 #include <malloc.h>
-#include <sys/file.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -41,6 +38,11 @@ class StandaloneStore final : public StoreService {
 
 enum class NodeMode : std::uint8_t { kServing, kCordoned, kDraining };
 
+struct NodeState {
+  std::string name;
+  std::string unready_reason;  // Empty while the node is ready.
+};
+
 struct BoundListener {
   UdpSocket socket;
   Address advertised_address;
@@ -76,6 +78,14 @@ Result<HttpServerOptions> load_server_options(const NodeConfig& config) {
   return options;
 }
 
+// A worker sees only that a request has not finished.
+Status add_etcd_cause(const Status& status, const EtcdHealth& health) {
+  const Status& cause = health.alarm.is_ok() ? health.access : health.alarm;
+  return status.get_code() != StatusCode::kUnavailable || cause.is_ok()
+             ? status
+             : make_error(status.get_code(), "{}; {}", status.get_message(), cause.get_message());
+}
+
 // Owns the threads of a node. Its own thread, the supervisor, handles signals, collects the
 // workers' reports and encodes their API responses.
 class NodeProcess {
@@ -107,7 +117,10 @@ class NodeProcess {
   void collect_output();
   [[nodiscard]] bool are_all_workers_in_state(WorkerState state) const;
   [[nodiscard]] bool are_all_workers_stopped_or_silent(TimePoint now) const;
-  [[nodiscard]] std::string get_state_name() const;
+  [[nodiscard]] EtcdHealth get_etcd_health() const;
+  // Ignores whether the workers have started, so their threads may call it.
+  [[nodiscard]] NodeState get_process_state() const;
+  [[nodiscard]] NodeState get_state() const;
   [[nodiscard]] Json describe_node() const;
 
   // First, so that every thread starts with these signals blocked.
@@ -119,7 +132,7 @@ class NodeProcess {
   Mailbox<std::function<void()>> tasks_;
   std::atomic<NodeMode> mode_ = NodeMode::kServing;
 
-  FileDescriptor directory_lock_;
+  std::unique_ptr<JournalGuard> journal_guard_;
   mutable std::mutex keyring_mutex_;  // The HTTP server's thread reads `keyring_`.
   std::shared_ptr<const Keyring> keyring_;
   ApiCredentials credentials_;
@@ -129,6 +142,7 @@ class NodeProcess {
   std::vector<std::unique_ptr<WorkerThread>> workers_;
   std::unique_ptr<ArchiveThread> archive_;
   std::unique_ptr<StoreService> store_;
+  const EtcdClient* etcd_ = nullptr;  // `store_`, unless the node is standalone.
   std::jthread etcd_check_thread_;
   std::uint64_t last_request_id_ = 0;  // Used on the HTTP server's thread.
   std::unique_ptr<ApiRouter> router_;
@@ -178,14 +192,10 @@ Status NodeProcess::start() {
 }
 
 Status NodeProcess::lock_data_directory() {
-  TICKWIRE_RETURN_IF_ERROR(create_directory_tree(get_journal_directory(config_.data_directory)));
-  TICKWIRE_RETURN_IF_ERROR(sync_directory(config_.data_directory));
-  TICKWIRE_RETURN_IF_ERROR(sync_directory(config_.data_directory + "/.."));
-  directory_lock_ = FileDescriptor(open(config_.data_directory.c_str(), O_RDONLY | O_CLOEXEC));
-  if (flock(directory_lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(StatusCode::kFailedPrecondition, "another node uses the data_directory {}",
-                      config_.data_directory);
-  }
+  Result<JournalGuard> guard =
+      JournalGuard::open(config_.data_directory, get_journal_directory(config_.data_directory));
+  TICKWIRE_RETURN_IF_ERROR(guard);
+  journal_guard_ = std::make_unique<JournalGuard>(std::move(*guard));
   return {};
 }
 
@@ -217,7 +227,7 @@ Status NodeProcess::start_journal() {
   archive_ = std::make_unique<ArchiveThread>(
       ArchiveStore(*journal_files_, (*writer)->get_recovery_range()));
   journal_ = std::make_unique<JournalThread>(
-      std::move(*writer), config_.thread_count,
+      std::move(*writer), *journal_guard_, config_.thread_count,
       [this](const JournalCommit& commit) { monitor_.handle_journal_commit(commit); });
   return {};
 }
@@ -232,6 +242,7 @@ void NodeProcess::start_store() {
   };
   auto etcd = std::make_unique<EtcdClient>(config_.etcd, observe, config_.fault_injector.get());
   etcd->start_probes();
+  etcd_ = etcd.get();
   store_ = std::move(etcd);
   etcd_check_thread_ = std::jthread([this] { monitor_.log_etcd_findings(config_.etcd); });
 }
@@ -257,6 +268,7 @@ Status NodeProcess::start_workers() {
                           .is_standalone = config_.is_standalone,
                           .record_retention = config_.record_retention,
                           .allows_fault_injection = config_.enables_fault_injection};
+    options.get_unready_reason = [this] { return get_process_state().unready_reason; };
     workers_.push_back(std::make_unique<WorkerThread>(
         std::move(options), std::move(sockets[index].first), std::move(sockets[index].second),
         WorkerServices{game_, *store_, journal_->get_queue(index), *archive_, wakeup_,
@@ -286,19 +298,22 @@ Status NodeProcess::start_api() {
 void NodeProcess::add_node_routes() {
   router_->add_route("GET", "/healthz", std::nullopt, [this] {
     const Status status = monitor_.check_worker_liveness(read_monotonic_clock());
-    return status.is_ok() ? make_json_response({{"state", get_state_name()}})
+    return status.is_ok() ? make_json_response({{"state", get_state().name}})
                           : make_error_response(status);
   });
   router_->add_route("GET", "/readyz", std::nullopt, [this] {
-    const std::string state = get_state_name();
-    const char* const hint =
-        state == "starting" ? ": it waits for etcd, or for cluster keys that its peers accept" : "";
-    return state == "ready" ? make_json_response({{"state", state}})
-                            : make_error_response({StatusCode::kUnavailable,
-                                                   "the node's state is " + state + hint});
+    const NodeState state = get_state();
+    return state.unready_reason.empty()
+               ? make_json_response({{"state", state.name}})
+               : make_error_response(make_error(StatusCode::kUnavailable,
+                                                "the node's state is {}: {}", state.name,
+                                                state.unready_reason));
   });
   router_->add_route("GET", "/metrics", std::nullopt, [this] {
-    monitor_.get_metrics().record_readiness(get_state_name() == "ready");
+    monitor_.get_metrics().record_health(
+        {.is_ready = get_state().unready_reason.empty(),
+         .is_journal_healthy = monitor_.check_journal_health(read_monotonic_clock()).is_ok(),
+         .has_etcd_alarm = !get_etcd_health().alarm.is_ok()});
     return HttpResponse{.headers = {{"Content-Type", "text/plain; version=0.0.4"}},
                         .body = monitor_.get_metrics().format_text()};
   });
@@ -314,6 +329,11 @@ void NodeProcess::add_node_routes() {
 }
 
 void NodeProcess::submit_control_request(ControlRequest request, HttpResponder responder) {
+  if (const Status alarm = get_etcd_health().alarm;
+      !alarm.is_ok() && std::holds_alternative<CreateMatchRequest>(request)) {
+    responder(make_error_response(alarm));
+    return;
+  }
   const TimePoint now = read_monotonic_clock();
   std::uint64_t id = ++last_request_id_;
   for (std::size_t count = 1;
@@ -326,7 +346,8 @@ void NodeProcess::submit_control_request(ControlRequest request, HttpResponder r
   });
   workers_[id % workers_.size()]->submit_control_request(
       std::move(request), [this, id](ControlResponse response) {
-        tasks_.push([this, id, response = std::move(response)] {
+        tasks_.push([this, id, response = std::move(response)]() mutable {
+          response.status = add_etcd_cause(response.status, get_etcd_health());
           pending_responses_.send_response(id, encode_control_response(response));
         });
         wakeup_.notify();
@@ -435,24 +456,48 @@ bool NodeProcess::are_all_workers_stopped_or_silent(TimePoint now) const {
   return true;
 }
 
-std::string NodeProcess::get_state_name() const {
+EtcdHealth NodeProcess::get_etcd_health() const {
+  return etcd_ == nullptr ? EtcdHealth() : etcd_->get_health();
+}
+
+// A node stays ready while etcd is unreachable, because it still serves its running matches.
+NodeState NodeProcess::get_process_state() const {
   if (mode_ != NodeMode::kServing) {
-    return mode_ == NodeMode::kDraining ? "draining" : "cordoned";
+    const char* const name = mode_ == NodeMode::kDraining ? "draining" : "cordoned";
+    return {name, fmt::format("it is {}, and takes no new matches", name)};
   }
-  return are_all_workers_in_state(WorkerState::kReady) ? "ready" : "starting";
+  for (const Status& status :
+       {monitor_.check_journal_health(read_monotonic_clock()), get_etcd_health().alarm}) {
+    if (!status.is_ok()) {
+      return {"unhealthy", status.get_message()};
+    }
+  }
+  return {"ready"};
+}
+
+NodeState NodeProcess::get_state() const {
+  if (NodeState state = get_process_state();
+      !state.unready_reason.empty() || are_all_workers_in_state(WorkerState::kReady)) {
+    return state;
+  }
+  const EtcdHealth etcd = get_etcd_health();
+  return {"starting", etcd.access.is_ok()
+                          ? "it waits for etcd, or for cluster keys that its peers accept"
+                          : etcd.access.get_message()};
 }
 
 Json NodeProcess::describe_node() const {
   Json workers = Json::array();
   const std::vector<WorkerReport> reports = monitor_.get_latest_reports();
+  const std::string reason = get_process_state().unready_reason;
   for (std::size_t index = 0; index < endpoints_.size(); ++index) {
-    const WorkerHealth health{workers_[index]->get_state() == WorkerState::kReady,
-                              reports[index].stats};
+    const WorkerHealth health{workers_[index]->get_state() == WorkerState::kReady && reason.empty(),
+                              reports[index].stats, reason};
     workers.push_back(JsonMapper::write(WorkerStatus{endpoints_[index], game_.build, health}));
   }
   const std::scoped_lock lock(keyring_mutex_);
   return {{"node", config_.name},
-          {"state", get_state_name()},
+          {"state", get_state().name},
           {"game", game_.name},
           {"build", game_.build},
           {"monotonic_time_s", to_seconds(read_monotonic_clock().time_since_epoch())},
