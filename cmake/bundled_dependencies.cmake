@@ -26,7 +26,6 @@ ${tree}/${arg_LICENSE_FILE} does not exist")
 endfunction()
 
 find_package(Threads REQUIRED)
-tickwire_bundle_library(asio tickwire::asio LICENSE_FILE LICENSE_1_0.txt INCLUDE include)
 tickwire_bundle_library(fmt fmt::fmt LICENSE_FILE LICENSE.rst INCLUDE include SOURCES src/format.cc)
 tickwire_bundle_library(highway hwy::hwy LICENSE_FILE LICENSE INCLUDE .
   SOURCES hwy/aligned_allocator.cc hwy/per_target.cc hwy/targets.cc)

@@ -21,7 +21,7 @@ prepare_private_apt() {
 download_client_dependencies() {
   [[ ! -d $1 ]] || return 0
   local state=$1.partial name
-  local -A packages=([asio]=asio [fmt]=fmtlib [highway]=highway [isal]=libisal [mbedtls]=mbedtls
+  local -A packages=([fmt]=fmtlib [highway]=highway [isal]=libisal [mbedtls]=mbedtls
     [xxhash]=xxhash)
   rm -rf "$state"
   prepare_private_apt "$state" deb-src

@@ -9,7 +9,7 @@ BUILD_PACKAGES=(
   libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev robin-map-dev zlib1g-dev
   libmbedtls-dev
-  libasio-dev libbenchmark-dev libbox2d-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
+  libbenchmark-dev libbox2d-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
 )
 [[ $(uname -m) != x86_64 ]] || BUILD_PACKAGES+=(libipsec-mb-dev)
 
@@ -17,6 +17,7 @@ BUILD_PACKAGES=(
 TEST_PACKAGES=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
   git
+  iproute2 tayga
   openssl prometheus python3-jsonschema
   shellcheck
   xauth xdotool xvfb

@@ -10,7 +10,8 @@
 
 namespace tickwire {
 
-// Reaches IPv4 and IPv6 servers. Not thread-safe. In each frame:
+// Reaches servers over IPv4, IPv6 and NAT64, and replaces a socket that stops working. Only for
+// NAT64 does it start a thread, for a DNS lookup. Not thread-safe. In each frame:
 //
 //   const TimePoint now = udp_client.receive();
 //   ... submit inputs to `udp_client.get_client()` ...
@@ -23,7 +24,7 @@ class UdpClient {
   static Result<UdpClient> connect(ClientOptions options, std::string_view token,
                                    const std::optional<LinkOptions>& added_link = std::nullopt);
 
-  // Disconnects, so that the seat is free at once.
+  // Disconnects, so that the seat is free at once. Waits for a DNS lookup that is running.
   ~UdpClient();
   UdpClient(UdpClient&&) noexcept;
   UdpClient& operator=(UdpClient&&) noexcept;
@@ -36,8 +37,8 @@ class UdpClient {
   TimePoint receive();
   // Runs the timers of the client and sends its pending datagrams. Does not block.
   void send();
-  // Blocks until a datagram arrives, an input or a timer is due, or `timeout` has passed. For
-  // programs without a frame loop.
+  // Blocks until a datagram arrives, an input or a timer is due, `timeout` has passed, or a signal
+  // is handled. For programs without a frame loop.
   void wait(Duration timeout);
 
  private:

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "match/match_setup.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {
@@ -46,6 +47,9 @@ int CommandLine::parse_and_run(int argc, char** argv) {
   if (!selected_action_) {
     fmt::print(stderr, "error: a subcommand is required\n\n{}", root_.help());
     return kExitBadInput;
+  }
+  if (const Status status = validate_game_definition(application_.game); !status.is_ok()) {
+    return report_status(status);
   }
   return run_selected_action();
 }

@@ -8,6 +8,7 @@ const char* get_type_name(SettingType type) {
     case SettingType::kPath:
       return "PATH";
     case SettingType::kList:
+    case SettingType::kTextOrList:
       return "LIST";
     case SettingType::kInteger:
       return "INT";

@@ -1,110 +1,89 @@
 #include "client/client_socket.h"
 
-#include <asio/io_context.hpp>
-#include <asio/ip/udp.hpp>
-#include <vector>
-
-#include "common/error.h"
+#include <algorithm>
+#include <system_error>
 
 namespace tickwire {
 namespace {
 
-using Udp = asio::ip::udp;
+// A socket can also die without an error, for example with its NAT mapping or its network. This is
+// longer than a failover or a stall of a cellular link, since a new port costs a round trip.
+constexpr Duration kReopenSilence = 3s;
+// The device may have moved to a network with another prefix.
+constexpr Duration kLookupSilence = 500ms;
 
-// Holds a full snapshot of a large world between two frames.
-constexpr int kReceiveBufferBytes = 1 << 20;
-
-Udp::endpoint to_endpoint(const Address& address) {
-  const asio::ip::address_v6 ip(address.ip);
-  if (address.is_ipv4()) {
-    return {asio::ip::make_address_v4(asio::ip::v4_mapped, ip), address.port};
-  }
-  return {ip, address.port};
-}
-
-Address to_address(const Udp::endpoint& endpoint) {
-  const asio::ip::address ip = endpoint.address();
-  return ip.is_v4() ? Address::from_ipv4(ip.to_v4().to_uint(), endpoint.port())
-                    : Address{ip.to_v6().to_bytes(), endpoint.port()};
-}
+std::size_t get_family_index(const Address& address) { return address.is_ipv4() ? 0 : 1; }
 
 }  // namespace
 
-struct ClientSocket::State {
-  std::optional<Udp::socket>& select_socket(const Address& destination) {
-    return sockets[destination.is_ipv4() ? 0 : 1];
-  }
-
-  asio::io_context context{1};
-  std::array<std::optional<Udp::socket>, 2> sockets;
-  // The extra byte keeps an oversized datagram from being truncated to a valid size.
-  std::array<std::byte, kMaxDatagramBytes + 1> buffer{};
-};
-
-ClientSocket::ClientSocket() : state_(std::make_unique<State>()) {}
-ClientSocket::~ClientSocket() = default;
-
 Status ClientSocket::open(const Address& destination) {
-  std::optional<Udp::socket>& socket = state_->select_socket(destination);
-  if (socket) {
-    return {};
-  }
-  try {
-    socket.emplace(state_->context, Udp::endpoint(to_endpoint(destination).protocol(), 0));
-    socket->non_blocking(true);
-    socket->set_option(Udp::socket::receive_buffer_size(kReceiveBufferBytes));
-  } catch (const std::system_error& error) {
-    socket.reset();
-    return make_error(StatusCode::kInternal, "cannot open a UDP socket to reach {}: {}",
-                      to_string(destination), error.what());
-  }
-  return {};
+  const std::size_t index = get_family_index(destination);
+  const Status status = sockets_[index].open();
+  return status.is_ok() || sockets_[1 - index].open().is_ok() ? Status() : status;
 }
 
-void ClientSocket::send(const Address& destination, ByteSpan payload) {
-  if (open(destination).is_ok()) {
-    std::error_code ignored_error;
-    state_->select_socket(destination)
-        ->send_to(asio::buffer(payload.data(), payload.size()), to_endpoint(destination), 0,
-                  ignored_error);
+bool ClientSocket::send_directly(const Address& destination, ByteSpan payload) {
+  using Outcome = NativeSocket::SendOutcome;
+  NativeSocket& socket = sockets_[get_family_index(destination)];
+  const auto open_and_send = [&] {
+    return socket.open().is_ok() ? socket.send(destination, payload) : Outcome::kUnreachable;
+  };
+  const Outcome outcome = open_and_send();
+  return (outcome == Outcome::kInvalidated ? open_and_send() : outcome) == Outcome::kDone;
+}
+
+void ClientSocket::send(const Address& destination, ByteSpan payload, TimePoint now) {
+  unanswered_time_ = std::min(unanswered_time_, now);
+  if (send_directly(destination, payload) || !destination.is_ipv4()) {
+    return;
+  }
+  nat64_prefix_ = nat64_prefix_.value_or(Nat64Prefix());
+  // Without a route for IPv6 either, the device is offline.
+  if (send_directly(nat64_prefix_->embed_ipv4(destination), payload)) {
+    update_nat64_prefix(now);
   }
 }
 
-std::optional<ClientSocket::Datagram> ClientSocket::receive() {
-  for (std::optional<Udp::socket>& socket : state_->sockets) {
-    while (socket) {
-      Udp::endpoint source;
-      std::error_code error;
-      const std::size_t size = socket->receive_from(asio::buffer(state_->buffer), source, 0, error);
-      if (!error) {
-        return Datagram{to_address(source), std::span(state_->buffer).first(size)};
+void ClientSocket::update_nat64_prefix(TimePoint now) {
+  if (!prefix_lookup_.valid()) {
+    if (!lookup_time_ || now - std::max(*lookup_time_, unanswered_time_) >= kLookupSilence) {
+      lookup_time_ = now;
+      try {
+        prefix_lookup_ =
+            std::async(std::launch::async, resolve_ipv6_addresses, kNat64DiscoveryName);
+      } catch (const std::system_error&) {
+        return;  // The process has no thread to spare. The next silence tries again.
       }
-      // Windows reports a closed remote port, such as a dead primary's, and oversized datagrams as
-      // errors of a later receive. Other datagrams may be queued behind them.
-      if (error != asio::error::connection_refused && error != asio::error::connection_reset &&
-          error != asio::error::message_size) {
+    }
+  } else if (prefix_lookup_.wait_for(0s) == std::future_status::ready) {
+    lookup_time_ = now;
+    nat64_prefix_ = Nat64Prefix();
+    for (const Address& answer : prefix_lookup_.get()) {
+      if (const std::optional<Nat64Prefix> prefix = Nat64Prefix::from_discovery(answer)) {
+        nat64_prefix_ = prefix;
         break;
       }
     }
   }
-  return std::nullopt;
 }
 
-void ClientSocket::wait_until(TimePoint deadline) {
-  for (std::optional<Udp::socket>& socket : state_->sockets) {
-    if (socket) {
-      socket->async_wait(Udp::socket::wait_read, [](const std::error_code& /*error*/) {});
+std::optional<ClientSocket::Datagram> ClientSocket::receive(TimePoint now) {
+  for (NativeSocket& socket : sockets_) {
+    if (std::optional<Datagram> datagram = socket.receive(buffer_)) {
+      unanswered_time_ = kNever;
+      if (nat64_prefix_) {
+        datagram->source = nat64_prefix_->extract_ipv4(datagram->source).value_or(datagram->source);
+      }
+      return datagram;
     }
   }
-  state_->context.restart();
-  state_->context.run_one_until(deadline);
-  for (std::optional<Udp::socket>& socket : state_->sockets) {
-    if (socket) {
-      socket->cancel();
+  if (now - kReopenSilence >= unanswered_time_) {
+    unanswered_time_ = kNever;
+    for (NativeSocket& socket : sockets_) {
+      socket.close();
     }
   }
-  state_->context.restart();
-  state_->context.run();
+  return std::nullopt;
 }
 
 }  // namespace tickwire

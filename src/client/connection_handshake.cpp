@@ -19,7 +19,7 @@ constexpr int kUrgentSendCount = 3;
 constexpr Duration kFallbackDelay = 1s;
 // Without any reply by then, every replica that this client knows has probably gone.
 constexpr Duration kUnansweredFallbackDelay = 500ms;
-constexpr std::size_t kMaxCandidateCount = 4 * kMaxReplicaCount + kMaxTokenAddressCount;
+constexpr std::size_t kMaxCandidateCount = 32 + kMaxTokenAddressCount;
 
 }  // namespace
 
@@ -30,42 +30,47 @@ ConnectionHandshake::ConnectionHandshake(ConnectToken token, const ConnectReques
       cipher_(derive_handshake_key(token_.session_secret, request.nonce)),
       timeout_time_(now + timeout) {
   check(!token_.addresses.empty(), "a connect token requires an address");
+  token_.alternate_addresses.resize(token_.addresses.size());
   likely_primary_ = token_.addresses.front();
   add_token_candidates(now);
 }
 
-void ConnectionHandshake::start_search(std::span<const Address> addresses, TimePoint now) {
+void ConnectionHandshake::start_search(std::span<const ReplicaAddress> servers, TimePoint now) {
   request_.is_search = true;
   timeout_time_ = kNever;
   likely_primary_ = {};
-  add_candidates(addresses, now);
+  for (const ReplicaAddress& server : servers) {
+    add_candidate(server, now);
+  }
   add_token_candidates(now);
 }
 
 DatagramFault ConnectionHandshake::handle_datagram(const Address& source, ByteSpan datagram,
                                                    TimePoint now) {
-  const auto candidate = std::ranges::find(candidates_, source, &Candidate::address);
-  if (candidate == candidates_.end()) {
+  const std::size_t index = find_candidate(source);
+  if (index == candidates_.size()) {
     return DatagramFault::kForged;
   }
+  Candidate& candidate = candidates_[index];
   switch (get_packet_type(datagram)) {
     case PacketType::kChallenge:
-      return handle_challenge(*candidate, datagram, now);
+      return handle_challenge(candidate, source, datagram, now);
     case PacketType::kRejection:
-      return handle_rejection(*candidate, datagram);
+      return handle_rejection(candidate, datagram);
     case PacketType::kConnectReply:
-      return handle_reply(*candidate, datagram, now);
+      return handle_reply(candidate, datagram, now);
     case PacketType::kServerData:
     case PacketType::kFirstShard:
     case PacketType::kLaterShard:
+    case PacketType::kPathProbe:
       return DatagramFault::kNone;  // It has overtaken the admission, and cannot be opened yet.
     default:
       return DatagramFault::kMalformed;
   }
 }
 
-DatagramFault ConnectionHandshake::handle_challenge(Candidate& candidate, ByteSpan datagram,
-                                                    TimePoint now) {
+DatagramFault ConnectionHandshake::handle_challenge(Candidate& candidate, const Address& source,
+                                                    ByteSpan datagram, TimePoint now) {
   const std::optional<Challenge> challenge = parse_challenge(datagram);
   if (!challenge) {
     return DatagramFault::kMalformed;
@@ -74,14 +79,17 @@ DatagramFault ConnectionHandshake::handle_challenge(Candidate& candidate, ByteSp
     return DatagramFault::kForged;
   }
   if (!candidate.cookie) {
+    candidate.server.prefer_family_of(source);
     // A join that is this late probably needs the standby.
     const bool is_late = std::exchange(candidate.send_count, 0) > kUrgentSendCount;
-    if (candidate.address == likely_primary_ || request_.is_search || is_late) {
+    if (is_likely_primary(candidate) || request_.is_search || is_late) {
       candidate.send_time = now;
       candidate.is_due = true;
     }
   }
-  candidate.cookie = challenge->cookie;
+  if (source == candidate.server.address) {
+    candidate.cookie = challenge->cookie;
+  }
   return DatagramFault::kNone;
 }
 
@@ -112,13 +120,14 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
     // The address that the client dialled is known to work, whatever the replica advertises.
     std::erase_if(reply->replicas,
                   [&](const ReplicaAddress& replica) { return replica.id == reply->sender; });
-    reply->replicas.push_back({reply->sender, candidate.address});
+    reply->replicas.push_back(candidate.server);
+    reply->replicas.back().id = reply->sender;
     admitting_reply_ = std::move(reply);
     candidates_.clear();
     return DatagramFault::kNone;
   }
   if (reply->term != 0) {
-    likely_primary_ = candidate.address;
+    likely_primary_ = candidate.server.address;
     failure_ = reply->refusal;
   } else {
     record_refusal(candidate, reply->refusal);
@@ -126,9 +135,9 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
   // A list starts with the primary. A worker without a replica has just read it, and a former
   // primary knows its successor.
   const bool names_primary = !reply->replicas.empty() && reply->term == 0 &&
-                             (reply->sender == 0 || candidate.address == likely_primary_);
+                             (reply->sender == 0 || is_likely_primary(candidate));
   for (const ReplicaAddress& replica : reply->replicas) {
-    add_candidate(replica.address, now);
+    add_candidate(replica, now);
   }
   if (names_primary) {
     set_likely_primary(reply->replicas.front().address, now);
@@ -137,11 +146,12 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
 }
 
 void ConnectionHandshake::set_likely_primary(const Address& address, TimePoint now) {
-  const auto candidate = std::ranges::find(candidates_, address, &Candidate::address);
-  if (std::exchange(likely_primary_, address) != address && candidate != candidates_.end()) {
-    candidate->send_time = now;
-    candidate->is_due = true;
+  const std::size_t index = find_candidate(address);
+  if (index < candidates_.size() && !is_likely_primary(candidates_[index])) {
+    candidates_[index].send_time = now;
+    candidates_[index].is_due = true;
   }
+  likely_primary_ = address;
 }
 
 void ConnectionHandshake::record_refusal(Candidate& candidate, DisconnectReason reason) {
@@ -160,26 +170,34 @@ void ConnectionHandshake::record_refusal(Candidate& candidate, DisconnectReason 
 
 void ConnectionHandshake::add_token_candidates(TimePoint now) {
   const std::size_t count = std::min(token_.addresses.size(), kFirstFallbackAddressIndex);
-  add_candidates(std::span(token_.addresses).first(count), now);
+  add_token_addresses(count, now);
   fallback_time_ = count < token_.addresses.size() ? now + kUnansweredFallbackDelay : kNever;
   has_reply_ = false;
 }
 
-void ConnectionHandshake::add_candidates(std::span<const Address> addresses, TimePoint now) {
-  for (const Address& address : addresses) {
-    add_candidate(address, now);
+void ConnectionHandshake::add_token_addresses(std::size_t count, TimePoint now) {
+  for (std::size_t index = 0; index < count; ++index) {
+    add_candidate({0, token_.addresses[index], token_.alternate_addresses[index]}, now);
   }
 }
 
-void ConnectionHandshake::add_candidate(const Address& address, TimePoint now) {
+void ConnectionHandshake::add_candidate(const ReplicaAddress& server, TimePoint now) {
   if (candidates_.size() < kMaxCandidateCount &&
-      std::ranges::count(candidates_, address, &Candidate::address) == 0) {
-    candidates_.push_back({.address = address, .send_time = now});
+      find_candidate(server.address) == candidates_.size()) {
+    candidates_.push_back({.server = server, .send_time = now});
   }
+}
+
+std::size_t ConnectionHandshake::find_candidate(const Address& address) const {
+  const auto has_address = [&](const Candidate& candidate) {
+    return candidate.server.has_address(address);
+  };
+  return static_cast<std::size_t>(std::ranges::find_if(candidates_, has_address) -
+                                  candidates_.begin());
 }
 
 TimePoint ConnectionHandshake::get_send_time(const Candidate& candidate) const {
-  if (candidate.address == likely_primary_) {
+  if (is_likely_primary(candidate)) {
     return candidate.send_time + (candidate.is_due ? 0ms : kPrimaryRetryInterval);
   }
   if (candidate.cookie && candidate.send_time < candidate.min_request_time) {
@@ -188,9 +206,11 @@ TimePoint ConnectionHandshake::get_send_time(const Candidate& candidate) const {
   if (candidate.is_due) {
     return candidate.send_time;
   }
-  const auto primary = std::ranges::find(candidates_, likely_primary_, &Candidate::address);
-  const bool is_urgent = !candidate.cookie || (primary != candidates_.end() && !primary->cookie) ||
-                         (candidate.send_count > 0 && candidate.send_count < kUrgentSendCount);
+  const std::size_t primary_index = find_candidate(likely_primary_);
+  const bool is_urgent =
+      !candidate.cookie ||
+      (primary_index < candidates_.size() && !candidates_[primary_index].cookie) ||
+      (candidate.send_count > 0 && candidate.send_count < kUrgentSendCount);
   return candidate.send_time + (is_urgent ? kUrgentRetryInterval : kStandbyRetryInterval);
 }
 
@@ -202,7 +222,7 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
   if (is_active() && now >= fallback_time_) {
     fallback_time_ = kNever;
     const std::size_t known_count = candidates_.size();
-    add_candidates(token_.addresses, now);
+    add_token_addresses(token_.addresses.size(), now);
     // Their hellos need not wait, which saves the request a round trip.
     for (Candidate& candidate : std::span(candidates_).subspan(known_count)) {
       candidate.min_request_time =
@@ -220,9 +240,12 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
       ++request_.attempt;
       request_.cookie = *candidate.cookie;
       request_.sealed_token = token_.sealed;
-      send_connect_request(request_, cipher_, candidate.address, sink);
+      send_connect_request(request_, cipher_, candidate.server.address, sink);
     } else {
-      send_hello({.nonce = request_.nonce}, candidate.address, sink);
+      send_hello({.nonce = request_.nonce}, candidate.server.address, sink);
+      if (candidate.server.alternate_address) {
+        send_hello({.nonce = request_.nonce}, *candidate.server.alternate_address, sink);
+      }
     }
   }
 }

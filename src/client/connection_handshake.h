@@ -25,8 +25,8 @@ class ConnectionHandshake {
   [[nodiscard]] const ConnectReply* get_admitting_reply() const {
     return admitting_reply_ ? &*admitting_reply_ : nullptr;
   }
-  // After the admission: asks `addresses` and those of the token where the match is.
-  void start_search(std::span<const Address> addresses, TimePoint now);
+  // After the admission: asks `servers` and those of the token where the match is.
+  void start_search(std::span<const ReplicaAddress> servers, TimePoint now);
   void stop_search() { candidates_.clear(); }
   [[nodiscard]] bool is_active() const { return !candidates_.empty(); }
   // Returns the answer to a search that the last datagram brought.
@@ -37,7 +37,8 @@ class ConnectionHandshake {
 
  private:
   struct Candidate {
-    Address address;
+    // Hellos go to both addresses. The first to answer becomes `server.address`.
+    ReplicaAddress server;
     TimePoint send_time;  // Of the last datagram, or of the next if `is_due`.
     TimePoint min_request_time = TimePoint::min();  // Unless it is the likely primary.
     bool is_due = true;
@@ -47,15 +48,21 @@ class ConnectionHandshake {
     DisconnectReason refusal = DisconnectReason::kNone;
   };
 
-  DatagramFault handle_challenge(Candidate& candidate, ByteSpan datagram, TimePoint now);
+  DatagramFault handle_challenge(Candidate& candidate, const Address& source, ByteSpan datagram,
+                                 TimePoint now);
   DatagramFault handle_rejection(Candidate& candidate, ByteSpan datagram);
   DatagramFault handle_reply(Candidate& candidate, ByteSpan datagram, TimePoint now);
   void set_likely_primary(const Address& address, TimePoint now);
   [[nodiscard]] TimePoint get_send_time(const Candidate& candidate) const;
   void record_refusal(Candidate& candidate, DisconnectReason reason);
   void add_token_candidates(TimePoint now);
-  void add_candidates(std::span<const Address> addresses, TimePoint now);
-  void add_candidate(const Address& address, TimePoint now);
+  void add_token_addresses(std::size_t count, TimePoint now);
+  void add_candidate(const ReplicaAddress& server, TimePoint now);
+  // Returns the index of the candidate that has `address`, or the number of candidates.
+  [[nodiscard]] std::size_t find_candidate(const Address& address) const;
+  [[nodiscard]] bool is_likely_primary(const Candidate& candidate) const {
+    return candidate.server.has_address(likely_primary_);
+  }
 
   ConnectToken token_;
   ConnectRequest request_;

@@ -8,8 +8,13 @@
 namespace tickwire {
 namespace {
 
-// After a longer hitch, the missed inputs are not made up.
-constexpr Duration kMaxCatchUpTime = 100ms;
+// The inputs of a longer hitch are not made up, because they would move the player in a burst.
+constexpr Duration kMaxHitch = 100ms;
+// A hitch within this time of the previous one is a low frame rate. Such a frame makes up the
+// inputs of the second duration, so a client keeps its pace down to 4 frames/s, and slows down in
+// proportion below.
+constexpr Duration kHitchMemory = 1s;
+constexpr Duration kMaxCatchUpTime = 250ms;
 constexpr Duration kLeadLifetime = 250ms;
 // No input is due beyond this backlog. After a stall of the match, it would only delay later ones.
 constexpr Duration kMaxDueBacklog = 2200ms;
@@ -53,6 +58,9 @@ InputSequence InputLane::append_entry(InputEntry entry, TimePoint now) {
     restart_wait(now);
   }
   pending_.push_back(std::move(entry));
+  if (get_next_input_time() == kNever) {
+    hitch_time_ = TimePoint::min();  // The pause that follows is the server's.
+  }
   return get_submitted();
 }
 
@@ -70,8 +78,10 @@ Result<InputSequence> InputLane::submit_input(const Input& input, const ViewTime
     return make_error(StatusCode::kInvalidArgument, "view_time ({} to {}) must be below tick {}",
                       view_time.from_tick, view_time.to_tick, kMaxWireCounter);
   }
-  if (now - next_input_time_ > kMaxCatchUpTime) {
-    next_input_time_ = now;
+  if (now - next_input_time_ > kMaxHitch) {
+    const bool is_frame_rate_low = next_input_time_ - kHitchMemory < hitch_time_;
+    hitch_time_ = now;
+    next_input_time_ = is_frame_rate_low ? std::max(next_input_time_, now - kMaxCatchUpTime) : now;
   }
   const double dilation = now - lead_time_ <= kLeadLifetime ? dilation_ : 0;
   next_input_time_ += from_seconds(to_seconds(tick_period_) * (1 + dilation));

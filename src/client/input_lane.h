@@ -59,6 +59,7 @@ class InputLane {
   std::vector<InputEntry> pending_;
   std::optional<TimePoint> wait_start_time_;
   TimePoint next_input_time_;
+  TimePoint hitch_time_ = TimePoint::min();  // When the last hitch ended.
   RateLimiter<kMaxCommandsPerSecond, kMaxPendingCommandCount> command_limiter_;
   double dilation_ = 0;  // The share by which the next input period is lengthened.
   TimePoint lead_time_;

@@ -7,6 +7,9 @@
 namespace tickwire {
 namespace {
 
+// Longer than a round trip.
+constexpr Duration kAlternateAddressDelay = 250ms;
+
 Delivery read_delivery(ByteSpan bytes, bool is_whole_snapshot) {
   ByteReader reader(bytes);
   Delivery delivery{.message = read_server_message(reader)};
@@ -23,11 +26,11 @@ Delivery read_delivery(ByteSpan bytes, bool is_whole_snapshot) {
 }  // namespace
 
 ReplicaPath::ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, TimePoint now)
-    : replica_(replica),
-      last_send_time_(now),
+    : last_send_time_(now),
+      replica_(replica),
       cipher_(keys, replica.id, PacketCipher::Side::kClient) {}
 
-Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
+Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoint now) {
   const OpenedPacket packet = cipher_.open(datagram, plaintext_);
   if (packet.fault != DatagramFault::kNone) {
     return {.fault = packet.fault};
@@ -53,6 +56,12 @@ Delivery ReplicaPath::receive(ByteSpan datagram, TimePoint now) {
                .received_count = received_count_};
     reported_number_ = packet.number;
     report_time_ = now;
+  }
+  if (now >= alternate_time_) {
+    replica_.prefer_family_of(source);
+  }
+  if (source == replica_.address) {
+    alternate_time_ = kNever;
   }
   unanswered_count_ = 0;
   path_response_.reset();  // If this is a further challenge, the caller sets it again.
@@ -99,6 +108,12 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
   body_.clear();
   write_client_message(message, body_);
   cipher_.send(PacketType::kClientData, body_, replica_.address, sink);
+  if (message.requests_reply && replica_.alternate_address) {
+    alternate_time_ = std::min(alternate_time_, now + kAlternateAddressDelay);
+    if (now >= alternate_time_) {
+      cipher_.send(PacketType::kClientData, body_, *replica_.alternate_address, sink);
+    }
+  }
   last_send_time_ = now;
   is_send_requested_ = false;
   unanswered_count_ = std::min(unanswered_count_ + 1, 1000);

@@ -20,8 +20,10 @@ class ReplicaPath {
  public:
   ReplicaPath(const SessionKeys& keys, const ReplicaAddress& replica, TimePoint now);
 
-  Delivery receive(ByteSpan datagram, TimePoint now);
-  // Adds the report and the path response to `message`, and sends it.
+  // `source` is one of the replica's addresses.
+  Delivery receive(const Address& source, ByteSpan datagram, TimePoint now);
+  // Adds the report and the path response to `message`, and sends it. While requests for a reply
+  // have none, it also goes to the replica's other address, and the first to answer is kept.
   void send(ClientMessage message, DatagramSink& sink, TimePoint now);
 
   // Makes the next datagram due at once. Each one answers `challenge` until the replica sends
@@ -29,6 +31,7 @@ class ReplicaPath {
   void handle_challenge(std::uint64_t challenge);
   // Records whether the replica is known to have validated the client's current address.
   void set_confirmed(bool is_confirmed);
+  void prefer_family_of(const Address& example) { replica_.prefer_family_of(example); }
   void request_send() { is_send_requested_ = true; }
   // Releases the reassembly buffers.
   void discard_shards() { reassembler_ = Reassembler(); }
@@ -52,11 +55,12 @@ class ReplicaPath {
   Delivery receive_shard(PacketType type, const OpenedPacket& packet, TimePoint now);
 
   // The first members are read in every frame, also for a standby.
-  ReplicaAddress replica_;
   TimePoint last_send_time_;
   bool is_send_requested_ = true;
   bool is_confirmed_ = false;
   int unanswered_count_ = 0;
+  ReplicaAddress replica_;             // Its `address` is the one in use.
+  TimePoint alternate_time_ = kNever;  // From then on, the other address is tried too.
 
   PacketCipher cipher_;
   Reassembler reassembler_;

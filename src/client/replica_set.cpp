@@ -18,14 +18,25 @@ ReplicaSet::ReplicaSet(const SessionKeys& keys, const ConnectReply& reply, TimeP
     : keys_(keys), term_(reply.term) {
   extend_list(reply.replicas, now);
   primary_ = std::ranges::find(paths_, reply.sender, get_id)->get();
+  follow_primary_family();
+}
+
+void ReplicaSet::follow_primary_family() {
+  for (const std::unique_ptr<ReplicaPath>& path : paths_) {
+    path->prefer_family_of(primary_->get_replica().address);
+  }
 }
 
 Delivery ReplicaSet::receive(const Address& source, ByteSpan datagram, TimePoint now,
                              ReplicaPath*& path) {
   // An address can appear twice while a replica is being replaced on the same worker.
   for (const std::unique_ptr<ReplicaPath>& candidate : paths_) {
-    if (candidate->get_replica().address == source) {
-      Delivery delivery = candidate->receive(datagram, now);
+    if (candidate->get_replica().has_address(source)) {
+      const Address primary_address = primary_->get_replica().address;
+      Delivery delivery = candidate->receive(source, datagram, now);
+      if (primary_->get_replica().address != primary_address) {
+        follow_primary_family();
+      }
       if (delivery.fault != DatagramFault::kForged) {
         path = candidate.get();
         return delivery;
@@ -56,11 +67,11 @@ void ReplicaSet::prefetch() const {
   primary_->prefetch_buffers();
 }
 
-std::vector<Address> ReplicaSet::list_addresses() const {
-  std::vector<Address> addresses;
+ReplicaList ReplicaSet::list_addresses() const {
+  ReplicaList addresses;
   for (const Paths* paths : {&paths_, &removed_paths_}) {
     std::transform(paths->rbegin(), paths->rend(), std::back_inserter(addresses),
-                   [](const auto& path) { return path->get_replica().address; });
+                   [](const auto& path) { return path->get_replica(); });
   }
   return addresses;
 }
@@ -91,6 +102,9 @@ void ReplicaSet::extend_list(const ReplicaList& replicas, TimePoint now) {
     } else {
       paths_.push_back(std::move(*removed));
       removed_paths_.erase(removed);
+    }
+    if (primary_ != nullptr) {
+      paths_.back()->prefer_family_of(primary_->get_replica().address);
     }
     // The list now differs from the primary's, which will send its own again.
     list_hash_ = 0;

@@ -14,7 +14,8 @@ class ReplicaSet {
   // Requires that `reply.replicas` includes `reply.sender`, which becomes the primary.
   ReplicaSet(const SessionKeys& keys, const ConnectReply& reply, TimePoint now);
 
-  // Opens `datagram` on the path whose address is `source`. Sets `path` unless there is a fault.
+  // Opens `datagram` on the path that has the address `source`. Sets `path` unless there is a
+  // fault.
   Delivery receive(const Address& source, ByteSpan datagram, TimePoint now, ReplicaPath*& path);
 
   // Makes `path` the primary if `term` is higher than any before.
@@ -27,7 +28,7 @@ class ReplicaSet {
   void prefetch() const;
 
   // Includes those of the replicas that were removed, the most recent first.
-  [[nodiscard]] std::vector<Address> list_addresses() const;
+  [[nodiscard]] ReplicaList list_addresses() const;
   [[nodiscard]] ReplicaPath& get_primary() const { return *primary_; }
   [[nodiscard]] Term get_term() const { return term_; }
   [[nodiscard]] std::span<const std::unique_ptr<ReplicaPath>> get_paths() const { return paths_; }
@@ -35,6 +36,9 @@ class ReplicaSet {
 
  private:
   using Paths = std::vector<std::unique_ptr<ReplicaPath>>;
+
+  // The IP family that reaches the primary probably reaches the other replicas.
+  void follow_primary_family();
 
   SessionKeys keys_;
   Paths paths_;

@@ -16,17 +16,6 @@ constexpr Duration kMaxReceiveInterval = 1s;
 
 TimePoint read_clock() { return std::chrono::steady_clock::now(); }
 
-// Succeeds if the address family of any replica is available.
-Status open_sockets(ClientSocket& socket, const ConnectToken& token) {
-  Status status;
-  for (const Address& address : token.addresses) {
-    if (status = socket.open(address); status.is_ok()) {
-      break;
-    }
-  }
-  return status;
-}
-
 }  // namespace
 
 class UdpClient::Implementation {
@@ -48,11 +37,11 @@ class UdpClient::Implementation {
       if (link) {
         link->push_uplink(datagram->destination, datagram->payload, now);
       } else {
-        socket.send(datagram->destination, datagram->payload);
+        socket.send(datagram->destination, datagram->payload, now);
       }
     }
     while (const auto datagram = link ? link->poll_uplink(now) : std::nullopt) {
-      socket.send(datagram->address, datagram->bytes);
+      socket.send(datagram->address, datagram->bytes, now);
     }
   }
 
@@ -61,7 +50,7 @@ class UdpClient::Implementation {
     const TimePoint arrival_time = now - receive_time > kMaxReceiveInterval ? receive_time : now;
     receive_time = now;
     for (int count = 0; count < kMaxDatagramsPerReceive; ++count) {
-      const auto datagram = socket.receive();
+      const auto datagram = socket.receive(now);
       if (!datagram) {
         break;
       }
@@ -90,7 +79,8 @@ Result<UdpClient> UdpClient::connect(ClientOptions options, std::string_view tok
   Result<Client> client = Client::connect(std::move(options), token, now);
   TICKWIRE_RETURN_IF_ERROR(client);
   auto implementation = std::make_unique<Implementation>(std::move(*client));
-  TICKWIRE_RETURN_IF_ERROR(open_sockets(implementation->socket, *parse_connect_token(token)));
+  TICKWIRE_RETURN_IF_ERROR(
+      implementation->socket.open(parse_connect_token(token)->addresses.front()));
   if (added_link) {
     implementation->link.emplace(*added_link, SystemEntropy().draw_id(), now);
   }
@@ -118,7 +108,8 @@ void UdpClient::wait(Duration timeout) {
     deadline = std::min({deadline, link->get_next_uplink_time(), link->get_next_downlink_time()});
   }
   // The client uses TimePoint::min() for "at once", which would overflow in a subtraction.
-  implementation_->socket.wait_until(std::max(deadline, read_clock()));
+  const TimePoint now = read_clock();
+  implementation_->socket.wait_for_input(std::max(deadline, now) - now);
 }
 
 }  // namespace tickwire

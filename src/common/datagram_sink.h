@@ -5,6 +5,9 @@
 
 namespace tickwire {
 
+// As in Address. For a local address, all zeros leave the choice to the routing table.
+using IpAddress = decltype(Address::ip);
+
 // Collects outgoing datagrams. The owner of the socket sends them after the current call returns.
 class DatagramSink {
  public:
@@ -13,6 +16,10 @@ class DatagramSink {
   // Returns `size` bytes, at most kMaxDatagramBytes, to fill before the next call. Consecutive
   // datagrams to one destination leave in one system call if all but the last have equal sizes.
   virtual std::span<std::byte> add_datagram(const Address& destination, std::size_t size) = 0;
+
+  // Makes the following datagrams leave from `local_ip`, if the socket has several addresses. A
+  // client accepts a reply only from the address to which it has sent. Returns this sink.
+  virtual DatagramSink& select_source(const IpAddress& /*local_ip*/) { return *this; }
 };
 
 }  // namespace tickwire

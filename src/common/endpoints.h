@@ -19,8 +19,10 @@ struct WorkerEndpoint {
   std::string node;
   std::string machine;
   std::string zone;
+  // Where clients of the other IP family reach the worker.
+  std::optional<Address> alternate_client_address;
 
-  TICKWIRE_FIELDS(id, peer_address, client_address, node, machine, zone)
+  TICKWIRE_FIELDS(id, peer_address, client_address, node, machine, zone, alternate_client_address)
   bool operator==(const WorkerEndpoint&) const = default;
 };
 

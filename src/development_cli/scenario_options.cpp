@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "common/error.h"
+#include "match/match_setup.h"
 #include "runtime/system/system.h"
 #include "scenario/report/report_page.h"
 
@@ -54,10 +55,7 @@ void add_output_options(CLI::App& command, ReportOutput& output) {
 }
 
 Status validate_application(const Application& application) {
-  if (!application.game.schema) {
-    return {StatusCode::kInvalidArgument, "GameDefinition::schema is null"};
-  }
-  TICKWIRE_RETURN_IF_ERROR(application.game.schema->validate());
+  TICKWIRE_RETURN_IF_ERROR(validate_game_definition(application.game));
   if (!application.create_bot) {
     return {StatusCode::kInvalidArgument, "a scenario requires Application::create_bot"};
   }

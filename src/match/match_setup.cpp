@@ -4,6 +4,20 @@
 
 namespace tickwire {
 
+Status validate_game_definition(const GameDefinition& game) {
+  if (!game.schema) {
+    return {StatusCode::kInvalidArgument, "GameDefinition::schema is null"};
+  }
+  if (const Status status = game.schema->validate(); !status.is_ok()) {
+    return make_error(StatusCode::kInvalidArgument, "the schema is invalid: {}",
+                      status.get_message());
+  }
+  if (!game.create_match) {
+    return {StatusCode::kInvalidArgument, "GameDefinition::create_match is empty"};
+  }
+  return {};
+}
+
 Status validate_match_build(const MatchSpec& spec, const GameDefinition& game) {
   if (!spec.build.empty() && spec.build != game.build) {
     return make_error(StatusCode::kFailedPrecondition,

@@ -5,6 +5,9 @@
 
 namespace tickwire {
 
+// Returns kInvalidArgument if no match of `game` could be created.
+Status validate_game_definition(const GameDefinition& game);
+
 // Returns kFailedPrecondition if `spec` names another build than that of `game`.
 Status validate_match_build(const MatchSpec& spec, const GameDefinition& game);
 

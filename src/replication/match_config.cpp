@@ -26,12 +26,16 @@ Json format_time(WallTime time) {
 }
 
 Json format_worker(const WorkerEndpoint& worker) {
-  return {{"worker_id", format_id(worker.id)},
-          {"peer_address", to_string(worker.peer_address)},
-          {"client_address", to_string(worker.client_address)},
-          {"node", worker.node},
-          {"machine", worker.machine},
-          {"zone", worker.zone}};
+  Json object = {{"worker_id", format_id(worker.id)},
+                 {"peer_address", to_string(worker.peer_address)},
+                 {"client_address", to_string(worker.client_address)},
+                 {"node", worker.node},
+                 {"machine", worker.machine},
+                 {"zone", worker.zone}};
+  if (worker.alternate_client_address) {
+    object["alternate_client_address"] = to_string(*worker.alternate_client_address);
+  }
+  return object;
 }
 
 Json format_endpoint(const ReplicaEndpoint& endpoint) {
@@ -99,6 +103,9 @@ WorkerEndpoint parse_worker(const Json& object) {
   worker.id = parse_id(object, "worker_id");
   worker.peer_address = parse_address_field(object, "peer_address");
   worker.client_address = parse_address_field(object, "client_address");
+  if (object.contains("alternate_client_address")) {
+    worker.alternate_client_address = parse_address_field(object, "alternate_client_address");
+  }
   object.at("node").get_to(worker.node);
   object.at("machine").get_to(worker.machine);
   object.at("zone").get_to(worker.zone);

@@ -1,5 +1,7 @@
 #include "transport/connect_token.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 #include "common/text.h"
 #include "transport/base64.h"
@@ -37,11 +39,21 @@ Status check_sealed_size(std::size_t size) {
   return {};
 }
 
+bool read_token(ByteSpan bytes, ConnectToken& token) {
+  ByteReader reader(bytes);
+  read_values(reader, token);
+  if (reader.get_remaining().empty()) {
+    return reader.is_ok();
+  }
+  read_values(reader, token.alternate_addresses);
+  return reader.is_complete() && token.alternate_addresses.size() == token.addresses.size();
+}
+
 }  // namespace
 
-Result<std::string> issue_connect_token(const Keyring& keyring, const TokenClaims& claims,
-                                        std::span<const Address> addresses,
-                                        EntropySource& entropy) {
+Result<std::string> issue_connect_token(
+    const Keyring& keyring, const TokenClaims& claims, std::span<const Address> addresses,
+    EntropySource& entropy, std::span<const std::optional<Address>> alternate_addresses) {
   TICKWIRE_RETURN_IF_ERROR(check_address_count(addresses.size()));
   if (claims.player_data.size() > kMaxPlayerDataBytes) {
     return make_error(StatusCode::kInvalidArgument, "player_data has {} bytes; the limit is {}",
@@ -62,7 +74,12 @@ Result<std::string> issue_connect_token(const Keyring& keyring, const TokenClaim
   TICKWIRE_RETURN_IF_ERROR(check_sealed_size(token.sealed.size()));
   make_token_cipher(keyring.get_current_key(), token_id)
       .seal(kTokenNonce, token.sealed, kSealedHeaderBytes);
-  return std::string(kTextPrefix) + encode_base64(serialize(token));
+  Bytes bytes = serialize(token);
+  if (std::ranges::any_of(alternate_addresses, &std::optional<Address>::has_value)) {
+    ByteWriter token_writer(bytes);
+    write_values(token_writer, std::vector(alternate_addresses.begin(), alternate_addresses.end()));
+  }
+  return std::string(kTextPrefix) + encode_base64(bytes);
 }
 
 Result<ConnectToken> parse_connect_token(std::string_view text) {
@@ -78,7 +95,7 @@ Result<ConnectToken> parse_connect_token(std::string_view text) {
   }
   const std::optional<Bytes> bytes = decode_base64(text.substr(kTextPrefix.size()));
   ConnectToken token;
-  if (!bytes || !deserialize(*bytes, token)) {
+  if (!bytes || !read_token(*bytes, token)) {
     return Status(StatusCode::kInvalidArgument, "the connect token is truncated or corrupt");
   }
   TICKWIRE_RETURN_IF_ERROR(check_address_count(token.addresses.size()));

@@ -46,6 +46,9 @@ struct ConnectToken {
   std::uint64_t schema_hash = 0;   // Lets the client report a mismatch without a round trip.
   Secret session_secret{};
   Bytes sealed;  // For open_connect_token. At most kMaxSealedTokenBytes.
+  // For each of `addresses`, that worker's address in the other IP family. Empty if none has one.
+  // The text ends with it, unless it is empty.
+  std::vector<std::optional<Address>> alternate_addresses;
 
   TICKWIRE_FIELDS(addresses, schema_hash, session_secret, sealed)
 };
@@ -58,8 +61,10 @@ struct OpenedToken {
 };
 
 // Returns the token's text: URL-safe ASCII. Fails if the claims or `addresses` exceed their limits.
-Result<std::string> issue_connect_token(const Keyring& keyring, const TokenClaims& claims,
-                                        std::span<const Address> addresses, EntropySource& entropy);
+// `alternate_addresses` is empty, or has an element for each address.
+Result<std::string> issue_connect_token(
+    const Keyring& keyring, const TokenClaims& claims, std::span<const Address> addresses,
+    EntropySource& entropy, std::span<const std::optional<Address>> alternate_addresses = {});
 
 // Ignores whitespace around `text`. An error never quotes the text.
 Result<ConnectToken> parse_connect_token(std::string_view text);

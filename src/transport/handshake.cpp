@@ -60,7 +60,8 @@ ReplicaList to_replica_list(std::span<const ReplicaEndpoint> endpoints) {
   ReplicaList replicas;
   for (const ReplicaEndpoint& endpoint :
        endpoints.first(std::min(endpoints.size(), kMaxReplicaCount))) {
-    replicas.push_back({endpoint.id, endpoint.worker.client_address});
+    replicas.push_back(
+        {endpoint.id, endpoint.worker.client_address, endpoint.worker.alternate_client_address});
   }
   return replicas;
 }

@@ -21,7 +21,7 @@
 namespace tickwire {
 
 inline constexpr std::uint8_t kProtocolVersion = 4;
-inline constexpr std::size_t kMaxReplicaCount = 8;
+inline constexpr std::size_t kMaxReplicaCount = 6;
 
 // Random, and chosen by the client for one connection. Replies echo it, and keys depend on it.
 using SessionNonce = std::uint64_t;
@@ -31,10 +31,22 @@ using Cookie = std::array<std::byte, 28>;
 struct ReplicaAddress {
   ReplicaId id = 0;
   Address address;
+  std::optional<Address> alternate_address;  // Of the other IP family.
 
-  TICKWIRE_FIELDS(id, address)
+  [[nodiscard]] bool has_address(const Address& other) const {
+    return other == address || other == alternate_address;
+  }
+  // Makes `address` the one of the IP family of `example`, if the replica has one.
+  void prefer_family_of(const Address& example) {
+    if (alternate_address && address.is_ipv4() != example.is_ipv4()) {
+      std::swap(address, *alternate_address);
+    }
+  }
+
+  TICKWIRE_FIELDS(id, address, alternate_address)
   bool operator==(const ReplicaAddress&) const = default;
 };
+inline constexpr std::size_t kMaxReplicaAddressBytes = 49;  // Serialized.
 using ReplicaList = std::vector<ReplicaAddress>;
 
 // Padded, so that no reply to it is larger.

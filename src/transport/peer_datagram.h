@@ -8,7 +8,7 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kPeerFormatVersion = 1;
+inline constexpr std::uint8_t kPeerFormatVersion = 2;
 
 enum class PeerDatagramKind : std::uint8_t {
   kMessages,  // Whole messages, each with a 16-bit size.

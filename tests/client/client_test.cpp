@@ -219,6 +219,35 @@ TEST_F(ClientTest, TheDelayReturnsToItsTargetAfterStepsOfTheRoundTripTime) {
   expect_agreement_with_server();
 }
 
+// The frame interval in milliseconds, and the inputs per second that it should give.
+class SlowClientTest : public ClientTest,
+                       public testing::WithParamInterface<std::pair<int, int>> {};
+
+TEST_P(SlowClientTest, InputRateFallsGraduallyWithTheFrameRate) {
+  const auto [interval_ms, expected_rate] = GetParam();
+  connect();
+  play(1s);
+  const auto play_slowly = [&,
+                            interval = std::chrono::milliseconds(interval_ms)](Duration duration) {
+    for (Duration time{}; time < duration; time += interval) {
+      run_frame();
+      network.run_for(interval, [] {});
+    }
+  };
+  play_slowly(4s);
+  const InputSequence first_sequence = client->get_acknowledged_sequence();
+  play_slowly(10s);
+  EXPECT_NEAR(static_cast<double>(client->get_acknowledged_sequence() - first_sequence) / 10,
+              expected_rate, 2);
+  play(1s);
+  expect_agreement_with_server();
+}
+
+INSTANTIATE_TEST_SUITE_P(TenToOneFramePerSecond, SlowClientTest,
+                         testing::Values(std::pair(100, 60), std::pair(125, 60), std::pair(200, 60),
+                                         std::pair(250, 60), std::pair(333, 48), std::pair(500, 32),
+                                         std::pair(1000, 16)));
+
 TEST_F(ClientTest, AfterAFreezeOfFiveSecondsThePlayerRegainsControlWithoutABurst) {
   connect();
   play(1s);

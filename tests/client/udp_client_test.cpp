@@ -1,12 +1,27 @@
 #include "tickwire/udp_client.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <filesystem>
+#include <set>
 
 #include "runtime/network/udp_socket.h"
 #include "support/player_network.h"
 
 namespace tickwire {
 namespace {
+
+std::set<int> list_descriptors() {
+  std::set<int> descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    descriptors.insert(std::stoi(entry.path().filename()));
+  }
+  // That of the listing itself is closed by now.
+  std::erase_if(descriptors, [](int descriptor) { return fcntl(descriptor, F_GETFD) < 0; });
+  return descriptors;
+}
 
 // Serves one replica on a loopback socket, in real time.
 class UdpClientTest : public testing::TestWithParam<const char*> {
@@ -19,11 +34,14 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
     }
     socket = std::move(*opened);
     cluster.get_primary().endpoint.worker.client_address = socket.get_local_address();
+    initial_descriptors = list_descriptors();
     cluster.publish_replicas();
     token = test::PlayerNetwork(cluster).issue_token("player");
     cluster.observe_downlink = [this](const auto& /*replica*/, const test::RecordedDatagram& sent) {
-      std::ranges::copy(sent.bytes,
-                        replies.add_datagram(sent.destination, sent.bytes.size()).begin());
+      if (sent.destination != unreachable_address) {
+        std::ranges::copy(sent.bytes,
+                          replies.add_datagram(sent.destination, sent.bytes.size()).begin());
+      }
     };
   }
 
@@ -33,6 +51,7 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
     cluster.run_for(test::SessionCluster::kStartTime + (read_monotonic_clock() - start_time) -
                     cluster.now);
     for (const ReceivedDatagram& datagram : datagrams) {
+      client_address = datagram.source;
       cluster.get_primary().gateway.handle_datagram(datagram.source, datagram.bytes, cluster.now,
                                                     cluster.now);
     }
@@ -50,17 +69,30 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
   }
 
   bool play_ten_inputs(UdpClient& udp_client) {
+    const InputSequence target = udp_client.get_client().get_acknowledged_sequence() + 10;
     return serve_until([&] {
-      Client& client = udp_client.get_client();
-      udp_client.wait(2ms);
-      if (const TimePoint now = udp_client.receive(); client.is_input_due(now)) {
-        EXPECT_TRUE(client.submit_input({}, now).is_ok());
-      }
-      udp_client.send();
-      return client.get_acknowledged_sequence() >= 10;
-    });
+             Client& client = udp_client.get_client();
+             udp_client.wait(2ms);
+             if (const TimePoint now = udp_client.receive(); client.is_input_due(now)) {
+               EXPECT_TRUE(client.submit_input({}, now).is_ok());
+             }
+             udp_client.send();
+             return client.get_acknowledged_sequence() >= target ||
+                    client.get_state() == ConnectionState::kDisconnected;
+           }) &&
+           udp_client.get_client().get_acknowledged_sequence() >= target;
   }
 
+  // Returns the one descriptor that has been opened since `initial_descriptors` was set.
+  [[nodiscard]] int find_client_descriptor() const {
+    std::set<int> descriptors = list_descriptors();
+    std::erase_if(descriptors,
+                  [&](int descriptor) { return initial_descriptors.contains(descriptor); });
+    check(descriptors.size() == 1, "a client must hold one descriptor");
+    return *descriptors.begin();
+  }
+
+  std::set<int> initial_descriptors;
   test::SessionCluster cluster{test::make_test_spec(), 1};
   ClientOptions options{.schema = cluster.game.schema};
   TimePoint start_time = read_monotonic_clock();
@@ -68,6 +100,8 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
   ReceiveBatch received;
   SendBatch replies;
   std::string token;
+  Address client_address;
+  Address unreachable_address;
 };
 
 TEST_P(UdpClientTest, PlaysThroughAnAddedLinkAndGivesUpItsSeatWhenDestroyed) {
@@ -95,6 +129,78 @@ TEST_P(UdpClientTest, AddedLinkDoesNotDelayAKickThatArrivedDuringAPause) {
   const std::uint64_t previous_count = count_received_datagrams(read_monotonic_clock());
   // The link itself holds those of 40 ms. After a longer pause, the client would time out.
   EXPECT_GT(count_received_datagrams(client.receive()), previous_count + 10);
+}
+
+TEST_P(UdpClientTest, ChildProcessesInheritNothingAndNoDescriptorLeaks) {
+  {
+    UdpClient client = *UdpClient::connect(options, token);
+    ASSERT_TRUE(play_ten_inputs(client));
+    EXPECT_EQ(fcntl(find_client_descriptor(), F_GETFD), FD_CLOEXEC);
+  }
+  EXPECT_EQ(list_descriptors(), initial_descriptors);
+}
+
+// After a suspend, sends fail with EPIPE. The default action of SIGPIPE would end this process.
+TEST_P(UdpClientTest, ReplacesASocketThatTheSystemHasInvalidated) {
+  UdpClient client = *UdpClient::connect(options, token);
+  ASSERT_TRUE(play_ten_inputs(client));
+  const Address first_address = client_address;
+  shutdown(find_client_descriptor(), SHUT_RDWR);
+  ASSERT_TRUE(client.get_client().submit_input({}, read_monotonic_clock()).is_ok());
+  client.send();
+  EXPECT_TRUE(serve_until([&] { return client_address != first_address; }));
+  EXPECT_TRUE(play_ten_inputs(client));
+}
+
+TEST_P(UdpClientTest, LeavesADescriptorAloneThatTheApplicationHasReused) {
+  const FileDescriptor file(open("/dev/null", O_RDONLY | O_CLOEXEC));
+  initial_descriptors.insert(file.get());
+  FileDescriptor reused;
+  {
+    UdpClient client = *UdpClient::connect(options, token);
+    ASSERT_TRUE(play_ten_inputs(client));
+    reused = FileDescriptor(dup2(file.get(), find_client_descriptor()));
+    EXPECT_TRUE(play_ten_inputs(client));
+  }
+  EXPECT_EQ(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(reused.get())),
+            "/dev/null");
+}
+
+TEST_P(UdpClientTest, TakesANewPortWhenNothingReachesTheOldOne) {
+  UdpClient client = *UdpClient::connect(options, token);
+  ASSERT_TRUE(play_ten_inputs(client));
+  unreachable_address = client_address;
+  EXPECT_TRUE(play_ten_inputs(client));
+}
+
+TEST_P(UdpClientTest, LackOfDescriptorsIsAnError) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit zero_limit{0, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &zero_limit);
+  const Result<UdpClient> client = UdpClient::connect(options, token);
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_THAT(client.get_status().get_message(), testing::HasSubstr("Too many open files"));
+}
+
+TEST_P(UdpClientTest, SlowFramesSubmitSeveralInputsEach) {
+  UdpClient udp_client = *UdpClient::connect(options, token);
+  Client& client = udp_client.get_client();
+  ASSERT_TRUE(play_ten_inputs(udp_client));
+  const InputSequence first_sequence = client.get_acknowledged_sequence();
+  for (int frame = 0; frame < 8; ++frame) {
+    const TimePoint frame_time = read_monotonic_clock() + 125ms;
+    ASSERT_TRUE(serve_until([&] { return read_monotonic_clock() >= frame_time; }));
+    for (const TimePoint now = udp_client.receive(); client.is_input_due(now);) {
+      ASSERT_TRUE(client.submit_input({}, now).is_ok());
+    }
+    udp_client.send();
+  }
+  EXPECT_TRUE(serve_until([&] {
+    udp_client.receive();
+    udp_client.send();
+    return client.get_acknowledged_sequence() >= first_sequence + 30;
+  }));
 }
 
 TEST_P(UdpClientTest, AnInvalidLinkIsRefused) {

@@ -128,6 +128,15 @@ TEST_F(CommandLineTest, SecondNodeIsRefusedTheDataDirectoryAndThePortOfTheFirst)
   EXPECT_THAT(run_command(arguments), exits_with(1, api_address + ": Address already in use"));
 }
 
+TEST_F(CommandLineTest, InvalidSchemaIsRefusedAtTheStart) {
+  for (const std::string command : {"node", "doctor"}) {
+    EXPECT_THAT(run_command({"env", "TEST_SERVER_HAS_INVALID_SCHEMA=1", kTestServer, command,
+                             "--standalone", "--data-directory", get_path("data")}),
+                exits_with(2, R"(the schema is invalid: type "ball", field "x": precision (-1))"));
+  }
+  EXPECT_FALSE(std::filesystem::exists(get_path("data")));
+}
+
 TEST_F(CommandLineTest, BadInputExitsWith2AndNamesTheCause) {
   EXPECT_THAT(run_command({kTestServer}), exits_with(2, "Subcommands:"));
   EXPECT_THAT(run_line("keys"), exits_with(2, "generate"));

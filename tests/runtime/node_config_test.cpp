@@ -40,7 +40,8 @@ TEST_F(NodeConfigTest, FlagsOverrideTheFileAndPathsStartAtTheFile) {
   EXPECT_EQ(config.name, "a");
   EXPECT_EQ(config.thread_count, 8);
   EXPECT_EQ(config.key_directory, get_path("keys"));
-  EXPECT_EQ(config.client.advertised_address, *parse_address("192.0.2.1:17000"));
+  EXPECT_THAT(config.client.advertised_addresses,
+              testing::ElementsAre(*parse_address("192.0.2.1:17000")));
   EXPECT_THAT(config.etcd.endpoints,
               testing::ElementsAre("http://127.0.0.1:1", "http://127.0.0.1:2"));
   EXPECT_EQ(config.journal.quota_bytes, 1 << 30);
@@ -93,6 +94,20 @@ TEST_F(NodeConfigTest, RefusesSettingsThatContradictEachOther) {
   expect_error(text, "require each other", {{"api.key_file", "key.pem"}});
   expect_error("etcd.endpoints = ['http://127.0.0.1:1']\netcd.ca_file = 'node.toml'",
                "TLS files require https://");
+}
+
+TEST_F(NodeConfigTest, ClientsGetOneAddressPerFamily) {
+  const std::string text =
+      "standalone = true\nkey_directory = 'k'\n"
+      "[client]\nbind = '[::]:7000'\nadvertise = ['192.0.2.1:7000', '[2001:db8::1]:7100']";
+  EXPECT_THAT(
+      load_text(text)->client.advertised_addresses,
+      testing::ElementsAre(*parse_address("192.0.2.1:7000"), *parse_address("[2001:db8::1]:7100")));
+  expect_error(text, "client.bind must be [::]:PORT", {{"client.bind", "0.0.0.0:7000"}});
+  expect_error(text, "at most one IPv4 and one IPv6",
+               {{"client.advertise", "192.0.2.1:1,192.0.2.2:1"}});
+  expect_error(text, "others can send to", {{"client.advertise", "192.0.2.1:1,[::]:1"}});
+  expect_error(text, "IPV4:PORT or", {{"peer.advertise", "192.0.2.1:1,[2001:db8::1]:1"}});
 }
 
 TEST_F(NodeConfigTest, ExampleFileIsValidExceptForItsMissingCertificates) {

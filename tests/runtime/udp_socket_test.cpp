@@ -1,5 +1,7 @@
 #include "runtime/network/udp_socket.h"
 
+#include <set>
+
 #include "runtime/local/port_reservation.h"
 #include "support/runtime_fixture.h"
 
@@ -47,6 +49,43 @@ TEST_F(UdpSocketTest, KeepsTheBoundariesOfDatagramsOfAnySizes) {
   EXPECT_EQ(receive_sizes(receiver, sizes.size()), sizes);
   EXPECT_TRUE(batch.is_gso_enabled());
   EXPECT_EQ(batch.get_counters().datagram_count, sizes.size());
+}
+
+TEST_F(UdpSocketTest, WildcardSocketRepliesFromTheAddressThatWasSentTo) {
+  for (const Address& wildcard : {Address::from_ipv4(0, 0), Address()}) {
+    const Result<UdpSocket> server = UdpSocket::open(wildcard);
+    if (!server.is_ok() && !wildcard.is_ipv4()) {
+      GTEST_SKIP() << server.get_status().get_message();
+    }
+    const std::uint16_t port = server->get_local_address().port;
+    const std::vector addresses{Address::from_ipv4(0x7f000002, port),
+                                Address::from_ipv4(0x7f000003, port)};
+    for (const Address& address : addresses) {
+      add_datagrams(batch, address, {10});
+    }
+    batch.flush(sender);
+    // Equal sizes to one destination, which GSO may join only if they have one source.
+    SendBatch replies;
+    ReceiveBatch received;
+    std::size_t request_count = 0;
+    ASSERT_TRUE(wait_until([&] {
+      for (const ReceivedDatagram& request : received.receive(*server)) {
+        replies.select_source(request.local_ip);
+        add_datagrams(replies, request.source, {100, 100});
+        ++request_count;
+      }
+      return request_count == addresses.size();
+    }));
+    replies.flush(*server);
+    std::multiset<Address> sources;
+    ASSERT_TRUE(wait_until([&] {
+      for (const ReceivedDatagram& reply : received.receive(sender)) {
+        sources.insert(reply.source);
+      }
+      return sources.size() == 4;
+    }));
+    EXPECT_THAT(sources, ElementsAre(addresses[0], addresses[0], addresses[1], addresses[1]));
+  }
 }
 
 TEST_F(UdpSocketTest, GroMessagesAreSplitIntoTheirDatagrams) {

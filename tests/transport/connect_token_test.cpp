@@ -39,6 +39,17 @@ TEST_F(ConnectTokenTest, TheClientAndEveryReplicaGetTheSameSecret) {
   EXPECT_EQ(derive_session_secret(keyring, opened.key_id, opened.token_id), token.session_secret);
 }
 
+TEST_F(ConnectTokenTest, CarriesTheAddressesOfTheOtherFamily) {
+  const auto issue_with = [&](const std::vector<std::optional<Address>>& alternates) {
+    return parse_connect_token(
+        *issue_connect_token(keyring, claims, addresses, entropy, alternates));
+  };
+  const std::vector<std::optional<Address>> alternates{*parse_address("[::1]:7000"), std::nullopt};
+  EXPECT_EQ(issue_with(alternates)->alternate_addresses, alternates);
+  EXPECT_TRUE(issue_with({std::nullopt, std::nullopt})->alternate_addresses.empty());
+  EXPECT_FALSE(issue_with({alternates.front()}).is_ok());
+}
+
 TEST_F(ConnectTokenTest, TheSealedPartRevealsNoClaimAndNoSecret) {
   const ConnectToken token = issue_and_parse();
   EXPECT_TRUE(std::ranges::search(token.sealed, to_byte_span(claims.player_data)).empty());

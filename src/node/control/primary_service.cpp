@@ -26,25 +26,35 @@ MatchStatus get_match_status(const HostedMatch& match, const MatchRunner& runner
                         .report_time = now}};
 }
 
-// Returns the members' addresses, and those of other machines from kFirstFallbackAddressIndex on.
-std::vector<Address> list_token_addresses(const MatchConfig& config,
-                                          const WorkerDirectory& directory) {
-  constexpr std::size_t kFallbackAddressCount = 3;
+struct TokenAddresses {
+  void add_worker(const WorkerEndpoint& worker) {
+    addresses.push_back(worker.client_address);
+    alternate_addresses.push_back(worker.alternate_client_address);
+  }
+
   std::vector<Address> addresses;
+  std::vector<std::optional<Address>> alternate_addresses;
+};
+
+// Returns the members' addresses, and those of other machines from kFirstFallbackAddressIndex on.
+TokenAddresses list_token_addresses(const MatchConfig& config, const WorkerDirectory& directory) {
+  constexpr std::size_t kFallbackAddressCount = 3;
+  TokenAddresses list;
   std::set<std::string> machines;
   for (const ReplicaEndpoint& member : get_members(config)) {
-    addresses.push_back(member.worker.client_address);
+    list.add_worker(member.worker);
     machines.insert(member.worker.machine);
   }
   for (const WorkerEndpoint& worker : directory.list_cached_workers(config.build)) {
-    if (addresses.size() < kFirstFallbackAddressIndex + kFallbackAddressCount &&
+    if (list.addresses.size() < kFirstFallbackAddressIndex + kFallbackAddressCount &&
         machines.insert(worker.machine).second) {
-      addresses.resize(std::max(addresses.size(), kFirstFallbackAddressIndex),
-                       config.primary.worker.client_address);
-      addresses.push_back(worker.client_address);
+      while (list.addresses.size() < kFirstFallbackAddressIndex) {
+        list.add_worker(config.primary.worker);
+      }
+      list.add_worker(worker);
     }
   }
-  return addresses;
+  return list;
 }
 
 ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig& config,
@@ -58,9 +68,10 @@ ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig&
                            .schema_hash = context.schema_hash,
                            .issue_time = now,
                            .expiry_time = now + request.lifetime};
+  const TokenAddresses list = list_token_addresses(config, directory);
   Result<std::string> token =
-      issue_connect_token(*context.options.keyring, claims, list_token_addresses(config, directory),
-                          context.io.get_entropy());
+      issue_connect_token(*context.options.keyring, claims, list.addresses,
+                          context.io.get_entropy(), list.alternate_addresses);
   if (!token.is_ok()) {
     return {token.get_status()};
   }

@@ -9,7 +9,7 @@
 namespace tickwire {
 namespace {
 
-constexpr std::uint8_t kRecordFormatVersion = 1;
+constexpr std::uint8_t kRecordFormatVersion = 2;
 
 std::uint64_t hash_text(std::string_view text) { return XXH3_64bits(text.data(), text.size()); }
 
@@ -26,10 +26,16 @@ Result<WorkerRecord> parse_worker_record(std::string_view text) {
   ByteReader reader(to_byte_span(text));
   std::uint8_t version = 0;
   WorkerRecord record;
-  read_values(reader, version, record);
-  if (version != kRecordFormatVersion || !reader.is_complete()) {
+  read_values(reader, version);
+  if (WorkerEndpoint& worker = record.endpoint; version == 1) {
+    read_values(reader, worker.id, worker.peer_address, worker.client_address, worker.node,
+                worker.machine, worker.zone, record.build);
+  } else {
+    read_values(reader, record);
+  }
+  if (version == 0 || version > kRecordFormatVersion || !reader.is_complete()) {
     return make_error(StatusCode::kDataLoss,
-                      "the worker record is malformed, or its format version ({}) is not {}",
+                      "the worker record is malformed, or its format version ({}) is not 1 to {}",
                       version, kRecordFormatVersion);
   }
   return record;

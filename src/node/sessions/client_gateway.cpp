@@ -11,7 +11,7 @@ namespace {
 void send_new_challenge(GatewayState& state, const Address& source, SessionNonce nonce,
                         TimePoint now) {
   send_challenge({nonce, state.cookie_signer.issue_cookie(source, nonce, now)}, source,
-                 state.io.get_client_sink());
+                 state.io.get_client_sink().select_source(state.arrival_ip));
 }
 
 DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan datagram,
@@ -24,7 +24,7 @@ DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan 
     send_new_challenge(state, source, hello->nonce, now);
   } else {
     send_rejection({hello->nonce, DisconnectReason::kProtocolMismatch}, source,
-                   state.io.get_client_sink());
+                   state.io.get_client_sink().select_source(state.arrival_ip));
   }
   return DatagramFault::kNone;
 }
@@ -69,15 +69,16 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
   }
   if (!cipher || !verify_connect_request(*request, datagram, *cipher)) {
     send_rejection({request->nonce, DisconnectReason::kInvalidToken}, source,
-                   state.io.get_client_sink());
+                   state.io.get_client_sink().select_source(state.arrival_ip));
     return DatagramFault::kForged;
   }
   const SessionIdentity identity{token->key_id, token->token_id, token->claims.expiry_time,
                                  request->nonce};
-  route_join_request(state,
-                     {source, identity, std::move(token->claims), request->schema_hash,
-                      request->build_hash, request->is_search, std::move(*cipher)},
-                     now);
+  route_join_request(
+      state,
+      {source, identity, std::move(token->claims), request->schema_hash, request->build_hash,
+       request->is_search, std::move(*cipher), state.arrival_ip},
+      now);
   return DatagramFault::kNone;
 }
 
@@ -126,7 +127,9 @@ ClientGateway::ClientGateway(const GameDefinition& game, std::shared_ptr<const K
 ClientGateway::~ClientGateway() = default;
 
 void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> datagram,
-                                    TimePoint receive_time, TimePoint now) {
+                                    TimePoint receive_time, TimePoint now,
+                                    const IpAddress& local_ip) {
+  state_->arrival_ip = local_ip;
   const PacketType type =
       datagram.size() <= kMaxDatagramBytes ? get_packet_type(datagram) : PacketType::kInvalid;
   DatagramFault fault = DatagramFault::kMalformed;
@@ -152,7 +155,7 @@ void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams
       receivers[next]->prefetch_for_receive(datagrams[next].bytes.size());
     });
     const ReceivedDatagram& datagram = datagrams[index];
-    handle_datagram(datagram.source, datagram.bytes, datagram.receive_time, now);
+    handle_datagram(datagram.source, datagram.bytes, datagram.receive_time, now, datagram.local_ip);
   }
 }
 

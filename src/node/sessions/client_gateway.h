@@ -46,8 +46,9 @@ class ClientGateway {
   ~ClientGateway();
 
   // Decrypts `datagram` in place. An invalid datagram is counted and changes no other state.
+  // Replies leave from `local_ip`.
   void handle_datagram(const Address& source, std::span<std::byte> datagram, TimePoint receive_time,
-                       TimePoint now);
+                       TimePoint now, const IpAddress& local_ip = {});
   // The same for each of `datagrams`, with the cache misses overlapped.
   void handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
 

@@ -50,6 +50,7 @@ struct GatewayState {
   bool is_busy = false;
   Tick next_rate_phase = 0;
   bool is_congested = false;
+  IpAddress arrival_ip{};  // The local address of the datagram that is being handled.
   GatewayStats stats;
   ScratchBuffers scratch;
 

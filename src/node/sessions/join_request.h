@@ -10,7 +10,8 @@ namespace tickwire {
 struct JoinRequest {
   void send_reply(ConnectReply reply, WorkerIo& io) {
     reply.is_search = is_search;
-    send_connect_reply(reply, handshake_cipher, io.get_entropy(), address, io.get_client_sink());
+    send_connect_reply(reply, handshake_cipher, io.get_entropy(), address,
+                       io.get_client_sink().select_source(local_ip));
   }
 
   Address address;
@@ -20,6 +21,7 @@ struct JoinRequest {
   std::uint64_t client_build_hash = 0;
   bool is_search = false;
   Aead handshake_cipher;
+  IpAddress local_ip{};  // To which the client has sent it.
 };
 
 }  // namespace tickwire

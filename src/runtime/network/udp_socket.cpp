@@ -37,6 +37,38 @@ Duration get_datagram_age(msghdr& header, WallTime wall_time) {
   return age >= Duration::zero() && age <= kMaxDatagramAge ? age : Duration::zero();
 }
 
+IpAddress get_local_ip(msghdr& header) {
+  IpAddress ip{};
+  if (const auto ipv6 = find_control_value<in6_pktinfo>(header, IPPROTO_IPV6, IPV6_PKTINFO)) {
+    std::memcpy(ip.data(), &ipv6->ipi6_addr, ip.size());
+  } else if (const auto ipv4 = find_control_value<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
+    ip = Address::from_ipv4(ntohl(ipv4->ipi_spec_dst.s_addr), 0).ip;
+  }
+  return ip;
+}
+
+// Requires room after the `msg_controllen` bytes of `header.msg_control`.
+template <class Value>
+void append_control_value(msghdr& header, int level, int type, const Value& value) {
+  std::byte* const end = static_cast<std::byte*>(header.msg_control) + header.msg_controllen;
+  const cmsghdr control{.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(end, &control, sizeof control);
+  std::memcpy(end + CMSG_LEN(0), &value, sizeof value);
+  header.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+// An IPv6 socket takes an IPv4 address in its mapped form.
+void append_local_ip(msghdr& header, int family, const IpAddress& local_ip) {
+  const SocketAddress address = SocketAddress::from_address({local_ip}, family);
+  if (family == AF_INET) {
+    append_control_value(header, IPPROTO_IP, IP_PKTINFO,
+                         in_pktinfo{.ipi_spec_dst = address.ipv4.sin_addr});
+  } else {
+    append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO,
+                         in6_pktinfo{.ipi6_addr = address.ipv6.sin6_addr});
+  }
+}
+
 }  // namespace
 
 SocketAddress SocketAddress::from_address(const Address& address, int family) {
@@ -83,6 +115,11 @@ Result<UdpSocket> UdpSocket::open(const Address& bind_address, int buffer_bytes)
   if (family == AF_INET6) {
     set_socket_option(result.descriptor_, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
     set_socket_option(result.descriptor_, IPPROTO_IPV6, IPV6_DONTFRAG, 1);
+  }
+  if (bind_address.ip == IpAddress()) {
+    set_socket_option(result.descriptor_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  } else if (bind_address.ip == Address::from_ipv4(0, 0).ip) {
+    set_socket_option(result.descriptor_, IPPROTO_IP, IP_PKTINFO, 1);
   }
 
   SocketAddress address = SocketAddress::from_address(bind_address, family);
@@ -143,9 +180,10 @@ void ReceiveBatch::add_datagrams(std::size_t index, TimePoint now, WallTime wall
       find_control_value<int>(header, SOL_UDP, UDP_GRO).value_or(message.size());
   const Address source = slots_[index].source.to_address();
   const TimePoint receive_time = now - get_datagram_age(header, wall_time);
+  const IpAddress local_ip = get_local_ip(header);
   do {
     datagrams_.push_back(
-        {source, message.first(std::min(segment_bytes, message.size())), receive_time});
+        {source, message.first(std::min(segment_bytes, message.size())), receive_time, local_ip});
     message = message.subspan(datagrams_.back().bytes.size());
   } while (!message.empty());
 }
@@ -156,14 +194,22 @@ bool SendBatch::can_extend_last_message(const Address& destination, std::size_t 
   }
   const Message& last = messages_.back();
   return size > 0 && size <= last.segment_bytes && last.segment_count < kMaxSegmentCount &&
-         last.size == last.segment_count * last.segment_bytes && last.destination == destination;
+         last.size == last.segment_count * last.segment_bytes && last.destination == destination &&
+         last.local_ip == local_ip_;
+}
+
+DatagramSink& SendBatch::select_source(const IpAddress& local_ip) {
+  local_ip_ = local_ip;
+  return *this;
 }
 
 std::span<std::byte> SendBatch::add_datagram(const Address& destination, std::size_t size) {
   check(size <= kMaxDatagramBytes, "a datagram exceeds kMaxDatagramBytes");
   if (!can_extend_last_message(destination, size)) {
-    messages_.push_back(
-        {.destination = destination, .offset = payload_size_, .segment_bytes = size});
+    messages_.push_back({.destination = destination,
+                         .local_ip = local_ip_,
+                         .offset = payload_size_,
+                         .segment_bytes = size});
   }
   messages_.back().size += size;
   ++messages_.back().segment_count;
@@ -193,16 +239,15 @@ void SendBatch::prepare_headers(int family) {
     header = {.msg_name = &storage.destination,
               .msg_namelen = storage.destination.get_size(),
               .msg_iov = &storage.vector,
-              .msg_iovlen = 1};
+              .msg_iovlen = 1,
+              .msg_control = storage.control.data()};
+    if (message.local_ip != IpAddress()) {
+      append_local_ip(header, family, message.local_ip);
+    }
+    // Last, so that `handle_send_error` can remove it.
     if (message.segment_count > 1) {
-      header.msg_control = storage.control.data();
-      header.msg_controllen = storage.control.size();
-      const auto segment_bytes = static_cast<std::uint16_t>(message.segment_bytes);
-      const cmsghdr control{.cmsg_len = CMSG_LEN(sizeof segment_bytes),
-                            .cmsg_level = SOL_UDP,
-                            .cmsg_type = UDP_SEGMENT};
-      std::memcpy(storage.control.data(), &control, sizeof control);
-      std::memcpy(&storage.control[CMSG_LEN(0)], &segment_bytes, sizeof segment_bytes);
+      append_control_value(header, SOL_UDP, UDP_SEGMENT,
+                           static_cast<std::uint16_t>(message.segment_bytes));
     }
   }
 }
@@ -212,14 +257,15 @@ void SendBatch::prepare_headers(int family) {
 // cannot disable GSO.
 void SendBatch::handle_send_error(const UdpSocket& socket, std::size_t message_index) {
   const Message& message = messages_[message_index];
-  const SocketAddress& destination = storage_[message_index].destination;
   std::size_t sent_count = 0;
   if (message.segment_count > 1 && (errno == EIO || errno == EINVAL || errno == EMSGSIZE)) {
     const bool is_gso_refused = errno != EMSGSIZE;  // EMSGSIZE concerns the MTU of one route.
+    msghdr& header = headers_[message_index].msg_hdr;
+    header.msg_controllen -= CMSG_SPACE(sizeof(std::uint16_t));
     for (std::size_t offset = 0; offset < message.size; offset += message.segment_bytes) {
-      sent_count += sendto(socket.get_descriptor(), &payload_[message.offset + offset],
-                           std::min(message.segment_bytes, message.size - offset), MSG_DONTWAIT,
-                           &destination.generic, destination.get_size()) >= 0;
+      *header.msg_iov = {&payload_[message.offset + offset],
+                         std::min(message.segment_bytes, message.size - offset)};
+      sent_count += sendmsg(socket.get_descriptor(), &header, MSG_DONTWAIT) >= 0;
     }
     is_gso_enabled_ = is_gso_enabled_ && !(is_gso_refused && sent_count == message.segment_count);
   }

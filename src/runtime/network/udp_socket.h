@@ -38,7 +38,8 @@ inline int get_address_family(const Address& address) {
 class UdpSocket {
  public:
   // Port 0 picks a free port. "[::]" serves IPv4 too. Requests `buffer_bytes` for each direction;
-  // the kernel caps it at net.core.rmem_max and wmem_max.
+  // the kernel caps it at net.core.rmem_max and wmem_max. With a wildcard address, each received
+  // datagram has its `local_ip`.
   static Result<UdpSocket> open(const Address& bind_address,
                                 int buffer_bytes = kServerSocketBufferBytes);
 
@@ -73,8 +74,8 @@ class ReceiveBatch {
   struct Slot {
     SocketAddress source;
     iovec vector{};
-    alignas(cmsghdr)
-        std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> control{};
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) +
+                                               CMSG_SPACE(sizeof(in6_pktinfo))> control{};
   };
 
   void reset_header(std::size_t index);
@@ -98,6 +99,7 @@ struct SendCounters {
 class SendBatch final : public DatagramSink {
  public:
   std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override;
+  DatagramSink& select_source(const IpAddress& local_ip) override;
 
   // Up to `datagram_count` datagrams then need no allocation, nor does their flush.
   void reserve(std::size_t datagram_count);
@@ -113,6 +115,7 @@ class SendBatch final : public DatagramSink {
   // Datagrams of `segment_bytes` each, of which the last may be shorter.
   struct Message {
     Address destination;
+    IpAddress local_ip{};
     std::size_t offset = 0;
     std::size_t size = 0;
     std::size_t segment_bytes = 0;
@@ -121,13 +124,15 @@ class SendBatch final : public DatagramSink {
   struct MessageStorage {
     SocketAddress destination;
     iovec vector{};
-    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(in6_pktinfo)) +
+                                               CMSG_SPACE(sizeof(std::uint16_t))> control{};
   };
 
   [[nodiscard]] bool can_extend_last_message(const Address& destination, std::size_t size) const;
   void prepare_headers(int family);
   void handle_send_error(const UdpSocket& socket, std::size_t message_index);
 
+  IpAddress local_ip_{};
   Bytes payload_;
   std::size_t payload_size_ = 0;
   std::vector<Message> messages_;

@@ -51,7 +51,7 @@ Result<std::string> to_flag_text(const toml::node& value, SettingType type,
     return value.is_integer() ? fmt::format("{}", value.as_integer()->get())
                               : fmt::format("{}", value.as_floating_point()->get());
   }
-  if (type == SettingType::kList) {
+  if (type == SettingType::kList || (type == SettingType::kTextOrList && value.is_array())) {
     const auto text = value.is_array() ? join_strings(*value.as_array()) : std::nullopt;
     return text ? Result<std::string>(*text) : make_config_error("must be an array of strings");
   }
@@ -110,17 +110,25 @@ bool is_wildcard(const Address& address) {
 
 Status validate_listener(std::string_view section, const UdpListenerConfig& listener,
                          std::size_t thread_count) {
-  const Address advertised = listener.advertised_address.value_or(listener.bind_address);
-  if (is_wildcard(advertised) || (listener.advertised_address && advertised.port == 0)) {
-    return make_config_error("{0}.advertise must be an address that others can send to, not {1}",
-                             section, to_string(advertised));
+  const Address& bind_address = listener.bind_address;
+  const std::vector<Address>& addresses = listener.advertised_addresses;
+  for (const Address& advertised : addresses.empty() ? std::vector{bind_address} : addresses) {
+    if (is_wildcard(advertised) || (!addresses.empty() && advertised.port == 0)) {
+      return make_config_error("{0}.advertise must be an address that others can send to, not {1}",
+                               section, to_string(advertised));
+    }
+    if (std::max(advertised.port, bind_address.port) + thread_count > 65536) {
+      return make_config_error("{0}.bind and {0}.advertise need {1} ports up to 65535", section,
+                               thread_count);
+    }
   }
-  if (listener.advertised_address && listener.bind_address.port == 0) {
+  if (!addresses.empty() && bind_address.port == 0) {
     return make_config_error("{0}.advertise requires a port other than 0 in {0}.bind", section);
   }
-  if (std::max(advertised.port, listener.bind_address.port) + thread_count > 65536) {
-    return make_config_error("{0}.bind and {0}.advertise need {1} ports up to 65535", section,
-                             thread_count);
+  if (addresses.size() > 1 && bind_address.ip != Address().ip) {
+    return make_config_error(
+        "{0}.advertise has an IPv4 and an IPv6 address, so {0}.bind must be [::]:PORT, not {1}",
+        section, to_string(bind_address));
   }
   return {};
 }

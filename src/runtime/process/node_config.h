@@ -17,7 +17,8 @@ namespace tickwire {
 // Worker N uses the port of each address plus N.
 struct UdpListenerConfig {
   Address bind_address;
-  std::optional<Address> advertised_address;
+  // Empty for `bind_address`. Clients may have a second one, of the other IP family.
+  std::vector<Address> advertised_addresses;
 };
 
 struct NodeConfig {
@@ -45,7 +46,7 @@ struct NodeConfig {
   std::string report_file;
 };
 
-enum class SettingType : std::uint8_t { kText, kPath, kList, kInteger, kBoolean };
+enum class SettingType : std::uint8_t { kText, kPath, kList, kTextOrList, kInteger, kBoolean };
 
 struct NodeSetting {
   std::string key;  // Dotted, as in the file.

@@ -46,6 +46,7 @@ struct NodeState {
 struct BoundListener {
   UdpSocket socket;
   Address advertised_address;
+  std::optional<Address> alternate_address;
 };
 
 Result<BoundListener> bind_listener(const UdpListenerConfig& config, std::size_t worker_index) {
@@ -55,10 +56,11 @@ Result<BoundListener> bind_listener(const UdpListenerConfig& config, std::size_t
   };
   Result<UdpSocket> socket = UdpSocket::open(add_index(config.bind_address));
   TICKWIRE_RETURN_IF_ERROR(socket);
-  const Address advertised_address = config.advertised_address
-                                         ? add_index(*config.advertised_address)
-                                         : socket->get_local_address();
-  return BoundListener{std::move(*socket), advertised_address};
+  const std::vector<Address>& addresses = config.advertised_addresses;
+  const Address first = addresses.empty() ? socket->get_local_address() : add_index(addresses[0]);
+  return BoundListener{
+      std::move(*socket), first,
+      addresses.size() > 1 ? std::optional(add_index(addresses[1])) : std::nullopt};
 }
 
 Result<HttpServerOptions> load_server_options(const NodeConfig& config) {
@@ -255,7 +257,8 @@ Status NodeProcess::start_workers() {
     Result<BoundListener> peer = bind_listener(config_.peer, index);
     TICKWIRE_RETURN_IF_ERROR(peer);
     endpoints_.push_back({SystemEntropy().draw_id(), peer->advertised_address,
-                          client->advertised_address, config_.name, config_.machine, config_.zone});
+                          client->advertised_address, config_.name, config_.machine, config_.zone,
+                          client->alternate_address});
     sockets.emplace_back(std::move(client->socket), std::move(peer->socket));
   }
   for (std::size_t index = 0; index < config_.thread_count; ++index) {

@@ -69,6 +69,25 @@ Result<Address> parse_socket_address(const std::string& text) {
   return address.is_ok() ? address : make_value_error("IPV4:PORT or [IPV6]:PORT", text);
 }
 
+Result<std::vector<Address>> parse_one_address(const std::string& text) {
+  const Result<Address> address = parse_socket_address(text);
+  TICKWIRE_RETURN_IF_ERROR(address);
+  return std::vector{*address};
+}
+
+Result<std::vector<Address>> parse_address_per_family(const std::string& text) {
+  std::vector<Address> addresses;
+  for (const std::string& element : split_text(text, ',')) {
+    const Result<Address> address = parse_socket_address(element);
+    TICKWIRE_RETURN_IF_ERROR(address);
+    if (std::ranges::count(addresses, address->is_ipv4(), &Address::is_ipv4) > 0) {
+      return make_value_error("at most one IPv4 and one IPv6 address", text);
+    }
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
 Result<std::vector<std::string>> parse_urls(const std::string& text) {
   std::vector<std::string> urls = split_text(text, ',');
   for (std::string& url : urls) {
@@ -139,14 +158,17 @@ std::vector<NodeSetting> make_listener_settings() {
                    "UDP address for players; worker N adds N to the port", kAddress,
                    &NodeConfig::client, &UdpListenerConfig::bind_address),
       make_setting("client.advertise", "",
-                   "The address that players send to (default: client.bind)", kAddress,
-                   &NodeConfig::client, &UdpListenerConfig::advertised_address),
+                   "The addresses that players send to: one, or one of IPv4 and one of IPv6 "
+                   "(default: client.bind)",
+                   Parser{SettingType::kTextOrList, parse_address_per_family}, &NodeConfig::client,
+                   &UdpListenerConfig::advertised_addresses),
       make_setting("peer.bind", "127.0.0.1:7500",
                    "UDP address for other nodes; worker N adds N to the port", kAddress,
                    &NodeConfig::peer, &UdpListenerConfig::bind_address),
       make_setting("peer.advertise", "",
-                   "The address that other nodes send to (default: peer.bind)", kAddress,
-                   &NodeConfig::peer, &UdpListenerConfig::advertised_address),
+                   "The address that other nodes send to (default: peer.bind)",
+                   Parser{SettingType::kText, parse_one_address}, &NodeConfig::peer,
+                   &UdpListenerConfig::advertised_addresses),
       make_setting("api.bind", "127.0.0.1:7400",
                    "TCP address of the HTTP API, health checks and metrics", kAddress,
                    &NodeConfig::api_address),

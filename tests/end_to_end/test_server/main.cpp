@@ -58,5 +58,11 @@ int main(int argc, char** argv) {
                                       ? tickwire::test::make_test_game<DivergingGame>()
                                       : tickwire::test::make_test_game<LoopingGame>();
   game.build = TEST_SERVER_BUILD;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (std::getenv("TEST_SERVER_HAS_INVALID_SCHEMA") != nullptr) {
+    const auto schema = std::make_shared<tickwire::Schema>();
+    schema->add_float(schema->add_type("ball"), "x", -1);
+    game.schema = schema;
+  }
   return tickwire::run_command_line({game, tickwire::test::create_test_bot}, argc, argv);
 }

@@ -1,0 +1,54 @@
+// The system calls of the client's UDP driver, for POSIX and Windows.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "tickwire/address.h"
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+// A non-blocking UDP socket of one IP family. It raises no signal, and no child process inherits
+// it. It closes itself when the system has invalidated it.
+class NativeSocket {
+ public:
+  struct Datagram {
+    Address source;
+    ByteSpan payload;
+  };
+  enum class SendOutcome : std::uint8_t {
+    kDone,  // Sent, or lost for a passing reason.
+    kUnreachable,
+    kInvalidated,
+  };
+
+  explicit NativeSocket(bool is_ipv4) : is_ipv4_(is_ipv4) {}
+  NativeSocket(const NativeSocket&) = delete;
+  NativeSocket& operator=(const NativeSocket&) = delete;
+  ~NativeSocket() { close(); }
+
+  // Does nothing if the socket is open.
+  Status open();
+  void close();
+  // Requires an open socket.
+  SendOutcome send(const Address& destination, ByteSpan payload);
+  // The payload points into `buffer`, and is cut to its size.
+  std::optional<Datagram> receive(std::span<std::byte> buffer);
+
+  // Returns when one of the open ones among `sockets` can receive, after `timeout`, or at a signal.
+  static void wait_for_input(std::span<NativeSocket, 2> sockets, Duration timeout);
+
+ private:
+  // Closes the socket and returns true if `error` means that it is of no further use.
+  bool handle_invalidation(int error);
+
+  bool is_ipv4_;
+  std::optional<std::uintptr_t> handle_;
+};
+
+// Blocks until the resolver answers. Returns nothing if it fails. The ports are 0.
+std::vector<Address> resolve_ipv6_addresses(const char* host_name);
+
+}  // namespace tickwire

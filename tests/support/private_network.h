@@ -1,0 +1,68 @@
+// Network namespaces for tests that need addresses, routes and MTUs of their own.
+#pragma once
+
+#include <fcntl.h>
+#include <sched.h>
+
+#include <cstdlib>
+
+#include "support/cluster_fixture.h"
+
+namespace tickwire::test {
+
+// Throws if a command fails.
+inline void run_script(const std::string& script) {
+  const CommandResult result = run_command({"sh", "-ec", "PATH=$PATH:/usr/sbin:/sbin\n" + script});
+  if (result.exit_status != 0) {
+    throw std::runtime_error(script + ": " + result.output);
+  }
+}
+
+// A test must return unless this gives true. In the first process, it runs the test again in new
+// user, mount and network namespaces and takes its result, or skips it if they are not permitted.
+// In the second, it gives true: only the loopback device exists, and `ip netns` is private.
+[[nodiscard]] inline bool enter_private_network() {
+  constexpr const char* kVariable = "TICKWIRE_TEST_HAS_PRIVATE_NETWORK";
+  if (std::getenv(kVariable) != nullptr) {  // NOLINT(concurrency-mt-unsafe)
+    run_script("mount -t tmpfs tmpfs /run && ip link set lo up");
+    return true;
+  }
+  const auto run_in_namespaces = [](std::vector<std::string> arguments) {
+    arguments.insert(arguments.begin(), {"unshare", "--map-root-user", "--mount", "--net"});
+    return run_command(std::move(arguments));
+  };
+  const CommandResult trial = run_in_namespaces(
+      {"sh", "-ec",
+       "PATH=$PATH:/usr/sbin:/sbin; mount -t tmpfs tmpfs /run; ip netns add trial; "
+       "ip link add near type veth peer name far netns trial; ip address add fd00::1/64 dev near; "
+       "ip tuntap add tunnel mode tun"});
+  if (trial.exit_status != 0) {
+    [&] { GTEST_SKIP() << "network namespaces are not available: " << trial.output; }();
+    return false;
+  }
+  const testing::TestInfo& test = *testing::UnitTest::GetInstance()->current_test_info();
+  EXPECT_THAT(run_in_namespaces(
+                  {"env", "-u", "GTEST_TOTAL_SHARDS", "-u", "GTEST_SHARD_INDEX",
+                   fmt::format("{}=1", kVariable), std::filesystem::read_symlink("/proc/self/exe"),
+                   fmt::format("--gtest_filter={}.{}", test.test_suite_name(), test.name())}),
+              exits_with(0, "[  PASSED  ] 1 test"));
+  return false;
+}
+
+// While it exists, the calling thread and the threads that it starts are in a namespace of
+// `ip netns`.
+class NetworkNamespaceScope {
+ public:
+  explicit NetworkNamespaceScope(const std::string& name) {
+    const FileDescriptor target(open(("/run/netns/" + name).c_str(), O_RDONLY | O_CLOEXEC));
+    check(setns(target.get(), CLONE_NEWNET) == 0, "cannot enter a network namespace");
+  }
+  NetworkNamespaceScope(const NetworkNamespaceScope&) = delete;
+  NetworkNamespaceScope& operator=(const NetworkNamespaceScope&) = delete;
+  ~NetworkNamespaceScope() { setns(original_.get(), CLONE_NEWNET); }
+
+ private:
+  FileDescriptor original_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
+};
+
+}  // namespace tickwire::test
