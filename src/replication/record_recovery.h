@@ -28,6 +28,9 @@ class RecordRecovery {
 
 inline constexpr const char* kLostRecordEndReason = "the match's record was lost from etcd";
 
+// True if the log has the match's last frame, and that is saved.
+[[nodiscard]] bool is_end_saved(const ReplicaState& state);
+
 // True if `config` was written after the loss of the record, by a replica that may not have known
 // the last members.
 [[nodiscard]] bool is_of_lost_record(const MatchConfig& config);

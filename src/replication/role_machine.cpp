@@ -420,10 +420,8 @@ void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
 }
 
 void RoleMachine::finish_without_record(std::string reason, TimePoint now) {
-  const LogPosition last = state_.log.get_last_position();
   MatchConfig& config = state_.config;
-  config.phase =
-      last.is_final && state_.saved_tick == last.tick ? MatchPhase::kEnded : MatchPhase::kAborted;
+  config.phase = is_end_saved(state_) ? MatchPhase::kEnded : MatchPhase::kAborted;
   config.end_reason = std::move(reason);
   config.end_time = state_.host.get_wall_time();
   finish(/*is_own_proposal=*/false, now);

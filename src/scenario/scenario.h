@@ -92,6 +92,7 @@ enum class FaultAction : std::uint8_t {
   kPause,
   kIsolate,
   kIsolateFromCluster,
+  kPartition,
   kIsolateOutbound,
   kIsolateInbound,
   kIsolateFromClients,
@@ -107,6 +108,7 @@ enum class FaultAction : std::uint8_t {
   kGameCrash,
   kEventStorm,
   kJoinStorm,
+  kDeleteRecord,
 };
 
 enum class FaultTarget : std::uint8_t {
@@ -123,6 +125,10 @@ enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHa
 
 [[nodiscard]] constexpr bool has_targets(FaultAction action) {
   return action <= FaultAction::kClockJump;
+}
+[[nodiscard]] constexpr bool needs_simulator(FaultAction action) {
+  return action == FaultAction::kPowerLoss || action == FaultAction::kPartition ||
+         action == FaultAction::kDeleteRecord;
 }
 [[nodiscard]] constexpr bool is_store_target(FaultTarget target) {
   return target == FaultTarget::kEtcdLeader || target == FaultTarget::kEtcdAll;

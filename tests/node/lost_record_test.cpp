@@ -31,6 +31,29 @@ TEST_F(LostRecordTest, MatchThatEndsAtOnceHasItsResult) {
   EXPECT_GT(count_events(NodeEventKind::kRecordLost), 0);
 }
 
+TEST_F(LostRecordTest, MatchEndsWhileTheRemovalOfAStandbyIsPending) {
+  events.clear();
+  cluster->find_node(match.standbys.at(0).worker.node).kill();
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return !events.empty() && events.back().detail.starts_with("proposing"); }, 1s));
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  delete_record();
+  call<AppliedTick>(EndMatchRequest{"m"}, get_primary_index());
+  cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
+  cluster->run_for(5s);
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+}
+
+TEST_F(LostRecordTest, NoNodeDeniesThatTheMatchExists) {
+  delete_record();
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    call<AppliedTick>(SendCommandRequest{"m", "emit"}, index);
+    EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, index).summary.phase, MatchPhase::kRunning);
+  }
+  ASSERT_FALSE(has_record());
+  EXPECT_THAT(get_error(GetMatchRequest{"other"}), is_error(StatusCode::kNotFound, "not exist"));
+}
+
 TEST_F(LostRecordTest, PrimaryRestoresTheRecordAndCanFailOverAgain) {
   delete_record();
   ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 4s));

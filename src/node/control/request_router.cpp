@@ -42,6 +42,7 @@ struct RequestRouter::Operation {
   Status last_error{StatusCode::kUnavailable, "no node answered"};
   std::optional<WorkerEndpoint>
       busy_primary;  // It has answered the last attempt with kUnavailable.
+  std::vector<ReplicaEndpoint> cached_members;  // Of a running match, before its record was read.
   bool is_finished = false;
 };
 
@@ -104,6 +105,9 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
   }
   const std::string& match_id = get_match_id(operation->request);
   const MatchConfig* const cached = configs_.find_config(match_id);
+  if (cached != nullptr && cached->phase == MatchPhase::kRunning) {
+    operation->cached_members = get_members(*cached);
+  }
   const bool is_first_attempt = operation->attempt_count++ == 0;
   const auto busy_primary = std::exchange(operation->busy_primary, std::nullopt);
   const auto finish_listing = [this, operation](ControlResponse response) {
@@ -271,6 +275,8 @@ void RequestRouter::route_request(const OperationPointer& operation,
     }
     const std::vector<ReplicaEndpoint> members = get_members(*cached);
     call_replica(operation, members[(operation->attempt_count - 1) % members.size()].worker);
+  } else if (stored.get_status().get_code() == StatusCode::kNotFound) {
+    search_primary(operation, stored.get_status());
   } else if (!stored.is_ok()) {
     finish(operation, {stored.get_status()});
   } else if (stored->config.phase != MatchPhase::kRunning) {
@@ -285,6 +291,34 @@ void RequestRouter::route_request(const OperationPointer& operation,
     } else {
       call_replica(operation, stored->config.primary.worker);
     }
+  }
+}
+
+// A match whose record has been deleted plays on, and its primary is about to restore the record.
+void RequestRouter::search_primary(const OperationPointer& operation, const Status& not_found) {
+  std::vector<WorkerEndpoint> workers;
+  std::ranges::transform(operation->cached_members, std::back_inserter(workers),
+                         &ReplicaEndpoint::worker);
+  if (workers.empty()) {
+    workers = directory_.list_all_workers(context_.game.build);
+  }
+  if (workers.empty()) {
+    finish(operation, {not_found});
+  }
+  const auto pending_count = std::make_shared<std::size_t>(workers.size());
+  for (const WorkerEndpoint& worker : workers) {
+    context_.rpc.call(worker, ServeRequest{GetMatchRequest{get_match_id(operation->request)}},
+                      {kQueryTimeout}, [=, this](const Result<ServeRequest::Response>& response) {
+                        if (*pending_count == 0) {
+                          return;
+                        }
+                        if (response.is_ok() && response->has_value()) {
+                          *pending_count = 0;
+                          call_replica(operation, worker);
+                        } else if (--*pending_count == 0) {
+                          finish(operation, {not_found});
+                        }
+                      });
   }
 }
 

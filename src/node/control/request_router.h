@@ -38,6 +38,7 @@ class RequestRouter {
   void query_all_workers(const OperationPointer& operation);
   void query_worker(const OperationPointer& operation, const WorkerEndpoint& worker);
   void route_request(const OperationPointer& operation, const Result<StoredConfig>& stored);
+  void search_primary(const OperationPointer& operation, const Status& not_found);
   void call_replica(const OperationPointer& operation, const WorkerEndpoint& worker);
   void serve_finished_match(const OperationPointer& operation, const StoredConfig& stored);
 

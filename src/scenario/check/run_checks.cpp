@@ -19,6 +19,9 @@ constexpr Duration kSessionTimeout = 10s;
 // A machine or store that has come back may need this long until it serves again.
 constexpr Duration kRecoveryTime = 3s;
 
+// A primary of a small cluster restores its deleted record within this time.
+constexpr Duration kRecordRestorationTime = 5s;
+
 using FaultFilter = bool (*)(const Fault&, const Scenario&);
 using Members = std::span<const PlacedReplica>;  // From the primary on.
 
@@ -125,6 +128,34 @@ bool was_primary_hit(const RunState& state, const TrackedMatch& match,
   return holds_in_any_configuration(match, interval, is_hit);
 }
 
+// Calls `predicate` for each part of `interval` in which the match may have had no record.
+bool holds_without_record(const TrackedMatch& match, const TimeInterval& interval,
+                          const auto& predicate) {
+  return std::ranges::any_of(match.record_deletion_times, [&](TimePoint time) {
+    const TimeInterval missing{time, time + kRecordRestorationTime};
+    return missing.overlaps(interval) && predicate(missing);
+  });
+}
+
+// A match cannot take over without its record. And a node that restarts may restore the record, as
+// aborted, from the log that it has recovered.
+bool was_hit_without_record(const RunState& state, const TrackedMatch& match,
+                            const TimeInterval& interval) {
+  return holds_without_record(match, interval, [&](const TimeInterval& missing) {
+    const TimeInterval extended = extend_start(missing, kPrimaryFaultTimeout);
+    const auto was_restarted = [&](int node_index) {
+      return std::ranges::any_of(
+          state.faults.get_faults(node_index), [&](const AppliedFault& applied) {
+            return is_kill(applied.fault.action) && extended.contains(applied.interval.end);
+          });
+    };
+    return std::ranges::any_of(std::views::iota(0, state.scenario.cluster.node_count),
+                               was_restarted) ||
+           state.faults.had_store_fault(extended) || was_primary_hit(state, match, extended) ||
+           was_only_standby_hit(state, match, extended);
+  });
+}
+
 // True if the match aborted, and the cause of the abort may precede `time`.
 bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoint time) {
   if (match.state != TrackedMatch::State::kAborted) {
@@ -132,7 +163,8 @@ bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoi
   }
   const TimeInterval cause_interval{match.end_time - kMaxAbortDelay, time};
   return !cause_interval.is_empty() && (state.options.allows_aborts || match.has_crashed_game ||
-                                        has_lost_two_replicas(state, match, cause_interval));
+                                        has_lost_two_replicas(state, match, cause_interval) ||
+                                        was_hit_without_record(state, match, cause_interval));
 }
 
 // True if no design could have kept the match playing during `interval`. Without the store's
@@ -143,6 +175,7 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
   const int machine_count = state.scenario.cluster.get_machine_count();
   return was_abort_pending(state, match, interval.end) ||
          has_two_hits(state, match, extended, disables_replicas) ||
+         was_hit_without_record(state, match, extended) ||
          state.faults.count_healthy_machines(extended) < std::min(machine_count, 2) ||
          (!state.faults.had_store_majority(extended) &&
           (was_primary_hit(state, match, extended) ||
@@ -236,6 +269,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
     case Incident::Kind::kUnanswered:
       return match.state == TrackedMatch::State::kAborted || match.has_ended_early ||
              was_token_refused_for_clock_jump(state, incident) ||
+             holds_without_record(match, interval, [](const TimeInterval&) { return true; }) ||
              !was_cluster_up(state, interval, replica_count) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
@@ -272,9 +306,11 @@ std::string_view describe_check(Incident::Kind kind) {
 }
 
 bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
+  const TimeInterval cause_interval =
+      extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay);
   return state.options.allows_aborts || match.has_crashed_game ||
-         has_lost_two_replicas(
-             state, match, extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
+         has_lost_two_replicas(state, match, cause_interval) ||
+         was_hit_without_record(state, match, cause_interval);
 }
 
 }  // namespace

@@ -23,6 +23,7 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "pause",
                                                                            "isolate",
                                                                            "isolate_from_cluster",
+                                                                           "partition",
                                                                            "isolate_outbound",
                                                                            "isolate_inbound",
                                                                            "isolate_from_clients",
@@ -37,7 +38,8 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "client_restart",
                                                                            "game_crash",
                                                                            "event_storm",
-                                                                           "join_storm"});
+                                                                           "join_storm",
+                                                                           "delete_record"});
 inline constexpr auto kGameVariantNames = std::to_array<std::string_view>(
     {"unchanged", "self_checking", "nondeterministic", "misdeclared"});
 inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(

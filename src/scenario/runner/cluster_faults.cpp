@@ -15,6 +15,7 @@ void add_effect(const Fault& fault, NodeConditions& conditions) {
   conditions.blocks_cluster_output |= is_any_of(kIsolate, kIsolateFromCluster, kIsolateOutbound);
   conditions.blocks_client_input |= is_any_of(kIsolate, kIsolateFromClients, kIsolateInbound);
   conditions.blocks_client_output |= is_any_of(kIsolate, kIsolateFromClients, kIsolateOutbound);
+  conditions.is_partitioned |= is_any_of(kPartition);
   conditions.is_disk_full |= is_any_of(kDiskFull);
   if (fault.action == kSlowDisk) {
     conditions.fsync_delay = std::max(conditions.fsync_delay, from_milliseconds(fault.delay_ms));

@@ -117,12 +117,13 @@ Scenario adapt_scenario(Scenario scenario, const ExternalNodes& nodes,
                         const ExternalRunOptions& options) {
   scenario.cluster.node_count = static_cast<int>(nodes.names.size());
   std::erase_if(scenario.faults, [&](const Fault& fault) {
-    if (has_targets(fault.action)) {
+    const bool needs_cluster = has_targets(fault.action) || needs_simulator(fault.action);
+    if (needs_cluster) {
       options.observer.report_progress(
           fmt::format("skipping the fault \"{}\" at {} s: the cluster is external",
                       to_string(fault.action), fault.at_s));
     }
-    return has_targets(fault.action) ||
+    return needs_cluster ||
            (fault.action == FaultAction::kGameCrash && options.director.shard_index != 0);
   });
   return scenario;

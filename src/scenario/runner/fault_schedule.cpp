@@ -204,6 +204,11 @@ std::string FaultSchedule::start_match_fault(const Fault& fault) {
     return fmt::format("{} events per match", fault.count);
   }
   TrackedMatch* const match = state_.find_first_match();
+  if (match != nullptr && fault.action == FaultAction::kDeleteRecord) {
+    state_.host.delete_match_record(match->id);
+    match->record_deletion_times.push_back(state_.get_now());
+    return match->id;
+  }
   const std::optional<ClientIndex> player =
       match == nullptr ? std::nullopt : roster_.draw_player(*match);
   if (!player) {

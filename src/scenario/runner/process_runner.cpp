@@ -243,9 +243,11 @@ class CoreConfinement {
 
 Result<std::unique_ptr<LocalCluster>> start_cluster(const Scenario& scenario,
                                                     const ProcessRunOptions& options) {
-  if (std::ranges::count(scenario.faults, FaultAction::kPowerLoss, &Fault::action) > 0) {
-    return Status(StatusCode::kInvalidArgument,
-                  "fault.action is \"power_loss\", which only `scenario sim` supports");
+  if (const auto fault = std::ranges::find_if(scenario.faults, needs_simulator, &Fault::action);
+      fault != scenario.faults.end()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      R"(fault.action is "{}", which only `scenario sim` supports)",
+                      to_string(fault->action));
   }
   if (std::ranges::any_of(scenario.faults,
                           [](const Fault& fault) { return fault.egress_kbit_s > 0; })) {

@@ -49,6 +49,7 @@ struct TrackedMatch {
   bool is_status_requested = false;
   bool is_status_stale = false;  // The configuration changed while a request was pending.
   TimePoint end_request_time = kNever;
+  std::vector<TimePoint> record_deletion_times;
   bool has_crashed_game = false;
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};

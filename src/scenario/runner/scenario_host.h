@@ -1,6 +1,7 @@
 // What the director asks of its environment: real processes, or the simulator.
 #pragma once
 
+#include "common/error.h"
 #include "node/control/control.h"
 #include "runtime/process/node_conditions.h"
 #include "scenario/bots/player_messages.h"
@@ -32,6 +33,10 @@ class ScenarioHost {
   // Returns the member that leads the store, or led it last.
   [[nodiscard]] virtual int find_store_leader() = 0;
   virtual void set_store_member_state(int member_index, StoreMemberState state) = 0;
+  // Only the simulator gets this call.
+  virtual void delete_match_record(const std::string& /*match_id*/) {
+    fail_check("this host cannot delete a record", std::source_location::current());
+  }
 };
 
 }  // namespace tickwire

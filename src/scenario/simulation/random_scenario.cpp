@@ -42,6 +42,7 @@ class ScenarioGenerator {
     draw_match_age();
     draw_long_fault();
     draw_mtu();
+    draw_record_fault();
     return std::move(scenario_);
   }
 
@@ -136,6 +137,26 @@ class ScenarioGenerator {
       fault.duration_s = draw_number(1.5, 14);
       scenario_.duration_s = round_number(scenario_.duration_s + fault.duration_s + 2);
     }
+  }
+
+  // The match's record and its replicas come to disagree: the record is deleted, or several
+  // replicas are unreachable for about as long as it takes to abort their match.
+  void draw_record_fault() {
+    Fault fault{.at_s = draw_number(0, scenario_.duration_s), .action = kDeleteRecord};
+    if (random_.draw_bool(0.03)) {
+      scenario_.duration_s = round_number(scenario_.duration_s + choose<double>({{0, 1}, {5, 2}}));
+      // A repeated write of the creation could otherwise make a second match with the same id.
+      scenario_.warmup_s = std::max(scenario_.warmup_s, 12.0);
+    } else if (random_.draw_bool(0.03)) {
+      fault.action = choose<FaultAction>({{kPause, 1}, {kPartition, 1}});
+      fault.targets = {kPrimary, kStandby};
+      fault.targets.resize(choose<std::size_t>({{2, 1}, {3, 3}}), kStandby);
+      fault.duration_s = draw_number(9, 16);
+      scenario_.duration_s = round_number(scenario_.duration_s + fault.duration_s);
+    } else {
+      return;
+    }
+    scenario_.faults.push_back(fault);
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.

@@ -9,6 +9,7 @@
 #include "scenario/runner/director.h"
 #include "scenario/runner/run_schedule.h"
 #include "scenario/simulation/random_duration.h"
+#include "scenario/simulation/result_check.h"
 #include "scenario/simulation/self_checking_game.h"
 #include "scenario/simulation/simulated_cluster.h"
 
@@ -19,6 +20,9 @@ namespace {
 constexpr Duration kDrainTimeout = 1h;
 // With two round trips between nodes, about the duration of a change of configuration.
 constexpr Duration kStoreWriteTime = 8ms;
+
+// The check reads one match at a time, which would dominate the run of a fleet.
+constexpr int kMaxResultCheckNodeCount = 100;
 
 // Threads halve the time for 4,000 workers, and gain nothing for 500.
 constexpr int kMinBatchedWorkerCount = 2000;
@@ -70,15 +74,21 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
           "the director has not finished the scenario");
     SimulationResult result{.record = {.director = director_.finish()}};
     players_.finish(cluster_.get_time(), result.record.players);
-    std::vector<JournalSource> sources = cluster_.shut_down();
     for (int index = 0; index < cluster_.get_node_count(); ++index) {
       server_figures_.empty_baseline_count += cluster_.get_node(index).get_empty_baseline_count();
     }
     result.record.servers = std::move(server_figures_);
+    const bool allows_data_loss = count_machines_with_lost_disks() > 1;
+    if (scenario_.cluster.node_count <= kMaxResultCheckNodeCount) {
+      stop_scenario();
+      std::ranges::move(
+          check_results(cluster_, scenario_.cluster, result.record.players, allows_data_loss),
+          std::back_inserter(result.record.director.failures));
+    }
+    std::vector<JournalSource> sources = cluster_.shut_down();
     if (options.handle_disks) {
       options.handle_disks(sources);
     }
-    const bool allows_data_loss = count_machines_with_lost_disks(sources) > 1;
     const Checker checker(game_.get_replay_definition(), std::move(sources),
                           {.allows_data_loss = allows_data_loss,
                            .allows_divergence = is_misdeclared(),
@@ -94,7 +104,18 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     return scenario_.simulation.game_variant == GameVariant::kMisdeclared;
   }
 
-  static std::size_t count_machines_with_lost_disks(const std::vector<JournalSource>& sources) {
+  // The cluster runs on, without the director and the players.
+  void stop_scenario() {
+    is_stopped_ = true;
+    cluster_.set_observer(
+        {.handle_event = std::bind_front(&ScenarioSimulation::trace_event, this)});
+  }
+
+  std::size_t count_machines_with_lost_disks() {
+    std::vector<JournalSource> sources;
+    for (int index = 0; index < cluster_.get_node_count(); ++index) {
+      cluster_.get_node(index).collect_journals(sources);
+    }
     std::set<std::string> machines;
     for (const JournalSource& source : sources) {
       if (source.is_lost) {
@@ -112,6 +133,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
                               ControlRequest request) override {
     cluster_.submit_request(node_index, std::move(request),
                             [this, request_id](const ControlResponse& response) {
+                              if (is_stopped_) {
+                                return;
+                              }
                               director_.handle_control_response(request_id, response, get_time());
                               schedule_director();
                             });
@@ -157,6 +181,14 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     cluster_.get_store().set_member_state(member_index, state);
   }
 
+  void delete_match_record(const std::string& match_id) override {
+    write_trace("etcd", "delete_record " + match_id);
+    MemoryStore& store = cluster_.get_store().get_data();
+    for (const StoreEntry& entry : store.execute({.key = get_match_key(match_id)}).entries) {
+      store.execute(make_delete_request(entry));
+    }
+  }
+
   Result<std::unique_ptr<PlayerSocket>> open_socket() override { return cluster_.open_socket(); }
   EntropySource& get_entropy() override { return entropy_; }
 
@@ -165,22 +197,32 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       write_trace(fmt::format("client-{}", notice.client), notice.reason);
     }
     cluster_.get_queue().post(get_time(), [this, notice = std::move(notice)] {
+      if (is_stopped_) {
+        return;
+      }
       director_.handle_player_notice(notice, get_time());
       schedule_director();
     });
   }
 
-  // The random delay spreads the faults that wait for an event over the steps that follow it.
-  void forward_event(int node_index, const NodeEvent& event) {
+  void trace_event(int node_index, const NodeEvent& event) {
     write_trace(get_node_name(node_index),
                 fmt::format("{} {} term={} tick={} {}", to_string(event.kind), event.match_id,
                             event.term, event.tick, event.detail));
+  }
+
+  // The random delay spreads the faults that wait for an event over the steps that follow it.
+  void forward_event(int node_index, const NodeEvent& event) {
+    trace_event(node_index, event);
     const Duration max_delay =
         kStoreWriteTime + from_milliseconds(2 * scenario_.cluster.link_rtt_ms +
                                             scenario_.simulation.etcd_delay_ms / 2);
     last_event_time_ =
         std::max(last_event_time_, get_time() + draw_duration(random_, {}, max_delay));
     cluster_.get_queue().post(last_event_time_, [this, node_index, event] {
+      if (is_stopped_) {
+        return;
+      }
       director_.handle_node_event(node_index, event, get_time());
       schedule_director();
     });
@@ -199,13 +241,18 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   }
 
   void run_director() {
-    director_.handle_timeout(get_time());
-    schedule_director();
+    if (!is_stopped_) {
+      director_.handle_timeout(get_time());
+      schedule_director();
+    }
   }
 
   void schedule_director() { director_timer_.schedule(director_.get_next_deadline()); }
 
   void run_players() {
+    if (is_stopped_) {
+      return;
+    }
     while (players_.run_next_task(get_time())) {
     }
     player_timer_.schedule(players_.get_next_deadline());
@@ -225,6 +272,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     add_flag(conditions.blocks_cluster_output, "blocks_cluster_output");
     add_flag(conditions.blocks_client_input, "blocks_client_input");
     add_flag(conditions.blocks_client_output, "blocks_client_output");
+    add_flag(conditions.is_partitioned, "is_partitioned");
     add_flag(conditions.is_disk_full, "is_disk_full");
     add_duration(conditions.fsync_delay, "fsync_delay");
     add_duration(conditions.extra_tick_cost, "extra_tick_cost");
@@ -254,6 +302,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   TimePoint start_time_;
   TimeInterval measured_interval_;
   TimePoint last_event_time_;
+  bool is_stopped_ = false;
   ServerFigures server_figures_;
   Timer director_timer_;
   Timer player_timer_;
