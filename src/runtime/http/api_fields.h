@@ -67,6 +67,7 @@ inline void map_fields(JsonMapper& mapper, WorkerEndpoint& worker) {
   mapper.map("machine", worker.machine);
   mapper.map("zone", worker.zone);
   mapper.map("client_address", worker.client_address);
+  mapper.map("alternate_client_address", worker.alternate_client_address);
   mapper.map("peer_address", worker.peer_address);
 }
 
