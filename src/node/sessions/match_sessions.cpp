@@ -34,6 +34,9 @@ class MatchSessions::Implementation {
   // Events that a slow fsync made miss their tick's snapshot have less time in which their repeats
   // can outlast a loss burst. One repeat between ticks makes up for it (journal/event-lane.md).
   void schedule_event_repeat(TimePoint now) {
+    if (context.saved_event_end <= context.event_log.get_first_sequence()) {
+      return;
+    }
     const Tick tick = context.event_log.get_event(context.saved_event_end - 1).tick;
     const TimePoint time =
         context.start_time + get_tick_offset(tick, context.tick_rate) + kLateEventRepeatDelay;
@@ -210,6 +213,10 @@ double MatchSessions::get_probing_share(TimePoint now) const {
 
 bool MatchSessions::is_missing_clients(TimePoint now) const {
   return implementation_->table.is_missing_clients(now);
+}
+
+EventSequence MatchSessions::find_acknowledged_end() const {
+  return implementation_->table.find_acknowledged_end();
 }
 
 std::size_t MatchSessions::get_session_count() const {
