@@ -234,7 +234,9 @@ void Client::disconnect() { implementation_->connection.close(); }
 
 void Client::handle_datagram(const Address& source, ByteSpan payload, TimePoint now) {
   implementation_->prefetch_state(now);
-  if (const auto snapshot = implementation_->connection.handle_datagram(source, payload, now)) {
+  ClientConnection& connection = implementation_->connection;
+  for (auto snapshot = connection.handle_datagram(source, payload, now); snapshot;
+       snapshot = connection.poll_held_snapshot()) {
     implementation_->handle_snapshot(*snapshot, now);
   }
   implementation_->report_progress();

@@ -25,8 +25,6 @@ constexpr Duration kConfirmationInterval = 100ms;
 constexpr std::size_t kBacklogStepCount = 24;
 constexpr Duration kBacklogStepInterval = Duration(1s) / 60;
 constexpr std::size_t kMaxInputDatagramCount = 6;
-// Datagrams per second to a primary whose network is congested.
-constexpr int kCongestedSendRate = 30;
 constexpr int kClosingRoundCount = 3;
 constexpr Duration kClosingInterval = 50ms;
 
@@ -73,16 +71,29 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
   inputs_.acknowledge(*applied_input, now);
   handle_primary_message(message, now);
   if (delivery.snapshot && message.tick > newest_tick_) {
-    record_snapshot(message.tick, now);
     snapshot = {.tick = message.tick,
+                .is_chained = message.is_chained,
                 .last_applied_input = *applied_input,
                 .term = message.term,
                 .payload = *delivery.snapshot};
     if (message.baseline_age != 0) {
       snapshot->baseline_tick = message.tick - message.baseline_age;
     }
+    if (snapshot->baseline_tick > newest_tick_) {
+      early_snapshots_.add_snapshot(*std::exchange(snapshot, std::nullopt));
+    } else {
+      record_snapshot(message.tick, now);
+    }
   }
   return DatagramFault::kNone;
+}
+
+std::optional<ReceivedSnapshot> ClientSession::poll_held_snapshot() {
+  std::optional<ReceivedSnapshot> snapshot;
+  if (newest_tick_ && (snapshot = early_snapshots_.find_successor(*newest_tick_))) {
+    newest_tick_ = snapshot->tick;
+  }
+  return snapshot;
 }
 
 void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessage& message,
@@ -116,8 +127,7 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
   if (message.tick >= newest_message_tick_) {
     newest_message_tick_ = message.tick;
     inputs_.record_lead(std::chrono::milliseconds(message.input_lead_ms), now);
-    inputs_per_datagram_ =
-        message.is_congested ? std::max(admission_.tick_rate / kCongestedSendRate, 1) : 1;
+    inputs_per_datagram_ = message.inputs_per_datagram;
     link_status_ = message.link_status.value_or(link_status_);
     if (message.replicas) {
       replicas_.replace_list(*message.replicas, now);

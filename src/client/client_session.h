@@ -6,6 +6,7 @@
 #include "client/input_lane.h"
 #include "client/replica_set.h"
 #include "client/server_clock.h"
+#include "client/snapshot_reorder_buffer.h"
 
 namespace tickwire {
 
@@ -19,6 +20,7 @@ class ClientSession {
   // Sets `snapshot` if the datagram completes a newer one.
   DatagramFault handle_datagram(const Address& source, ByteSpan datagram, TimePoint now,
                                 std::optional<ReceivedSnapshot>& snapshot);
+  std::optional<ReceivedSnapshot> poll_held_snapshot();
   void handle_referral(const ConnectReply& referral, TimePoint now);
   void acknowledge_baseline(std::optional<Tick> tick) { baseline_tick_ = tick; }
   void send_datagrams(DatagramSink& sink, TimePoint now);
@@ -57,6 +59,7 @@ class ClientSession {
   InputLane inputs_;
   EventLane events_;
   ServerClock clock_;
+  SnapshotReorderBuffer early_snapshots_;
   Bytes input_block_;
   InputSequence sent_input_;     // The newest that has been sent to the primary.
   int inputs_per_datagram_ = 1;  // New ones.

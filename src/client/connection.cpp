@@ -116,6 +116,11 @@ std::optional<ReceivedSnapshot> ClientConnection::handle_datagram(const Address&
   return snapshot;
 }
 
+std::optional<ReceivedSnapshot> ClientConnection::poll_held_snapshot() {
+  auto& session = implementation_->session;
+  return session ? session->poll_held_snapshot() : std::nullopt;
+}
+
 void ClientConnection::acknowledge_baseline(std::optional<Tick> tick) {
   if (auto& session = implementation_->session) {
     session->acknowledge_baseline(tick);

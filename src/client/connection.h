@@ -23,10 +23,11 @@ struct ConnectionConfig {
 struct ReceivedSnapshot {
   Tick tick = 0;
   std::optional<Tick> baseline_tick;
+  bool is_chained = false;  // The server did not know that this client has the baseline.
   // The state at `tick` includes every input and command of this player up to this one.
   InputSequence last_applied_input = 0;
   Term term = 0;
-  ByteSpan payload;  // For the decoder. Valid until the next handle_datagram.
+  ByteSpan payload;  // For the decoder. Valid until the next snapshot or datagram.
 };
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
@@ -45,6 +46,9 @@ class ClientConnection {
   // invalid datagram is counted and changes no other state. `now` is best the time of arrival.
   std::optional<ReceivedSnapshot> handle_datagram(const Address& source, ByteSpan datagram,
                                                   TimePoint now);
+  // Returns a snapshot that arrived before its baseline, which was returned last. Call it after
+  // each snapshot until it returns nullopt.
+  std::optional<ReceivedSnapshot> poll_held_snapshot();
   // Names the newest tick that the decoder retains as a baseline. Nullopt asks for a full snapshot.
   void acknowledge_baseline(std::optional<Tick> tick);
 

@@ -29,7 +29,8 @@ bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double ar
   if (predictor_) {
     predictor_->prefetch_for_reconciliation();
   }
-  if (!decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload).is_ok()) {
+  if (!decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload, snapshot.is_chained)
+           .is_ok()) {
     ++counters_.undecodable_snapshot_count;
     return false;
   }

@@ -8,7 +8,7 @@ namespace tickwire {
 namespace {
 
 constexpr double kLossDecay = 1 - 1.0 / 256;     // Per payload.
-constexpr double kOverflowDecay = 1 - 1.0 / 32;  // Per payload.
+constexpr double kOverflowDecay = 1 - 1.0 / 12;  // Per payload.
 constexpr double kBurstDecay = 1 - 1.0 / 32;     // Per shard.
 // A longer gap between two shards is a stall of the link, and says nothing about its rate.
 constexpr Duration kMaxShardGap = 40ms;
@@ -17,8 +17,10 @@ constexpr Duration kMaxShardGap = 40ms;
 constexpr int kMinTruncatedCount = 3;
 constexpr Duration kTruncationReportDuration = 80ms;
 // A queue that overflows may pass no two shards of a burst. The gaps between the first that do
-// arrive then count instead.
+// arrive then count instead, but only until there is a rate, because they include the server's
+// pacing.
 constexpr std::size_t kMaxOverflowGapIndex = 4;
+constexpr double kMaxOverflowBurstBytes = 4500;
 // These keep the first few shards from deciding the results.
 constexpr double kPriorShardCount = 16;
 constexpr double kMinBurstBytes = 3000;
@@ -43,7 +45,8 @@ void ShardMeter::record_shard(PacketNumber payload_id, const ShardLayout& layout
     finish_payload();
     payload_id_ = payload_id;
     data_count_ = layout.data_count;
-  } else if (is_expected || (index < kMaxOverflowGapIndex && is_overflowing())) {
+  } else if (is_expected || (index < kMaxOverflowGapIndex && is_overflowing() &&
+                             burst_bytes_ < kMaxOverflowBurstBytes)) {
     record_gap(layout.get_shard_size() + kShardOverheadBytes, now - shard_time_);
   }
   shard_time_ = now;

@@ -5,10 +5,9 @@
 namespace tickwire {
 namespace {
 
-constexpr auto kLevels = std::to_array<BurstLimit::Limits>(
-    {{4, BurstLimit::kMaxQueue}, {1, BurstLimit::kMaxQueue}, {1, 15ms}});
-// For a queue that holds one datagram.
-constexpr BurstLimit::Limits kSingleShardLimits{1, 0ms};
+// The last is for a queue that holds one datagram.
+constexpr auto kLevels =
+    std::to_array<BurstLimit::Limits>({{4, BurstLimit::kMaxQueue}, {1, 8ms}, {1, 0ms}});
 constexpr Duration kLevelDuration = 20s;
 // Added to the round trip: until then, reports are of bursts from before a change.
 constexpr Duration kReportDelay = 200ms;
@@ -32,7 +31,7 @@ void BurstLimit::handle_sample(const LinkSample& sample, double rate, Duration r
 }
 
 BurstLimit::Limits BurstLimit::get_limits(double shard_loss_rate) const {
-  return shard_loss_rate > kSevereOverflowLossRate ? kSingleShardLimits : kLevels[level_];
+  return shard_loss_rate > kSevereOverflowLossRate ? kLevels.back() : kLevels[level_];
 }
 
 }  // namespace tickwire

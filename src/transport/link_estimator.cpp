@@ -9,6 +9,9 @@ constexpr Duration kSampleDuration = 100ms;
 // The silences after which a link gets less: one that loses datagrams, and one that stalls.
 constexpr Duration kOutageSilence = 200ms;
 constexpr Duration kStallSilence = 25ms;
+// Beyond these silences, deltas would only grow. Chained deltas grow less.
+constexpr Duration kSteadyDownSilence = 1s;
+constexpr Duration kVariableDownSilence = 2s;
 // Most of what the interval between reports adds to the round trip. A false backlog skips a few
 // snapshots, and a late one adds to the queue that a stall holds back.
 constexpr Duration kBacklogThreshold = 14ms;
@@ -25,6 +28,8 @@ constexpr Duration kInitialRoundTripTime = 250ms;
 // The fast rise would also absorb a standing queue, so it applies only while the link has room.
 constexpr int kSlowRiseDivisor = 4096;
 constexpr int kFastRiseDivisor = 128;
+// A link that delivers less than this share of its usual capacity has become slower.
+constexpr double kCapacityDropShare = 0.7;
 constexpr Duration kMinLevelQueueDelay = 20ms;
 constexpr Duration kLevelTolerance = 10ms;
 constexpr Duration kMaxLevelQueueDuration = 1s;
@@ -125,22 +130,38 @@ std::size_t LinkEstimator::count_bytes(const SentPacket& earlier, const SentPack
   return static_cast<std::uint16_t>(later.byte_count - earlier.byte_count) * kByteUnit;
 }
 
-// Unlike the silence, this includes a queue that has stood long enough to raise the round trip.
-bool LinkEstimator::is_backlogged(TimePoint now) const {
-  return is_prone_to_stalls(now) &&
-         get_flight_time(now) > base_round_trip_time_ + kBacklogThreshold;
+LinkState LinkEstimator::get_state(TimePoint now, Duration report_delay) const {
+  LinkState state{
+      .kind = stalls_.classify_link(now),
+      .has_low_loss = stalls_.has_low_loss(),
+      .is_lossless = stalls_.is_lossless(),
+      .was_interrupted = is_interrupted(now) || now - kInterruptionMemory < interruption_end_time_,
+      .round_trip_time = round_trip_time_,
+      .flight_time = get_flight_time(now - report_delay),
+      .silence = get_silence(now - report_delay),
+      .reported_packet = newest_reported_,
+      .loss_rate = loss_rate_,
+      .shard_loss_rate = shard_loss_rate_};
+  state.flow = classify_flow(state);
+  return state;
 }
 
-bool LinkEstimator::is_silent(TimePoint now) const {
-  return get_silence(now) > (is_prone_to_stalls(now) ? kStallSilence : kOutageSilence);
+LinkFlow LinkEstimator::classify_flow(const LinkState& state) const {
+  const bool is_steady = state.kind == LinkKind::kSteady;
+  if (state.silence > (is_steady ? kSteadyDownSilence : kVariableDownSilence)) {
+    return LinkFlow::kDown;
+  }
+  if (state.silence > (is_steady ? kOutageSilence : kStallSilence)) {
+    return LinkFlow::kSilent;
+  }
+  // Unlike the silence, this includes a queue that has stood long enough to raise the round trip.
+  return !is_steady && state.flight_time > base_round_trip_time_ + kBacklogThreshold
+             ? LinkFlow::kBacklogged
+             : LinkFlow::kClear;
 }
 
 bool LinkEstimator::is_interrupted(TimePoint now) const {
   return std::min(now - progress_time_, get_silence(now)) > kUnreportedInterruption;
-}
-
-bool LinkEstimator::was_interrupted(TimePoint now) const {
-  return is_interrupted(now) || now - kInterruptionMemory < interruption_end_time_;
 }
 
 Duration LinkEstimator::get_flight_time(TimePoint now) const {
@@ -229,7 +250,11 @@ LinkSample LinkEstimator::finish_interval() {
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
       .burst_rate = previous_report_->burst_rate * kBurstRateUnit,
       .has_truncation = interval_.has_truncation};
-  stalls_.record_queue_delay(sample.queue_delay - polling_error_, previous_send_time_);
+  // A queue that drains at the usual capacity shows only that too much was sent.
+  if (const double capacity = std::max(capacity_, sample.burst_rate);
+      capacity == 0 || sample.delivery_rate < kCapacityDropShare * capacity) {
+    stalls_.record_queue_delay(sample.queue_delay - polling_error_, previous_send_time_);
+  }
   interval_ = {};
   return sample;
 }

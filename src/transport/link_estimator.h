@@ -6,7 +6,7 @@
 
 #include "common/prefetch.h"
 #include "transport/client_message.h"
-#include "transport/packet_cipher.h"
+#include "transport/link_state.h"
 #include "transport/stall_detector.h"
 
 namespace tickwire {
@@ -54,6 +54,8 @@ class LinkEstimator {
   }
   // Tells whether the link carries all that the server wants to send.
   void set_has_room(bool has_room) { has_room_ = has_room; }
+  // Tells the usual capacity of the link in bytes per second, or 0 if it is unknown.
+  void set_capacity(double capacity) { capacity_ = capacity; }
   // Takes the delay of the last sample for the base delay: the path has become longer.
   void rebase();
 
@@ -61,28 +63,11 @@ class LinkEstimator {
   // on the server's clock. If `has_queue`, the last reported datagram's extra delay was spent
   // there.
   [[nodiscard]] TimePoint predict_idle_time(double rate, bool has_queue) const;
-  // Returns for how long a report has been overdue, or 0.
-  [[nodiscard]] Duration get_silence(TimePoint now) const;
-  // Returns for how long the oldest datagram without a report has been in flight, or 0.
-  [[nodiscard]] Duration get_flight_time(TimePoint now) const;
-  // StallDetector describes the next three.
-  [[nodiscard]] bool has_stalled_recently(TimePoint now) const {
-    return stalls_.has_stalled_recently(now);
-  }
-  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const {
-    return stalls_.is_prone_to_stalls(now);
-  }
-  [[nodiscard]] bool has_low_loss() const { return stalls_.has_low_loss(); }
-  // True if the link is prone to stalls, and datagrams are waiting in its queue.
-  [[nodiscard]] bool is_backlogged(TimePoint now) const;
-  // True if the silence is long enough to send less. On most links that takes a while, because
-  // short outages are common and the first snapshot after one must not wait.
-  [[nodiscard]] bool is_silent(TimePoint now) const;
-  // True while nothing has arrived for a quarter of a second, and shortly after that.
-  [[nodiscard]] bool was_interrupted(TimePoint now) const;
+  // Leaves the fields of the send budget and of the sender at their defaults. The client
+  // reports up to `report_delay` later than it would with a datagram in each tick.
+  [[nodiscard]] LinkState get_state(TimePoint now, Duration report_delay = {}) const;
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] PacketNumber get_reported_packet() const { return newest_reported_; }
-  [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
   [[nodiscard]] double get_shard_loss_rate() const { return shard_loss_rate_; }
 
  private:
@@ -109,6 +94,9 @@ class LinkEstimator {
   }
   // Returns the bytes that were sent after `earlier`, up to and including `later`.
   static std::size_t count_bytes(const SentPacket& earlier, const SentPacket& later);
+  [[nodiscard]] Duration get_flight_time(TimePoint now) const;
+  [[nodiscard]] Duration get_silence(TimePoint now) const;
+  [[nodiscard]] LinkFlow classify_flow(const LinkState& state) const;
   [[nodiscard]] bool is_interrupted(TimePoint now) const;
   void detect_interruption(Duration reported_silence, TimePoint receive_time);
   void update_round_trip_time(Duration sample);
@@ -133,6 +121,7 @@ class LinkEstimator {
   Interval interval_;
   Duration delay_{};  // One way, plus an unknown constant.
   bool has_room_ = true;
+  double capacity_ = 0;
   Duration sample_delay_{};
   Duration level_delay_{};  // The first of the latest samples whose delays are about equal.
   Duration level_duration_{};

@@ -13,7 +13,8 @@ constexpr double kToleratedFailureRate = 0.09;
 // Above this, more parity would add more load than protection.
 constexpr double kMaxShardLossRate = 0.3;
 
-// Returns the probability that more than `parity_count` of all shards are lost.
+}  // namespace
+
 double compute_failure_rate(std::size_t data_count, std::size_t parity_count, double loss_rate) {
   const auto shard_count = static_cast<double>(data_count + parity_count);
   double probability = std::pow(1 - loss_rate, shard_count);
@@ -25,8 +26,6 @@ double compute_failure_rate(std::size_t data_count, std::size_t parity_count, do
   }
   return 1 - success_rate;
 }
-
-}  // namespace
 
 std::size_t choose_parity_count(std::size_t data_count, double shard_loss_rate) {
   const double loss_rate = std::min(shard_loss_rate, kMaxShardLossRate);

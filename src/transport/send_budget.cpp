@@ -1,6 +1,7 @@
 #include "transport/send_budget.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace tickwire {
@@ -25,6 +26,10 @@ constexpr double kOverrunFactor = 3;
 constexpr double kOverflowDecrease = 0.7;  // Per sample.
 // The share of the measured capacity at which the rate settles.
 constexpr double kCapacityShare = 0.95;
+// The share of the capacity that snapshots plan for. A queue shows a round trip too late.
+constexpr double kUsableShare = 0.9;
+constexpr double kNearCapacityShare = 0.7;
+constexpr double kCapacityWeight = 1.0 / 8;
 // The growth per sample starts slowly near the capacity, and accelerates while no queue appears.
 constexpr double kMinGrowth = 0.02;
 constexpr double kMaxGrowth = 0.25;
@@ -87,11 +92,44 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
     rate_ *= kOverflowDecrease;
     growth_ = kMinGrowth;
   }
+  update_capacity(sample);
+  if (event_load_ == EventLoad::kTail && is_near_capacity(sample)) {
+    // Shards that are paced at a higher rate would overflow a short queue.
+    rate_ = std::min(rate_, capacity_);
+  }
+  estimator.set_capacity(capacity_);
   estimator.set_has_room(!std::exchange(was_limited_, false));
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
   mean_rate_ += (rate_ - mean_rate_) / 6;
   long_term_rate_ += (rate_ - long_term_rate_) / 24;
   idle_time_ = estimator.predict_idle_time(rate_, is_congested) - kBurstTime;
+}
+
+bool SendBudget::is_near_capacity(const LinkSample& sample) const {
+  return capacity_ > 0 && sample.send_rate > kNearCapacityShare * capacity_;
+}
+
+void SendBudget::update_capacity(const LinkSample& sample) {
+  if (sample.burst_rate == 0) {
+    // Snapshots of one shard measure nothing, and the link may have become faster.
+    if (is_near_capacity(sample)) {
+      capacity_ *= 1 + kGrowthAboveBurstRate;
+    }
+  } else if (capacity_ == 0) {
+    capacity_ = sample.burst_rate;
+  } else {
+    // The noise is in the gaps, so it is their mean that counts.
+    capacity_ = 1 / std::lerp(1 / capacity_, 1 / sample.burst_rate, kCapacityWeight);
+  }
+}
+
+void SendBudget::fill_state(LinkState& state, TimePoint now) const {
+  state.rate = rate_;
+  state.usable_rate = capacity_ == 0 ? rate_ : std::min(rate_, capacity_ * kUsableShare);
+  state.mean_rate = mean_rate_;
+  state.long_term_rate = long_term_rate_;
+  state.has_queue = !has_credit(now);
+  state.has_event_backlog = has_event_backlog();
 }
 
 void SendBudget::raise_rate(const LinkSample& sample) {

@@ -21,6 +21,9 @@ class SendBudget {
   static constexpr double kInitialRate = 250'000;  // In bytes per second.
   // Snapshots leave only at ticks, so the model keeps about one tick of unused capacity.
   static constexpr Duration kBurstTime = 16ms;
+  // Events are repeated between snapshots only within this share of the rate. On a thin link, the
+  // repeats would otherwise leave no room for snapshots, and grow with the queue that they cause.
+  static constexpr double kMessageShare = 0.2;
 
   // Starts from a rate that another replica has measured, if that is below kInitialRate.
   void assume_rate(double rate);
@@ -32,18 +35,20 @@ class SendBudget {
 
   // Returns true if the modelled queue is empty at `now`.
   [[nodiscard]] bool has_credit(TimePoint now) const { return idle_time_ <= now; }
-  // The same, but a lack of credit lets the rate grow.
+  // Lets the rate grow with the next sample.
+  void mark_limited() { was_limited_ = true; }
+  // The same as `has_credit`, but a lack of credit lets the rate grow.
   bool check_credit(TimePoint now);
   // Returns what `check_credit(now + max_queue)` will after a charge of `size` bytes.
   bool check_credit_after(std::size_t size, TimePoint now, Duration max_queue);
   void charge(std::size_t size, TimePoint now);
 
+  // Sets the rates, `has_queue` and `has_event_backlog`.
+  void fill_state(LinkState& state, TimePoint now) const;
   // In bytes per second.
   [[nodiscard]] double get_rate() const { return rate_; }
   // Over the last few samples.
   [[nodiscard]] double get_mean_rate() const { return mean_rate_; }
-  // Over the last few seconds. It starts at 0, because the initial rate is not a measurement.
-  [[nodiscard]] double get_long_term_rate() const { return long_term_rate_; }
 
  private:
   // On a link without a queue, the rate grows to this unused, so that a burst of events fits.
@@ -56,6 +61,8 @@ class SendBudget {
   };
 
   [[nodiscard]] TimePoint predict_idle_time(std::size_t size, TimePoint now) const;
+  [[nodiscard]] bool is_near_capacity(const LinkSample& sample) const;
+  void update_capacity(const LinkSample& sample);
   void raise_rate(const LinkSample& sample);
   void lower_rate(const LinkSample& sample);
   // Returns true if it has lowered the rate, because event blocks overflow the link's queue.
@@ -66,8 +73,9 @@ class SendBudget {
 
   double rate_ = kInitialRate;
   double mean_rate_ = rate_;
-  double long_term_rate_ = 0;
-  double growth_ = 0.25;  // Per sample.
+  double long_term_rate_ = 0;  // Starts at 0, because the initial rate is not a measurement.
+  double capacity_ = 0;        // From the gaps between shards, or 0 before the first.
+  double growth_ = 0.25;       // Per sample.
   TimePoint idle_time_ = TimePoint::min();
   bool was_limited_ = false;  // Since the last sample.
   EventLoad event_load_ = EventLoad::kTail;

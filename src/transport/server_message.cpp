@@ -17,13 +17,16 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
   const bool has_disconnect = message.disconnect_reason != DisconnectReason::kNone;
   write_flags(writer, message.link_status.has_value(), message.replicas.has_value(),
               message.path_challenge.has_value(), has_disconnect, !message.event_block.empty(),
-              message.is_congested);
+              message.inputs_per_datagram != 1, message.is_chained);
   writer.write_varint(message.term);
   if (message.term != 0) {
     writer.write_varint(message.tick);
     writer.write_fixed(message.applied_input);
     writer.write_fixed(message.input_lead_ms);
     writer.write_varint(message.baseline_age);
+  }
+  if (message.inputs_per_datagram != 1) {
+    writer.write_fixed(message.inputs_per_datagram);
   }
   if (message.link_status) {
     write_values(writer, *message.link_status);
@@ -44,13 +47,16 @@ void write_server_message(const ServerMessage& message, Bytes& output) {
 
 ServerMessage read_server_message(ByteReader& reader) {
   const auto [has_link_status, has_replicas, has_path_challenge, has_disconnect, has_events,
-              is_congested] = read_flags<6>(reader);
-  ServerMessage message{.term = read_counter(reader), .is_congested = is_congested};
+              has_input_batch, is_chained] = read_flags<7>(reader);
+  ServerMessage message{.term = read_counter(reader), .is_chained = is_chained};
   if (message.term != 0) {
     message.tick = read_counter(reader);
     message.applied_input = reader.read_fixed<std::uint16_t>();
     message.input_lead_ms = reader.read_fixed<std::int8_t>();
     message.baseline_age = reader.read_varint();
+  }
+  if (has_input_batch) {
+    message.inputs_per_datagram = reader.read_fixed<std::uint8_t>();
   }
   if (has_link_status) {
     read_values(reader, message.link_status.emplace());
@@ -68,6 +74,7 @@ ServerMessage read_server_message(ByteReader& reader) {
     message.event_block = reader.read_sized_bytes();
   }
   if (message.baseline_age > message.tick || message.disconnect_reason > kLastDisconnectReason ||
+      message.inputs_per_datagram == 0 || message.inputs_per_datagram > kMaxInputsPerDatagram ||
       (message.replicas && message.replicas->size() > kMaxReplicaCount)) {
     reader.fail();
   }

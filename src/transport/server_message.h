@@ -18,6 +18,8 @@ struct LinkStatus {
   bool operator==(const LinkStatus&) const = default;
 };
 
+inline constexpr int kMaxInputsPerDatagram = 8;
+
 struct ServerMessage {
   Term term = 0;  // 0 from a standby, and in a path challenge. The next four are then absent.
   Tick tick = 0;  // Of the snapshot, and otherwise the newest released tick.
@@ -25,8 +27,10 @@ struct ServerMessage {
   std::uint16_t applied_input = 0;
   // How much earlier than necessary the client's inputs arrive.
   std::int8_t input_lead_ms = 0;
-  Tick baseline_age = 0;      // 0 without a snapshot or without a baseline.
-  bool is_congested = false;  // Asks the client to send fewer datagrams.
+  Tick baseline_age = 0;    // 0 without a snapshot or without a baseline.
+  bool is_chained = false;  // The client had not acknowledged the baseline.
+  // Above 1, it asks the client to send fewer datagrams. From 1 to kMaxInputsPerDatagram.
+  std::uint8_t inputs_per_datagram = 1;
 
   std::optional<LinkStatus> link_status;
   std::optional<ReplicaList> replicas;
@@ -38,7 +42,7 @@ struct ServerMessage {
 // The size limit of a message apart from its events, with and without a replica list.
 inline constexpr std::size_t kMaxShortMessageBytes = 40;
 inline constexpr std::size_t kMaxLongMessageBytes =
-    kMaxShortMessageBytes + 1 + kMaxReplicaCount * 29;
+    kMaxShortMessageBytes + 1 + kMaxReplicaCount * kMaxReplicaAddressBytes;
 
 constexpr std::size_t get_max_event_block_size(std::size_t datagram_size) {
   return datagram_size - kServerOverheadBytes - kMaxShortMessageBytes;

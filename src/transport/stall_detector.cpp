@@ -15,6 +15,7 @@ constexpr Duration kExtendedStallMemory = 60s;
 // A queue of this length also shows that overdue datagrams may be waiting instead of lost.
 constexpr Duration kLongQueueDelay = 50ms;
 constexpr double kMaxLowLossRate = 0.07;
+constexpr double kMaxNegligibleLossRate = 0.008;  // Probes of the path MTU alone lose a few.
 constexpr std::size_t kMaxLossSampleSize = 256;
 constexpr std::size_t kMinBurstLossCount = 3;
 constexpr Duration kBurstLossMemory = 20s;
@@ -86,10 +87,13 @@ bool StallDetector::has_stalled_recently(TimePoint now) const {
          (delay_step_ && now - delay_step_->time < kMaxStallDrainTime);
 }
 
-bool StallDetector::is_prone_to_stalls(TimePoint now) const {
-  return has_stalled_recently(now) ||
-         (has_low_loss() && (now - kExtendedStallMemory < stall_times_.front() ||
-                             now - kStallMemory < long_queue_time_));
+LinkKind StallDetector::classify_link(TimePoint now) const {
+  if (has_stalled_recently(now)) {
+    return LinkKind::kStalling;
+  }
+  const bool has_queued =
+      now - kExtendedStallMemory < stall_times_.front() || now - kStallMemory < long_queue_time_;
+  return has_queued && has_low_loss() ? LinkKind::kVariable : LinkKind::kSteady;
 }
 
 bool StallDetector::has_outages() const {
@@ -97,6 +101,8 @@ bool StallDetector::has_outages() const {
   return has_recent_burst_loss() &&
          burst_lost_count_ > kMinOutageShare * lost_count_ + kMinBurstLossCount;
 }
+
+bool StallDetector::is_lossless() const { return loss_rate_ < kMaxNegligibleLossRate; }
 
 bool StallDetector::has_low_mean_loss() const { return loss_rate_ <= kMaxLowLossRate; }
 

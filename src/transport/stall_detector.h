@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <optional>
 
-#include "common/time.h"
+#include "transport/link_state.h"
 
 namespace tickwire {
 
@@ -25,17 +25,14 @@ class StallDetector {
   // Call when the latest delay has proved to be that of a longer path.
   void forget_delay();
 
-  // True if the link has held datagrams back in the last 10 s. On a link with outages, that must be
-  // the third time in a minute.
-  [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
-  // True if an overdue datagram is more likely to be in a queue than lost.
-  [[nodiscard]] bool is_prone_to_stalls(TimePoint now) const;
+  [[nodiscard]] LinkKind classify_link(TimePoint now) const;
   // True if so few datagrams are lost, and none in bursts, that a snapshot may depend on others in
   // flight.
   [[nodiscard]] bool has_low_loss() const {
     return has_low_mean_loss() && !is_overflowing_ && !has_recent_burst_loss();
   }
   [[nodiscard]] bool has_low_mean_loss() const;
+  [[nodiscard]] bool is_lossless() const;
 
  private:
   struct DelayStep {
@@ -47,6 +44,9 @@ class StallDetector {
     return burst_loss_expiry_time_ != TimePoint::min();
   }
   [[nodiscard]] bool has_outages() const;
+  // True if the link has held datagrams back in the last 10 s. On a link with outages, that must be
+  // the third time in a minute.
+  [[nodiscard]] bool has_stalled_recently(TimePoint now) const;
 
   std::optional<DelayStep> delay_step_;
   // Newest first.

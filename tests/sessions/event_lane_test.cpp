@@ -56,20 +56,6 @@ TEST(EventLaneTest, BusyWorkerSendsAnEventWithTheNextTick) {
   EXPECT_LE(busy_delay, idle_delay + get_tick_offset(1, 60));
 }
 
-TEST(EventLaneTest, LateEventIsRepeatedBetweenTicksOnALossyLink) {
-  SessionCluster cluster(make_spec(20, 0));
-  SessionClient& client = cluster.join_client("alice");
-  client.submits_inputs = false;
-  cluster.run_for(1s);
-  client.link.add_blackout(cluster.now, cluster.now + 150ms);
-  cluster.run_for(400ms);
-  const TimePoint tick_time = cluster.get_tick_time(cluster.get_match().get_tick() + 1);
-  client.link.add_blackout(tick_time, tick_time + 55ms);
-  cluster.backend_commands = {"emit"};
-  cluster.run_for(200ms);
-  EXPECT_LE(measure_max_event_delay(cluster, client, 0), 20ms + 60ms);
-}
-
 TEST(EventLaneTest, EventsAreReadableFromTheFirstShardAlone) {
   SessionCluster cluster(make_spec(20000));
   SessionClient& client = cluster.join_client("alice", make_clean_link(100));
@@ -216,6 +202,18 @@ TEST(EventLaneTest, EventsAreNotDelayedByTheSnapshotRateLimit) {
   const std::size_t event_count = client.events.size();
   cluster.run_for(1s);
   EXPECT_LE(measure_max_event_delay(cluster, client, event_count), 24ms);
+}
+
+TEST(EventLaneTest, BusyWorkerThatSkipsTicksSendsEventsOnlyWithSnapshots) {
+  SessionCluster cluster(make_spec(20, 1));
+  SessionClient& client = cluster.join_client("alice");
+  cluster.get_primary().sessions.set_snapshot_rate_limit(20);
+  cluster.get_primary().gateway.set_busy(true);
+  cluster.run_for(1s);
+  const std::size_t event_count = client.events.size();
+  const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 1s);
+  EXPECT_EQ(traffic.datagram_count, traffic.snapshot_count);
+  EXPECT_LE(measure_max_event_delay(cluster, client, event_count), 24ms + 50ms);
 }
 
 }  // namespace

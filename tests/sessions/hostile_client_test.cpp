@@ -125,10 +125,22 @@ TEST_F(HostileClientTest, SpectatorInputsAreMalformed) {
 // A delta against that tick would reveal the owner-only fields of the seat's previous holder.
 TEST_F(HostileClientTest, BaselineFromBeforeTheJoinIsIgnored) {
   const Tick join_tick = cluster.get_match().get_seat_table().get_seat(0).session_tick;
-  client.send_message({.baseline_tick = join_tick - 1});
-  EXPECT_LE(measure_downlink(cluster, client.address, 100ms).snapshot_count, 2);
-  client.send_message({.baseline_tick = join_tick});
-  EXPECT_GE(measure_downlink(cluster, client.address, 100ms).snapshot_count, 5);
+  const auto list_baselines = [&](Tick acknowledged_tick) {
+    std::vector<std::optional<Tick>> baselines;
+    cluster.observe_downlink = [&](const SessionReplica&, const RecordedDatagram& datagram) {
+      if (is_snapshot_start(datagram.bytes)) {
+        baselines.push_back(client.read_baseline(datagram.bytes));
+      }
+    };
+    client.send_message({.baseline_tick = acknowledged_tick});
+    cluster.run_for(100ms);
+    cluster.observe_downlink = nullptr;
+    return baselines;
+  };
+  using testing::AllOf, testing::AnyOf, testing::Contains, testing::Each, testing::Eq, testing::Ge;
+  EXPECT_THAT(list_baselines(join_tick - 1),
+              AllOf(Contains(std::nullopt), Each(AnyOf(Eq(std::nullopt), Ge(join_tick)))));
+  EXPECT_THAT(list_baselines(join_tick), AllOf(testing::SizeIs(Ge(5)), Each(join_tick)));
 }
 
 TEST_F(HostileClientTest, ClaimedAddressGetsNoMoreBytesThanItSent) {

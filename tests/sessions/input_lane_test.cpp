@@ -53,6 +53,22 @@ TEST(InputLaneTest, CongestedServerGetsHalfTheDatagramsAndEveryInput) {
   expect_complete_history(cluster, client);
 }
 
+TEST(InputLaneTest, UnderTheWorkersLimitAClientSendsAtThatRateAndNoInputIsLate) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice");
+  cluster.get_primary().sessions.set_snapshot_rate_limit(20);
+  cluster.run_for(5s);
+  const std::uint64_t datagram_count = client.connection.get_stats().sent_datagram_count;
+  const std::vector<AppliedInput>& inputs = cluster.applied_inputs[client.get_player()];
+  const std::size_t first_index = inputs.size();
+  cluster.run_for(2s);
+  EXPECT_NEAR(client.connection.get_stats().sent_datagram_count - datagram_count, 40, 4);
+  for (std::size_t index = first_index; index < inputs.size(); ++index) {
+    ASSERT_EQ(inputs[index].tick, inputs[index - 1].tick + 1);
+  }
+  expect_complete_history(cluster, client);
+}
+
 TEST(InputLaneTest, BufferHidesJitter) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice", {.reorder_percent = 0, .loss_percent = 0});

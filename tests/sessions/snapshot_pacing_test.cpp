@@ -1,5 +1,6 @@
 #include <set>
 
+#include "match/fault_injection.h"
 #include "sessions/session_checks.h"
 
 namespace tickwire::test {
@@ -76,29 +77,119 @@ TEST(SnapshotPacingTest, SnapshotsThatALatePrimarySkipsAtTheMinimumRateAreMadeUp
   EXPECT_GE(measure_downlink(cluster, client.address, 830ms).snapshot_count, 20);
 }
 
-TEST(SnapshotPacingTest, ThinLinkGetsFewerSnapshotsAndNoQueueUntilItWidens) {
+TEST(SnapshotPacingTest, ThinLinkGetsChainedSnapshotsAndNoQueueUntilItWidens) {
   LinkOptions link{
       .rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 1000, .nat = false};
   SessionCluster cluster(make_spec(kBallCount), 1);
   SessionClient& client = cluster.join_client("alice", link);
   cluster.run_for(5s);
-  EXPECT_THAT(measure_snapshot_rate(cluster, client),
-              testing::AllOf(testing::Ge(20), testing::Le(50)));
+  const DownlinkTraffic thin_traffic = measure_downlink(cluster, client.address, 3s);
+  EXPECT_GE(thin_traffic.snapshot_count, 3 * 50);
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_percentile(0.5), 100 + 90);
   EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
   link.downlink_kbit_s = 10000;
   client.link = LinkModel(link, 1, cluster.now);
   cluster.run_for(1500ms);
-  EXPECT_GE(measure_snapshot_rate(cluster, client), 59);
+  const DownlinkTraffic wide_traffic = measure_downlink(cluster, client.address, 3s);
+  EXPECT_GE(wide_traffic.snapshot_count, 3 * 59);
+  EXPECT_GE(wide_traffic.byte_count, thin_traffic.byte_count * 5 / 4);
+}
+
+TEST(SnapshotPacingTest, CapHoldsInEverySecondAndAcrossAFailoverAtTheFullRate) {
+  MatchSpec spec = make_spec(kBallCount);
+  spec.max_downlink_kbit_s = static_cast<int>(measure_demand(100) * 0.6);
+  SessionCluster cluster(spec, 2);
+  SessionClient& client = cluster.join_client("alice", make_clean_link(100));
+  for (int second = 0; second < 6; ++second) {
+    if (second == 3) {
+      cluster.fail_over();
+      cluster.run_for(500ms);
+    }
+    const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 1s);
+    const auto kbit_count =
+        static_cast<double>(traffic.byte_count + 28 * traffic.datagram_count) * 8 / 1000;
+    EXPECT_NEAR(kbit_count / spec.max_downlink_kbit_s, 0.97, 0.04) << second;
+    EXPECT_GE(traffic.snapshot_count, 59) << second;
+  }
+  expect_complete_history(cluster, client);
+}
+
+TEST(SnapshotPacingTest, CapCoversABacklogOfEvents) {
+  MatchSpec spec = make_spec(300);
+  spec.max_downlink_kbit_s = 256;
+  SessionCluster cluster(spec, 1);
+  SessionClient& client = cluster.join_client("alice");
+  cluster.backend_commands = {make_event_storm_command(5000)};
+  const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 2s);
+  EXPECT_NEAR(static_cast<double>(traffic.byte_count + 28 * traffic.datagram_count), 64'000, 4000);
+  cluster.run_for(5s);
+  expect_complete_history(cluster, client);
+}
+
+TEST(SnapshotPacingTest, CapNeverTakesTheRateBelowTwenty) {
+  MatchSpec spec = make_spec(kBallCount);
+  spec.max_downlink_kbit_s = kMinDownlinkCapKbitS;
+  SessionCluster cluster(spec, 1);
+  SessionClient& client = cluster.join_client("alice", make_clean_link(100));
+  cluster.run_for(1s);
+  const std::size_t view_count = client.views.size();
+  EXPECT_NEAR(measure_snapshot_rate(cluster, client), 20, 0.5);
+  EXPECT_GE(client.views.size() - view_count, 59);
+}
+
+TEST(SnapshotPacingTest, ChainedSnapshotThatOvertakesItsBaselineIsNotLost) {
+  MatchSpec spec = make_spec(kBallCount / 4);
+  spec.max_downlink_kbit_s = 160;
+  SessionCluster cluster(spec, 1);
+  SessionClient& client = cluster.join_client("alice", make_clean_link(200));
+  cluster.run_for(2s);
+  // Every fifth datagram arrives after the next one.
+  std::optional<Bytes> delayed;
+  int count = 0;
+  client.drops_downlink = [&](const Address& source, ByteSpan datagram) {
+    if (++count % 5 == 0) {
+      delayed.emplace(datagram.begin(), datagram.end());
+      return true;
+    }
+    client.receive_datagram(source, datagram, cluster.now);
+    if (delayed) {
+      client.receive_datagram(source, *std::exchange(delayed, std::nullopt), cluster.now);
+    }
+    return true;
+  };
+  const std::size_t view_count = client.views.size();
+  const std::size_t sent_count = measure_downlink(cluster, client.address, 3s).snapshot_count;
+  EXPECT_GE(client.views.size() - view_count, sent_count * 9 / 10);
+  EXPECT_EQ(client.undecodable_count, 0);
 }
 
 TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsViews) {
+  const double demand = measure_demand(100);
+  LinkOptions link{
+      .loss_percent = 0, .downlink_kbit_s = demand / 2, .queue_ms = 1000, .nat = false};
   SessionCluster cluster(make_spec(kBallCount), 1);
-  SessionClient& client = cluster.join_client(
-      "alice", {.loss_percent = 0, .downlink_kbit_s = measure_demand(100) * 0.5, .queue_ms = 1000});
+  SessionClient& client = cluster.join_client("alice", link);
+  cluster.run_for(10s);
+  EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
+  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 300);
+  // Loss breaks the chains, and the acknowledged deltas do not fit.
+  link.downlink_kbit_s = demand / 3;
+  link.loss_percent = 10;
+  client.link = LinkModel(link, 1, cluster.now);
   cluster.run_for(10s);
   EXPECT_TRUE(client.connection.get_stats().is_link_too_slow);
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 1500);
+}
+
+// A client retains only six views of this world.
+TEST(SnapshotPacingTest, ChainedSnapshotsDoNotEvictTheAcknowledgedViews) {
+  MatchSpec spec = make_spec(20'000);
+  spec.max_downlink_kbit_s = 3000;
+  SessionCluster cluster(spec, 1);
+  SessionClient& client = cluster.join_client("alice", make_clean_link(200));
+  cluster.run_for(2s);
+  EXPECT_EQ(client.undecodable_count, 0);
+  EXPECT_GE(measure_snapshot_rate(cluster, client), 40);
 }
 
 TEST(SnapshotPacingTest, ShortQueueDoesNotHideCongestion) {

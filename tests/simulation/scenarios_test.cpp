@@ -54,7 +54,8 @@ TEST_P(LinkScenarioTest, PassesWithItsBounds) {
 
 INSTANTIATE_TEST_SUITE_P(Scenarios, LinkScenarioTest,
                          testing::Values("peak", "on_screen", "full_world", "hard_motion",
-                                         "stale_baselines", "event_storm"),
+                                         "stale_baselines", "event_storm", "near_capacity",
+                                         "byte_cap"),
                          [](const auto& test) { return std::string(test.param); });
 
 // Returns `duration_ms` of a link whose rate changes every 200 ms, between about 300 and

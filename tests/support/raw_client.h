@@ -6,6 +6,7 @@
 #include "transport/client_message.h"
 #include "transport/input_block.h"
 #include "transport/packet_cipher.h"
+#include "transport/server_message.h"
 
 namespace tickwire::test {
 
@@ -49,6 +50,17 @@ class RawClient {
     write_input_block(cluster_.game.schema->get_input_fields(), first_sequence,
                       std::vector(count, entry), block);
     send_message({.input_block = block});
+  }
+
+  // Requires the first shard of a snapshot.
+  [[nodiscard]] std::optional<Tick> read_baseline(ByteSpan datagram) {
+    Bytes plaintext(datagram.size());
+    ByteReader reader(cipher_->open(datagram, plaintext).body);
+    std::ignore = read_shard_header(reader);
+    const ServerMessage message = read_server_message(reader);
+    check(reader.is_ok(), "the datagram is no first shard of this session");
+    return message.baseline_age == 0 ? std::nullopt
+                                     : std::optional(message.tick - message.baseline_age);
   }
 
   [[nodiscard]] PlayerIndex get_player() const { return reply.admission->player; }

@@ -65,19 +65,24 @@ struct SessionClient {
   }
 
   void receive_datagram(const Address& source, ByteSpan datagram, TimePoint now) {
-    const auto snapshot = connection.handle_datagram(source, datagram, get_local_time(now));
-    if (!snapshot) {
-      return;
+    for (auto snapshot = connection.handle_datagram(source, datagram, get_local_time(now));
+         snapshot; snapshot = connection.poll_held_snapshot()) {
+      apply_snapshot(*snapshot, now);
     }
+  }
+
+  void apply_snapshot(const ReceivedSnapshot& snapshot, TimePoint now) {
     if (!decoder) {
       const Admission& admission = *connection.get_admission();
       decoder.emplace(*WorldLayout::create(get_test_schema().schema, admission.object_capacities,
                                            admission.viewer_capacity),
                       admission.player);
     }
-    if (decoder->decode(snapshot->tick, snapshot->baseline_tick, snapshot->payload).is_ok()) {
-      views.push_back({now, snapshot->tick, snapshot->term, snapshot->baseline_tick.has_value(),
-                       snapshot->payload.size()});
+    if (decoder
+            ->decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload, snapshot.is_chained)
+            .is_ok()) {
+      views.push_back({now, snapshot.tick, snapshot.term, snapshot.baseline_tick.has_value(),
+                       snapshot.payload.size()});
     } else {
       ++undecodable_count;
     }

@@ -13,6 +13,16 @@ constexpr Duration kOneWayDelay = 40ms;
 // Sends one datagram and one report per step, over a link that the test controls.
 class LinkEstimatorTest : public testing::Test {
  protected:
+  [[nodiscard]] bool is_prone_to_stalls() const {
+    return estimator_.get_state(now_).kind != LinkKind::kSteady;
+  }
+  [[nodiscard]] bool has_stalled_recently() const {
+    return estimator_.get_state(now_).kind == LinkKind::kStalling;
+  }
+  [[nodiscard]] bool is_backlogged() const {
+    return estimator_.get_state(now_).flow != LinkFlow::kClear;
+  }
+
   void run_for(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStep) {
       estimator_.record_send(++sent_number_, 500, now_);
@@ -74,7 +84,7 @@ TEST_F(LinkEstimatorTest, DelayThatPollingExplainsAtALowTickRateIsNoQueue) {
     run_for(50ms);
     extra_delay_ = 70ms;
     run_for(500ms);
-    EXPECT_EQ(estimator_.is_prone_to_stalls(now_), tick_rate == 60);
+    EXPECT_EQ(is_prone_to_stalls(), tick_rate == 60);
   }
 }
 
@@ -82,56 +92,56 @@ TEST_F(LinkEstimatorTest, FirstDelayStepCountsAsAStallAtOnceButOnlyBriefly) {
   run_for(1s);
   extra_delay_ = 100ms;
   run_for(300ms);
-  EXPECT_TRUE(estimator_.has_stalled_recently(now_));
+  EXPECT_TRUE(has_stalled_recently());
   estimator_.rebase();
-  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+  EXPECT_FALSE(is_prone_to_stalls());
 }
 
 TEST_F(LinkEstimatorTest, NewTermForgetsTheStallsThatAStandbyMeasured) {
   run_for(1s);
   run_with(is_stalled_, 150ms);
-  ASSERT_TRUE(estimator_.is_prone_to_stalls(now_));
+  ASSERT_TRUE(is_prone_to_stalls());
   estimator_.restart();
   run_for(100ms);
-  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+  EXPECT_FALSE(is_prone_to_stalls());
 }
 
 TEST_F(LinkEstimatorTest, NextStallIsABacklogWithinARoundTrip) {
   run_for(1s);
   run_with(is_stalled_, 150ms);
   run_for(30s);
-  EXPECT_FALSE(estimator_.has_stalled_recently(now_));
-  EXPECT_FALSE(estimator_.is_backlogged(now_));
+  EXPECT_FALSE(has_stalled_recently());
+  EXPECT_FALSE(is_backlogged());
   is_stalled_ = true;
   run_for(2 * kOneWayDelay);
-  EXPECT_TRUE(estimator_.is_backlogged(now_));
+  EXPECT_TRUE(is_backlogged());
 }
 
 TEST_F(LinkEstimatorTest, StallThatDrainsAtOnceMakesTheLinkProneToStallsOnly) {
   max_step_datagram_count_ = 100;
   run_for(1s);
   run_with(is_stalled_, 150ms);
-  EXPECT_TRUE(estimator_.is_prone_to_stalls(now_));
-  EXPECT_FALSE(estimator_.has_stalled_recently(now_));
+  EXPECT_TRUE(is_prone_to_stalls());
+  EXPECT_FALSE(has_stalled_recently());
 }
 
 TEST_F(LinkEstimatorTest, OutageIsNoStallAndEndsTheExpectationOfOne) {
   run_for(1s);
   run_with(loses_datagrams_, 150ms);
-  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+  EXPECT_FALSE(is_prone_to_stalls());
   run_for(21s);
   run_with(is_stalled_, 150ms);
   run_for(11s);
-  EXPECT_TRUE(estimator_.is_prone_to_stalls(now_));
+  EXPECT_TRUE(is_prone_to_stalls());
   run_with(loses_datagrams_, 30ms);
-  EXPECT_FALSE(estimator_.is_prone_to_stalls(now_));
+  EXPECT_FALSE(is_prone_to_stalls());
 }
 
 TEST_F(LinkEstimatorTest, OneShortBurstOfLossDoesNotHideAStall) {
   run_for(1s);
   run_with(loses_datagrams_, 30ms);
   run_with(is_stalled_, 150ms);
-  EXPECT_TRUE(estimator_.has_stalled_recently(now_));
+  EXPECT_TRUE(has_stalled_recently());
 }
 
 TEST_F(LinkEstimatorTest, LinkWithOutagesMustStallThreeTimes) {
@@ -140,7 +150,7 @@ TEST_F(LinkEstimatorTest, LinkWithOutagesMustStallThreeTimes) {
     run_with(loses_datagrams_, 50ms);
     run_with(is_stalled_, 150ms);
     run_for(1s);
-    EXPECT_EQ(estimator_.is_prone_to_stalls(now_), stall_count == 3) << stall_count;
+    EXPECT_EQ(is_prone_to_stalls(), stall_count == 3) << stall_count;
   }
 }
 
@@ -149,18 +159,18 @@ TEST_F(LinkEstimatorTest, QueueThatGrowsSlowlyBecomesABacklog) {
   for (; extra_delay_ < 100ms; extra_delay_ += 10ms) {
     run_for(100ms);
   }
-  EXPECT_FALSE(estimator_.has_stalled_recently(now_));
-  EXPECT_TRUE(estimator_.is_backlogged(now_));
+  EXPECT_FALSE(has_stalled_recently());
+  EXPECT_TRUE(is_backlogged());
 }
 
 TEST_F(LinkEstimatorTest, OnlyAGapOfAQuarterSecondIsRememberedAsAnInterruption) {
   run_for(1s);
   run_with(is_stalled_, 230ms);
-  EXPECT_FALSE(estimator_.was_interrupted(now_));
+  EXPECT_FALSE(estimator_.get_state(now_).was_interrupted);
   run_with(is_stalled_, 300ms);
-  EXPECT_TRUE(estimator_.was_interrupted(now_));
+  EXPECT_TRUE(estimator_.get_state(now_).was_interrupted);
   run_for(1s);
-  EXPECT_FALSE(estimator_.was_interrupted(now_));
+  EXPECT_FALSE(estimator_.get_state(now_).was_interrupted);
 }
 
 }  // namespace

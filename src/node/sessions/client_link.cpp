@@ -9,29 +9,16 @@ namespace {
 
 constexpr std::size_t kIpv4OverheadBytes = 28;
 constexpr std::size_t kIpv6OverheadBytes = 48;
-// A link on which one recovery snapshot takes longer is reported as too slow.
-constexpr Duration kMaxRecoveryDuration = 250ms;
-// A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
-constexpr double kMinRecoveryLossRate = 0.04;
-// A loss in a backlog shows only once that has drained. This gives two shards a parity shard.
-constexpr double kMinBacklogLossRate = 0.05;
-// Events are repeated between snapshots only within this share of the budget. On a thin link, the
-// repeats would otherwise leave no room for snapshots, and grow with the queue that they cause.
-constexpr double kMessageShare = 0.2;
-constexpr Duration kMaxMessageDebt = 250ms;
-// The share of the budget that a backlog of events leaves to snapshots, with and without the
-// guarantee of the minimum rate.
-constexpr double kSnapshotShare = 1.0 / 3;
-constexpr double kSlowLinkSnapshotShare = 0.5;
-constexpr Duration kMaxSnapshotCredit = 34ms;
+constexpr Duration kMaxDebt = 250ms;
 // Fewer than LinkEstimator remembers, so that it can use every report.
 constexpr PacketNumber kMaxUnreportedCount = 448;
 
 }  // namespace
 
 ClientLink::ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica,
-                       int tick_rate)
+                       int tick_rate, double max_rate)
     : gateway_(gateway),
+      max_rate_(max_rate),
       cipher_(keys, replica, PacketCipher::Side::kServer),
       estimator_(tick_rate) {}
 
@@ -61,7 +48,7 @@ void ClientLink::validate_path(const ClientMessage& message, const Address& sour
                                TimePoint now) {
   const bool is_candidate = candidate_ && candidate_->address == source;
   if (is_candidate && message.path_response == candidate_->challenge) {
-    set_address(source);
+    set_address(source, gateway_.arrival_ip);
     return;
   }
   if (!is_newest) {
@@ -74,11 +61,13 @@ void ClientLink::validate_path(const ClientMessage& message, const Address& sour
   body.clear();
   write_server_message({.path_challenge = candidate_->challenge}, body);
   const std::size_t size =
-      cipher_.send(PacketType::kServerData, body, source, gateway_.io.get_client_sink());
+      cipher_.send(PacketType::kServerData, body, source,
+                   gateway_.io.get_client_sink().select_source(gateway_.arrival_ip));
   estimator_.record_send(cipher_.get_next_number() - 1, size, now);
 }
 
-void ClientLink::set_address(const Address& address) {
+void ClientLink::set_address(const Address& address, const IpAddress& local_ip) {
+  local_ip_ = local_ip;
   if (address != address_) {
     // A new port alone comes from a NAT on the same path.
     if (address_ && address_->ip != address.ip) {
@@ -97,21 +86,23 @@ void ClientLink::restart() {
   transfer_ = {};
 }
 
-void ClientLink::send_message(const ServerMessage& message, TimePoint now) {
+std::size_t ClientLink::send_message(const ServerMessage& message, TimePoint now) {
   Bytes& body = gateway_.scratch.message;
   body.clear();
   write_server_message(message, body);
-  const std::size_t size =
-      cipher_.send(PacketType::kServerData, body, *address_, gateway_.io.get_client_sink());
+  const std::size_t size = cipher_.send(PacketType::kServerData, body, *address_, get_sink());
   record_send(size, now);
-  const Duration duration = from_seconds(static_cast<double>(size + kIpv4OverheadBytes) /
-                                         (budget_.get_rate() * kMessageShare));
-  message_idle_time_ =
-      std::min(std::max(message_idle_time_, now) + duration, now + kMaxMessageDebt);
+  const std::size_t byte_count = size + get_ip_overhead();
+  const double rate = std::min(budget_.get_rate(), max_rate_) * SendBudget::kMessageShare;
+  message_idle_time_ = std::min(
+      std::max(message_idle_time_, now) + from_seconds(static_cast<double>(byte_count) / rate),
+      now + kMaxDebt);
+  return byte_count;
 }
 
-bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
-                               TimePoint now) {
+std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& message,
+                                                      ByteSpan snapshot, const SnapshotPlan& plan,
+                                                      TimePoint now) {
   Bytes& payload = gateway_.scratch.message;
   payload.clear();
   write_server_message(message, payload);
@@ -119,36 +110,22 @@ bool ClientLink::send_snapshot(const ServerMessage& message, ByteSpan snapshot, 
   const ShardLayout layout =
       ShardLayout::plan(payload.size(), get_max_shard_size(get_datagram_size()));
   if (!layout.is_valid()) {
-    return false;
+    return std::nullopt;
   }
-  double loss_rate = estimator_.get_shard_loss_rate();
-  if (estimator_.is_backlogged(now)) {
-    loss_rate = std::max(loss_rate, kMinBacklogLossRate);
-  } else if (is_recovery) {
-    loss_rate = std::max(loss_rate, kMinRecoveryLossRate);
-  }
-  transfer_ = {
-      .layout = layout,
-      .first_number = cipher_.get_next_number(),
-      .shard_count = layout.data_count + choose_parity_count(layout.data_count, loss_rate)};
-  snapshot_bytes_ =
-      static_cast<double>(transfer_.shard_count * (layout.get_shard_size() + kShardOverheadBytes));
-  if (!is_recovery) {
-    mean_snapshot_bytes_ +=
-        (snapshot_bytes_ - mean_snapshot_bytes_) / (mean_snapshot_bytes_ == 0 ? 1 : 8);
-  }
-  if (budget_.has_event_backlog()) {
-    const Duration duration =
-        from_seconds(snapshot_bytes_ / budget_.get_rate() /
-                     (can_carry_min_rate(is_recovery) ? kSnapshotShare : kSlowLinkSnapshotShare));
-    snapshot_idle_time_ = std::clamp(snapshot_idle_time_, now - kMaxSnapshotCredit, now) + duration;
-  }
-  // A full snapshot is large enough to overflow a queue that has held every delta.
-  send_burst(payload, /*ignores_budget=*/!is_budgeted(now) && message.baseline_age != 0, now);
+  transfer_ = {.layout = layout,
+               .first_number = cipher_.get_next_number(),
+               .shard_count = layout.data_count +
+                              choose_parity_count(layout.data_count, plan.parity_loss_rate)};
+  const std::size_t shard_overhead = kShardOverheadBytes - kIpv4OverheadBytes + get_ip_overhead();
+  const SentSnapshot sent{
+      .payload_size = payload.size(),
+      .byte_count = transfer_.shard_count * (layout.get_shard_size() + shard_overhead),
+      .last_packet = transfer_.first_number + transfer_.shard_count - 1};
+  send_burst(payload, /*ignores_budget=*/!plan.is_paced, now);
   if (has_unsent_shards()) {
     unsent_payload_ = payload;
   }
-  return true;
+  return sent;
 }
 
 void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
@@ -159,7 +136,7 @@ void ClientLink::send_unsent_shards(bool ignores_budget, TimePoint now) {
 }
 
 void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now) {
-  DatagramSink& sink = gateway_.io.get_client_sink();
+  DatagramSink& sink = get_sink();
   Bytes& header = gateway_.scratch.shard_header;
   const auto [min_count, max_queue] = burst_limit_.get_limits(estimator_.get_shard_loss_rate());
   const std::size_t wire_size = transfer_.layout.get_shard_size() + kShardOverheadBytes;
@@ -186,13 +163,11 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
   }
 }
 
-void ClientLink::send_path_probe(TimePoint now) {
-  const bool has_room = !has_unsent_shards() && !gateway_.is_congested &&
-                        !estimator_.has_stalled_recently(now) &&
-                        budget_.has_credit(now + SendBudget::kBurstTime);
+void ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
+  const bool has_room =
+      is_search_allowed && !has_unsent_shards() && budget_.has_credit(now + SendBudget::kBurstTime);
   const auto send_probe = [&](std::size_t size) {
-    const std::span<std::byte> datagram =
-        gateway_.io.get_client_sink().add_datagram(*address_, size);
+    const std::span<std::byte> datagram = get_sink().add_datagram(*address_, size);
     std::ranges::fill(datagram, std::byte{});
     cipher_.seal(PacketType::kPathProbe, datagram);
     charge_datagram(size, now);
@@ -214,24 +189,18 @@ void ClientLink::record_send(std::size_t size, TimePoint now) {
 }
 
 void ClientLink::charge_datagram(std::size_t size, TimePoint now) {
-  size += address_->is_ipv4() ? kIpv4OverheadBytes : kIpv6OverheadBytes;
+  size += get_ip_overhead();
   estimator_.record_send(cipher_.get_next_number() - 1, size, now);
   budget_.charge(size, now);
+  cap_idle_time_ = std::clamp(cap_idle_time_, now - SendBudget::kBurstTime, now + kMaxDebt) +
+                   from_seconds(static_cast<double>(size) / max_rate_);
 }
 
-bool ClientLink::check_snapshot_credit(TimePoint now) {
-  if (budget_.has_event_backlog()) {
-    return snapshot_idle_time_ <= now;
-  }
-  return !is_budgeted(now) || budget_.check_credit(now);
+std::size_t ClientLink::get_ip_overhead() const {
+  return address_->is_ipv4() ? kIpv4OverheadBytes : kIpv6OverheadBytes;
 }
 
 bool ClientLink::check_block_credit(bool is_backlog, Duration interval, TimePoint now) {
-  // In a stall, one block follows each of the few snapshots.
-  if (estimator_.is_silent(now)) {
-    return is_backlog && estimator_.is_prone_to_stalls(now) &&
-           transfer_.first_number + transfer_.shard_count == cipher_.get_next_number();
-  }
   if (has_unsent_shards() ||
       cipher_.get_next_number() - estimator_.get_reported_packet() > kMaxUnreportedCount) {
     return false;
@@ -239,28 +208,20 @@ bool ClientLink::check_block_credit(bool is_backlog, Duration interval, TimePoin
   const TimePoint time =
       now + std::clamp(interval - SendBudget::kBurstTime, 0ns, BurstLimit::kMaxQueue);
   return has_message_credit(now) ||
-         (is_backlog ? budget_.check_credit(time) : budget_.has_credit(time));
+         (cap_idle_time_ <= time &&
+          (is_backlog ? budget_.check_credit(time) : budget_.has_credit(time)));
 }
 
-Duration ClientLink::get_snapshot_duration() const {
-  return from_seconds(snapshot_bytes_ / budget_.get_rate());
-}
-
-bool ClientLink::can_carry_min_rate(bool is_recovery) const {
-  const double min_rate = (is_recovery ? snapshot_bytes_ : mean_snapshot_bytes_) *
-                          kMinSnapshotRate / (budget_.has_event_backlog() ? 1 - kMessageShare : 1);
-  // Recovery snapshots leave half of the current rate to the deltas that follow them.
-  const double current_rate =
-      std::max(budget_.get_rate(), budget_.get_mean_rate()) / (is_recovery ? 2 : 1);
-  // A drop in capacity that is shorter than a second does not suspend the minimum.
-  return min_rate <= std::max(current_rate, budget_.get_long_term_rate());
-}
-
-LinkStatus ClientLink::get_status() const {
-  return {
-      .round_trip_ms = static_cast<std::uint16_t>(estimator_.get_round_trip_time() / 1ms),
-      .loss_rate = static_cast<std::uint8_t>(estimator_.get_loss_rate() * 255),
-      .is_too_slow = !can_carry_min_rate(false) || get_snapshot_duration() > kMaxRecoveryDuration};
+LinkState ClientLink::get_state(Duration report_delay, TimePoint now) const {
+  LinkState state = estimator_.get_state(now, report_delay);
+  budget_.fill_state(state, now);
+  state.idle_time = now - send_time_;
+  state.max_shard_size = get_max_shard_size(get_datagram_size());
+  state.last_shard_packet =
+      cipher_.get_next_number() - 1 + transfer_.shard_count - transfer_.next_index;
+  state.has_message_credit = has_message_credit(now);
+  state.has_unsent_shards = has_unsent_shards();
+  return state;
 }
 
 }  // namespace tickwire

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/sessions/gateway_state.h"
+#include "node/sessions/send_plan.h"
 #include "transport/burst_limit.h"
 #include "transport/path_mtu.h"
 #include "transport/send_budget.h"
@@ -11,7 +12,9 @@ namespace tickwire {
 
 class ClientLink {
  public:
-  ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica, int tick_rate);
+  // `max_rate` is the match's cap, in bytes per second.
+  ClientLink(GatewayState& gateway, const SessionKeys& keys, ReplicaId replica, int tick_rate,
+             double max_rate);
 
   // Decrypts in place, and changes no state.
   [[nodiscard]] OpenedPacket open(std::span<std::byte> datagram);
@@ -20,25 +23,28 @@ class ClientLink {
   bool accept(const OpenedPacket& packet, const ClientMessage& message, const Address& source,
               TimePoint receive_time);
   // Requires that the client has shown that it receives at `address`.
-  void set_address(const Address& address);
+  // It has sent to `local_ip`.
+  void set_address(const Address& address, const IpAddress& local_ip);
+  // Its datagrams leave from the local address that the client uses.
+  [[nodiscard]] DatagramSink& get_sink() const {
+    return gateway_.io.get_client_sink().select_source(local_ip_);
+  }
   // Forgets what is in flight and the budget, at the start of a term.
   void restart();
 
   // The next four require an address.
-  void send_message(const ServerMessage& message, TimePoint now);
+  // Returns the bytes sent, with IP and UDP headers.
+  std::size_t send_message(const ServerMessage& message, TimePoint now);
   // Sends the first burst of a snapshot's shards. Requires `!has_unsent_shards()`, and a `message`
-  // that fits in the first shard. Returns false if the snapshot exceeds kMaxDataShardCount.
-  bool send_snapshot(const ServerMessage& message, ByteSpan snapshot, bool is_recovery,
-                     TimePoint now);
+  // that fits in the first shard. Returns nullopt if the snapshot exceeds kMaxDataShardCount.
+  std::optional<SentSnapshot> send_snapshot(const ServerMessage& message, ByteSpan snapshot,
+                                            const SnapshotPlan& plan, TimePoint now);
   // Sends the next burst of a snapshot, if the budget allows, or all of it if `ignores_budget`.
   // Requires `has_unsent_shards()`.
   void send_unsent_shards(bool ignores_budget, TimePoint now);
   // Sends a probe of the path's MTU, if one is due. Call after the other datagrams of a tick.
-  void send_path_probe(TimePoint now);
+  void send_path_probe(bool is_search_allowed, TimePoint now);
 
-  // Returns true if the budget has room for a snapshot. While events have a backlog, snapshots get
-  // a fixed share of the budget, and the events the rest.
-  bool check_snapshot_credit(TimePoint now);
   // Returns true if an event block may be sent, given that the next chance comes after `interval`.
   // Only a block of a backlog makes the budget grow; any other is a repeat.
   bool check_block_credit(bool is_backlog, Duration interval, TimePoint now);
@@ -46,15 +52,8 @@ class ClientLink {
   [[nodiscard]] bool has_unsent_shards() const {
     return transfer_.next_index < transfer_.shard_count;
   }
-  // Returns the least packet number that the last shard of the newest snapshot can have.
-  [[nodiscard]] PacketNumber get_last_shard_number() const {
-    return cipher_.get_next_number() - 1 + transfer_.shard_count - transfer_.next_index;
-  }
-  // False if the link's rate changes faster than the budget can follow, and its queue does not
-  // overflow. The time that datagrams spend in flight then limits the snapshots.
-  [[nodiscard]] bool is_budgeted(TimePoint now) const {
-    return !estimator_.has_stalled_recently(now) || !estimator_.has_low_loss();
-  }
+  // The client reports up to `report_delay` later than it would with a datagram in each tick.
+  [[nodiscard]] LinkState get_state(Duration report_delay, TimePoint now) const;
   [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
   // Returns the largest UDP payload that the path carries now.
   [[nodiscard]] std::size_t get_datagram_size() const { return path_mtu_.get_datagram_size(); }
@@ -65,15 +64,6 @@ class ClientLink {
   [[nodiscard]] const LinkEstimator& get_estimator() const { return estimator_; }
   [[nodiscard]] SendBudget& get_budget() { return budget_; }
   [[nodiscard]] const SendBudget& get_budget() const { return budget_; }
-  // Returns the time that the last snapshot takes at the budget's rate.
-  [[nodiscard]] Duration get_snapshot_duration() const;
-  [[nodiscard]] bool can_carry_rate(int snapshots_per_second) const {
-    return mean_snapshot_bytes_ * snapshots_per_second <= budget_.get_mean_rate();
-  }
-  // False while datagrams without a snapshot have taken their share of the budget.
-  [[nodiscard]] bool has_message_credit(TimePoint now) const { return message_idle_time_ <= now; }
-  [[nodiscard]] bool can_carry_min_rate(bool is_recovery) const;
-  [[nodiscard]] LinkStatus get_status() const;
 
  private:
   struct Transfer {
@@ -87,6 +77,9 @@ class ClientLink {
     std::uint64_t challenge = 0;
   };
 
+  // False while datagrams without a snapshot have taken their share of the budget.
+  [[nodiscard]] bool has_message_credit(TimePoint now) const { return message_idle_time_ <= now; }
+  [[nodiscard]] std::size_t get_ip_overhead() const;
   void validate_path(const ClientMessage& message, const Address& source, bool is_newest,
                      TimePoint now);
   void send_burst(ByteSpan payload, bool ignores_budget, TimePoint now);
@@ -97,11 +90,11 @@ class ClientLink {
 
   GatewayState& gateway_;
   std::optional<Address> address_;
+  IpAddress local_ip_{};
   TimePoint send_time_;
   TimePoint message_idle_time_;
-  TimePoint snapshot_idle_time_;    // When the snapshots' share has paid for those in a backlog.
-  double snapshot_bytes_ = 0;       // Of the last one, as sent.
-  double mean_snapshot_bytes_ = 0;  // Of deltas against recent baselines, as sent.
+  double max_rate_;
+  TimePoint cap_idle_time_;  // When `max_rate_` will have paid for all that was sent.
   Transfer transfer_;
   SendBudget budget_;
   BurstLimit burst_limit_;

@@ -8,10 +8,16 @@
 namespace tickwire {
 namespace {
 
-constexpr Duration kLateEventRepeatDelay = 58ms;
 constexpr Duration kClosingInterval = 50ms;
 // No later snapshot makes up for the loss of a match's last, so it is sent this many more times.
 constexpr int kFinalSnapshotRepeatCount = 3;
+
+// Returns bytes per second. Without a cap, that is more than any budget allows.
+double get_max_rate(const MatchSpec& spec) {
+  constexpr double kBytesPerKbit = 1000.0 / 8;
+  return kBytesPerKbit *
+         (spec.max_downlink_kbit_s != 0 ? spec.max_downlink_kbit_s : 2 * kMaxDownlinkCapKbitS);
+}
 
 }  // namespace
 
@@ -25,36 +31,11 @@ class MatchSessions::Implementation {
                 .replica_id = replica_id,
                 .tick_rate = match.get_spec().tick_rate,
                 .snapshot_rate_limit = match.get_spec().tick_rate,
+                .max_rate = get_max_rate(match.get_spec()),
                 .replica_list_hash = hash_replica_list({})},
         history(match.get_world().share_layout(), match.get_relevance_rule()),
         table(context, now) {
     history.finish_step(match.get_world());
-  }
-
-  // Events that a slow fsync made miss their tick's snapshot have less time in which their repeats
-  // can outlast a loss burst. One repeat between ticks makes up for it (journal/event-lane.md).
-  void schedule_event_repeat(TimePoint now) {
-    if (context.saved_event_end <= context.event_log.get_first_sequence()) {
-      return;
-    }
-    const Tick tick = context.event_log.get_event(context.saved_event_end - 1).tick;
-    const TimePoint time =
-        context.start_time + get_tick_offset(tick, context.tick_rate) + kLateEventRepeatDelay;
-    if (time > now && context.snapshot_rate_limit == context.tick_rate) {
-      event_repeat_times.push_back(time);
-    }
-  }
-
-  void repeat_events(TimePoint now) {
-    if (std::erase_if(event_repeat_times, [&](TimePoint time) { return time <= now; }) == 0 ||
-        !context.is_primary()) {
-      return;
-    }
-    for (const std::unique_ptr<Session>& session : table.get_sessions()) {
-      if (session) {
-        session->repeat_events(now);
-      }
-    }
   }
 
   void continue_closing(TimePoint now) {
@@ -83,7 +64,6 @@ class MatchSessions::Implementation {
   SessionTable table;
   std::optional<UpdateQueue> updates;  // On a primary.
   Tick saved_tick = 0;
-  std::vector<TimePoint> event_repeat_times;
   Bytes hints;  // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
   TimePoint closing_time = kNever;
@@ -104,6 +84,8 @@ void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint no
     self.table.start_leading(now);
     apply_session_hints(self.hints, self.table);
     self.hints.clear();
+    // The game may be a new instance.
+    self.history.set_rule(self.context.match.get_relevance_rule());
     self.updates.emplace(self.context, self.table, self.history);
     const Duration tick_period = get_tick_offset(1, self.context.tick_rate);
     self.context.rate_phase = static_cast<Tick>(start_time.time_since_epoch() / tick_period) +
@@ -161,7 +143,6 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
       session->send_new_events(now);
     }
   }
-  self.schedule_event_repeat(now);
 }
 
 void MatchSessions::write_hints(Bytes& output) const {
@@ -174,14 +155,9 @@ void MatchSessions::apply_hints(ByteSpan hints) {
   }
 }
 
-TimePoint MatchSessions::get_next_deadline() const {
-  const Implementation& self = *implementation_;
-  return std::min(self.closing_time,
-                  self.event_repeat_times.empty() ? kNever : self.event_repeat_times.front());
-}
+TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
 
 void MatchSessions::handle_timeout(TimePoint now) {
-  implementation_->repeat_events(now);
   if (now >= implementation_->closing_time) {
     implementation_->continue_closing(now);
   }

@@ -5,11 +5,11 @@
 namespace tickwire {
 namespace {
 
-// The longest time without a datagram to a client, whatever its snapshot rate is.
-constexpr Duration kProbeInterval = 60ms;
 constexpr Duration kEndingInterval = 40ms;
 constexpr Duration kEndingBlockInterval = 50ms;  // The interval that results at the next tick.
 constexpr Duration kLinkStatusInterval = 250ms;
+// After this long, the status no longer waits for a snapshot.
+constexpr Duration kMaxLinkStatusInterval = 310ms;
 constexpr Duration kReplicaListInterval = 50ms;
 // The tail of the events is repeated with each tick, so its size is limited to this share of the
 // budget, but to no less than the second constant.
@@ -64,10 +64,10 @@ Session::Session(SessionContext& context, PlayerIndex player, TimePoint now)
       initial_input_offset_(get_input_offset(context, player)),
       inputs_(context.seats.get_seat(player).next_input_sequence, 0, context.tick_rate),
       events_(context.event_log, player, context.seats.get_seat(player).first_event),
-      pacer_(join_tick_),
+      policy_(context, join_tick_),
       identity_(context.seats.get_seat(player).session),
       link_(context.gateway, derive_keys(context.gateway, identity_), context.replica_id,
-            context.tick_rate) {
+            context.tick_rate, context.max_rate) {
   context_.gateway.sessions[make_connection_id(identity_.token_id, context_.replica_id)] = this;
 }
 
@@ -151,7 +151,7 @@ void Session::handle_progress(const ClientMessage& message, TimePoint now) {
       ending_->standby_start_time = now + kOtherSenderTimeout;
     }
   }
-  pacer_.set_baseline(message.baseline_tick);
+  policy_.set_baseline(message.baseline_tick);
 }
 
 void Session::answer_on_standby(const ClientMessage& message, TimePoint now) {
@@ -177,7 +177,7 @@ void Session::handle_join_request(JoinRequest request, TimePoint now) {
   receive_time_ = now;
   is_client_stalled_ =
       context_.match.get_tick() > join_tick_ + context_.count_ticks(kMaxAdmissionDelay);
-  link_.set_address(request.address);
+  link_.set_address(request.address, request.local_ip);
   handshake_cipher_ = std::move(request.handshake_cipher);
   if (context_.is_primary() && join_tick_ <= context_.replicated_tick) {
     send_admission();
@@ -201,7 +201,7 @@ void Session::send_admission() {
   }
   WorkerIo& io = context_.gateway.io;
   send_connect_reply(reply, *handshake_cipher_, io.get_entropy(), *link_.get_address(),
-                     io.get_client_sink());
+                     link_.get_sink());
 }
 
 void Session::start_leading(TimePoint now) {
@@ -221,7 +221,7 @@ void Session::start_leading(TimePoint now) {
 }
 
 void Session::assume_progress(std::optional<Tick> baseline, EventSequence next_event) {
-  pacer_.set_baseline(std::max(baseline, pacer_.get_baseline()));
+  policy_.set_baseline(std::max(baseline, policy_.get_baseline()));
   events_.assume_acknowledged(next_event);
 }
 
@@ -232,24 +232,34 @@ bool Session::can_send() const {
          (ending_ || context_.seats.get_seat(player_).state == SeatState::kConnected);
 }
 
-std::optional<SnapshotPlan> Session::plan_snapshot(const TickHistory& history, TimePoint now) {
+LinkState Session::get_link_state(TimePoint now) const {
+  return link_.get_state(context_.get_input_batch_delay(), now);
+}
+
+SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
   if (!can_send()) {
-    return std::nullopt;
+    return {};
   }
-  const std::optional<SnapshotPlan> plan = pacer_.plan_snapshot(context_, history, link_, now);
-  if (plan && !plan->baseline && pacer_.has_had_baseline()) {
+  const SendPlan plan =
+      policy_.plan_tick(history, get_link_state(now), events_.find_oldest_tick(get_event_end()));
+  if (plan.is_link_limited) {
+    link_.get_budget().mark_limited();
+  }
+  if (plan.snapshot && !plan.snapshot->baseline && policy_.has_had_baseline()) {
     ++context_.gateway.stats.empty_baseline_count;
   }
   return plan;
 }
 
 ServerMessage Session::make_message() const {
-  const auto lead_ms = std::clamp<std::int64_t>(inputs_.get_excess_lead() / 1ms, -127, 127);
+  // The oldest input of a datagram must be in time too.
+  const Duration lead = inputs_.get_excess_lead() - context_.get_input_batch_delay();
+  const auto lead_ms = std::clamp<std::int64_t>(lead / 1ms, -127, 127);
   return {.term = context_.term,
           .tick = released_tick_,
           .applied_input = static_cast<std::uint16_t>(released_input_),
           .input_lead_ms = static_cast<std::int8_t>(lead_ms),
-          .is_congested = context_.gateway.is_congested};
+          .inputs_per_datagram = static_cast<std::uint8_t>(context_.get_inputs_per_datagram())};
 }
 
 void Session::send_update(const TickUpdate& update, TimePoint now) {
@@ -258,26 +268,26 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   if (!can_send()) {
     return;
   }
-  if (update.plan && update.plan->is_required && link_.has_unsent_shards()) {
+  const SendPlan& plan = update.plan;
+  if (plan.snapshot && plan.snapshot->is_required && link_.has_unsent_shards()) {
     link_.send_unsent_shards(/*ignores_budget=*/true, now);
   }
-  const bool has_snapshot = update.plan && !link_.has_unsent_shards();
+  const bool has_snapshot = plan.snapshot && !link_.has_unsent_shards();
   if (handshake_cipher_ && has_snapshot) {
     send_admission();
   }
   const bool is_list_due = client_list_hash_ != context_.replica_list_hash &&
                            update.tick >= list_tick_ + context_.count_ticks(kReplicaListInterval);
   // Events keep the link busy, but carry neither the replicas nor the link status.
-  const bool must_send = has_snapshot || now - link_.get_send_time() >= kProbeInterval ||
+  const bool must_send = has_snapshot || plan.is_probe_due ||
                          (is_list_due && events_.has_blocks()) ||
-                         is_link_status_due(update.tick, kLinkStatusInterval + kProbeInterval, now);
-  const bool repeats = can_repeat_events(update.tick, must_send, now);
-  const ByteSpan tail = write_event_tail(repeats ? TailMode::kAllAlways : get_first_tail_mode(now));
+                         is_link_status_due(update, kMaxLinkStatusInterval);
+  const ByteSpan tail = write_event_tail(plan.events);
   const bool is_tail_inline =
       must_send && fits_first_shard(tail, has_snapshot ? update.snapshot.size() : 0, is_list_due,
                                     link_.get_datagram_size());
   if (!tail.empty() && !is_tail_inline) {
-    send_events(tail, now);
+    policy_.record_message(send_events(tail, now));
   }
   if (link_.has_unsent_shards()) {
     link_.send_unsent_shards(/*ignores_budget=*/false, now);
@@ -291,78 +301,49 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
     }
     send_tick_message(message, update, has_snapshot, now);
   }
-  send_event_blocks(repeats, get_tick_offset(1, context_.tick_rate), now);
-  link_.send_path_probe(now);
+  send_event_blocks(plan.events, get_tick_offset(1, context_.tick_rate), now);
+  link_.send_path_probe(plan.allows_path_search, now);
   if (link_.get_path_mtu().is_below_minimum()) {
     end(DisconnectReason::kPathMtuTooSmall, true, now);
   }
 }
 
 // The status also tells a client that the primary hears it.
-bool Session::is_link_status_due(Tick tick, Duration interval, TimePoint now) const {
-  const LinkEstimator& estimator = link_.get_estimator();
-  return tick >= status_tick_ + context_.count_ticks(interval) &&
-         estimator.get_round_trip_time() > 0s && !estimator.is_silent(now);
+bool Session::is_link_status_due(const TickUpdate& update, Duration interval) const {
+  return update.plan.is_client_heard &&
+         update.tick >= status_tick_ + context_.count_ticks(interval);
 }
 
 void Session::send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
                                 TimePoint now) {
-  if (is_link_status_due(update.tick, kLinkStatusInterval, now)) {
+  if (is_link_status_due(update, kLinkStatusInterval)) {
     status_tick_ = update.tick;
-    message.link_status = link_.get_status();
+    message.link_status = policy_.get_link_status(get_link_state(now));
   }
-  if (has_snapshot) {
-    message.baseline_age = update.tick - update.plan->baseline.value_or(update.tick);
-    if (link_.send_snapshot(message, update.snapshot, update.plan->is_recovery, now)) {
-      ++context_.gateway.stats.snapshot_count;
-      pacer_.record_send(update.tick, *update.plan, link_, now);
-    } else {
-      end(DisconnectReason::kViewTooLarge, true, now);
-    }
+  if (!has_snapshot) {
+    policy_.record_message(link_.send_message(message, now));
+    return;
+  }
+  const SnapshotPlan& plan = *update.plan.snapshot;
+  message.baseline_age = update.tick - plan.baseline.value_or(update.tick);
+  message.is_chained = plan.baseline && plan.baseline > plan.acknowledged;
+  if (const auto sent = link_.send_snapshot(message, update.snapshot, plan, now)) {
+    ++context_.gateway.stats.snapshot_count;
+    policy_.record_snapshot(update.tick, plan, *sent);
   } else {
-    link_.send_message(message, now);
+    end(DisconnectReason::kViewTooLarge, true, now);
   }
-}
-
-bool Session::can_repeat_events(Tick tick, bool has_datagram, TimePoint now) {
-  const LinkEstimator& estimator = link_.get_estimator();
-  if (has_datagram) {
-    // Repeats would only lengthen the link's queue, unless a snapshot has passed the oldest event.
-    return !estimator.is_backlogged(now) ||
-           events_.find_oldest_tick(get_event_end()).value_or(tick) < get_baseline();
-  }
-  // A datagram of its own costs the worker nearly as much as a snapshot.
-  return context_.snapshot_rate_limit == context_.tick_rate && !estimator.is_silent(now) &&
-         link_.has_message_credit(now) &&
-         !(estimator.is_prone_to_stalls(now) && estimator.has_low_loss());
-}
-
-Session::TailMode Session::get_first_tail_mode(TimePoint now) const {
-  return !link_.get_estimator().is_prone_to_stalls(now) && link_.has_message_credit(now)
-             ? TailMode::kAllIfNew
-             : TailMode::kNewEvents;
 }
 
 void Session::send_new_events(TimePoint now) {
-  // A backlog has taken this tick's budget, and new events wait behind it.
-  if (can_send() && !link_.get_estimator().is_silent(now) && !events_.has_backlog()) {
-    if (const ByteSpan tail = write_event_tail(get_first_tail_mode(now)); !tail.empty()) {
-      send_events(tail, now);
-    }
-    send_event_blocks(/*repeats=*/false, 0s, now);
+  if (!can_send()) {
+    return;
   }
-}
-
-void Session::repeat_events(TimePoint now) {
-  constexpr double kMinLossRate = 0.02;
-  const LinkEstimator& estimator = link_.get_estimator();
-  if (can_send() && estimator.get_loss_rate() >= kMinLossRate && link_.has_message_credit(now) &&
-      !estimator.is_silent(now) && !events_.has_backlog()) {
-    if (const ByteSpan tail = write_event_tail(TailMode::kAllAlways); !tail.empty()) {
-      send_events(tail, now);
-    }
-    send_event_blocks(/*repeats=*/true, 0s, now);
+  const EventPlan plan = SendPolicy::plan_late_events(get_link_state(now));
+  if (const ByteSpan tail = write_event_tail(plan); !tail.empty()) {
+    policy_.record_message(send_events(tail, now));
   }
+  send_event_blocks(plan, 0s, now);
 }
 
 EventSequence Session::get_event_end() const {
@@ -378,29 +359,40 @@ Tick Session::measure_event_backlog() {
   return tick - events_.find_oldest_tick(get_event_end()).value_or(tick);
 }
 
-ByteSpan Session::write_event_tail(TailMode mode) {
-  const double max_size = std::clamp(
-      link_.get_budget().get_rate() * kEventTailShare / context_.tick_rate, kMinEventTailBytes,
-      static_cast<double>(get_max_event_block_size(link_.get_datagram_size())));
+ByteSpan Session::write_event_tail(const EventPlan& plan) {
+  if (!plan.tail_mode) {
+    return {};
+  }
+  const double rate = std::min(link_.get_budget().get_rate(), context_.max_rate);
+  const double max_size =
+      std::clamp(rate * kEventTailShare / context_.tick_rate, kMinEventTailBytes,
+                 static_cast<double>(get_max_event_block_size(link_.get_datagram_size())));
   Bytes& tail = context_.gateway.scratch.event_block;
-  events_.write_tail(get_event_end(), mode, static_cast<std::size_t>(max_size), tail);
+  events_.write_tail(get_event_end(), *plan.tail_mode, static_cast<std::size_t>(max_size), tail);
   return tail;
 }
 
-void Session::send_events(ByteSpan event_block, TimePoint now) {
+std::size_t Session::send_events(ByteSpan event_block, TimePoint now) {
   ServerMessage message = make_message();
   message.event_block = event_block;
-  link_.send_message(message, now);
+  return link_.send_message(message, now);
 }
 
-void Session::send_event_blocks(bool repeats, Duration interval, TimePoint now) {
-  if (events_.has_blocks()) {
+void Session::send_event_blocks(const EventPlan& plan, Duration interval, TimePoint now) {
+  if (events_.has_blocks() && plan.block_mode != BlockMode::kNone) {
     Bytes& block = context_.gateway.scratch.event_block;
-    const PacketNumber repeat_end = repeats ? link_.get_cipher().get_next_number() : 0;
+    const PacketNumber repeat_end =
+        plan.tail_mode == TailMode::kAllAlways ? link_.get_cipher().get_next_number() : 0;
     const auto max_count = std::max(interval, get_tick_offset(1, context_.tick_rate)) *
                            kMaxEventDatagramsPerSecond / 1s;
+    const auto has_room = [&](int count) {
+      return plan.block_mode == BlockMode::kOne
+                 ? count == 0 && events_.has_backlog() && !link_.has_unsent_shards()
+                 : count <= max_count &&
+                       link_.check_block_credit(events_.has_backlog(), interval, now);
+    };
     for (int count = 0;
-         count <= max_count && link_.check_block_credit(events_.has_backlog(), interval, now) &&
+         has_room(count) &&
          events_.write_block(get_event_end(), link_.get_cipher().get_next_number(), repeat_end,
                              get_max_event_block_size(link_.get_datagram_size()), block);
          ++count) {
@@ -457,9 +449,10 @@ void Session::send_ending_messages(TimePoint now) {
   released_input_ = ending_->applied_input;
   if (events_.find_oldest_tick(ending_->event_end)) {
     // Without a block, the message only makes the client report what it has received.
-    send_events(write_event_tail(TailMode::kAllAlways), now);
-    send_event_blocks(/*repeats=*/true, kEndingBlockInterval, now);
-    link_.send_path_probe(now);
+    const EventPlan plan = SendPolicy::plan_final_events(get_link_state(now));
+    send_events(write_event_tail(plan), now);
+    send_event_blocks(plan, kEndingBlockInterval, now);
+    link_.send_path_probe(/*is_search_allowed=*/false, now);
     return;
   }
   ServerMessage message = make_message();

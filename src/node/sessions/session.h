@@ -1,9 +1,9 @@
 // One client on one replica.
 #pragma once
 
-#include "node/sessions/event_sender.h"
+#include "node/sessions/client_link.h"
 #include "node/sessions/input_buffer.h"
-#include "node/sessions/snapshot_pacer.h"
+#include "node/sessions/send_policy.h"
 
 namespace tickwire {
 
@@ -11,7 +11,7 @@ namespace tickwire {
 struct TickUpdate {
   Tick tick = 0;
   InputSequence applied_input = 0;
-  std::optional<SnapshotPlan> plan;  // Nullopt if the client gets no snapshot of this tick.
+  SendPlan plan;
   ByteSpan snapshot;
 };
 
@@ -43,14 +43,12 @@ class Session {
     link_.get_path_mtu().assume_size_index(index);
   }
 
-  // The next six are for the primary, and a session that has not ended.
+  // The next five are for the primary, and a session that has not ended.
   void take_inputs(std::vector<FrameInput>& output);
-  std::optional<SnapshotPlan> plan_snapshot(const TickHistory& history, TimePoint now);
-  void allow_repeated_snapshot() { pacer_.forget_sent_tick(); }
+  SendPlan plan_tick(const TickHistory& history, TimePoint now);
+  void allow_repeated_snapshot() { policy_.forget_sent_tick(); }
   void send_update(const TickUpdate& update, TimePoint now);
   void send_new_events(TimePoint now);
-  // Sends the unacknowledged events again, if the link loses enough for that to matter.
-  void repeat_events(TimePoint now);
 
   // Ends the session with the match's current tick. The client is told once that tick is replicated
   // and it has all its events up to there, or just the saved ones if the tick `is_abandoned`.
@@ -72,7 +70,7 @@ class Session {
   }
   [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
   [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }
-  [[nodiscard]] std::optional<Tick> get_baseline() const { return pacer_.get_baseline(); }
+  [[nodiscard]] std::optional<Tick> get_baseline() const { return policy_.get_baseline(); }
   [[nodiscard]] double get_send_rate() const { return link_.get_budget().get_mean_rate(); }
   // Zero until it is measured.
   [[nodiscard]] Duration get_round_trip_time() const {
@@ -103,20 +101,19 @@ class Session {
   void answer_on_standby(const ClientMessage& message, TimePoint now);
   void send_admission();
   [[nodiscard]] bool can_send() const;
-  [[nodiscard]] bool is_link_status_due(Tick tick, Duration interval, TimePoint now) const;
+  [[nodiscard]] bool is_link_status_due(const TickUpdate& update, Duration interval) const;
+  [[nodiscard]] LinkState get_link_state(TimePoint now) const;
   [[nodiscard]] ServerMessage make_message() const;
   [[nodiscard]] EventSequence get_event_end() const;
   void send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
                          TimePoint now);
-  // `has_datagram` is true if a datagram is sent for `tick` anyway.
-  bool can_repeat_events(Tick tick, bool has_datagram, TimePoint now);
-  [[nodiscard]] TailMode get_first_tail_mode(TimePoint now) const;
   // The result is valid until the next call of this function or of `send_event_blocks`.
-  ByteSpan write_event_tail(TailMode mode);
-  void send_events(ByteSpan event_block, TimePoint now);
-  // Sends what the budget allows until the next call, which is due after `interval`. If `repeats`,
-  // the budget that the backlog leaves goes to the blocks in flight.
-  void send_event_blocks(bool repeats, Duration interval, TimePoint now);
+  ByteSpan write_event_tail(const EventPlan& plan);
+  // Returns the bytes sent.
+  std::size_t send_events(ByteSpan event_block, TimePoint now);
+  // Sends what the budget allows until the next call, which is due after `interval`. If `plan`
+  // repeats events, the budget that the backlog leaves goes to the blocks in flight.
+  void send_event_blocks(const EventPlan& plan, Duration interval, TimePoint now);
   void send_ending_messages(TimePoint now);
 
   SessionContext& context_;
@@ -139,7 +136,7 @@ class Session {
   std::int64_t initial_input_offset_;
   InputBuffer inputs_;
   EventSender events_;
-  SnapshotPacer pacer_;
+  SendPolicy policy_;
   std::optional<Ending> ending_;
   std::optional<Aead> handshake_cipher_;  // Until the client has spoken.
   SessionIdentity identity_;

@@ -6,8 +6,23 @@
 
 namespace tickwire {
 
+// The most datagrams per second that a client sends while the machine's network is congested.
+inline constexpr int kCongestedUplinkRate = 30;
+
 struct SessionContext {
   [[nodiscard]] bool is_primary() const { return term != 0; }
+  // True while the worker has no time for a snapshot in each tick.
+  [[nodiscard]] bool is_shedding() const { return snapshot_rate_limit < tick_rate; }
+  // Clients send no more often than the worker does, in whole ticks.
+  [[nodiscard]] int get_inputs_per_datagram() const {
+    const int rate =
+        std::min(snapshot_rate_limit, gateway.is_congested ? kCongestedUplinkRate : tick_rate);
+    return tick_rate / rate;
+  }
+  // Returns how long the oldest input of a datagram has waited for the newest.
+  [[nodiscard]] Duration get_input_batch_delay() const {
+    return get_tick_offset(static_cast<Tick>(get_inputs_per_datagram() - 1), tick_rate);
+  }
   [[nodiscard]] Tick count_ticks(Duration duration) const {
     return static_cast<Tick>(duration * tick_rate / 1s);
   }
@@ -22,6 +37,7 @@ struct SessionContext {
   ReplicaId replica_id;
   int tick_rate;
   int snapshot_rate_limit;
+  double max_rate;  // The match's cap per client, in bytes per second.
 
   Term term = 0;         // 0 on a standby.
   TimePoint start_time;  // Primary: the scheduled time of tick 0.

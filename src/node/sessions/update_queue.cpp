@@ -41,9 +41,10 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
     const auto player = static_cast<PlayerIndex>(index);
     Entry& entry = batch.entries[player];
     entry.applied_input = context_.seats.get_seat(player).next_input_sequence - 1;
-    entry.plan = sessions[player]->plan_snapshot(history_, now);
-    if (entry.plan) {
-      requests_.push_back({player, entry.plan->baseline, entry.plan->acknowledged});
+    entry.plan = sessions[player]->plan_tick(history_, now);
+    if (entry.plan.snapshot) {
+      requests_.push_back(
+          {player, entry.plan.snapshot->baseline, entry.plan.snapshot->acknowledged});
     }
   }
   encoder_error_ = context_.match.call_game_code([this, &batch] { encode_batch(batch); });
@@ -70,7 +71,7 @@ std::optional<TickUpdate> UpdateQueue::select_update(std::size_t player, Tick jo
       continue;
     }
     const Entry& entry = batch.entries[player];
-    if (entry.plan || !update || !update->plan) {
+    if (entry.plan.snapshot || !update || !update->plan.snapshot) {
       update = {batch.tick, entry.applied_input, entry.plan,
                 std::span(batch.payloads).subspan(entry.offset, entry.size)};
     }

@@ -21,7 +21,7 @@ class UpdateQueue {
  private:
   struct Entry {
     InputSequence applied_input = 0;
-    std::optional<SnapshotPlan> plan;
+    SendPlan plan;
     std::size_t offset = 0;  // In Batch::payloads.
     std::size_t size = 0;
   };

@@ -124,7 +124,8 @@ SnapshotDecoder::SnapshotDecoder(std::shared_ptr<DecoderWorkspace> workspace, Pl
 
 SnapshotDecoder::~SnapshotDecoder() { state_->workspace->views.release_owner(state_.get()); }
 
-Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload) {
+Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload,
+                               bool is_chained) {
   state_->changes.clear();
   state_->has_unlisted_changes = false;
   if (const std::span ticks = get_ticks(); !ticks.empty() && tick <= ticks.back()) {
@@ -153,7 +154,8 @@ Status SnapshotDecoder::decode(Tick tick, std::optional<Tick> baseline, ByteSpan
   }
   cache.publish_world();
   state_->workspace->packer.pack_view(view, previous, state_->views.get_draft());
-  state_->views.commit_draft(tick, baseline, view.get_viewer(state_->viewer));
+  state_->views.commit_draft(tick, is_chained ? std::nullopt : baseline,
+                             view.get_viewer(state_->viewer));
   state_->has_unlisted_changes = true;
   return {};
 }

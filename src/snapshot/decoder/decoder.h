@@ -30,7 +30,8 @@ class SnapshotDecoder {
   //   kFailedPrecondition  `tick` is not newer than the newest view
   //   kNotFound            `baseline` is not retained
   //   kDataLoss            the payload is malformed, or the view does not match its checksum
-  Status decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload);
+  // If `is_chained`, later snapshots may still refer to acknowledged views older than `baseline`.
+  Status decode(Tick tick, std::optional<Tick> baseline, ByteSpan payload, bool is_chained = false);
 
   // The tick to acknowledge to the server; read it after every `decode`, also a failed one. It may
   // be older than the newest view. Nullopt asks for a snapshot without a baseline.

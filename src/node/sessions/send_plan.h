@@ -1,0 +1,51 @@
+// What one client is sent for one tick.
+#pragma once
+
+#include <optional>
+
+#include "node/sessions/event_sender.h"
+
+namespace tickwire {
+
+enum class SnapshotKind : std::uint8_t {
+  kAcknowledged,  // Against the view that the client has acknowledged.
+  kChained,       // Against a snapshot in flight: smaller, and useless if that one is lost.
+  kRecovery,      // The baseline is missing or stale, so the snapshot is large.
+};
+
+struct SnapshotPlan {
+  SnapshotKind kind = SnapshotKind::kRecovery;
+  bool is_required = false;  // The minimum rate needs it, so no earlier snapshot may delay it.
+  bool is_paced = true;      // Shards that exceed the budget wait for later ticks.
+  std::optional<Tick> baseline;
+  std::optional<Tick> acknowledged;  // Older than `baseline` if that is a snapshot in flight.
+  double parity_loss_rate = 0;       // The shard loss that parity is chosen for.
+};
+
+struct SentSnapshot {
+  std::size_t payload_size = 0;
+  std::size_t byte_count = 0;    // Of all shards, with IP and UDP headers.
+  PacketNumber last_packet = 0;  // The least number that the last shard can have.
+};
+
+enum class BlockMode : std::uint8_t {
+  kNone,
+  kOne,     // One block of a backlog.
+  kBudget,  // As many as the budget allows.
+};
+
+struct EventPlan {
+  std::optional<EventSender::TailMode> tail_mode;  // Nullopt if no event is sent.
+  BlockMode block_mode = BlockMode::kNone;
+};
+
+struct SendPlan {
+  std::optional<SnapshotPlan> snapshot;
+  EventPlan events;
+  bool is_probe_due = false;     // A datagram must leave, even if it has no snapshot and no event.
+  bool is_client_heard = false;  // The link status, which tells the client so, may be sent.
+  bool allows_path_search = false;  // The path may be probed for a larger MTU.
+  bool is_link_limited = false;     // A higher rate of the budget would have allowed more.
+};
+
+}  // namespace tickwire

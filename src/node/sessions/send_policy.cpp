@@ -1,0 +1,323 @@
+#include "node/sessions/send_policy.h"
+
+#include <limits>
+
+#include "transport/send_budget.h"
+
+namespace tickwire {
+namespace {
+
+using TailMode = EventSender::TailMode;
+
+// The longest time without a datagram to a client, whatever its snapshot rate is.
+constexpr Duration kProbeInterval = 60ms;
+constexpr Duration kMinRateInterval = Duration(1s) / kMinSnapshotRate;
+// A baseline is stale if it is this much older than the round trip explains.
+constexpr Duration kStaleBaselineMargin = 400ms;
+// A link on which one recovery snapshot takes longer is reported as too slow.
+constexpr Duration kMaxRecoveryDuration = 250ms;
+// A failed recovery costs far more than a lost delta, and may precede any measurement of loss.
+constexpr double kMinRecoveryLossRate = 0.04;
+// A loss in a backlog shows only once that has drained. This gives two shards a parity shard.
+constexpr double kMinBacklogLossRate = 0.05;
+// The share of the rate that a backlog of events leaves to snapshots, with and without the
+// guarantee of the minimum rate.
+constexpr double kSnapshotShare = 1.0 / 3;
+constexpr double kSlowLinkSnapshotShare = 0.5;
+// Leaves room for the one snapshot by which a second can exceed its allowance.
+constexpr double kCapShare = 0.97;
+
+// What is sent into a stall must pass before any newer view can, so a link that stalls gets half as
+// many snapshots. During a stall the intervals grow, up to the second constant.
+constexpr Duration kStallingLinkInterval = 34ms;
+constexpr Duration kMaxStallInterval = 200ms;
+// The loss of any snapshot in a chain makes the later ones useless. So a chain restarts from the
+// acknowledged view while that has an age in this range, if the link loses datagrams and can
+// afford so large a delta.
+constexpr Duration kMinChainRestartAge = 450ms;
+constexpr Duration kMaxChainRestartAge = 750ms;
+constexpr int kMinChainRestartRate = 100;  // Snapshots per second that the link could carry.
+// After a stall, the chain continues until the acknowledged view is within this of a round trip.
+constexpr Duration kChainEndMargin = 80ms;
+
+// Returns the least time between two snapshots.
+Duration get_min_interval(const LinkState& link) {
+  if (link.kind == LinkKind::kSteady) {
+    return link.flow == LinkFlow::kClear ? 0s : std::max(kMinRateInterval, link.silence / 4);
+  }
+  if (link.flow != LinkFlow::kClear) {
+    return std::clamp(link.flight_time * 3 / 5, kStallingLinkInterval, kMaxStallInterval);
+  }
+  return link.kind == LinkKind::kStalling ? kStallingLinkInterval : 0s;
+}
+
+double get_parity_loss_rate(const LinkState& link, SnapshotKind kind, bool has_parity) {
+  if (link.kind != LinkKind::kSteady && link.flow != LinkFlow::kClear) {
+    return std::max(link.shard_loss_rate, kMinBacklogLossRate);
+  }
+  if (kind == SnapshotKind::kRecovery) {
+    return std::max(link.shard_loss_rate, kMinRecoveryLossRate);
+  }
+  return has_parity ? link.shard_loss_rate : 0;
+}
+
+TailMode get_first_tail_mode(const LinkState& link) {
+  return link.kind == LinkKind::kSteady && link.has_message_credit ? TailMode::kAllIfNew
+                                                                   : TailMode::kNewEvents;
+}
+
+// In a stall, one block follows each of the few snapshots.
+BlockMode get_block_mode(const LinkState& link, bool has_snapshot) {
+  if (link.flow < LinkFlow::kSilent) {
+    return BlockMode::kBudget;
+  }
+  return has_snapshot && link.kind != LinkKind::kSteady ? BlockMode::kOne : BlockMode::kNone;
+}
+
+}  // namespace
+
+void SendPolicy::set_baseline(std::optional<Tick> tick) {
+  baseline_ = tick >= join_tick_ ? tick : std::nullopt;
+  has_had_baseline_ = has_had_baseline_ || baseline_.has_value();
+}
+
+void SendPolicy::forget_sent_tick() {
+  sent_tick_.reset();
+  recovery_tick_.reset();
+  debt_ = 0;
+  chain_.clear();
+}
+
+SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link,
+                               std::optional<Tick> oldest_event_tick) {
+  SendPlan plan{
+      .is_probe_due = link.idle_time >= kProbeInterval,
+      .is_client_heard = link.round_trip_time > 0s && link.flow < LinkFlow::kSilent,
+      .allows_path_search = link.kind != LinkKind::kStalling && !context_.gateway.is_congested};
+  plan_snapshot(history, link, plan);
+  plan.events.block_mode = get_block_mode(link, plan.snapshot.has_value());
+  if (plan.snapshot || plan.is_probe_due) {
+    // Repeats would only lengthen the link's queue, unless a snapshot has passed the oldest event.
+    const bool repeats = link.kind == LinkKind::kSteady || link.flow == LinkFlow::kClear ||
+                         (oldest_event_tick && oldest_event_tick < baseline_);
+    plan.events.tail_mode = repeats ? TailMode::kAllAlways : TailMode::kNewEvents;
+  } else if (!context_.is_shedding() || !context_.gateway.is_busy) {
+    // A datagram of its own costs the worker nearly as much as a snapshot.
+    const bool repeats = !context_.is_shedding() && link.flow < LinkFlow::kSilent &&
+                         link.has_message_credit &&
+                         (link.kind == LinkKind::kSteady || !link.has_low_loss);
+    plan.events.tail_mode = repeats ? TailMode::kAllAlways : get_first_tail_mode(link);
+  }
+  return plan;
+}
+
+EventPlan SendPolicy::plan_late_events(const LinkState& link) {
+  // A backlog has taken this tick's budget, and new events wait behind it.
+  if (link.flow >= LinkFlow::kSilent || link.has_event_backlog) {
+    return {};
+  }
+  return {get_first_tail_mode(link), BlockMode::kBudget};
+}
+
+EventPlan SendPolicy::plan_final_events(const LinkState& link) {
+  return {TailMode::kAllAlways, get_block_mode(link, /*has_snapshot=*/false)};
+}
+
+void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link, SendPlan& plan) {
+  const Tick tick = context_.match.get_tick();
+  if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown) {
+    return;
+  }
+  if (link.shard_loss_rate > kOverflowLossRate) {
+    // The queue overflows. Small chained deltas would hide that their baseline never arrives.
+    chain_.clear();
+  } else {
+    chain_.remove_resolved(baseline_.value_or(0), link.reported_packet);
+  }
+  if (link.has_unsent_shards) {
+    recovery_end_ = std::max(recovery_end_, link.last_shard_packet);
+  }
+  SnapshotPlan snapshot = choose_preferred_snapshot(history, link);
+  const bool is_recovery = snapshot.kind == SnapshotKind::kRecovery;
+  const double allowance = get_allowance(link, is_recovery);
+  const Tick elapsed = tick - std::exchange(planned_tick_, tick);
+  debt_ = std::max(debt_ - allowance * static_cast<double>(elapsed), -allowance);
+  window_ <<= elapsed;
+  if (!sent_tick_) {
+    // A new session, or one that another replica has served, starts without a deficit.
+    for (int age = 0; age < context_.tick_rate; ++age) {
+      window_[age] = age * kMinSnapshotRate % context_.tick_rate < kMinSnapshotRate;
+    }
+  }
+
+  const SnapshotPattern pattern = choose_snapshot_pattern(
+      sizes_, link, allowance, static_cast<Tick>(context_.tick_rate / context_.snapshot_rate_limit),
+      context_.count_ticks(kMinRateInterval));
+  const auto in_flight = chain_.get_entries();
+  const bool can_chain = !in_flight.empty() && history.has_baseline(in_flight.back().tick);
+  const bool is_due = is_snapshot_due(link) && !link.has_unsent_shards;
+  // A backlog of events keeps the queue full.
+  const bool has_queue = link.has_queue && link.is_budgeted() && !link.has_event_backlog;
+  const bool is_early = is_recovery && is_recovery_early(link, snapshot);
+  plan.is_link_limited =
+      is_due && !is_early && !link.has_event_backlog &&
+      (has_queue || (debt_ > 0 && link.usable_rate == link.rate && link.rate < context_.max_rate));
+  if (!is_due || has_queue || debt_ > 0 || is_early) {
+    const bool is_chain_due = is_due && can_chain && pattern.chain_interval != 0 &&
+                              tick - in_flight.back().tick >= pattern.chain_interval &&
+                              !has_queue && debt_ <= get_max_debt();
+    snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_recovery);
+    if (!is_chain_due && !snapshot.is_required) {
+      return;
+    }
+    if (can_chain) {
+      snapshot.kind = SnapshotKind::kChained;
+      snapshot.baseline = in_flight.back().tick;
+    }
+  }
+  snapshot.parity_loss_rate = get_parity_loss_rate(link, snapshot.kind, pattern.has_parity);
+  // A full snapshot is large enough to overflow a queue that has held every delta.
+  snapshot.is_paced = link.is_budgeted() || !snapshot.baseline;
+  snapshot.acknowledged = baseline_;
+  window_[0] = true;
+  sent_tick_ = tick;
+  if (snapshot.kind == SnapshotKind::kRecovery) {
+    recovery_tick_ = tick;
+    recovery_end_ = std::numeric_limits<PacketNumber>::max();
+  } else if (snapshot.kind == SnapshotKind::kAcknowledged && link.kind == LinkKind::kSteady) {
+    chain_.clear();  // No later snapshot refers to an earlier one than this.
+  }
+  plan.snapshot = snapshot;
+}
+
+SnapshotPlan SendPolicy::choose_preferred_snapshot(const TickHistory& history,
+                                                   const LinkState& link) const {
+  const std::optional<Tick> baseline =
+      link.kind == LinkKind::kSteady ? baseline_ : choose_variable_link_baseline(link);
+  if (!baseline || !history.has_baseline(*baseline)) {
+    return {};
+  }
+  const Tick max_age = context_.count_ticks(link.round_trip_time + kStaleBaselineMargin);
+  return {.kind = context_.match.get_tick() - *baseline > max_age ? SnapshotKind::kRecovery
+                  : baseline == baseline_                         ? SnapshotKind::kAcknowledged
+                                                                  : SnapshotKind::kChained,
+          .baseline = baseline};
+}
+
+std::optional<Tick> SendPolicy::choose_variable_link_baseline(const LinkState& link) const {
+  const auto in_flight = chain_.get_entries();
+  if (in_flight.empty()) {
+    return baseline_;
+  }
+  const Tick tick = context_.match.get_tick();
+  const auto is_older_than = [&](Duration age) {
+    return !baseline_ || tick - *baseline_ > context_.count_ticks(age);
+  };
+  if (link.flow != LinkFlow::kClear || is_older_than(link.round_trip_time + kChainEndMargin)) {
+    const bool restarts = !link.is_lossless && is_older_than(kMinChainRestartAge) &&
+                          !is_older_than(kMaxChainRestartAge) &&
+                          mean_snapshot_bytes_ * kMinChainRestartRate <= link.mean_rate;
+    return restarts ? baseline_ : in_flight.back().tick;
+  }
+  // While ticks are being skipped, two interleaved chains take a third fewer bytes, and one loss
+  // stops only every second snapshot.
+  if (in_flight.size() >= 2 && tick - in_flight.back().tick > 1 && link.has_low_loss) {
+    return in_flight[in_flight.size() - 2].tick;
+  }
+  return baseline_;
+}
+
+double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const {
+  const double cap = context_.max_rate * kCapShare;
+  double rate = link.is_budgeted() ? std::min(link.usable_rate, cap) : cap;
+  if (link.has_event_backlog) {
+    rate = std::min(link.rate, cap) *
+           (can_carry_min_rate(link, is_recovery) ? kSnapshotShare : kSlowLinkSnapshotShare);
+  }
+  return rate / context_.tick_rate;
+}
+
+double SendPolicy::get_max_debt() const {
+  return 2 * std::max(sizes_.get_acknowledged(), is_recovering() ? recovery_bytes_ : 0);
+}
+
+bool SendPolicy::is_snapshot_due(const LinkState& link) const {
+  if (!sent_tick_) {
+    return true;
+  }
+  const Tick tick = context_.match.get_tick();
+  // Each slot of time has one snapshot.
+  const auto get_slot = [&](Tick slot_tick) {
+    return (slot_tick + context_.rate_phase) * context_.snapshot_rate_limit / context_.tick_rate;
+  };
+  return (!context_.is_shedding() || get_slot(*sent_tick_) != get_slot(tick)) &&
+         tick - *sent_tick_ >= context_.count_ticks(get_min_interval(link));
+}
+
+// The previous one has probably arrived, unless a report has passed it, and this one would delay
+// the deltas that follow it.
+bool SendPolicy::is_recovery_early(const LinkState& link, const SnapshotPlan& plan) const {
+  if (!recovery_tick_ || std::max(baseline_, plan.baseline) >= recovery_tick_ ||
+      link.reported_packet > recovery_end_) {
+    return false;
+  }
+  const Duration interval =
+      std::max({kMinRateInterval, 2 * from_seconds(recovery_bytes_ / link.rate),
+                plan.baseline ? 0s : 2 * link.silence});
+  return context_.match.get_tick() - *recovery_tick_ < context_.count_ticks(interval);
+}
+
+bool SendPolicy::is_below_min_rate(const LinkState& link, bool is_recovery) {
+  if (link.was_interrupted || !can_carry_min_rate(link, is_recovery)) {
+    // The minimum does not apply, and what is skipped now is not made up later. A join under the
+    // worker's limit is the exception, because the rate that follows it has no slack.
+    const bool is_compensated = !has_had_baseline_ && context_.is_shedding();
+    window_[0] = !is_compensated &&
+                 (planned_tick_ + context_.rate_phase) * kMinSnapshotRate % context_.tick_rate <
+                     kMinSnapshotRate;
+    return false;
+  }
+  return (window_ << (kMaxTickRate - context_.tick_rate)).count() < kMinSnapshotRate;
+}
+
+bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) const {
+  const double min_rate =
+      (is_recovery && is_recovering() ? recovery_bytes_ : mean_snapshot_bytes_) * kMinSnapshotRate /
+      (link.has_event_backlog ? 1 - SendBudget::kMessageShare : 1);
+  // Recovery snapshots leave half of the current rate to the deltas that follow them.
+  const double current_rate = std::max(link.rate, link.mean_rate) / (is_recovery ? 2 : 1);
+  // A drop in capacity that is shorter than a second does not suspend the minimum.
+  return min_rate <= std::max(current_rate, link.long_term_rate);
+}
+
+void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const SentSnapshot& sent) {
+  const auto byte_count = static_cast<double>(sent.byte_count);
+  // Snapshots that the minimum rate requires are not paid for later.
+  debt_ = std::min(debt_, get_max_debt()) + byte_count;
+  chain_.add_snapshot({tick, plan.baseline.value_or(0), sent.last_packet});
+  if (plan.kind == SnapshotKind::kRecovery) {
+    recovery_bytes_ = byte_count;
+    recovery_end_ = sent.last_packet;
+    return;
+  }
+  mean_snapshot_bytes_ += (byte_count - mean_snapshot_bytes_) / (mean_snapshot_bytes_ == 0 ? 1 : 8);
+  if (plan.kind == SnapshotKind::kAcknowledged) {
+    sizes_.record_acknowledged(sent.payload_size);
+  } else {
+    sizes_.record_chained(sent.payload_size, tick - *plan.baseline);
+  }
+}
+
+void SendPolicy::record_message(std::size_t byte_count) {
+  debt_ += static_cast<double>(byte_count);
+}
+
+LinkStatus SendPolicy::get_link_status(const LinkState& link) const {
+  const double snapshot_bytes = is_recovering() ? recovery_bytes_ : mean_snapshot_bytes_;
+  return {.round_trip_ms = static_cast<std::uint16_t>(link.round_trip_time / 1ms),
+          .loss_rate = static_cast<std::uint8_t>(link.loss_rate * 255),
+          .is_too_slow = !can_carry_min_rate(link, false) ||
+                         snapshot_bytes > link.rate * to_seconds(kMaxRecoveryDuration)};
+}
+
+}  // namespace tickwire

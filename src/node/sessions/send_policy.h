@@ -1,0 +1,82 @@
+// Decides what one client is sent in each tick. journal/send-policy.md, journal/link-budget.md and
+// journal/cellular-links.md have the measurements behind the rules.
+#pragma once
+
+#include <bitset>
+
+#include "node/sessions/send_plan.h"
+#include "node/sessions/session_context.h"
+#include "node/sessions/snapshot_chain.h"
+#include "node/sessions/snapshot_pattern.h"
+#include "snapshot/history/tick_history.h"
+#include "transport/server_message.h"
+
+namespace tickwire {
+
+class SendPolicy {
+ public:
+  // `context` must outlive the policy.
+  SendPolicy(const SessionContext& context, Tick join_tick)
+      : context_(context), join_tick_(join_tick) {}
+
+  // Takes the client's acknowledged tick. Ignores one from before the session, when the seat's view
+  // was another player's.
+  void set_baseline(std::optional<Tick> tick);
+  [[nodiscard]] std::optional<Tick> get_baseline() const { return baseline_; }
+  [[nodiscard]] bool has_had_baseline() const { return has_had_baseline_; }
+  void forget_sent_tick();
+
+  // Plans the match's newest tick. `oldest_event_tick` is that of the client's oldest
+  // unacknowledged event.
+  SendPlan plan_tick(const TickHistory& history, const LinkState& link,
+                     std::optional<Tick> oldest_event_tick);
+  // Plans the events that were saved after their tick's datagram had left.
+  [[nodiscard]] static EventPlan plan_late_events(const LinkState& link);
+  // Plans the remaining events of a session that has ended.
+  [[nodiscard]] static EventPlan plan_final_events(const LinkState& link);
+
+  // Call for each snapshot that the link has started to send, and each other datagram that carries
+  // the tail of the events.
+  void record_snapshot(Tick tick, const SnapshotPlan& plan, const SentSnapshot& sent);
+  void record_message(std::size_t byte_count);
+
+  [[nodiscard]] LinkStatus get_link_status(const LinkState& link) const;
+
+ private:
+  void plan_snapshot(const TickHistory& history, const LinkState& link, SendPlan& plan);
+  // Returns the snapshot to send if there is room for it.
+  [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
+                                                       const LinkState& link) const;
+  [[nodiscard]] std::optional<Tick> choose_variable_link_baseline(const LinkState& link) const;
+  // Returns the bytes per tick that the snapshots may take.
+  [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
+  // Returns the debt beyond which no chained snapshot is sent either.
+  [[nodiscard]] double get_max_debt() const;
+  // True until the client acknowledges the newest recovery snapshot, or a later one.
+  [[nodiscard]] bool is_recovering() const { return recovery_tick_ > baseline_; }
+  // Returns false if the worker's rate limit, or the link's flow, leaves no room for this tick.
+  [[nodiscard]] bool is_snapshot_due(const LinkState& link) const;
+  [[nodiscard]] bool is_recovery_early(const LinkState& link, const SnapshotPlan& plan) const;
+  // Returns true if skipping this tick would leave the last second with too few snapshots.
+  bool is_below_min_rate(const LinkState& link, bool is_recovery);
+  [[nodiscard]] bool can_carry_min_rate(const LinkState& link, bool is_recovery) const;
+
+  const SessionContext& context_;
+  bool has_had_baseline_ = false;
+  Tick join_tick_;
+  std::optional<Tick> baseline_;
+  std::optional<Tick> sent_tick_;
+  std::optional<Tick> recovery_tick_;  // Of the newest recovery snapshot.
+  PacketNumber recovery_end_ = 0;      // The number of its last shard.
+  // Bit N is set if tick `planned_tick_ - N` counts towards the minimum rate.
+  std::bitset<kMaxTickRate> window_;
+  Tick planned_tick_ = 0;
+  // In bytes, as sent.
+  double debt_ = 0;  // Beyond the allowance of the ticks so far.
+  double recovery_bytes_ = 0;
+  double mean_snapshot_bytes_ = 0;  // Of all but recovery snapshots.
+  SnapshotSizes sizes_;
+  SnapshotChain chain_;
+};
+
+}  // namespace tickwire

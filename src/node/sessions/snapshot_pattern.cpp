@@ -1,0 +1,123 @@
+#include "node/sessions/snapshot_pattern.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "transport/parity_policy.h"
+#include "transport/server_message.h"
+
+namespace tickwire {
+namespace {
+
+constexpr double kSampleWeight = 1.0 / 8;
+// The view lag that is minimized is the one that is exceeded for this share of the time.
+constexpr double kTailShare = 0.001;
+// Fitted to simulated tails, which end within the last period that a view has missed.
+constexpr double kTailPeriodOffset = 0.6;
+// The interval between snapshots adds to the tail, and again to the delay of interpolation.
+constexpr double kIntervalWeight = 2;
+// A loss estimate covers about 200 datagrams, so it cannot show a lower rate.
+constexpr double kMinFailureRate = 0.01;
+constexpr double kMaxFailureRate = 0.9;
+// Below the minimum snapshot rate, intervals are tried up to this multiple of its interval.
+constexpr Tick kMaxIntervalFactor = 4;
+
+// A delta grows more slowly than its baseline's age, because later changes replace earlier ones.
+double get_growth_factor(Tick age) {
+  return age == 1 ? 1 : std::pow(static_cast<double>(age), 2.0 / 3);
+}
+
+struct WireCost {
+  double byte_count = 0;
+  double failure_rate = 0;
+};
+
+double count_data_shards(double payload_size, const LinkState& link) {
+  return std::max(std::ceil(payload_size / static_cast<double>(link.max_shard_size)), 1.0);
+}
+
+WireCost compute_wire_cost(double payload_size, bool has_parity, const LinkState& link) {
+  const double data_count = count_data_shards(payload_size, link);
+  const auto count = static_cast<std::size_t>(data_count);
+  const std::size_t parity_count =
+      has_parity ? choose_parity_count(count, link.shard_loss_rate) : 0;
+  const double outage_rate = std::max(link.loss_rate - link.shard_loss_rate, 0.0);
+  const double split_rate = compute_failure_rate(count, parity_count, link.shard_loss_rate);
+  return {
+      (payload_size / data_count + kShardOverheadBytes) * static_cast<double>(count + parity_count),
+      std::clamp(1 - (1 - outage_rate) * (1 - split_rate), kMinFailureRate, kMaxFailureRate)};
+}
+
+// Returns how many periods between acknowledged deltas a view in the tail has missed, if each of
+// them is lost with the probability `failure_rate`.
+double count_missed_periods(double failure_rate) {
+  return std::log(kTailShare) / std::log(failure_rate) - kTailPeriodOffset;
+}
+
+}  // namespace
+
+void SnapshotSizes::record_acknowledged(std::size_t payload_size) {
+  acknowledged_ = std::lerp(acknowledged_, static_cast<double>(payload_size),
+                            acknowledged_ == 0 ? 1 : kSampleWeight);
+}
+
+void SnapshotSizes::record_chained(std::size_t payload_size, Tick age) {
+  if (acknowledged_ > 0) {
+    const double share = static_cast<double>(payload_size) / get_growth_factor(age) / acknowledged_;
+    chained_share_ = std::lerp(chained_share_, share, kSampleWeight);
+  }
+}
+
+double SnapshotSizes::predict_chained(Tick age) const {
+  return acknowledged_ * chained_share_ * get_growth_factor(age);
+}
+
+SnapshotPattern choose_snapshot_pattern(const SnapshotSizes& sizes, const LinkState& link,
+                                        double bytes_per_tick, Tick min_interval,
+                                        Tick max_interval) {
+  // Parity never doubles a snapshot.
+  if (2 * sizes.get_acknowledged() <= bytes_per_tick * static_cast<double>(min_interval)) {
+    return {.chain_interval = min_interval};
+  }
+  SnapshotPattern best;
+  double best_lag = std::numeric_limits<double>::infinity();  // In ticks.
+  double previous_byte_count = 0;
+  for (const bool has_parity : {false, true}) {
+    const WireCost cost = compute_wire_cost(sizes.get_acknowledged(), has_parity, link);
+    if (std::exchange(previous_byte_count, cost.byte_count) == cost.byte_count) {
+      best.has_parity = true;  // It costs nothing at the mean size, and protects larger snapshots.
+      break;
+    }
+    const double missed_count = count_missed_periods(cost.failure_rate);
+    const auto consider = [&](Tick chain_interval, double interval, double period) {
+      const double lag = kIntervalWeight * interval + period * missed_count;
+      if (lag < best_lag) {
+        best_lag = lag;
+        best = {has_parity, chain_interval};
+      }
+    };
+    const double period =
+        std::max(cost.byte_count / bytes_per_tick, static_cast<double>(min_interval));
+    bool is_feasible = period <= static_cast<double>(max_interval);
+    for (Tick age = min_interval;
+         static_cast<double>(age) <= period &&
+         age <= (is_feasible ? max_interval : kMaxIntervalFactor * max_interval);
+         ++age) {
+      const double size = sizes.predict_chained(age);
+      const double byte_count = size + count_data_shards(size, link) * kShardOverheadBytes;
+      const auto interval = static_cast<double>(age);
+      if (const double spare_count = bytes_per_tick * interval - byte_count; spare_count > 0) {
+        is_feasible = true;
+        consider(age, interval,
+                 interval * std::max((cost.byte_count - byte_count) / spare_count, 1.0));
+      }
+    }
+    if (period <= static_cast<double>(max_interval) || !is_feasible) {
+      consider(0, std::ceil(period), period);
+    }
+  }
+  return best;
+}
+
+}  // namespace tickwire

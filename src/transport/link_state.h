@@ -1,0 +1,56 @@
+// What is known about one client's downlink at one instant. Every decision to send reads this.
+#pragma once
+
+#include "common/time.h"
+#include "transport/packet_cipher.h"
+
+namespace tickwire {
+
+// What a link does with the datagrams that it cannot deliver in time.
+enum class LinkKind : std::uint8_t {
+  kSteady,    // It loses them.
+  kVariable,  // It queues them, as cellular links do.
+  kStalling,  // It queues them, and has stalled in the last few seconds.
+};
+
+// How far the client's reports are behind what was sent, in ascending order.
+enum class LinkFlow : std::uint8_t {
+  kClear,
+  kBacklogged,  // Datagrams wait in the link's queue. A steady link skips this state.
+  kSilent,      // Reports are overdue for longer than a usual outage.
+  kDown,        // For so long that only small probes are worth sending.
+};
+
+// Rates are in bytes per second, and include IP and UDP headers.
+struct LinkState {
+  LinkKind kind = LinkKind::kSteady;
+  LinkFlow flow = LinkFlow::kClear;
+  bool has_low_loss = true;      // Few datagrams are lost, and none in bursts.
+  bool is_lossless = true;       // Hardly any of the last few hundred datagrams was lost.
+  bool was_interrupted = false;  // Nothing arrives, or nothing did until a moment ago.
+  Duration round_trip_time{};    // 0 until it is measured.
+  Duration flight_time{};        // Of the oldest datagram without a report.
+  Duration silence{};            // For how long a report has been overdue.
+  PacketNumber reported_packet = 0;
+  double loss_rate = 0;
+  double shard_loss_rate = 0;  // Excludes outages, which take all shards of a snapshot together.
+
+  // The remaining fields are the send budget's and the sender's.
+  double rate = 0;            // At which the modelled queue drains.
+  double usable_rate = 0;     // At which no queue is expected. At most `rate`.
+  double mean_rate = 0;       // Of `rate`, over the last few samples.
+  double long_term_rate = 0;  // Over the last few seconds.
+  Duration idle_time{};       // Since the last datagram was sent.
+  std::size_t max_shard_size = 0;
+  PacketNumber last_shard_packet = 0;  // The least number that the last unsent shard can have.
+  bool has_queue = false;              // The modelled queue is longer than one tick.
+  bool has_event_backlog = false;
+  bool has_message_credit = true;  // Datagrams without a snapshot have not used up their share.
+  bool has_unsent_shards = false;
+
+  // False if the link's rate changes faster than the budget can follow, and its queue does not
+  // overflow. The time that datagrams spend in flight then limits the snapshots.
+  [[nodiscard]] bool is_budgeted() const { return kind != LinkKind::kStalling || !has_low_loss; }
+};
+
+}  // namespace tickwire
