@@ -4,8 +4,8 @@
 #
 #   bench/replication_cost.sh GAME_SERVER SCENARIO_FILE [OPTION_OF_BOTS...]
 #
-# The figures are totals of all nodes over WINDOW_S seconds (20 by default) after the joins, and the
-# CPU time includes etcd's.
+# The figures are totals of all nodes over WINDOW_S seconds (20 by default) after the joins. The CPU
+# time includes etcd's. The standalone node has THREAD_COUNT workers (1 by default).
 set -euo pipefail
 # shellcheck source=tests/support/background_jobs.sh
 source "$(dirname "$0")/../tests/support/background_jobs.sh"
@@ -22,13 +22,15 @@ read_counters() {
   local pid url
   {
     for url in "${api_urls[@]}"; do curl -sSf "$url/metrics"; done
-    for pid in "${server_pids[@]}"; do awk '{ print "cpu", $14 + $15 }' "/proc/$pid/stat"; done
+    for pid in "${server_pids[@]}"; do awk '{ print "cpu", $2, $14 + $15 }' "/proc/$pid/stat"; done
   } | awk -v rate="$(getconf CLK_TCK)" '
-    /^cpu / { cpu += $2 / rate }
+    /^cpu / { cpu += $NF / rate }
+    /^cpu .etcd. / { etcd += $NF / rate }
     /^tickwire_primary_ticks_total/ { ticks += $NF }
     /^tickwire_sent_bytes_total.*"peer"/ { peer += $NF }
     /^tickwire_journal_bytes/ { journal += $NF }
-    END { printf "{\"cpu\":%f,\"ticks\":%f,\"peer\":%f,\"journal\":%f}\n", cpu, ticks, peer, journal }'
+    END { printf "{\"cpu\":%f,\"etcd\":%f,\"ticks\":%f,\"peer\":%f,\"journal\":%f}\n",
+      cpu, etcd, ticks, peer, journal }'
 }
 
 # Plays on the nodes, whose keys are in $2, and prints the result under the name $1.
@@ -45,6 +47,7 @@ measure_nodes() {
   jq -c --arg name "$1" --argjson before "$before" --argjson after "$after" '
     def per_tick(key): ($after[key] - $before[key]) / ($after.ticks - $before.ticks);
     { nodes: $name, cpu_us_per_match_tick: (per_tick("cpu") * 1e6 | round),
+      etcd_us_per_match_tick: (per_tick("etcd") * 1e6 | round),
       peer_bytes_per_match_tick: (per_tick("peer") | round),
       journal_bytes_per_match_tick: (per_tick("journal") | round),
       view_lag_ms: (.view_lag_ms | { p50, p999 }), downlink_kbit_s: .downlink_kbit_s.mean }' \
@@ -52,7 +55,8 @@ measure_nodes() {
   stop_background_jobs
 }
 
-"$server" node --standalone --data-directory "$directory/standalone" 2>"$directory/node.log" &
+"$server" node --standalone --threads "${THREAD_COUNT:-1}" \
+  --data-directory "$directory/standalone" 2>"$directory/node.log" &
 server_pids=($!)
 api_urls=(http://127.0.0.1:7400)
 wait_until grep -q node_started "$directory/node.log"
