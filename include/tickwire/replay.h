@@ -62,7 +62,7 @@ struct ReplayFrameSize {
   std::size_t saved_state_bytes = 0;
 };
 
-// Part of tickwire::server. Not thread-safe.
+// Part of tickwire::node and tickwire::server. Not thread-safe.
 //
 //   auto replay = Replay::open(game, {"/var/lib/tickwire"}, "match-1");
 //   while (!replay->is_at_end() && replay->advance().is_ok()) { draw replay->get_world() }

@@ -2,6 +2,7 @@
 
 #include "journal/record.h"
 #include "runtime/disk/disk_file_system.h"
+#include "runtime/process/fault_file.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

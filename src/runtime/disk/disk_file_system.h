@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "journal/file_system.h"
-#include "runtime/process/fault_file.h"
+#include "runtime/process/fault_injector.h"
 
 namespace tickwire {
 
