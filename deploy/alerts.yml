@@ -56,6 +56,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The events or the result of a finished match could not be stored or read.
+      - alert: TickwireRecordLost
+        expr: increase(tickwire_events_total{kind="record_lost"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A match's record has disappeared from etcd.
       - alert: TickwireResultsUnacknowledged
         expr: tickwire_unacknowledged_results > 200
         for: 5m

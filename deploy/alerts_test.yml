@@ -68,6 +68,14 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
+      - {series: 'tickwire_events_total{kind="record_lost",instance="healthy"}', values: 3x20}
+      - {series: 'tickwire_events_total{kind="record_lost",instance="failing"}', values: 0x8 1x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireRecordLost",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
       - {series: 'tickwire_events_total{kind="cluster_key_mismatch",instance="healthy"}', values: 3x20}
       - {series: 'tickwire_events_total{kind="cluster_key_mismatch",instance="failing"}', values: 0x8 1x12}
     promql_expr_test:
