@@ -206,7 +206,8 @@ void Simulation::run_inputs(std::span<const FrameInput> inputs) {
                                player < state_.seats.get_seats().size() && error_.is_ok();
        ++player) {
     bool has_input = false;
-    for (; !inputs.empty() && inputs.front().player == player; inputs = inputs.subspan(1)) {
+    for (; !inputs.empty() && inputs.front().player == player && error_.is_ok();
+         inputs = inputs.subspan(1)) {
       has_input |= !inputs.front().command;
       run_input(inputs.front());
     }

@@ -82,5 +82,18 @@ TEST(FrameLogTest, FlagsTravelWithTheFramesAndNothingFollowsTheLastOne) {
   EXPECT_TRUE(copy.get_last_position().is_final);
 }
 
+TEST(FrameLogTest, ListsTheRangesThatNoSliceHasCovered) {
+  const Bytes slice(10, std::byte{0xff});
+  FrameLog log;
+  for (const LogOffset offset : {0, 20, 25, 50}) {
+    log.append_slice(offset, slice);
+  }
+  using Ranges = std::vector<LogRange>;
+  EXPECT_EQ(log.list_missing_ranges(70, 3), (Ranges{{10, 10}, {35, 15}, {60, 10}}));
+  EXPECT_EQ(log.list_missing_ranges(70, 1), (Ranges{{10, 10}}));
+  EXPECT_EQ(log.list_missing_ranges(40, 3), (Ranges{{10, 10}, {35, 5}}));
+  EXPECT_EQ(log.list_missing_ranges(10, 3), Ranges());
+}
+
 }  // namespace
 }  // namespace tickwire::replication

@@ -3,10 +3,13 @@
 namespace tickwire {
 namespace {
 
-// Both kinds cost the same for a tick that takes the primary this long: a fixed part, and a part
-// for each byte of the deltas, which are encoded, sent, journaled and applied.
+// Both kinds cost the same for a tick that takes the primary this long as an input frame: a fixed
+// part, and a part for each byte of the deltas. Near the fixed part, input frames win by their
+// size.
 constexpr Duration kBreakEvenTickCost = 200us;
-constexpr Duration kBreakEvenByteCost = 10ns;
+constexpr Duration kBreakEvenByteCost = 12ns;
+// What a byte of the deltas adds to the primary's tick.
+constexpr Duration kEncodeByteCost = 12ns;
 // A change to state frames makes each standby load the level again, so it needs a clear gain.
 constexpr double kStateFrameMargin = 1.5;
 
@@ -35,10 +38,10 @@ void FrameKindPolicy::record_frame(const Frame& frame) {
 }
 
 void FrameKindPolicy::record_tick_cost(Duration duration) {
-  const Duration break_even =
-      kBreakEvenTickCost + kBreakEvenByteCost * static_cast<std::int64_t>(delta_bytes_);
+  const auto byte_count = static_cast<std::int64_t>(delta_bytes_);
+  const Duration break_even = kBreakEvenTickCost + kBreakEvenByteCost * byte_count;
   const bool is_other_cheaper = match_.uses_state_frames()
-                                    ? duration < break_even
+                                    ? duration - kEncodeByteCost * byte_count < break_even
                                     : duration > break_even * kStateFrameMargin;
   vote_count_ = std::max(vote_count_ + (is_other_cheaper ? 1 : -1), 0);
 }
