@@ -69,7 +69,8 @@ TEST(PathMtuTest, ShrinkingPathCostsOneRoundTripOfSnapshots) {
        std::map<double, int>{{20'000, 40}, {4600, 200}, {19'000, 200}}) {
     LinkOptions link = make_link(1500, rtt_ms);
     link.downlink_kbit_s = 100'000;
-    SessionCluster cluster(make_spec(ball_count), 1);
+    // No datagram of events reveals the losses.
+    SessionCluster cluster(make_spec(ball_count, /*event_interval_ticks=*/1000), 1);
     SessionClient& client = cluster.join_client("alice", link);
     cluster.run_for(2s);
     ASSERT_EQ(get_datagram_size(cluster, client), 1452);
@@ -144,7 +145,7 @@ TEST(PathMtuTest, EventBlocksAreSplitWhenThePathShrinks) {
 }
 
 TEST(PathMtuTest, LastEventsOfAMatchPassASmallPath) {
-  for (const int event_count : {90, 1000}) {  // One datagram, and several.
+  for (const int event_count : {55, 1000}) {  // One datagram, and several.
     SessionCluster cluster(make_spec(10), 1);
     SessionClient& client = cluster.join_client("alice", make_link(1500));
     limit_downlink(client, kMinDatagramBytes);
