@@ -13,14 +13,14 @@ void CandidateSelection::handle_peer_bid(const TakeoverBid& bid) {
   }
 }
 
-bool CandidateSelection::update_decision(std::uint16_t load_permille) {
+bool CandidateSelection::update_decision(StandbyRank rank) {
   if (!peer_bid_) {
     return false;
   }
   const bool has_peer_declined = peer_bid_->decision == kDeclined;
   TakeoverBid::Decision decision = decision_;
   if (decision == kUndecided && (is_first_standby_ || has_peer_declined)) {
-    decision = load_permille <= peer_bid_->load_permille ? kClaimed : kDeclined;
+    decision = rank <= peer_bid_->rank ? kClaimed : kDeclined;
   } else if (is_first_standby_ && has_peer_declined) {
     decision = kClaimed;
   }

@@ -5,8 +5,8 @@
 
 namespace tickwire::replication {
 
-// The first standby claims the match unless the second reports a lower load. The second then claims
-// it unless its load has risen past the first's, and otherwise the first claims it after all.
+// The first standby claims the match unless the second reports a lower rank. The second then claims
+// it unless its rank has risen past the first's, and otherwise the first claims it after all.
 // A claim counts towards its worker's load at once, and each standby decides with its own current
 // load, so the simultaneous takeovers of a failed machine spread over the workers.
 class CandidateSelection {
@@ -15,7 +15,7 @@ class CandidateSelection {
 
   void handle_peer_bid(const TakeoverBid& bid);
   // Returns true if this standby's decision has changed, which its peer must then be told.
-  bool update_decision(std::uint16_t load_permille);
+  bool update_decision(StandbyRank rank);
 
   [[nodiscard]] TakeoverBid::Decision get_decision() const { return decision_; }
 

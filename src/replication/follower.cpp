@@ -124,7 +124,10 @@ void Follower::update(bool is_awaited, TimePoint now) {
   is_awaited_ = is_awaited;
   if (unanswered_since_ && now >= state_->pause_detector.get_grace_end() &&
       now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
-    is_silent_ = true;
+    // A replacement would not help a primary whose own link is full, and its seed would add to
+    // that.
+    is_silent_ =
+        is_silent_ || now - *unanswered_since_ >= kMaxLag || !state_->host.has_local_queue();
   }
   const Duration half_timeout = state_->options.failure_timeout / 2;
   is_overdue_ = unanswered_since_ && now - *unanswered_since_ > half_timeout + smoothed_round_trip_;
@@ -276,7 +279,7 @@ bool Follower::is_fit() const {
 
 bool Follower::is_responsive(TimePoint now) const {
   return !is_lost() && progress_.ack_time &&
-         now - *progress_.ack_time <= state_->options.failure_timeout / 2;
+         now - *progress_.ack_time <= state_->options.failure_timeout / 2 + smoothed_round_trip_;
 }
 
 std::string_view Follower::describe_condition() const {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <tuple>
 
 namespace tickwire::replication {
 namespace {
@@ -16,10 +17,7 @@ constexpr Duration kMaxUnreplicatedTimeWhileProbed = 200ms;
 // A proposal stops the match until the store answers, so the store must have just answered a read.
 constexpr Duration kMaxStoreAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
-constexpr std::string_view kProbeReason = "most clients do not hear the primary";
-constexpr std::uint64_t kLoadSpreadPercent = 20;
-// Above any usual difference in load.
-constexpr std::uint64_t kMissingClientsPenaltyPercent = 60;
+constexpr std::uint64_t kLoadSpreadPermille = 200;
 // A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
 // up to this long, with its stagger, and a requested one until the request lapses. The rest of the
 // 2 s in which clients must resume covers an election of the store during the handover.
@@ -40,11 +38,11 @@ bool Handover::is_active() const {
 }
 
 void Handover::update(TimePoint now) {
-  const std::string_view reason = update_reason(now);
-  reason_since_ = reason.empty() && !state_.is_leaving ? kNever : std::min(reason_since_, now);
+  const std::optional<HandoverReason> reason = update_reason(now);
+  reason_since_ = !reason && !state_.is_leaving ? kNever : std::min(reason_since_, now);
   if (state_.store.get_proposal() == nullptr) {
-    if (successor_id_ == 0 && !reason.empty() && now >= next_attempt_time_) {
-      start(reason, now);
+    if (successor_id_ == 0 && reason && now >= next_attempt_time_) {
+      start(*reason, now);
     }
     if (successor_id_ != 0) {
       propose_when_caught_up(now);
@@ -53,12 +51,12 @@ void Handover::update(TimePoint now) {
   updated_tick_ = state_.log.get_last_tick();
 }
 
-bool Handover::is_deferrable(std::string_view reason, TimePoint now) const {
-  const bool is_urgent = state_.is_diverged || reason == kProbeReason;
+bool Handover::is_deferrable(HandoverReason reason, TimePoint now) const {
+  const bool is_urgent = state_.is_diverged || reason == HandoverReason::kUnheardByClients;
   return is_optional() || (!is_urgent && now - kMaxDeferral < reason_since_);
 }
 
-std::string_view Handover::update_reason(TimePoint now) {
+std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
   const bool is_releasing = state_.log.get_last_tick() - state_.replicated_tick <=
                             state_.count_ticks(kMaxUnreplicatedTimeWhileProbed);
   first_update_time_ = std::min(first_update_time_, now);
@@ -72,33 +70,32 @@ std::string_view Handover::update_reason(TimePoint now) {
   }
 
   if (state_.is_diverged) {
-    return "the primary has diverged";
+    return HandoverReason::kDiverged;
   }
   // The first frame carries what only this primary knows, such as an eviction after a crash.
   if (const LogPosition last = state_.log.get_last_position();
       last.tick == inherited_tick_ && !last.is_final) {
-    return {};
+    return std::nullopt;
   }
   if (!state_.is_leaving) {
     leave_stagger_.reset();
   } else if (leave_stagger_.poll_delay_end(state_, now)) {
-    return "the primary is leaving";
+    return HandoverReason::kLeaving;
   }
   if (state_.unsaved_events.is_overdue(now) && state_.unsynced_events.is_overdue(now)) {
-    return "the primary's disk keeps events from being saved";
+    return HandoverReason::kSlowDisk;
   }
   if (probed_since_ && now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime)) {
-    return kProbeReason;
+    return HandoverReason::kUnheardByClients;
   }
-  return now < request_.deadline ? request_.reason : std::string_view();
+  return now < request_.deadline ? std::optional(request_.reason) : std::nullopt;
 }
 
 std::vector<Successor> Handover::list_successors(TimePoint now) const {
   std::vector<Successor> successors;
   for (const Follower& follower : followers_) {
     if (is_eligible(follower, now)) {
-      const StandbyHealth& health = follower.get_progress().health;
-      successors.push_back({follower.get_endpoint(), health.load_percent / 100.0});
+      successors.push_back({follower.get_endpoint(), follower.get_progress().health.rank});
     }
   }
   return successors;
@@ -113,21 +110,21 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
          (state_.is_diverged ? follower.is_promotable() : follower.is_fit() && is_known_to_clients);
 }
 
-// Prefers a standby that the clients reach, and then the one with the lower load. The handovers of
+// Prefers a standby that the clients reach, and then the one with the lower rank. The handovers of
 // one drain all see the same loads, so a random term spreads them over standbys of similar load.
 Follower* Handover::select_successor(TimePoint now) {
   Follower* successor = nullptr;
-  std::pair<bool, std::uint64_t> lowest_rank;
+  std::tuple<bool, bool, bool, bool, std::uint64_t> lowest_rank;
   for (Follower& follower : followers_) {
-    if (!is_eligible(follower, now) ||
-        (is_requested_ && follower.get_id() != request_.successor_id)) {
+    const StandbyHealth& health = follower.get_progress().health;
+    // The full link of a slow machine may not reach the successor that was named.
+    const bool is_substitute = is_requested_ && follower.get_id() != request_.successor_id;
+    if (!is_eligible(follower, now) || (is_substitute && (is_optional() || health.rank.is_slow))) {
       continue;
     }
-    const StandbyHealth& health = follower.get_progress().health;
-    const std::pair rank(!is_probed(follower),
-                         health.load_percent +
-                             (health.is_missing_clients ? kMissingClientsPenaltyPercent : 0) +
-                             state_.host.get_entropy().draw_id() % kLoadSpreadPercent);
+    const std::tuple rank(
+        is_substitute, !is_probed(follower), health.rank.is_slow, health.is_missing_clients,
+        health.rank.load_permille + state_.host.get_entropy().draw_id() % kLoadSpreadPermille);
     if (successor == nullptr || rank < lowest_rank) {
       successor = &follower;
       lowest_rank = rank;
@@ -165,7 +162,7 @@ bool Handover::poll_short_stall(const Follower& successor, TimePoint now) {
   return state_.log.get_last_tick() > updated_tick_;  // The next tick is furthest away now.
 }
 
-void Handover::start(std::string_view reason, TimePoint now) {
+void Handover::start(HandoverReason reason, TimePoint now) {
   is_requested_ = reason == request_.reason;
   is_deferrable_ = is_deferrable(reason, now);
   Follower* const successor = select_successor(now);
@@ -173,15 +170,15 @@ void Handover::start(std::string_view reason, TimePoint now) {
       !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_store(now))) {
     return;
   }
-  if (reason == kProbeReason) {
+  if (reason == HandoverReason::kUnheardByClients) {
     state_.probe_backoff.record_handover();
   }
   successor_id_ = successor->get_id();
-  timeout_time_ = now + state_.options.failure_timeout;
+  timeout_time_ = now + state_.options.failure_timeout + successor->get_round_trip_time();
   successor->send_probe(now);
-  state_.host.report_event(
-      ReplicaEventKind::kHandoverStarted,
-      fmt::format("to node {}: {}", successor->get_endpoint().worker.node, reason));
+  state_.host.report_event(ReplicaEventKind::kHandoverStarted,
+                           fmt::format("to node {}: {}", successor->get_endpoint().worker.node,
+                                       describe_reason(reason)));
 }
 
 void Handover::propose_when_caught_up(TimePoint now) {
@@ -189,7 +186,7 @@ void Handover::propose_when_caught_up(TimePoint now) {
   if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
     successor_id_ = 0;
     // Clients that do not hear this primary, or hear it late, lose little by another stall.
-    const bool is_urgent = probed_since_ || (is_requested_ && !request_.is_optional);
+    const bool is_urgent = probed_since_ || (is_requested_ && !is_optional());
     next_attempt_time_ = now + (is_urgent ? state_.options.failure_timeout : kRetryInterval);
     return;
   }

@@ -24,15 +24,17 @@ class Handover {
   }
 
  private:
-  // Returns why this primary should hand over, or an empty string.
-  std::string_view update_reason(TimePoint now);
+  // Returns why this primary should hand over, if it should.
+  std::optional<HandoverReason> update_reason(TimePoint now);
   [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
   Follower* select_successor(TimePoint now);
-  [[nodiscard]] bool is_optional() const { return is_requested_ && request_.is_optional; }
-  [[nodiscard]] bool is_deferrable(std::string_view reason, TimePoint now) const;
+  [[nodiscard]] bool is_optional() const {
+    return is_requested_ && request_.reason != HandoverReason::kSlowMachine;
+  }
+  [[nodiscard]] bool is_deferrable(HandoverReason reason, TimePoint now) const;
   [[nodiscard]] bool poll_store(TimePoint now);
   [[nodiscard]] bool poll_short_stall(const Follower& successor, TimePoint now);
-  void start(std::string_view reason, TimePoint now);
+  void start(HandoverReason reason, TimePoint now);
   void propose_when_caught_up(TimePoint now);
 
   ReplicaState& state_;

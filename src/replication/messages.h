@@ -6,6 +6,7 @@
 
 #include "replication/frame_log.h"
 #include "replication/match_config.h"
+#include "replication/standby_rank.h"
 
 namespace tickwire::replication {
 
@@ -47,10 +48,10 @@ struct StandbyHealth {
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
-  std::uint8_t load_percent = 0;    // Of its worker.
+  StandbyRank rank;
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_leaving, is_lagging,
-                  is_probed_by_clients, is_missing_clients, load_percent)
+                  is_probed_by_clients, is_missing_clients, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
@@ -103,9 +104,9 @@ struct TakeoverBid {
   enum class Decision : std::uint8_t { kUndecided, kDeclined, kClaimed };
 
   Decision decision = Decision::kUndecided;
-  std::uint16_t load_permille = 0;  // Of its worker.
+  StandbyRank rank;
 
-  TICKWIRE_FIELDS(decision, load_permille)
+  TICKWIRE_FIELDS(decision, rank)
 };
 
 // From a standby that has lost the primary, to the other standby.

@@ -22,6 +22,10 @@ class Primary {
   void request_abort(std::string reason);
   Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_promotable_standby() const;
+  [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const {
+    const Follower* const follower = followers_.find(standby_id);
+    return follower == nullptr ? 0 : follower->get_progress().acknowledged_tick;
+  }
   [[nodiscard]] Tick get_diverged_tick() const;
 
  private:

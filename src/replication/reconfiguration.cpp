@@ -10,9 +10,9 @@ namespace {
 // The time that a live primary leaves a candidate to finish its takeover.
 constexpr Duration kReelectionDelay = 200ms;
 constexpr Duration kMaxSpareLag = 250ms;
-constexpr std::uint8_t kMinBusyLoadPercent = 20;
+constexpr double kMinBusyLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
-constexpr std::uint8_t kMinSlowRepairLoadPercent = 60;
+constexpr double kMinSlowRepairLoad = 0.6;
 
 bool is_on_same_machine(const ReplicaEndpoint& first, const ReplicaEndpoint& second) {
   return first.worker.machine == second.worker.machine;
@@ -102,9 +102,9 @@ void Reconfiguration::update_spares(TimePoint now) {
   // The match is fully protected while a standby is merely leaving or lagging. With one standby
   // left it still plays, and busy workers must first serve the takeovers of the failed machine.
   const bool is_repair = lacks_followers(&Follower::is_promotable);
-  const bool is_urgent = is_repair && (state_.load_percent < kMinBusyLoadPercent ||
+  const bool is_urgent = is_repair && (state_.rank.get_load() < kMinBusyLoad ||
                                        std::ranges::none_of(followers_, &Follower::is_promotable));
-  const bool is_prompt = is_repair && state_.load_percent < kMinSlowRepairLoadPercent;
+  const bool is_prompt = is_repair && state_.rank.get_load() < kMinSlowRepairLoad;
   if (is_urgent || (is_prompt ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
     followers_.search_spare(nullptr, now);
   }

@@ -162,9 +162,11 @@ void Replica::set_missing_clients(bool is_missing) {
   implementation_->get_state().is_missing_clients = is_missing;
 }
 
-void Replica::set_load(double load) {
-  implementation_->get_state().load_percent =
-      static_cast<std::uint8_t>(std::clamp(100 * load, 0.0, 255.0));
+void Replica::set_rank(StandbyRank rank) { implementation_->get_state().rank = rank; }
+
+Tick Replica::get_acknowledged_tick(ReplicaId standby_id) const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary == nullptr ? 0 : primary->get_acknowledged_tick(standby_id);
 }
 
 void Replica::set_leaving(bool is_leaving, TimePoint now) {

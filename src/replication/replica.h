@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "replication/handover_reason.h"
 #include "replication/match_config.h"
 #include "replication/replica_host.h"
 #include "replication/store_client.h"
@@ -38,15 +39,14 @@ struct FrameFlags {
 // A standby to which the primary could hand over now.
 struct Successor {
   ReplicaEndpoint endpoint;
-  double load = 0;  // What it last passed to Replica::set_load.
+  StandbyRank rank;  // What it last passed to Replica::set_rank.
 };
 
 struct HandoverRequest {
   ReplicaId successor_id = 0;
-  std::string_view reason;  // A literal, for the event.
-  TimePoint deadline;       // The request lapses unless the handover has started by then.
-  // An optional handover starts only if it would cost no client a snapshot.
-  bool is_optional = true;
+  // One for kHighLoad or kOverload starts only if it would cost no client a snapshot.
+  HandoverReason reason = HandoverReason::kHighLoad;
+  TimePoint deadline;  // The request lapses unless the handover has started by then.
 };
 
 // Frames, hints, seeds and crash notices are opaque bytes. Performs no I/O and reads no clock;
@@ -131,8 +131,9 @@ class Replica {
   // Reports, on a standby, whether some of the match's clients have not reached it. A handover
   // that can wait does so until they have.
   void set_missing_clients(bool is_missing);
-  // Reports the busy share of this worker. A handover prefers the standby with the lower one.
-  void set_load(double load);
+  // Reports the rank of this worker. A handover prefers the standby with the lower one, and a busy
+  // primary delays the replacement of a standby.
+  void set_rank(StandbyRank rank);
   // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a
   // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other
   // worker takes one. Passing false withdraws the request.
@@ -169,6 +170,8 @@ class Replica {
   // phase kEnded, both are the last tick of the log.
   [[nodiscard]] Tick get_replicated_tick() const;
   [[nodiscard]] Tick get_saved_tick() const;
+  // The last tick that a standby has acknowledged to this primary in its term, or 0.
+  [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const;
 
   [[nodiscard]] ReplicaRole get_role() const;
   // True while this replica or one of its spares loads the game.

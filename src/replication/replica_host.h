@@ -8,6 +8,7 @@
 #include "common/endpoints.h"
 #include "common/entropy.h"
 #include "replication/match_config.h"
+#include "replication/standby_rank.h"
 
 namespace tickwire {
 
@@ -72,9 +73,11 @@ class ReplicaHost {
   // into the Replica, the host must then read its state again.
   virtual void schedule_poll() = 0;
 
-  // Returns the worker's load as it will be once its candidates (Replica::is_candidate) lead. Of
-  // two standbys with equal logs, the one with the lower value takes over.
-  virtual double get_takeover_load() = 0;
+  // Returns the worker's rank as it will be once its candidates (Replica::is_candidate) lead. Of
+  // two standbys with equal logs, the one with the lower rank takes over.
+  virtual StandbyRank get_takeover_rank() = 0;
+  // True while this machine's own network has a queue, which may be why a standby is silent.
+  virtual bool has_local_queue() { return false; }
 
   virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;
   // A kReconfigurationStarted event for a proposal, as opposed to a seeding.

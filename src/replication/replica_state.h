@@ -36,9 +36,6 @@ class ReplicaState {
   [[nodiscard]] ReplicaId get_id() const { return options.endpoint.id; }
   [[nodiscard]] bool is_sealed() const { return revision != 0 && sealed_term >= config.term; }
   [[nodiscard]] Duration get_heartbeat_interval() const { return options.failure_timeout / 4; }
-  [[nodiscard]] std::uint16_t get_takeover_load_permille() const {
-    return static_cast<std::uint16_t>(std::clamp(1000 * host.get_takeover_load(), 0.0, 65535.0));
-  }
   // The newest tick whose fsync something waits for. The seed holds events too.
   [[nodiscard]] Tick get_last_event_tick() const {
     return std::max(log.get_last_event_tick(), seed_tick);
@@ -84,7 +81,7 @@ class ReplicaState {
   bool is_leaving = false;
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;
-  std::uint8_t load_percent = 0;
+  StandbyRank rank;
   std::optional<Bytes> crash_notice;
 
  private:

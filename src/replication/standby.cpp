@@ -126,7 +126,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
                      .is_lagging = is_lagging,
                      .is_probed_by_clients = state_.is_probed_by_clients,
                      .is_missing_clients = state_.is_missing_clients,
-                     .load_percent = state_.load_percent}};
+                     .rank = state_.rank}};
 }
 
 // A report acknowledges frames, so it is sent only in a term whose primary this standby has heard.
@@ -153,7 +153,7 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
                       .last_position = log.get_last_position(),
                       .offset = query.offset,
                       .crash_notice = state_.crash_notice,
-                      .bid = {.load_permille = state_.get_takeover_load_permille()}};
+                      .bid = {.rank = state_.host.get_takeover_rank()}};
   if (takeover_) {
     reply.bid.decision = takeover_->get_decision();
   }

@@ -95,7 +95,7 @@ void Takeover::start_sealing(TimePoint now) {
 void Takeover::update_selection(TimePoint now) {
   if (peer_ && has_sealed_all() && peer_->log->last_position.tick == state_.log.get_last_tick() &&
       can_lead() && !state_.is_game_outdated &&
-      selection_.update_decision(state_.get_takeover_load_permille()) &&
+      selection_.update_decision(state_.host.get_takeover_rank()) &&
       selection_.get_decision() == TakeoverBid::Decision::kDeclined) {
     query_time_ = now;
   }
@@ -112,7 +112,7 @@ void Takeover::send_queries(TimePoint now) {
   if (const std::optional<Peer>& peer = peer_ ? peer_ : dropped_peer_) {
     const TakeoverQuery query{.is_seal = fetched_frames_.has_value(),
                               .offset = fetched_frames_ ? fetched_frames_->get_end_offset() : 0,
-                              .bid = {get_decision(), state_.get_takeover_load_permille()}};
+                              .bid = {get_decision(), state_.host.get_takeover_rank()}};
     state_.send(peer->endpoint, query, 0);
     fetch_end_offset_ = query.offset + kMaxFetchBytes;
   }

@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "node/capacity/capacity_policy.h"
 #include "node/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -48,6 +49,12 @@ class LoadBalancerTest : public ClusterTest {
     }
   }
 
+  void set_tick_cost(const std::vector<int>& node_indexes, Duration cost) {
+    for (const int index : node_indexes) {
+      cluster->get_node(index).set_conditions({.extra_tick_cost = cost});
+    }
+  }
+
   WorkerStats get_stats(int node_index) { return cluster->get_node(node_index).get_worker_stats(); }
 
   std::vector<std::uint64_t> count_snapshots() {
@@ -79,16 +86,17 @@ TEST_F(LoadBalancerTest, OverloadedWorkerHandsOverOnlyAsManyPrimariesAsNeeded) {
   EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
-TEST_F(LoadBalancerTest, NoPrimaryMovesDuringAWaveOfJoins) {
-  start_matches({.node_count = 4}, 20, 6);
-  for (int round = 0; round < 6; ++round) {
-    add_players({0}, 1);
-    cluster->run_for(300ms);
-  }
+TEST_F(LoadBalancerTest, OneTimeWorkLowersTheRateBrieflyAndMovesNoPrimary) {
+  start_matches({.node_count = 4}, 20, 2);
+  add_players({0}, 2);
+  cluster->run_for(3s);
+  set_tick_cost({0}, 600us);
+  cluster->run_for(1s);
   EXPECT_LT(get_stats(0).snapshot_rate_limit, 60);
+  set_tick_cost({0}, {});
+  cluster->run_for(1s);
+  expect_full_rate_everywhere();
   EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
-  cluster->run_for(2s);
-  EXPECT_GT(count_events(NodeEventKind::kHandoverStarted), 0);
 }
 
 TEST_F(LoadBalancerTest, EquallyOverloadedWorkersKeepTheirPrimaries) {
@@ -137,34 +145,38 @@ TEST_F(LoadBalancerTest, TwoMachinesKeepNoSlackForATakeover) {
   EXPECT_EQ(count_events(NodeEventKind::kJoinRefused), 0);
 }
 
-TEST_F(LoadBalancerTest, CreationWaitsForTheCostsOfAWaveOfJoinsToPass) {
+TEST_F(LoadBalancerTest, OneTimeWorkRefusesNoCreation) {
   start_matches({.node_count = 3}, 6, 2);
-  const auto set_tick_cost = [&](Duration cost) {
-    for (int index = 0; index < 3; ++index) {
-      cluster->get_node(index).set_conditions({.extra_tick_cost = cost});
-    }
-  };
-  set_tick_cost(2200us);
-  cluster->run_for(3s);
   add_players({0, 1, 2}, 1);
-  cluster->run_for(150ms);
-  set_tick_cost({});
+  cluster->run_for(3s);
+  set_tick_cost({0, 1, 2}, 2200us);
+  cluster->run_for(1s);
   create_match("new");
   EXPECT_EQ(count_events(NodeEventKind::kMatchRefused), 0);
 }
 
-TEST_F(LoadBalancerTest, FullClusterMovesNoPrimaryIntoTheRoomThatAppears) {
-  start_matches({.node_count = 3}, 15, 4);
+TEST_F(LoadBalancerTest, RateReturnsWithinASecondOfARefusal) {
+  start_matches({.node_count = 3}, 9, 4);
   add_players({0, 1, 2}, 4);
   cluster->run_for(3s);
+  expect_full_rate_everywhere();
   MatchSpec spec = make_test_spec("large");
   spec.player_capacity = 64;
   ASSERT_EQ(get_error(CreateMatchRequest{spec}).get_code(), StatusCode::kResourceExhausted);
-  end_matches(0);
-  cluster->run_for(25s);
+  EXPECT_EQ(get_stats(0).snapshot_rate_limit, kMinSnapshotRate);
+  cluster->run_for(1s);
+  expect_full_rate_everywhere();
+}
+
+TEST_F(LoadBalancerTest, WorkersThatCannotKeepTheMinimumRateKeepTheirPrimaries) {
+  start_matches({.node_count = 3}, 12, 11);
+  add_players({0, 1, 2}, 11);
+  cluster->run_for(2s);
+  set_tick_cost({0}, 400us);
+  cluster->run_for(6s);
+  EXPECT_GT(get_stats(0).load, kMaxLoad);
   EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
-  cluster->run_for(10s);
-  EXPECT_GT(count_events(NodeEventKind::kHandoverStarted), 0);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
 struct FullCluster {

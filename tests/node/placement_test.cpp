@@ -18,6 +18,14 @@ class PlacementTest : public ClusterTest {
     return call_concurrently(requests);
   }
 
+  void expect_full_workers() {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      EXPECT_THAT(cluster->get_node(index).get_worker_stats().load,
+                  testing::AllOf(testing::Gt(0.65), testing::Lt(0.95)))
+          << index;
+    }
+  }
+
   std::vector<MatchSummary> list_matches() {
     return call<MatchPage>(ListMatchesRequest{.limit = 1000}).matches;
   }
@@ -192,7 +200,7 @@ TEST_P(SeededPlacementTest, MatchesOfAFailedMachineSpreadEvenly) {
 }
 
 TEST_F(PlacementTest, BurstOnAColdClusterDoesNotOvershootWithAHeavyGame) {
-  // Each match takes 12% of each of the three workers.
+  // Each match takes 12% of its primary's worker.
   start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 2ms});
   std::size_t refusal_count = 0;
   for (const ControlResponse& response : create_concurrently(40, 8)) {
@@ -200,19 +208,32 @@ TEST_F(PlacementTest, BurstOnAColdClusterDoesNotOvershootWithAHeavyGame) {
   }
   cluster->run_for(5s);
   const std::size_t match_count = list_matches().size();
-  EXPECT_THAT(match_count, testing::AllOf(testing::Ge(5U), testing::Le(7U)));
+  expect_full_workers();
   EXPECT_EQ(match_count + refusal_count, 40U);
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
   EXPECT_EQ(count_events(NodeEventKind::kScheduleReset), 0);
 }
 
 TEST_F(PlacementTest, BurstOnAWarmClusterLeavesRoomForStandbys) {
-  // Each match takes 3% of each of the three workers, and its players another 0.7%.
+  // At the minimum rate a full match takes 6% of a worker, a tenth of it for its standbys.
   start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 440us});
   create_match("first");
   cluster->run_for(2s);
   create_concurrently(80, 64);
-  EXPECT_THAT(list_matches().size(), testing::AllOf(testing::Ge(17U), testing::Le(22U)));
+  EXPECT_THAT(list_matches().size(), testing::AllOf(testing::Ge(36U), testing::Le(45U)));
+}
+
+TEST_F(PlacementTest, BurstOfSmallMatchesChangesNoPrimary) {
+  start_cluster({.cluster = {.node_count = 3}});
+  const std::vector<ControlResponse> responses = create_concurrently(700, 2);
+  cluster->run_for(2s);
+  for (const ControlResponse& response : responses) {
+    ASSERT_THAT(response.status.get_code(),
+                testing::AnyOf(StatusCode::kOk, StatusCode::kResourceExhausted));
+  }
+  expect_full_workers();
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
 }
 
 TEST_F(PlacementTest, CordonedNodeTakesNoNewMatchAndStopsAfterItsLast) {

@@ -137,6 +137,27 @@ TEST_F(SlowMachineTest, QueueInTheNetworkLowersTheSnapshotRateForItsDuration) {
   EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
 }
 
+TEST_F(SlowMachineTest, SlowStandbyDoesNotLowerTheSnapshotRate) {
+  for (const int standby_count : {1, 2}) {
+    players.clear();
+    start_cluster({.cluster = {.node_count = 4, .standby_count = standby_count}});
+    MatchSpec spec = make_test_spec("m");
+    spec.standby_count = standby_count;
+    const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    const Client& client = join_match({.match_id = "m", .player_id = "player"}).get_client();
+    cluster->run_for(1s);
+    const std::uint64_t start_count = client.get_stats(cluster->get_time()).view_count;
+    for (int period = 0; period < 10; ++period) {
+      cluster->find_node(match.standbys[0].worker.node)
+          .set_conditions({.peer_delay = period % 2 == 0 ? 20ms : 0ms});
+      cluster->run_for(500ms);
+    }
+    // A tick that is released together with the next one has no snapshot, once per recovery.
+    EXPECT_GE(client.get_stats(cluster->get_time()).view_count - start_count, 5 * 60U - 6);
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
 TEST_F(SlowMachineTest, MachineThatOftenLosesItsCpuIsSlow) {
   start_matches({.node_count = 4}, 8);
   for (int pause = 0; pause < 80; ++pause) {

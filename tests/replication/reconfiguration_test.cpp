@@ -10,7 +10,7 @@ using enum ReplicaEventKind;
 TEST(ReconfigurationTest, BusyPrimaryDelaysOnlyTheReplacementOfOneOfTwoStandbys) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});
-    match.get_primary().replica.set_load(0.5);
+    match.get_primary().replica.set_rank(StandbyRank::of_load(0.5));
     match.kill_machine(match.get_standby_machine(0));
     ASSERT_TRUE(match.wait_for_event(ReplicaEventKind::kStandbyRemoved, 150ms));
     match.run_for(20ms);
@@ -23,7 +23,7 @@ TEST(ReconfigurationTest, NearlyFullPrimaryDelaysTheReplacementOfAStandbyFurther
   int late_count = 0;
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     RunningMatch match({.seed = seed});
-    match.get_primary().replica.set_load(0.8);
+    match.get_primary().replica.set_rank(StandbyRank::of_load(0.8));
     match.kill_machine(match.get_standby_machine(0));
     ASSERT_TRUE(match.wait_for_event(ReplicaEventKind::kStandbyRemoved, 150ms));
     late_count += match.wait_until_steady(250ms) ? 0 : 1;
@@ -199,7 +199,7 @@ TEST(HandoverTest, LeavingPrimaryHandsOverWithinATickAndIsThenReplaced) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});
     // With two standbys, the first one has the higher load.
-    match.get_standby(0).replica.set_load(0.5);
+    match.get_standby(0).replica.set_rank(StandbyRank::of_load(0.5));
     match.run_for(20ms);
     const ReplicaId successor = match.config.standbys.back().id;
     match.set_leaving(0, true);
@@ -280,7 +280,7 @@ TEST(HandoverTest, LeavingPrimaryPrefersTheStandbyThatHasAllClients) {
   RunningMatch match;
   const ReplicaId successor = match.config.standbys[1].id;
   match.get_standby(0).replica.set_missing_clients(true);
-  match.get_standby(1).replica.set_load(0.3);
+  match.get_standby(1).replica.set_rank(StandbyRank::of_load(0.3));
   match.run_for(20ms);
   match.set_leaving(0, true);
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 400ms));
@@ -319,7 +319,7 @@ TEST(HandoverTest, RequestedHandoverStartsOnlyOnceTheSuccessorHasAllClients) {
   successor.set_missing_clients(true);
   match.run_for(20ms);
   match.get_primary().replica.request_handover(
-      {match.config.standbys[0].id, "a test", match.now + 3s}, match.now);
+      {match.config.standbys[0].id, HandoverReason::kHighLoad, match.now + 3s}, match.now);
   EXPECT_FALSE(match.wait_for_event(kHandoverStarted, 2s));
   successor.set_missing_clients(false);
   EXPECT_TRUE(match.wait_for_event(kPrimaryChanged, 100ms));
@@ -350,7 +350,7 @@ TEST(HandoverTest, PrimaryResumesIfItsSuccessorDiesBeforeTheProposal) {
   RunningMatch match({.link_delay = 3ms});
   const ReplicaId other_standby = match.config.standbys[1].id;
   match.get_standby(0).is_simulating = false;
-  match.get_standby(1).replica.set_load(0.5);
+  match.get_standby(1).replica.set_rank(StandbyRank::of_load(0.5));
   match.run_for(50ms);
   match.set_leaving(0, true);
   ASSERT_TRUE(match.wait_for_event(kHandoverStarted));

@@ -95,7 +95,9 @@ class ReplicaCluster {
     }
     void handle_hints(ByteSpan /*hints*/, Tick tick) override { hint_tick = tick; }
     void schedule_poll() override {}
-    double get_takeover_load() override { return cluster.machines[machine].load; }
+    StandbyRank get_takeover_rank() override {
+      return StandbyRank::of_load(cluster.machines[machine].load);
+    }
     void report_event(ReplicaEventKind kind, std::string_view detail) override {
       cluster.event_log_ += fmt::format("{:.3f} s, machine {}, event {}: {}\n",
                                         to_seconds(cluster.now - TimePoint(1h)), machine,
@@ -216,7 +218,8 @@ class ReplicaCluster {
 
   void request_handover(ReplicaId successor_id, Duration timeout) {
     run_on_host(config.primary.id, 0s, [=, this](Host& target) {
-      target.replica.request_handover({successor_id, "a test", now + timeout}, now);
+      target.replica.request_handover({successor_id, HandoverReason::kHighLoad, now + timeout},
+                                      now);
     });
   }
 

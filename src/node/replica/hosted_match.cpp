@@ -29,12 +29,12 @@ NodeEventKind to_node_event_kind(ReplicaEventKind kind) {
 
 HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
                          ArchiveManager& archives, MatchSpec spec,
-                         std::function<double()> get_worker_load)
+                         std::function<StandbyRank()> get_worker_rank)
     : context_(context),
       gateway_(gateway),
       directory_(directory),
       archives_(archives),
-      get_worker_load_(std::move(get_worker_load)),
+      get_worker_rank_(std::move(get_worker_rank)),
       id_(context.io.get_entropy().draw_id()),
       spec_(std::move(spec)),
       replica_({.match_id = spec_.match_id,
@@ -380,18 +380,17 @@ void HostedMatch::select_next_task() {
 }
 
 std::optional<TaskWork> HostedMatch::run_next_task() {
-  using Activity = LoadController::Activity;
   std::optional<TaskWork> work;
   switch (next_task_.kind) {
     case MatchTask::Kind::kTick:
       tick_start_time_ = context_.get_now();
       runner_->get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
       abort_on_error(pipeline_->run_tick());
-      work = {Activity::kSimulation, 1};
+      work = {Activity::kPrimaryTick, 1};
       break;
     case MatchTask::Kind::kSimulate:
       follower_->apply_next_frame();
-      work = {Activity::kSimulation, 1};
+      work = {Activity::kStandbyTick, 1};
       break;
     case MatchTask::Kind::kEncode: {
       const Result<std::size_t> snapshot_count = pipeline_->encode_snapshots();
@@ -453,10 +452,6 @@ bool HostedMatch::is_primary() const {
 bool HostedMatch::is_active() const {
   return replica_.get_role() != ReplicaRole::kFinished &&
          replica_.get_role() != ReplicaRole::kDiscarded;
-}
-
-std::size_t HostedMatch::count_sessions() const {
-  return is_primary() || replica_.is_candidate() ? count_replicated_sessions() : 0;
 }
 
 std::size_t HostedMatch::count_replicated_sessions() const {

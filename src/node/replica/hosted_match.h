@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "node/archive/archive_manager.h"
-#include "node/capacity/load_controller.h"
+#include "node/capacity/cost_model.h"
 #include "node/control/placement.h"
 #include "node/replica/frame_follower.h"
 #include "node/replica/game_loader.h"
@@ -26,16 +26,17 @@ struct MatchTask {
 
 // What a task did, for the load measurement.
 struct TaskWork {
-  LoadController::Activity activity{};
+  Activity activity{};
   std::size_t unit_count = 0;
 };
 
 class HostedMatch final : private ReplicaHost {
  public:
-  // An empty replica: follow with `load_game` or `create_match`. `get_worker_load` serves
-  // ReplicaHost::get_takeover_load.
+  // An empty replica: follow with `load_game` or `create_match`. `get_worker_rank` serves
+  // ReplicaHost::get_takeover_rank.
   HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerDirectory& directory,
-              ArchiveManager& archives, MatchSpec spec, std::function<double()> get_worker_load);
+              ArchiveManager& archives, MatchSpec spec,
+              std::function<StandbyRank()> get_worker_rank);
 
   // Makes this a spare, which loads the game and then waits for its seed.
   void load_game();
@@ -64,7 +65,7 @@ class HostedMatch final : private ReplicaHost {
   void refresh_record() { replica_.refresh_record(context_.get_now()); }
   void set_leaving(bool is_leaving);
   void request_handover(const HandoverRequest& request);
-  void set_load(double load) { replica_.set_load(load); }
+  void set_rank(StandbyRank rank) { replica_.set_rank(rank); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }
   // These three may run in a signal handler.
@@ -91,8 +92,6 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] bool is_simulating() const {
     return is_primary() || (runner_ && runner_->is_simulating());
   }
-  // The sessions that this replica serves, or is about to serve as a candidate.
-  [[nodiscard]] std::size_t count_sessions() const;
   // The match's sessions as this replica knows them, in any role.
   [[nodiscard]] std::size_t count_replicated_sessions() const;
   // The time since tick 0 was scheduled, or 0 until the match has been created.
@@ -110,7 +109,8 @@ class HostedMatch final : private ReplicaHost {
   void report_event(ReplicaEventKind kind, std::string_view detail) override;
   void report_proposal(const MatchConfig& proposal, std::string_view detail) override;
   EntropySource& get_entropy() override { return context_.io.get_entropy(); }
-  double get_takeover_load() override { return get_worker_load_(); }
+  StandbyRank get_takeover_rank() override { return get_worker_rank_(); }
+  bool has_local_queue() override { return context_.peer_delay.has_queue(context_.get_now()); }
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
 
   void start_runner(LoadedMatch loaded);
@@ -133,7 +133,7 @@ class HostedMatch final : private ReplicaHost {
   ClientGateway& gateway_;
   WorkerDirectory& directory_;
   ArchiveManager& archives_;
-  std::function<double()> get_worker_load_;
+  std::function<StandbyRank()> get_worker_rank_;
   MatchTask next_task_;
   ReplicaId id_;
   MatchSpec spec_;

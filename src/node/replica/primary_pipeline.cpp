@@ -28,22 +28,14 @@ bool PrimaryPipeline::update_leadership() {
   }
   const bool is_new_term = std::exchange(term_, replica_.get_term()) != replica_.get_term();
   if (is_new_term) {
-    timed_tick_ = 0;
+    frame_timer_ = {};
     last_replication_time_ = last_encode_time_ = context_.get_now();
     runner_.get_sessions().become_primary(term_, replica_.get_start_time(), context_.get_now());
   }
-  finish_round_trip();
+  frame_timer_.finish_round_trips(replica_, context_);
   is_release_pending_ |= is_new_term || replica_.get_replicated_tick() > released_tick_ ||
                          count_events_through(replica_.get_saved_tick()) > released_event_count_;
   return is_new_term;
-}
-
-void PrimaryPipeline::finish_round_trip() {
-  if (timed_tick_ != 0 && replica_.get_replicated_tick() >= timed_tick_) {
-    timed_tick_ = 0;
-    context_.congestion.record_round_trip(context_.get_now() - timed_send_time_,
-                                          context_.get_now());
-  }
 }
 
 Status PrimaryPipeline::run_tick() {
@@ -77,10 +69,7 @@ Result<std::size_t> PrimaryPipeline::encode_snapshots() {
   is_encode_pending_ = false;
   is_release_pending_ |= released_tick_ >= runner_.get_tick();
   // The frame has just left. Timed from its tick's start, it would include the cost of the game.
-  if (timed_tick_ == 0) {
-    timed_tick_ = runner_.get_tick();
-    timed_send_time_ = context_.get_now();
-  }
+  frame_timer_.start_round_trips(replica_, context_.get_now());
   Result<std::size_t> snapshot_count = runner_.get_sessions().encode_snapshots(context_.get_now());
   if (snapshot_count.is_ok()) {
     context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);

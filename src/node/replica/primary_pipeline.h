@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/replica/event_hold.h"
+#include "node/replica/frame_timer.h"
 #include "node/replica/match_runner.h"
 #include "replication/replica.h"
 
@@ -37,7 +38,6 @@ class PrimaryPipeline {
   [[nodiscard]] TimePoint get_next_tick_time() const;
 
  private:
-  void finish_round_trip();
   [[nodiscard]] EventSequence count_events_through(Tick tick) const;
 
   WorkerContext& context_;
@@ -47,8 +47,7 @@ class PrimaryPipeline {
   Term term_ = 0;  // In which the sessions act as primary, or 0.
   Tick released_tick_ = 0;
   EventSequence released_event_count_ = 0;
-  Tick timed_tick_ = 0;  // Whose round trip to the first standby is being measured, or 0.
-  TimePoint timed_send_time_;
+  FrameTimer frame_timer_;
   EventHold event_hold_;
   TimePoint last_replication_time_;
   TimePoint last_encode_time_;  // When the last tick with snapshots started.

@@ -3,7 +3,7 @@
 
 #include "match/frame.h"
 #include "node/archive/archive_dispatcher.h"
-#include "node/capacity/congestion_controller.h"
+#include "node/capacity/peer_delay.h"
 #include "node/services/background_dispatcher.h"
 #include "node/services/commit_pacer.h"
 #include "node/services/rpc.h"
@@ -56,7 +56,8 @@ struct WorkerContext {
   PeerSender sender;
   Rpc rpc;
   CommitPacer commit_pacer;
-  CongestionController congestion;
+  PeerDelay peer_delay;
+  Duration last_task_duration{};  // For which datagrams may have waited to be read.
   // The frame of the running task. All replicas share it, so that it stays in the cache.
   struct {
     Frame frame;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "node/capacity/takeover_load.h"
 #include "node/worker/tick_schedule.h"
 
 namespace tickwire {
@@ -13,10 +12,9 @@ constexpr Duration kReferralPeriod = 1s;
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
 // A cordoned worker, or one whose game fails to load, gets a replica only if no other has room.
 constexpr double kLastResortScore = 1e6;
-constexpr Duration kCalibrationPollInterval = 10ms;
+// A slow machine ranks behind every worker that is not overloaded.
+constexpr double kSlowMachineScore = 100;
 constexpr Duration kCalibrationTimeout = 1500ms;
-// A smaller change of the rate limit is an event only if it is to or from an end of the range.
-constexpr int kMinReportedRateChange = 10;
 
 }  // namespace
 
@@ -27,10 +25,11 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
       archives_(archives),
       machine_traffic_(machine_traffic),
       gateway_(context.game, context.options.keyring, context.io),
-      load_(context.get_now()),
-      latency_(context, matches_),
-      balancer_(context, matches_, load_, latency_) {
-  gateway_.set_join_filter(std::bind_front(&MatchTable::admit_join, this));
+      capacity_(context, matches_, directory, gateway_) {
+  gateway_.set_join_filter([this](bool is_spectator) {
+    return capacity_.admit_join(is_spectator) ? DisconnectReason::kNone
+                                              : DisconnectReason::kOverloaded;
+  });
   context_.rpc.serve<ProbeLoadRequest>(
       [this](const ProbeLoadRequest& request, const Callback<LoadReport>& respond) {
         respond(report_load(request.replica));
@@ -43,7 +42,7 @@ MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, Archi
 
 void MatchTable::set_hosting_policy(HostingPolicy policy) {
   if (std::exchange(policy_, policy) != policy) {
-    balancer_.set_accepting(policy == HostingPolicy::kAll);
+    capacity_.get_balancer().set_accepting(policy == HostingPolicy::kAll);
     for (const auto& match : matches_) {
       match->set_leaving(policy == HostingPolicy::kNone);
     }
@@ -70,83 +69,20 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
     if (!replica.is_primary && match->is_active() && !match->is_primary()) {
       const MatchSpec& spec = match->get_spec();
       const bool is_correlated = match->get_primary_machine() == replica.primary_machine;
-      promotions.add_sessions(spec.tick_rate, spec.player_capacity);
+      promotions.add_primary(spec.tick_rate, spec.player_capacity);
       correlated_traffic += is_correlated ? estimate_traffic(spec, spec.player_capacity) : 0;
     }
   }
-  return compute_placement_score(replica, machine_traffic_, correlated_traffic,
-                                 load_.get_promised_load() +
-                                     load_.get_full_rate_load(promotions) / kMaxStandbyCount +
-                                     latency_.get_load_penalty()) +
-         (policy_ == HostingPolicy::kAll && context_.get_now() >= context_.load_failure_end_time
-              ? 0
-              : kLastResortScore);
-}
-
-// Unlike the load of the last update, this includes the takeovers that have just been claimed.
-double MatchTable::get_takeover_load() const {
-  return load_.get_full_rate_load(sum_demand(matches_).promised) + latency_.get_load_penalty();
-}
-
-// A spare whose seeder has died counts as load until it is discarded. Only one spare of a match
-// will be listed, so another one adds nothing.
-Demand MatchTable::get_demand(const ReplicaDescription& replica) const {
-  const auto is_same_match = [&](const auto& match) {
-    return match->is_active() && match->get_spec().match_id == replica.spec.match_id;
-  };
-  Demand demand;
-  if (replica.is_new_match || std::ranges::none_of(matches_, is_same_match)) {
-    demand.add_replica(replica.spec.tick_rate,
-                       replica.is_primary ? replica.spec.player_capacity : 0);
-  }
-  return demand;
-}
-
-// In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
-// all were full of primaries by then, every creation would fail.
-int MatchTable::count_expected_standbys(const ReplicaDescription& replica) const {
-  int unplaced_count = std::clamp(replica.spec.standby_count, 0, kMaxStandbyCount);
-  int deficit = unplaced_count;
-  for (const auto& match : matches_) {
-    if (match->is_primary()) {
-      const bool is_creating = match->get_replica().get_role() == ReplicaRole::kCreating;
-      unplaced_count += is_creating ? match->get_spec().standby_count : 0;
-      deficit += match->get_spec().standby_count;
-    } else if (match->is_active()) {
-      --deficit;
-    }
-  }
-  return replica.is_primary ? std::max(std::min(deficit, unplaced_count), 0) : 0;
-}
-
-// A standby cannot wait for the costs to settle, so it then relies on its primary's admission.
-WorkPriority MatchTable::get_priority(const ReplicaDescription& replica) const {
-  if (!replica.is_new_match) {
-    return replica.spec.standby_count == 1 ? WorkPriority::kEssentialWork
-                                           : WorkPriority::kPromisedWork;
-  }
-  return replica.is_primary || load_.is_settled() ? WorkPriority::kNewWork
-                                                  : WorkPriority::kPromisedWork;
-}
-
-// The replacement of a standby may use the slack, because a match without it has none at all.
-LoadReserve MatchTable::get_reserve(const ReplicaDescription& replica) const {
-  if (get_priority(replica) != WorkPriority::kNewWork) {
-    return {};
-  }
-  TakeoverLoad takeovers(matches_, load_, directory_, TakeoverLoad::Seats::kPromised);
-  if (!replica.is_primary) {
-    takeovers.add_standby(replica);
-  }
-  const int expected_count = count_expected_standbys(replica);
-  takeovers.add_expected_standbys(replica.spec, expected_count);
-  return {
-      .standbys = {.replica_ticks = static_cast<double>(expected_count) * replica.spec.tick_rate},
-      .takeover_load = takeovers.get_max_load()};
-}
-
-bool MatchTable::has_capacity(const ReplicaDescription& replica) const {
-  return load_.has_capacity(get_demand(replica), get_priority(replica), get_reserve(replica));
+  const TimePoint now = context_.get_now();
+  const double load = capacity_.get_plan().promised_load +
+                      capacity_.get_cost_model().get_recent_costs().project_load(
+                          promotions, kMaxSnapshotRateLimit) /
+                          kMaxStandbyCount;
+  const bool is_last_resort =
+      policy_ != HostingPolicy::kAll || now < context_.load_failure_end_time;
+  return compute_placement_score(replica, machine_traffic_, correlated_traffic, load) +
+         (context_.peer_delay.was_slow_recently(now) ? kSlowMachineScore : 0) +
+         (is_last_resort ? kLastResortScore : 0);
 }
 
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
@@ -156,34 +92,31 @@ LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
     return {.is_eligible = true, .has_capacity = true, .score = kCreatorScore};
   }
   return {.is_eligible = is_eligible(replica),
-          .has_capacity = has_capacity(replica),
+          .has_capacity = capacity_.has_capacity(replica),
           .score = get_placement_score(replica)};
 }
 
-// Declining instead would send a whole burst of requests to the first worker that is calibrated,
-// and refusing would trust costs that a wave of joins has inflated.
+// Declining instead would send a whole burst of requests to the first worker that is calibrated.
 void MatchTable::host_after_calibration(const HostReplicaRequest& request,
                                         const Callback<HostReplicaResponse>& respond,
                                         TimePoint deadline) {
   const ReplicaDescription& replica = request.replica;
-  const bool is_late = context_.get_now() >= deadline;
   const bool lacks_calibration =
-      !load_.is_calibrated() &&
+      !capacity_.get_cost_model().is_calibrated() &&
       std::ranges::count_if(matches_, &HostedMatch::is_primary) >= kMaxUncalibratedPrimaryCount;
   if (HostedMatch* const creator = find_creator(replica)) {
     await_creation(*creator, respond);
-  } else if (!replica.is_primary ||
-             (!lacks_calibration && (is_late || load_.is_settled() || has_capacity(replica)))) {
+  } else if (!replica.is_primary || !lacks_calibration) {
     host_replica(request, respond);
-  } else if (is_late) {
+  } else if (context_.get_now() >= deadline) {
     // The cost of the game is measured once the first matches have loaded.
     const bool is_loading = std::ranges::any_of(
         matches_, [](const auto& match) { return match->get_replica().is_loading_game(); });
     respond({.outcome = is_loading ? HostReplicaResponse::Outcome::kLoading
                                    : HostReplicaResponse::Outcome::kDeclined});
   } else {
-    context_.scheduler.run_after(kCalibrationPollInterval,
-                                 [=, this] { host_after_calibration(request, respond, deadline); });
+    calibration_waiters_.emplace_back(
+        [=, this] { host_after_calibration(request, respond, deadline); });
   }
 }
 
@@ -214,15 +147,15 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   }
 
   if (matches_.empty()) {
-    latency_.restart_schedule();
+    capacity_.get_prober().restart_schedule();
   }
   HostedMatch& match = *matches_.emplace_back(
       std::make_unique<HostedMatch>(context_, gateway_, directory_, archives_, replica.spec,
-                                    [this] { return get_takeover_load(); }));
-  match.set_snapshot_rate_limit(applied_rate_limit_);
+                                    [this] { return capacity_.get_takeover_rank(); }));
+  match.set_snapshot_rate_limit(capacity_.get_plan().snapshot_rate_limit);
   match.set_seeder_machine(replica.primary_machine);
   next_load_update_time_ =
-      std::min(next_load_update_time_, context_.get_now() + LoadController::kUpdateInterval);
+      std::min(next_load_update_time_, context_.get_now() + CostModel::kUpdateInterval);
   if (replica.is_primary) {
     match.create_match(replica.spec_hash,
                        [this, &match] { return choose_match_start_time(match); });
@@ -231,6 +164,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     match.load_game();
     respond({.outcome = Outcome::kHosted, .replica_id = match.get_id()});
   }
+  capacity_.update_demand();
   update_traffic();
 }
 
@@ -265,7 +199,7 @@ void MatchTable::update_traffic() {
   for (const auto& match : matches_) {
     const MatchSpec& spec = match->get_spec();
     if (match->is_primary()) {
-      traffic.as_primary += estimate_traffic(spec, count_promised_seats(*match));
+      traffic.as_primary += estimate_traffic(spec, count_seats(*match, Seats::kPromised));
     } else if (match->is_active()) {
       traffic.as_standby += estimate_traffic(spec, spec.player_capacity);
     }
@@ -274,40 +208,18 @@ void MatchTable::update_traffic() {
 }
 
 Status MatchTable::admit_replica(const ReplicaDescription& replica) {
-  const bool is_admitted = load_.admit(get_demand(replica), get_priority(replica),
-                                       context_.get_now(), get_reserve(replica));
-  apply_snapshot_rate_limit();
-  if (is_admitted) {
+  if (capacity_.admit_replica(replica)) {
     return {};
   }
-  balancer_.record_refusal();
-  Status refusal =
-      make_error(StatusCode::kResourceExhausted,
-                 R"(node "{}" is overloaded: its {} replicas leave no room for )"
-                 "another at {} snapshots/s",
-                 context_.options.endpoint.node, matches_.size(), snapshot_rate_limit_);
+  Status refusal = make_error(StatusCode::kResourceExhausted,
+                              R"(node "{}" is overloaded: its {} replicas leave no room for )"
+                              "another at {} snapshots/s",
+                              context_.options.endpoint.node, matches_.size(), kMinSnapshotRate);
   context_.io.report_event({.kind = NodeEventKind::kMatchRefused,
                             .time = context_.get_now(),
                             .match_id = replica.spec.match_id,
                             .detail = refusal.get_message()});
   return refusal;
-}
-
-DisconnectReason MatchTable::admit_join(bool is_spectator) {
-  const TimePoint now = context_.get_now();
-  const auto seats = is_spectator ? TakeoverLoad::Seats::kPromised : TakeoverLoad::Seats::kOccupied;
-  const double takeover_load = TakeoverLoad(matches_, load_, directory_, seats).get_max_load();
-  bool is_admitted = false;
-  if (is_spectator) {
-    Demand spectator;
-    spectator.add_sessions(max_tick_rate_, 1);
-    is_admitted =
-        load_.admit(spectator, WorkPriority::kNewWork, now, {.takeover_load = takeover_load});
-  } else {
-    is_admitted = load_.admit_player(max_tick_rate_, now, takeover_load);
-  }
-  apply_snapshot_rate_limit();
-  return is_admitted ? DisconnectReason::kNone : DisconnectReason::kOverloaded;
 }
 
 TimePoint MatchTable::choose_match_start_time(const HostedMatch& new_match) const {
@@ -326,65 +238,16 @@ TimePoint MatchTable::choose_match_start_time(const HostedMatch& new_match) cons
 }
 
 void MatchTable::update_load() {
-  max_tick_rate_ = kMinTickRate;
-  for (const auto& match : matches_) {
-    if (match->is_active()) {
-      max_tick_rate_ = std::max(max_tick_rate_, match->get_spec().tick_rate);
-    }
+  capacity_.update();
+  for (const std::function<void()>& retry : std::exchange(calibration_waiters_, {})) {
+    retry();
   }
-  const WorkerDemand demand = sum_demand(matches_);
-  load_.update(demand.current, demand.promised, context_.get_now());
-  balancer_.update(demand.current);
-  context_.commit_pacer.set_busy(load_.is_busy());
-  context_.congestion.update(context_.get_now());
-  for (const auto& match : matches_) {
-    match->set_load(load_.get_promised_load() + latency_.get_load_penalty());
-  }
-  apply_snapshot_rate_limit();
   update_traffic();
   if (std::erase_if(matches_, [](const auto& match) { return match->is_done(); }) > 0) {
     vacated_time_ = context_.get_now() + kReferralPeriod;
   }
-  const bool is_idle = is_vacated() && snapshot_rate_limit_ == kMaxSnapshotRateLimit &&
-                       load_.get_measured_load() < 0.01 && load_.get_promised_load() == 0;
-  next_load_update_time_ = is_idle ? kNever : context_.get_now() + LoadController::kUpdateInterval;
-}
-
-void MatchTable::apply_snapshot_rate_limit() {
-  const int previous_limit = std::exchange(snapshot_rate_limit_, load_.get_snapshot_rate_limit());
-  apply_send_limits();
-  if (snapshot_rate_limit_ == previous_limit) {
-    return;
-  }
-  const auto [low, high] = std::minmax(reported_rate_limit_, snapshot_rate_limit_);
-  if (high - low >= kMinReportedRateChange || low == kMinSnapshotRate ||
-      high == kMaxSnapshotRateLimit) {
-    context_.io.report_event(
-        {.kind = NodeEventKind::kSnapshotRateChanged,
-         .time = context_.get_now(),
-         .detail = fmt::format("{} snapshots/s at load {:.2f}, was {}", snapshot_rate_limit_,
-                               load_.get_measured_load(), reported_rate_limit_),
-         .snapshot_rate_limit = snapshot_rate_limit_,
-         .previous_snapshot_rate_limit = reported_rate_limit_});
-    reported_rate_limit_ = snapshot_rate_limit_;
-  }
-}
-
-void MatchTable::apply_send_limits() {
-  const CongestionController& congestion = context_.congestion;
-  const bool is_congested = congestion.is_congested(context_.get_now());
-  gateway_.set_busy(load_.is_busy() || is_congested);
-  gateway_.set_congested(is_congested);
-  int limit = snapshot_rate_limit_;
-  if (congestion.get_rate_share() < 1) {
-    limit = std::clamp(static_cast<int>(congestion.get_rate_share() * max_tick_rate_),
-                       kMinSnapshotRate, limit);
-  }
-  if (std::exchange(applied_rate_limit_, limit) != limit) {
-    for (const auto& match : matches_) {
-      match->set_snapshot_rate_limit(limit);
-    }
-  }
+  const bool is_idle = is_vacated() && capacity_.is_idle();
+  next_load_update_time_ = is_idle ? kNever : context_.get_now() + CostModel::kUpdateInterval;
 }
 
 bool MatchTable::run_next_task() {
@@ -393,8 +256,8 @@ bool MatchTable::run_next_task() {
     update_load();
     return true;
   }
-  if (latency_.get_next_round_time() <= now) {
-    latency_.start_round();
+  if (capacity_.get_prober().get_next_round_time() <= now) {
+    capacity_.get_prober().start_round();
     return true;
   }
   HostedMatch* next = nullptr;
@@ -410,13 +273,13 @@ bool MatchTable::run_next_task() {
   }
   if (next->get_next_task().kind == MatchTask::Kind::kTick) {
     ++primary_tick_count_;
-    apply_send_limits();
+    capacity_.update_for_queue();
   }
   task_start_time_ = now;
   task_match_ = next;
   unmeasured_work_ = next->run_next_task();
-  if (unmeasured_work_ && unmeasured_work_->activity == LoadController::Activity::kSnapshots &&
-      next->count_sessions() == 0) {
+  if (unmeasured_work_ && unmeasured_work_->activity == Activity::kSnapshots &&
+      next->count_replicated_sessions() == 0) {
     unmeasured_work_.reset();  // It says nothing about the cost of a snapshot.
   }
   return true;
@@ -424,9 +287,11 @@ bool MatchTable::run_next_task() {
 
 void MatchTable::finish_task_measurement() {
   if (const std::optional<TaskWork> work = std::exchange(unmeasured_work_, std::nullopt)) {
-    load_.record_activity(work->activity, context_.get_now() - task_start_time_, work->unit_count);
-    if (work->activity == LoadController::Activity::kSimulation) {
-      latency_.record_simulation(context_.get_now() - task_start_time_);
+    const Duration duration = context_.get_now() - task_start_time_;
+    context_.last_task_duration = duration;
+    get_cost_model().record_activity(work->activity, duration, work->unit_count);
+    if (work->activity != Activity::kSnapshots) {
+      capacity_.get_prober().record_simulation(duration);
       task_match_->record_simulation_end();
     }
   }
@@ -435,7 +300,7 @@ void MatchTable::finish_task_measurement() {
 TimePoint MatchTable::get_next_deadline() const {
   // The driver must call again before it waits, or the wait would count as the task's cost.
   TimePoint deadline = unmeasured_work_ ? task_start_time_ : next_load_update_time_;
-  deadline = std::min(deadline, latency_.get_next_round_time());
+  deadline = std::min(deadline, capacity_.get_prober().get_next_round_time());
   for (const auto& match : matches_) {
     deadline = std::min(deadline, match->get_next_task().due_time);
   }
@@ -465,12 +330,12 @@ HostedMatch* MatchTable::find_match(std::string_view match_id) const {
 WorkerStats MatchTable::get_stats() const {
   const GatewayStats& gateway = gateway_.get_stats();
   WorkerStats stats{
-      .load = load_.get_measured_load(),
-      .spare_capacity = policy_ == HostingPolicy::kAll ? load_.get_spare_capacity() : 0,
-      .snapshot_rate_limit = snapshot_rate_limit_,
-      .peer_latency = latency_.get_mean_latency(),
-      .is_slow = latency_.was_slow_recently(),
-      .network_queue_count = context_.congestion.get_queue_count(),
+      .load = capacity_.get_cost_model().get_measured_load(),
+      .spare_capacity = policy_ == HostingPolicy::kAll ? capacity_.get_plan().spare_capacity : 0,
+      .snapshot_rate_limit = capacity_.get_plan().load_rate_limit,
+      .peer_latency = capacity_.get_prober().get_mean_latency(),
+      .is_slow = context_.peer_delay.was_slow_recently(context_.get_now()),
+      .network_queue_count = context_.peer_delay.get_queue_count(),
       .primary_tick_count = primary_tick_count_,
       .snapshot_count = gateway.snapshot_count,
       .empty_baseline_count = gateway.empty_baseline_count,
@@ -481,7 +346,7 @@ WorkerStats MatchTable::get_stats() const {
     const Replica& replica = match->get_replica();
     if (replica.get_role() == ReplicaRole::kPrimary) {
       ++stats.primary_count;
-      stats.session_count += match->count_sessions();
+      stats.session_count += match->count_replicated_sessions();
       stats.unprotected_match_count +=
           match->get_spec().standby_count > 0 && !replica.has_promotable_standby() ? 1 : 0;
     } else if (replica.get_role() == ReplicaRole::kStandby) {

@@ -1,8 +1,8 @@
-// The replicas on one worker: admits them, runs their tasks in order, and applies the load limits.
+// The replicas on one worker: hosts them, and runs their tasks in order.
 #pragma once
 
-#include "node/capacity/load_balancer.h"
 #include "node/control/machine_traffic.h"
+#include "node/worker/capacity_controller.h"
 
 namespace tickwire {
 
@@ -38,17 +38,11 @@ class MatchTable {
   // Returns the active replica of the match that is its primary or a listed standby, or null.
   [[nodiscard]] HostedMatch* find_match(std::string_view match_id) const;
   ClientGateway& get_gateway() { return gateway_; }
-  LoadController& get_load_controller() { return load_; }
+  CostModel& get_cost_model() { return capacity_.get_cost_model(); }
   [[nodiscard]] WorkerStats get_stats() const;
 
  private:
   [[nodiscard]] double get_placement_score(const ReplicaDescription& replica) const;
-  [[nodiscard]] double get_takeover_load() const;
-  [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
-  [[nodiscard]] int count_expected_standbys(const ReplicaDescription& replica) const;
-  [[nodiscard]] WorkPriority get_priority(const ReplicaDescription& replica) const;
-  [[nodiscard]] bool has_capacity(const ReplicaDescription& replica) const;
-  [[nodiscard]] LoadReserve get_reserve(const ReplicaDescription& replica) const;
   [[nodiscard]] LoadReport report_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool is_eligible(const ReplicaDescription& replica) const;
   void host_after_calibration(const HostReplicaRequest& request,
@@ -62,27 +56,19 @@ class MatchTable {
   void schedule_load_progress(ReplicaId id,
                               const std::shared_ptr<Callback<HostReplicaResponse>>& pending);
   Status admit_replica(const ReplicaDescription& replica);
-  DisconnectReason admit_join(bool is_spectator);
   [[nodiscard]] TimePoint choose_match_start_time(const HostedMatch& new_match) const;
   void update_load();
   void update_traffic();
-  void apply_snapshot_rate_limit();
-  void apply_send_limits();
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
   ArchiveManager& archives_;
   MachineTraffic& machine_traffic_;
   ClientGateway gateway_;
-  LoadController load_;
   HostedMatches matches_;
-  LatencyMonitor latency_;
-  LoadBalancer balancer_;
+  CapacityController capacity_;
   HostingPolicy policy_ = HostingPolicy::kAll;
-  int snapshot_rate_limit_ = kMaxSnapshotRateLimit;  // That the load allows.
-  int applied_rate_limit_ = kMaxSnapshotRateLimit;   // Lower while the network is congested.
-  int reported_rate_limit_ = kMaxSnapshotRateLimit;
-  int max_tick_rate_ = kMinTickRate;  // Of the matches at the last load update.
+  std::vector<std::function<void()>> calibration_waiters_;  // Called after the next update.
   TimePoint next_load_update_time_ = kNever;
   TimePoint vacated_time_ = TimePoint::min();
   std::optional<TaskWork> unmeasured_work_;

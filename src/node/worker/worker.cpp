@@ -65,6 +65,7 @@ class Worker::Implementation final : private PeerReceiver {
     }
     if (is_timer_due) {
       has_just_run_timer_ = true;
+      matches.get_cost_model().record_control_event();
       context.scheduler.run_next_timer();
     }
     return is_timer_due;
@@ -175,6 +176,7 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   bool handle_message(const Peer& source, const RpcRequestMessage& message) {
+    matches.get_cost_model().record_control_event();
     return context.rpc.handle_request(source, message);
   }
 
@@ -256,8 +258,10 @@ TimePoint Worker::get_next_deadline() const {
 
 bool Worker::is_tick_due(TimePoint now) const { return implementation_->matches.is_tick_due(now); }
 
-void Worker::record_busy_time(Duration duration) {
-  implementation_->matches.get_load_controller().record_busy_time(duration);
+void Worker::record_busy_time(Duration duration, Duration client_input_time) {
+  CostModel& costs = implementation_->matches.get_cost_model();
+  costs.record_busy_time(duration);
+  costs.record_activity(Activity::kClientInput, client_input_time, 0);
 }
 
 void Worker::set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now) {

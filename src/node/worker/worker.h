@@ -68,7 +68,8 @@ class Worker {
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool is_tick_due(TimePoint now) const;
   // Reports time that the driver spent not waiting. It is the measure of the worker's load.
-  void record_busy_time(Duration duration);
+  // `client_input_time` is the part of it in which client datagrams were read and handled.
+  void record_busy_time(Duration duration, Duration client_input_time);
 
   void set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now);
   // Takes no new matches, and stops when the last has ended.

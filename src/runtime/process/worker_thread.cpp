@@ -174,11 +174,13 @@ void WorkerThread::deliver_peer_input() {
 }
 
 void WorkerThread::deliver_client_input() {
+  const TimePoint start_time = read_monotonic_clock();
   int batch_count = 0;
   do {
     const auto datagrams = network_.receive_from_clients(read_monotonic_clock());
     worker_->handle_client_datagrams(datagrams, read_monotonic_clock());
   } while (network_.has_more_client_input() && ++batch_count < kMaxBatchesPerDelivery);
+  client_input_time_ += read_monotonic_clock() - start_time;
 }
 
 void WorkerThread::deliver_notifications() {
@@ -215,7 +217,7 @@ void WorkerThread::record_busy_time(Duration duration) {
     duration = std::min(duration, read_thread_cpu_time() - cpu_time_at_report_);
   }
   report_.busy_time += duration;
-  worker_->record_busy_time(duration);
+  worker_->record_busy_time(duration, std::exchange(client_input_time_, {}));
 }
 
 void WorkerThread::publish_state(TimePoint now) {

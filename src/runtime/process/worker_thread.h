@@ -94,6 +94,7 @@ class WorkerThread final : private WorkerIo {
   std::uint64_t last_control_request_id_ = 0;
   WorkerReport report_;
   Duration cpu_time_at_report_{};
+  Duration client_input_time_{};               // In this iteration of the loop.
   std::atomic<bool> is_running_task_ = false;  // Read by the crash handler.
 
   std::thread thread_;

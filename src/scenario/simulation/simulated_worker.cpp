@@ -106,9 +106,10 @@ TimePoint SimulatedWorker::run_step(TimePoint now) {
   const CpuCosts& costs = environment_.options.costs;
   cpu_time_ = now + costs.task + (now > cpu_time_ ? costs.wakeup : Duration{});
   deliver_arrivals(now);
+  const Duration client_input_time = deliver_client_datagrams(now);
   worker_->run_next_task(get_local_time());
   send_datagrams();
-  worker_->record_busy_time(cpu_time_ - now);
+  worker_->record_busy_time(cpu_time_ - now, client_input_time);
   if (worker_->is_stopped()) {
     apply_effect(process_.request_exit);
   }
@@ -136,6 +137,11 @@ void SimulatedWorker::deliver_arrivals(TimePoint now) {
   for (; !messages_.empty() && messages_.front().first <= now; messages_.pop_front()) {
     messages_.front().second(*worker_, get_local_time());
   }
+}
+
+Duration SimulatedWorker::deliver_client_datagrams(TimePoint now) {
+  const Duration receive_cost = environment_.options.costs.datagram_receive;
+  const TimePoint start_time = cpu_time_;
   while (client_socket_.get_next_arrival_time() <= now) {
     SimulatedDatagram datagram = client_socket_.take_datagram();
     if (!process_.conditions.blocks_client_input) {
@@ -145,6 +151,7 @@ void SimulatedWorker::deliver_arrivals(TimePoint now) {
       worker_->handle_client_datagrams(std::span(&received, 1), get_local_time());
     }
   }
+  return cpu_time_ - start_time;
 }
 
 void SimulatedWorker::send_datagrams() {

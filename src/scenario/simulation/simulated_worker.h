@@ -87,7 +87,9 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
   void post_callback(TimePoint time, EventQueue::Callback callback);
   [[nodiscard]] bool has_crashed() const { return has_game_crashed_ || process_.has_crashed; }
   [[nodiscard]] TimePoint get_client_poll_time(TimePoint arrival_time) const;
-  void deliver_arrivals(TimePoint now);
+  void deliver_arrivals(TimePoint now);  // From all but clients.
+  // Returns the CPU time that it has charged.
+  Duration deliver_client_datagrams(TimePoint now);
   void send_datagrams();
   void send_from_sink(Sink& sink, const SimulatedSocket& socket, const PathOptions& path,
                       bool is_blocked);

@@ -1,4 +1,4 @@
-#include "node/capacity/latency_monitor.h"
+#include "node/worker/peer_prober.h"
 
 #include <algorithm>
 
@@ -8,13 +8,12 @@ namespace {
 // Each wait is 0.5 to 1.5 times one of these, so that rounds meet every phase of a periodic stall.
 constexpr Duration kRoundInterval = 200ms;
 constexpr Duration kRoundIntervalWithEvidence = 35ms;
-constexpr int kProbesPerRound = 2;
 constexpr Duration kProbeTimeout = 150ms;
 constexpr int kMeanSampleCount = 16;
 
 }  // namespace
 
-struct LatencyMonitor::Probe {
+struct PeerProber::Probe {
   struct Response {
     std::optional<Duration> last_latency;
     TICKWIRE_FIELDS(last_latency)
@@ -23,7 +22,7 @@ struct LatencyMonitor::Probe {
   static constexpr RpcMethod kMethod = RpcMethod::kProbeLatency;
 };
 
-LatencyMonitor::LatencyMonitor(WorkerContext& context, const HostedMatches& matches)
+PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches)
     : context_(context),
       matches_(matches),
       random_(context.options.endpoint.id),
@@ -33,13 +32,13 @@ LatencyMonitor::LatencyMonitor(WorkerContext& context, const HostedMatches& matc
   });
 }
 
-void LatencyMonitor::restart_schedule() {
-  last_latency_.reset();
+void PeerProber::restart_schedule() {
+  mean_latency_ = {};
   reported_latency_.reset();
   schedule_round();
 }
 
-std::vector<const WorkerEndpoint*> LatencyMonitor::list_peers() const {
+std::vector<const WorkerEndpoint*> PeerProber::list_peers() const {
   std::vector<const WorkerEndpoint*> peers;
   for (const auto& match : matches_) {
     if (const Replica& replica = match->get_replica();
@@ -53,11 +52,11 @@ std::vector<const WorkerEndpoint*> LatencyMonitor::list_peers() const {
   return peers;
 }
 
-void LatencyMonitor::start_round() {
+void PeerProber::start_round() {
   ++round_count_;
   std::vector<const WorkerEndpoint*> peers = list_peers();
   const std::string* used_machine = &context_.options.endpoint.machine;
-  for (int probe = 0; probe < kProbesPerRound; ++probe) {
+  for (int probe = 0; probe < 2; ++probe) {
     std::erase_if(peers,
                   [&](const WorkerEndpoint* peer) { return peer->machine == *used_machine; });
     if (peers.empty()) {
@@ -74,7 +73,7 @@ void LatencyMonitor::start_round() {
   }
 }
 
-void LatencyMonitor::send_probe(const WorkerEndpoint& peer) {
+void PeerProber::send_probe(const WorkerEndpoint& peer) {
   context_.rpc.call(peer, Probe(), {kProbeTimeout},
                     [this, round = round_count_](const Result<Probe::Response>& response) {
                       if (!is_probing_ || round != round_count_) {
@@ -87,35 +86,30 @@ void LatencyMonitor::send_probe(const WorkerEndpoint& peer) {
                     });
 }
 
-void LatencyMonitor::record_simulation(Duration duration) {
+void PeerProber::record_simulation(Duration duration) {
   simulation_time_ += std::clamp(context_.get_now() - round_time_, Duration(), duration);
 }
 
-// Peers get the whole latency and the detector only its unexplained part, so a difference in load
+// Peers get the whole latency and PeerDelay only its unexplained part, so a difference in load
 // makes neither side look slow.
-void LatencyMonitor::record_sample(std::optional<Duration> peer_latency) {
-  const Duration latency = std::min(context_.get_now() - round_time_, kProbeTimeout);
-  mean_latency_ += (latency - mean_latency_) / (last_latency_ ? kMeanSampleCount : 1);
-  last_latency_ = latency;
+void PeerProber::record_sample(std::optional<Duration> peer_latency) {
+  const Duration elapsed = context_.get_now() - round_time_;
+  const Duration latency = std::min(elapsed, kProbeTimeout);
+  mean_latency_ += (latency - mean_latency_) / (mean_latency_ > Duration() ? kMeanSampleCount : 1);
   // With one peer, the latency may be that peer's own slowness.
   reported_latency_ = has_two_peers_ ? latency : reported_latency_;
   if (peer_latency) {
-    peer_latency_ = std::clamp(*peer_latency, Duration(), kProbeTimeout);
-    detector_.add_sample(context_.get_now() - round_time_ - simulation_time_, peer_latency_,
-                         context_.get_now());
+    context_.peer_delay.add_probe_sample(elapsed - simulation_time_,
+                                         std::clamp(*peer_latency, Duration(), kProbeTimeout),
+                                         context_.get_now());
   }
 }
 
-void LatencyMonitor::sample_queue() {
-  if (const std::optional<Duration> round_trip = context_.congestion.get_queued_round_trip()) {
-    detector_.add_sample(*round_trip, peer_latency_, context_.get_now());
-  }
-}
-
-void LatencyMonitor::schedule_round() {
+void PeerProber::schedule_round() {
   is_probing_ = false;
   simulation_time_ = {};
-  const Duration interval = detector_.has_evidence() ? kRoundIntervalWithEvidence : kRoundInterval;
+  const Duration interval =
+      context_.peer_delay.needs_probes() ? kRoundIntervalWithEvidence : kRoundInterval;
   round_time_ =
       context_.get_now() + from_seconds(to_seconds(interval) * random_.draw_real(0.5, 1.5));
 }

@@ -1,9 +1,8 @@
-// Measures how long this worker takes to get an answer from other machines, and compares that with
-// what they measure. CPU steal, a starved thread and a full or lossy network all show in it.
+// Measures for PeerDelay how long this worker takes to get an answer from other machines, and what
+// they measure. CPU steal, a starved thread and a full or lossy network all show in it.
 #pragma once
 
-#include "node/capacity/match_demand.h"
-#include "node/capacity/slowness_detector.h"
+#include "node/replica/replica_list.h"
 
 namespace tickwire {
 
@@ -11,10 +10,10 @@ namespace tickwire {
 // the time from its scheduled start to the first answer, as a tick waits for the first standby, so
 // one slow peer does not raise it. A round without an answer yields no sample: silence is for the
 // failure detection to judge.
-class LatencyMonitor {
+class PeerProber {
  public:
-  // Serves the probes of other workers. Both arguments must outlive the monitor.
-  LatencyMonitor(WorkerContext& context, const HostedMatches& matches);
+  // Serves the probes of other workers. Both arguments must outlive the prober.
+  PeerProber(WorkerContext& context, const HostedMatches& matches);
 
   // Returns when `start_round` is due: never during a round, or without a match.
   [[nodiscard]] TimePoint get_next_round_time() const {
@@ -23,19 +22,9 @@ class LatencyMonitor {
   // Call before the first match is added, so that the time without rounds is no sample.
   void restart_schedule();
   void start_round();
-  // Call regularly. A full queue drops or delays the probes, so the frames in it are samples too.
-  void sample_queue();
-  // Reports a handover, after which the slowness must show again before the next one.
-  void record_handover() { detector_.halve_evidence(); }
   // Reports a simulation step that has just ended. The game's cost is load, not slowness.
   void record_simulation(Duration duration);
 
-  [[nodiscard]] bool is_slow() const { return detector_.is_slow(context_.get_now()); }
-  [[nodiscard]] bool was_slow_recently() const {
-    return detector_.was_slow_recently(context_.get_now());
-  }
-  // To placement, takeovers and handovers, a slow worker looks as if it had this much more load.
-  [[nodiscard]] double get_load_penalty() const { return was_slow_recently() ? 0.8 : 0; }
   // Of the last second or few; zero before the first sample.
   [[nodiscard]] Duration get_mean_latency() const { return mean_latency_; }
 
@@ -50,15 +39,12 @@ class LatencyMonitor {
   WorkerContext& context_;
   const HostedMatches& matches_;
   Random random_;
-  SlownessDetector detector_;
   TimePoint round_time_;        // The scheduled start of the current or next round.
   Duration simulation_time_{};  // Since `round_time_`.
   std::uint64_t round_count_ = 0;
   bool is_probing_ = false;
   bool has_two_peers_ = false;  // In the current round.
-  std::optional<Duration> last_latency_;
   std::optional<Duration> reported_latency_;
-  Duration peer_latency_{};  // The latest.
   Duration mean_latency_{};
 };
 

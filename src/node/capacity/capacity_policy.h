@@ -1,0 +1,62 @@
+// Promise 5: decides a worker's snapshot rate, what it admits, and whether it hands a primary over.
+// journal/capacity-policy.md has the measurements behind the rules.
+#pragma once
+
+#include <optional>
+
+#include "node/capacity/cost_model.h"
+#include "replication/handover_reason.h"
+
+namespace tickwire {
+
+// A load is a share of the worker's time. The rate falls so that the load stays at most this.
+inline constexpr double kMaxLoad = 0.97;
+
+struct Workload {
+  Demand hosted;
+  Demand takeovers;  // What the failure of one other machine would add.
+};
+
+struct CapacityInput {
+  UnitCosts recent_costs;
+  UnitCosts steady_costs;
+  Workload current;
+  Workload promised;  // Adds the seats of new matches whose players have not joined yet.
+  // From PeerDelay.
+  Duration queue_delay{};
+  bool is_congested = false;
+  bool is_slow = false;
+  // From earlier plans, so that neither value oscillates.
+  bool was_busy = false;
+  int max_rate_limit = kMaxSnapshotRateLimit;
+};
+
+// The load that a request may add at the minimum rate. Wherever one of these is used up, the plan's
+// rate is the minimum.
+struct Headroom {
+  double new_work = 0;     // A match's first primary, or a spectator.
+  double new_standby = 0;  // Of a match that its primary has admitted.
+  double seat = 0;
+  double replacement_standby = 0;
+  double only_standby = 0;  // Without it, its match cannot play.
+};
+
+struct CapacityPlan {
+  int load_rate_limit = kMaxSnapshotRateLimit;      // The rate that the load allows.
+  int snapshot_rate_limit = kMaxSnapshotRateLimit;  // Lower while the network has a queue.
+  // The worker cannot afford work that only shortens the event lag.
+  bool is_busy = false;
+  bool coalesces_events = false;
+  Headroom headroom;
+  double promised_load = 0;  // At the full rate, once all promised work has arrived.
+  // The load that new matches can add at the full rate with no risk of lowering it.
+  double spare_capacity = 0;
+  std::optional<HandoverReason> handover_reason;  // Set if a primary should move elsewhere.
+  double load = 0;  // Of the current work at the full rate, without one-time work.
+  // The highest promised load that a successor may have after a kSlowMachine or kHighLoad handover.
+  double max_successor_load = 0;
+};
+
+[[nodiscard]] CapacityPlan plan_capacity(const CapacityInput& input);
+
+}  // namespace tickwire

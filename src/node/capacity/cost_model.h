@@ -1,0 +1,78 @@
+// Measures what each unit of a worker's work costs, so that any demand can be projected at any
+// snapshot rate.
+#pragma once
+
+#include <deque>
+
+#include "common/time.h"
+#include "node/capacity/demand.h"
+
+namespace tickwire {
+
+// In seconds. The defaults apply until a cost has been measured.
+struct UnitCosts {
+  double primary_tick = 100e-6;
+  double standby_tick = 50e-6;
+  double snapshot = 10e-6;      // To encode and send it.
+  double session_tick = 2e-6;   // To receive what one client sends per tick.
+  double replica_tick = 20e-6;  // All other work, such as replication, per tick of either role.
+
+  // Returns the share of the worker's time that `demand` takes at `rate_limit`.
+  [[nodiscard]] double project_load(const Demand& demand, int rate_limit) const;
+};
+
+enum class Activity : std::uint8_t { kPrimaryTick, kStandbyTick, kSnapshots, kClientInput };
+
+// Each update interval yields one sample of each cost. The costs are quantiles of those samples, so
+// one-time work, such as a wave of joins or of seeds, is not multiplied by the demand. Reads no
+// clock.
+class CostModel {
+ public:
+  static constexpr Duration kUpdateInterval = 100ms;
+
+  explicit CostModel(TimePoint now) : update_time_(now) {}
+
+  // `unit_count` is in ticks or snapshots, and unused for kClientInput. `duration` is also part of
+  // the busy time.
+  void record_activity(Activity activity, Duration duration, std::size_t unit_count);
+  void record_busy_time(Duration duration) { busy_time_ += duration; }
+  // Reports a call or a timer of the control plane. It is charged like the other work of one
+  // replica tick, so that a burst of requests does not count as the cost of the running matches.
+  void record_control_event() { ++meters_.back().unit_count; }
+  // Call every kUpdateInterval while there is work. `demand` is what the worker does now.
+  void update(const Demand& demand, TimePoint now);
+
+  // What work has cost in the last moments, including one-time work that goes on.
+  [[nodiscard]] const UnitCosts& get_recent_costs() const { return recent_costs_; }
+  // What it costs without one-time work. No cost is above the recent one.
+  [[nodiscard]] const UnitCosts& get_steady_costs() const { return steady_costs_; }
+  // False until enough ticks have been timed to know the cost of the game.
+  [[nodiscard]] bool is_calibrated() const;
+  // The busy share of about the last second.
+  [[nodiscard]] double get_measured_load() const { return measured_load_; }
+
+ private:
+  struct Meter {
+    double UnitCosts::* cost = nullptr;
+    double seconds = 0;  // Both since the last update.
+    double unit_count = 0;
+    std::deque<double> samples{};  // From the newest to the oldest.
+  };
+
+  Meter& get_meter(Activity activity) { return meters_[static_cast<std::size_t>(activity)]; }
+  void take_sample(Meter& meter, double elapsed_seconds);
+
+  // In the order of Activity, and then the rest of the busy time.
+  std::array<Meter, 5> meters_{{{&UnitCosts::primary_tick},
+                                {&UnitCosts::standby_tick},
+                                {&UnitCosts::snapshot},
+                                {&UnitCosts::session_tick},
+                                {&UnitCosts::replica_tick}}};
+  Duration busy_time_{};  // Since the last update.
+  TimePoint update_time_;
+  UnitCosts recent_costs_;
+  UnitCosts steady_costs_;
+  double measured_load_ = 0;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,138 @@
+#include "node/capacity/peer_delay.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kMinQueueDelay = 8ms;
+// The samples that one stall has delayed all arrive at once, and a lost frame delays only one.
+constexpr Duration kMinWindowDuration = 30ms;
+constexpr int kMinWindowSampleCount = 3;
+// The time constant with which a drained queue is forgotten, and the lifetime of a peer's estimate.
+constexpr Duration kMemoryDuration = 500ms;
+// A delay that outlasts every countermeasure for this long is a longer path, and not a queue.
+constexpr Duration kMaxQueueDuration = 2s;
+// Each queue that follows another within the longest hold makes the hold four times as long.
+constexpr Duration kMinCongestionHold = 1s;
+constexpr Duration kMaxCongestionHold = 60s;
+
+// The latency limit is 1.5 times the peers' latency, plus this margin.
+constexpr Duration kLatencyMargin = 3ms;
+constexpr int kPeerMeanSampleCount = 32;
+// In units of the latency limit. One pause, however long, is not slowness: that takes seven
+// samples.
+constexpr double kMaxSampleEvidence = 3;
+constexpr double kSlowEvidence = 20;
+constexpr Duration kSlownessMemory = 15s;
+
+}  // namespace
+
+void PeerDelay::add_frame_sample(std::string_view machine, Duration round_trip, Duration read_delay,
+                                 TimePoint now) {
+  auto entry = peers_.find(machine);
+  if (entry == peers_.end()) {
+    entry = peers_.emplace(machine, Peer{.last_undelayed_time = now}).first;
+  }
+  Peer& peer = entry->second;
+  peer.sample_time = now;
+  if (round_trip < peer.base_round_trip || now - peer.last_undelayed_time > kMaxQueueDuration) {
+    peer.base_round_trip = round_trip;
+  }
+  const Duration delay = round_trip - read_delay - peer.base_round_trip;
+  if (delay < kMinQueueDelay) {
+    peer.last_undelayed_time = now;
+    peer.window_sample_count = 0;
+    peer.standing_delay = {};
+    is_queue_standing_ = false;
+    return;
+  }
+  if (peer.window_sample_count++ == 0) {
+    peer.window_start_time = now;
+    peer.window_min_delay = delay;
+  }
+  peer.window_min_delay = std::min(peer.window_min_delay, delay);
+  peer.standing_delay = std::min(peer.standing_delay, delay);
+  if (peer.window_sample_count >= kMinWindowSampleCount &&
+      now - peer.window_start_time >= kMinWindowDuration) {
+    peer.standing_delay = peer.window_min_delay;
+    peer.window_sample_count = 0;
+    if (const Peer* const witness = find_queue_witness()) {
+      record_queue(witness->standing_delay, now);
+    }
+  }
+}
+
+const PeerDelay::Peer* PeerDelay::find_queue_witness() const {
+  if (peers_.size() < 2) {
+    return nullptr;
+  }
+  const auto get_delay = [](const auto& entry) { return entry.second.standing_delay; };
+  const Peer& peer = std::ranges::min_element(peers_, {}, get_delay)->second;
+  return peer.standing_delay > Duration() ? &peer : nullptr;
+}
+
+void PeerDelay::record_queue(Duration delay, TimePoint now) {
+  if (!std::exchange(is_queue_standing_, true)) {
+    ++queue_count_;
+    congestion_hold_ = queue_time_ > now - kMaxCongestionHold
+                           ? std::min(4 * congestion_hold_, kMaxCongestionHold)
+                           : kMinCongestionHold;
+  }
+  peak_queue_delay_ = std::max(delay, get_queue_delay(now));
+  queue_time_ = now;
+}
+
+void PeerDelay::update(TimePoint now) {
+  std::erase_if(
+      peers_, [&](const auto& entry) { return entry.second.sample_time < now - kMemoryDuration; });
+  // A full queue delays and drops the probes, so the frames in it are samples too.
+  if (const Peer* const witness = find_queue_witness()) {
+    add_evidence(witness->base_round_trip + witness->standing_delay, now);
+  }
+}
+
+Duration PeerDelay::get_queue_delay(TimePoint now) const {
+  if (!is_congested(now)) {
+    return {};
+  }
+  return from_seconds(to_seconds(peak_queue_delay_) *
+                      std::exp(to_seconds(queue_time_ - now) / to_seconds(kMemoryDuration)));
+}
+
+bool PeerDelay::has_queue(TimePoint now) const { return get_queue_delay(now) >= kMinQueueDelay; }
+
+void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePoint now) {
+  probe_sample_count_ = std::min(probe_sample_count_ + 1, kPeerMeanSampleCount);
+  mean_peer_latency_ += (peer_latency - mean_peer_latency_) / probe_sample_count_;
+  last_peer_latency_ = peer_latency;
+  add_evidence(latency, now);
+}
+
+// A cumulative sum test: a large excess is detected within a few samples, and a small one later.
+void PeerDelay::add_evidence(Duration latency, TimePoint now) {
+  // The mean alone would lag when the whole network becomes slow at once.
+  const Duration limit = std::max(mean_peer_latency_, last_peer_latency_) * 3 / 2 + kLatencyMargin;
+  // A probe that is quick while a lower snapshot rate drains the queue refutes nothing.
+  const double min_excess = has_queue(now) ? 0 : -1;
+  const double excess =
+      std::clamp(to_seconds(latency) / to_seconds(limit) - 1, min_excess, kMaxSampleEvidence);
+  evidence_ = std::clamp(evidence_ + excess, 0.0, kSlowEvidence);
+  is_slow_ = evidence_ >= (is_slow_ ? kSlowEvidence / 2 : kSlowEvidence);
+  if (is_slow_) {
+    slow_time_ = now;
+  }
+}
+
+void PeerDelay::record_handover() {
+  evidence_ /= 2;
+  is_slow_ = false;
+}
+
+bool PeerDelay::was_slow_recently(TimePoint now) const {
+  return slow_time_ >= now - kSlownessMemory;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,173 @@
+#include "node/worker/capacity_controller.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// The time from a fall of the rate to its next rise, in which the costs at that rate are measured.
+constexpr Duration kRaiseDelay = 500ms;
+// A smaller change of the rate limit is an event only if it is to or from an end of the range.
+constexpr int kMinReportedRateChange = 10;
+
+double get_headroom(const Headroom& headroom, const ReplicaDescription& replica) {
+  if (replica.is_new_match) {
+    return replica.is_primary ? headroom.new_work : headroom.new_standby;
+  }
+  return replica.spec.standby_count == 1 ? headroom.only_standby : headroom.replacement_standby;
+}
+
+}  // namespace
+
+CapacityController::CapacityController(WorkerContext& context, const HostedMatches& matches,
+                                       const WorkerDirectory& directory, ClientGateway& gateway)
+    : context_(context),
+      matches_(matches),
+      directory_(directory),
+      gateway_(gateway),
+      costs_(context.get_now()),
+      plan_(plan_capacity(input_)),
+      prober_(context, matches),
+      balancer_(context, matches, costs_, plan_) {}
+
+void CapacityController::update() {
+  const TimePoint now = context_.get_now();
+  costs_.update(sum_demand(matches_, Seats::kOccupied), now);
+  input_.recent_costs = costs_.get_recent_costs();
+  input_.steady_costs = costs_.get_steady_costs();
+  context_.peer_delay.update(now);
+  update_demand();
+  balancer_.update();
+  const StandbyRank rank =
+      StandbyRank::of_load(plan_.promised_load, context_.peer_delay.was_slow_recently(now));
+  for (const auto& match : matches_) {
+    match->set_rank(rank);
+  }
+}
+
+void CapacityController::update_demand() {
+  const std::size_t machine_count = directory_.count_sampled_machines();
+  input_.current = sum_workload(matches_, Seats::kOccupied, machine_count);
+  input_.promised = sum_workload(matches_, Seats::kPromised, machine_count);
+  update_plan();
+}
+
+void CapacityController::update_for_queue() {
+  if (context_.peer_delay.is_congested(context_.get_now())) {
+    update_plan();
+  }
+}
+
+void CapacityController::update_plan() {
+  const TimePoint now = context_.get_now();
+  input_.queue_delay = context_.peer_delay.get_queue_delay(now);
+  input_.is_congested = context_.peer_delay.is_congested(now);
+  input_.is_slow = context_.peer_delay.is_slow();
+  input_.was_busy = plan_.is_busy;
+  input_.max_rate_limit =
+      now < earliest_raise_time_ ? plan_.load_rate_limit : kMaxSnapshotRateLimit;
+  const CapacityPlan previous = std::exchange(plan_, plan_capacity(input_));
+  if (plan_.load_rate_limit < previous.load_rate_limit) {
+    earliest_raise_time_ = now + kRaiseDelay;
+  }
+  context_.commit_pacer.set_busy(plan_.is_busy);
+  gateway_.set_busy(plan_.coalesces_events);
+  gateway_.set_congested(input_.is_congested);
+  if (plan_.snapshot_rate_limit != previous.snapshot_rate_limit) {
+    for (const auto& match : matches_) {
+      match->set_snapshot_rate_limit(plan_.snapshot_rate_limit);
+    }
+  }
+  report_rate_change();
+}
+
+void CapacityController::report_rate_change() {
+  const int limit = plan_.load_rate_limit;
+  const auto [low, high] = std::minmax(reported_rate_limit_, limit);
+  if (high - low >= kMinReportedRateChange ||
+      (low != high && (low == kMinSnapshotRate || high == kMaxSnapshotRateLimit))) {
+    context_.io.report_event(
+        {.kind = NodeEventKind::kSnapshotRateChanged,
+         .time = context_.get_now(),
+         .detail = fmt::format("{} snapshots/s at load {:.2f}, was {}", limit,
+                               costs_.get_measured_load(), reported_rate_limit_),
+         .snapshot_rate_limit = limit,
+         .previous_snapshot_rate_limit = reported_rate_limit_});
+    reported_rate_limit_ = limit;
+  }
+}
+
+// A spare whose seeder has died counts as load until it is discarded. Only one spare of a match
+// will be listed, so another one adds nothing. Nor does a new match's standby that was expected.
+Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
+  const auto is_same_match = [&](const auto& match) {
+    return match->is_active() && match->get_spec().match_id == replica.spec.match_id;
+  };
+  const bool is_counted = replica.is_new_match ? input_.promised.hosted.standby_ticks >
+                                                     input_.current.hosted.standby_ticks
+                                               : std::ranges::any_of(matches_, is_same_match);
+  Demand demand;
+  if (replica.is_primary) {
+    demand.add_primary(replica.spec.tick_rate, replica.spec.player_capacity);
+    // This worker stands by for as many matches of others.
+    demand.standby_ticks =
+        std::clamp(replica.spec.standby_count, 0, kMaxStandbyCount) * demand.primary_ticks;
+  } else if (!is_counted) {
+    demand.add_standby(replica.spec.tick_rate);
+  }
+  return demand;
+}
+
+bool CapacityController::can_fit(const Demand& demand, double headroom) const {
+  return input_.steady_costs.project_load(demand, kMinSnapshotRate) <= std::max(headroom, 0.0);
+}
+
+bool CapacityController::has_capacity(const ReplicaDescription& replica) const {
+  return can_fit(get_demand(replica), get_headroom(plan_.headroom, replica));
+}
+
+bool CapacityController::admit_replica(const ReplicaDescription& replica) {
+  if (has_capacity(replica)) {
+    return true;
+  }
+  count_refused_demand(get_demand(replica));
+  return false;
+}
+
+// The session counts from now, because it appears in its match only with the next tick.
+bool CapacityController::admit_join(bool is_spectator) {
+  Demand session;
+  session.add_sessions(input_.promised.hosted.get_max_tick_rate(), 1);
+  if (!can_fit(session, is_spectator ? plan_.headroom.new_work : plan_.headroom.seat)) {
+    count_refused_demand(session);
+    return false;
+  }
+  input_.current.hosted.add_demand(session);
+  input_.promised.hosted.add_demand(session, is_spectator ? 1 : 0);
+  update_plan();
+  return true;
+}
+
+// The rate is at its minimum already, unless `demand` alone is larger than the rest of the worker.
+// Promise 5 puts the lower rate before that refusal too, so one plan includes the demand.
+void CapacityController::count_refused_demand(const Demand& demand) {
+  const Demand promised = input_.promised.hosted;
+  input_.promised.hosted.add_demand(demand);
+  update_plan();
+  earliest_raise_time_ = context_.get_now() + kRaiseDelay;
+  input_.promised.hosted = promised;
+  update_plan();
+}
+
+StandbyRank CapacityController::get_takeover_rank() const {
+  return StandbyRank::of_load(input_.recent_costs.project_load(
+                                  sum_demand(matches_, Seats::kPromised), kMaxSnapshotRateLimit),
+                              context_.peer_delay.was_slow_recently(context_.get_now()));
+}
+
+bool CapacityController::is_idle() const {
+  return matches_.empty() && plan_.snapshot_rate_limit == kMaxSnapshotRateLimit &&
+         !input_.is_congested && costs_.get_measured_load() < 0.01;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,58 @@
+// Gathers the inputs of the capacity policy on one worker, and carries out its plan.
+#pragma once
+
+#include "node/worker/load_balancer.h"
+#include "node/worker/peer_prober.h"
+
+namespace tickwire {
+
+class CapacityController {
+ public:
+  // All arguments must outlive the controller.
+  CapacityController(WorkerContext& context, const HostedMatches& matches,
+                     const WorkerDirectory& directory, ClientGateway& gateway);
+
+  // Call every CostModel::kUpdateInterval unless `is_idle`.
+  void update();
+  // Call when a replica has been added, so that a burst of requests cannot overshoot.
+  void update_demand();
+  // Call before each tick, because a queue in the network cannot wait for the next update.
+  void update_for_queue();
+
+  [[nodiscard]] bool has_capacity(const ReplicaDescription& replica) const;
+  // After either returns false, the snapshot rate is at its minimum.
+  bool admit_replica(const ReplicaDescription& replica);
+  bool admit_join(bool is_spectator);
+
+  // Unlike the rank of the last update, this includes the takeovers that have just been claimed.
+  [[nodiscard]] StandbyRank get_takeover_rank() const;
+  [[nodiscard]] const CapacityPlan& get_plan() const { return plan_; }
+  // True if further updates would change nothing until a replica is added.
+  [[nodiscard]] bool is_idle() const;
+  CostModel& get_cost_model() { return costs_; }
+  [[nodiscard]] const CostModel& get_cost_model() const { return costs_; }
+  PeerProber& get_prober() { return prober_; }
+  [[nodiscard]] const PeerProber& get_prober() const { return prober_; }
+  LoadBalancer& get_balancer() { return balancer_; }
+
+ private:
+  [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
+  [[nodiscard]] bool can_fit(const Demand& demand, double headroom) const;
+  void count_refused_demand(const Demand& demand);
+  void update_plan();
+  void report_rate_change();
+
+  WorkerContext& context_;
+  const HostedMatches& matches_;
+  const WorkerDirectory& directory_;
+  ClientGateway& gateway_;
+  CostModel costs_;
+  CapacityInput input_;
+  CapacityPlan plan_;
+  PeerProber prober_;
+  LoadBalancer balancer_;
+  TimePoint earliest_raise_time_ = TimePoint::min();
+  int reported_rate_limit_ = kMaxSnapshotRateLimit;
+};
+
+}  // namespace tickwire

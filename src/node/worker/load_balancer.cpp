@@ -1,0 +1,136 @@
+#include "node/worker/load_balancer.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// When the load of all workers rises together, as after a failure, each must have measured it
+// before any is asked.
+constexpr Duration kHighLoadDelay = 300ms;
+constexpr Duration kOfferTimeout = 200ms;
+constexpr Duration kHandoverTimeout = 3s;
+// After a handover, a worker measures its costs for this long before it takes another primary. One
+// that has declined is asked again after about as long.
+constexpr Duration kMeasurementTime = 1s;
+
+// Returns the load that `match` has as primary and not as standby.
+double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
+  Demand demand;
+  demand.add_primary(match.get_spec().tick_rate, count_seats(match, Seats::kOccupied));
+  demand.standby_ticks = -demand.primary_ticks;
+  return costs.project_load(demand, is_at_min_rate ? kMinSnapshotRate : kMaxSnapshotRateLimit);
+}
+
+}  // namespace
+
+LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
+                           const CostModel& costs, const CapacityPlan& plan)
+    : context_(context), matches_(matches), costs_(costs), plan_(plan) {
+  context_.rpc.serve<OfferPrimaryRequest>(
+      [this](const OfferPrimaryRequest& offer, const Callback<bool>& respond) {
+        // The answer to the previous offer may have been lost.
+        const bool is_accepted = (has_open_transfer() && transfer_.replica_id == offer.standby_id &&
+                                  transfer_.initial_role == ReplicaRole::kStandby) ||
+                                 can_accept_offer(offer);
+        if (is_accepted) {
+          earliest_accept_time_ = context_.get_now() + kMeasurementTime;
+          transfer_ = {offer.standby_id, ReplicaRole::kStandby,
+                       context_.get_now() + kOfferTimeout + kHandoverTimeout};
+        }
+        respond(is_accepted);
+      });
+}
+
+void LoadBalancer::update() {
+  const TimePoint now = context_.get_now();
+  std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
+  const std::optional<HandoverReason> reason = plan_.handover_reason;
+  if (std::exchange(reason_, reason) != reason) {
+    reason_start_time_ = now;
+  }
+  if (has_open_transfer()) {
+    earliest_accept_time_ = now + kMeasurementTime;
+  } else if (reason && (*reason == HandoverReason::kSlowMachine ||
+                        now - reason_start_time_ >= kHighLoadDelay)) {
+    if (const auto candidate = select_candidate(reason == HandoverReason::kOverload)) {
+      send_offer(*reason, *candidate);
+    }
+  }
+}
+
+// Returns the handover after which the higher of the two loads is lowest. A rank does not tell the
+// load at the minimum rate, so for that only the receiver can decline.
+std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at_min_rate) const {
+  const UnitCosts& costs = costs_.get_steady_costs();
+  std::optional<Candidate> best;
+  std::pair<double, double> best_rank;
+  for (const auto& match : matches_) {
+    if (match->get_replica().get_role() != ReplicaRole::kPrimary ||
+        count_seats(*match, Seats::kOccupied) == 0) {
+      continue;
+    }
+    const double moved_load = get_moved_load(*match, costs, /*is_at_min_rate=*/false);
+    for (const Successor& successor : match->get_replica().list_successors(context_.get_now())) {
+      const double load = successor.rank.get_load() + moved_load;
+      const std::pair rank(std::max(load, plan_.load - moved_load), load);
+      if ((is_at_min_rate || load <= plan_.max_successor_load) && !successor.rank.is_slow &&
+          !retry_times_.contains(successor.endpoint.worker.id) && (!best || rank < best_rank)) {
+        best = {match->get_id(), successor.endpoint, get_moved_load(*match, costs, is_at_min_rate)};
+        best_rank = rank;
+      }
+    }
+  }
+  return best;
+}
+
+void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate) {
+  const OfferPrimaryRequest offer{.standby_id = candidate.standby.id,
+                                  .is_at_min_rate = reason == HandoverReason::kOverload,
+                                  .moved_load = candidate.moved_load,
+                                  .max_successor_load = plan_.max_successor_load};
+  transfer_ = {candidate.primary_id, ReplicaRole::kPrimary,
+               context_.get_now() + kOfferTimeout + kHandoverTimeout};
+  context_.rpc.call(
+      candidate.standby.worker, offer, {kOfferTimeout, /*is_idempotent=*/false},
+      [this, candidate, reason](const Result<bool>& is_accepted) {
+        const TimePoint now = context_.get_now();
+        HostedMatch* const match = find_replica(matches_, candidate.primary_id);
+        if (match != nullptr && is_accepted.is_ok() && *is_accepted) {
+          context_.peer_delay.record_handover();
+          match->request_handover({candidate.standby.id, reason, now + kHandoverTimeout});
+          return;
+        }
+        transfer_ = {};
+        // An offer without an answer may have been lost in this machine's own queue.
+        if (is_accepted.is_ok()) {
+          retry_times_[candidate.standby.worker.id] = now + context_.draw_delay(kMeasurementTime);
+        }
+      });
+}
+
+// Moving clients from one lowered rate to another gains little, so the receiver must keep the full
+// rate. If the sender cannot keep the minimum, the receiver need only have room at that.
+bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
+  const TimePoint now = context_.get_now();
+  const HostedMatch* const match = find_replica(matches_, offer.standby_id);
+  if (!is_accepting_ || now < earliest_accept_time_ || has_open_transfer() || match == nullptr ||
+      match->get_replica().get_role() != ReplicaRole::kStandby ||
+      context_.peer_delay.was_slow_recently(now)) {
+    return false;
+  }
+  // A worker without primaries has not measured what one costs, and a slow one pays more.
+  const double load = std::max(
+      get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate), offer.moved_load);
+  return offer.is_at_min_rate ? load <= plan_.headroom.replacement_standby
+                              : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
+                                    plan_.promised_load + load <= offer.max_successor_load;
+}
+
+bool LoadBalancer::has_open_transfer() const {
+  const HostedMatch* const match = find_replica(matches_, transfer_.replica_id);
+  return context_.get_now() < transfer_.deadline && match != nullptr &&
+         match->get_replica().get_role() == transfer_.initial_role;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,67 @@
+// Hands a primary over when the capacity plan asks for it, to a standby whose worker has room.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "node/worker/match_demand.h"
+
+namespace tickwire {
+
+// Asks the worker of a standby whether it can afford to be that match's primary.
+struct OfferPrimaryRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kOfferPrimary;
+  using Response = bool;
+
+  ReplicaId standby_id = 0;
+  // Set if the sender cannot keep the minimum snapshot rate.
+  bool is_at_min_rate = false;
+  // What the handover would move, by the sender's costs: at the minimum rate or else at the full.
+  double moved_load = 0;
+  double max_successor_load = 0;  // From the sender's plan.
+  TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load)
+};
+
+// A worker takes part in one handover at a time, and the receiver decides by its own current load,
+// so workers that all see the same idle one cannot overload it.
+class LoadBalancer {
+ public:
+  // Serves the offers of other workers. All arguments must outlive the balancer.
+  LoadBalancer(WorkerContext& context, const HostedMatches& matches, const CostModel& costs,
+               const CapacityPlan& plan);
+
+  void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
+  // Call after each regular update of the plan.
+  void update();
+
+ private:
+  struct Candidate {
+    ReplicaId primary_id = 0;
+    ReplicaEndpoint standby;
+    double moved_load = 0;
+  };
+  // The handover that this worker has offered or accepted, by its own replica of the match.
+  struct Transfer {
+    ReplicaId replica_id = 0;
+    ReplicaRole initial_role{};
+    TimePoint deadline = TimePoint::min();
+  };
+
+  [[nodiscard]] std::optional<Candidate> select_candidate(bool is_at_min_rate) const;
+  void send_offer(HandoverReason reason, const Candidate& candidate);
+  [[nodiscard]] bool can_accept_offer(const OfferPrimaryRequest& offer) const;
+  [[nodiscard]] bool has_open_transfer() const;
+
+  WorkerContext& context_;
+  const HostedMatches& matches_;
+  const CostModel& costs_;
+  const CapacityPlan& plan_;
+  bool is_accepting_ = true;
+  std::optional<HandoverReason> reason_;  // At the last update.
+  TimePoint reason_start_time_;
+  Transfer transfer_;
+  TimePoint earliest_accept_time_ = TimePoint::min();
+  std::map<WorkerId, TimePoint> retry_times_;  // Of the workers that have declined.
+};
+
+}  // namespace tickwire

@@ -1,0 +1,91 @@
+#include "node/worker/match_demand.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+namespace tickwire {
+namespace {
+
+// For this long, the empty seats of a new match count as load.
+constexpr Duration kSeatPromiseDuration = 60s;
+
+bool is_leading(const HostedMatch& match) {
+  return match.is_primary() || match.get_replica().is_candidate();
+}
+
+// The standbys of a match share the takeovers of its primary's machine. Returns this worker's
+// share, in whole matches of the mean size, for the machine where that is largest.
+Demand estimate_takeovers(const HostedMatches& matches, Seats seats, std::size_t machine_count) {
+  Demand takeovers;
+  if (machine_count == 1 || machine_count == 2) {
+    return takeovers;  // A match needs two machines to play, so no takeover would help.
+  }
+  Demand promotions;
+  double standby_count = 0;
+  std::map<std::string_view, double> shares;  // By machine.
+  double max_share = 0;
+  for (const auto& match : matches) {
+    if (!match->is_active()) {
+      continue;
+    }
+    const MatchSpec& spec = match->get_spec();
+    if (!is_leading(*match)) {
+      promotions.add_primary(spec.tick_rate, count_seats(*match, seats));
+      ++standby_count;
+      max_share = std::max(
+          max_share, shares[match->get_primary_machine()] += 1.0 / std::max(spec.standby_count, 1));
+    } else if (match->get_replica().get_term() > 1 || !match->is_primary()) {
+      // This match came from another machine, so it occupies the reserve until it ends.
+      Demand promotion;
+      promotion.add_primary(spec.tick_rate, count_seats(*match, seats));
+      takeovers.add_demand(promotion, -1);
+    }
+  }
+  if (standby_count > 0) {
+    takeovers.add_demand(promotions, std::ceil(max_share) / standby_count);
+  }
+  return takeovers;
+}
+
+}  // namespace
+
+std::size_t count_seats(const HostedMatch& match, Seats seats) {
+  const bool is_promised = seats == Seats::kPromised && match.get_age() < kSeatPromiseDuration;
+  return std::max(match.count_replicated_sessions(),
+                  is_promised ? match.get_spec().player_capacity : 0);
+}
+
+Demand sum_demand(const HostedMatches& matches, Seats seats) {
+  Demand demand;
+  double required_standby_ticks = 0;  // By this worker's primaries, on other workers.
+  double unplaced_standby_ticks = 0;
+  for (const auto& match : matches) {
+    if (!match->is_active()) {
+      continue;
+    }
+    const MatchSpec& spec = match->get_spec();
+    if (is_leading(*match)) {
+      demand.add_primary(spec.tick_rate, count_seats(*match, seats));
+      const int standby_ticks = spec.standby_count * spec.tick_rate;
+      required_standby_ticks += standby_ticks;
+      unplaced_standby_ticks +=
+          match->get_replica().get_role() == ReplicaRole::kCreating ? standby_ticks : 0;
+    } else {
+      demand.add_standby(spec.tick_rate);
+    }
+  }
+  // In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
+  // all were full of primaries by then, every creation would fail.
+  if (seats == Seats::kPromised) {
+    demand.standby_ticks +=
+        std::clamp(required_standby_ticks - demand.standby_ticks, 0.0, unplaced_standby_ticks);
+  }
+  return demand;
+}
+
+Workload sum_workload(const HostedMatches& matches, Seats seats, std::size_t machine_count) {
+  return {sum_demand(matches, seats), estimate_takeovers(matches, seats, machine_count)};
+}
+
+}  // namespace tickwire

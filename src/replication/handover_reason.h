@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace tickwire {
+
+enum class HandoverReason : std::uint8_t {
+  // The primary finds these itself.
+  kDiverged,
+  kLeaving,
+  kSlowDisk,
+  kUnheardByClients,
+  // Its worker requests these, and names the successor.
+  kSlowMachine,
+  kOverload,
+  kHighLoad,
+};
+
+// Returns the reason as a clause, for events.
+[[nodiscard]] constexpr std::string_view describe_reason(HandoverReason reason) {
+  switch (reason) {
+    case HandoverReason::kDiverged:
+      return "the primary has diverged";
+    case HandoverReason::kLeaving:
+      return "the primary is leaving";
+    case HandoverReason::kSlowDisk:
+      return "the primary's disk keeps events from being saved";
+    case HandoverReason::kUnheardByClients:
+      return "most clients do not hear the primary";
+    case HandoverReason::kSlowMachine:
+      return "the machine is slower than its peers";
+    case HandoverReason::kOverload:
+      return "the worker cannot keep the minimum snapshot rate";
+    case HandoverReason::kHighLoad:
+      break;
+  }
+  return "the worker's load is high";
+}
+
+}  // namespace tickwire
