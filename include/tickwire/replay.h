@@ -81,7 +81,8 @@ class Replay {
   // Both verify the state hash of every tick that they pass, and return kDataLoss if the game
   // does not reproduce it. After such an error, the replay is at the last tick that it verified.
   //
-  // Goes to `tick`, in either direction. Returns kNotFound, and stays, if the journals lack it.
+  // Goes to `tick`, in either direction. Returns kNotFound, and stays, if the journals lack it. It
+  // skips a divergence if the match had changed to state frames by `tick`.
   Status seek(Tick tick);
   // Goes to the next tick that the journals have. Returns kFailedPrecondition at the end.
   Status advance();

@@ -138,7 +138,14 @@ Result<Tick> play_to_target(Replay& replay, const ReplayArguments& arguments) {
   Tick verified_count = 0;
   while (!has_reached_target(replay, arguments) && !replay.is_at_end()) {
     const Tick next_tick = replay.get_world().get_tick() + 1;
-    TICKWIRE_RETURN_IF_ERROR(replay.advance());
+    if (const Status status = replay.advance(); !status.is_ok()) {
+      // A match whose game has diverged has a full state soon afterwards.
+      if (!arguments.tick || !replay.seek(*arguments.tick).is_ok()) {
+        return status;
+      }
+      fmt::print(stderr, "warning: {}; continued from a later state\n", status.get_message());
+      break;
+    }
     verified_count += replay.get_world().get_tick() == next_tick ? 1 : 0;
   }
   if (arguments.event && !has_reached_target(replay, arguments)) {

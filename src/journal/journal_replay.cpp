@@ -33,12 +33,14 @@ Status JournalReplay::seek(Tick tick) {
     TICKWIRE_RETURN_IF_ERROR(restart_before(tick));
   }
   while (match_->get_tick() < tick) {
-    TICKWIRE_RETURN_IF_ERROR(advance());
+    TICKWIRE_RETURN_IF_ERROR(advance_toward(tick));
   }
   return {};
 }
 
-Status JournalReplay::advance() {
+Status JournalReplay::advance() { return advance_toward(0); }
+
+Status JournalReplay::advance_toward(Tick target_tick) {
   check(match_ != nullptr && !is_at_end(), "the replay has no next tick");
   const Tick tick = match_->get_tick() + 1;
   const ReplicaLog& log = *find_reaching_piece(journal_, tick).log;
@@ -53,18 +55,33 @@ Status JournalReplay::advance() {
     TICKWIRE_RETURN_IF_ERROR(setup);
     match_->replace_game(*std::move(setup));
   }
-  if (Status status = match_->apply_frame(frame_); !status.is_ok()) {
+  if (Status status = match_->apply_frame(frame_);
+      !status.is_ok() && !skip_to_full_state(target_tick)) {
     restore_tick(tick - 1);
     return status;
   }
   has_frame_ = true;
-  if (checkpoint_interval_ != 0 && tick % checkpoint_interval_ == 0 &&
-      !checkpoints_.contains(tick)) {
+  if (checkpoint_interval_ != 0 && frame_.tick % checkpoint_interval_ == 0 &&
+      !checkpoints_.contains(frame_.tick)) {
     if (Result<Bytes> checkpoint = match_->save_checkpoint(); checkpoint.is_ok()) {
-      checkpoints_[tick] = *std::move(checkpoint);
+      checkpoints_[frame_.tick] = *std::move(checkpoint);
     }
   }
   return {};
+}
+
+bool JournalReplay::skip_to_full_state(Tick target_tick) {
+  for (Tick tick = match_->get_tick() + 1; tick <= target_tick; ++tick) {
+    const ReplicaLog& log = *find_reaching_piece(journal_, tick).log;
+    if (log.seed.tick >= tick || !log.read_frame(tick, frame_, buffer_).is_ok() ||
+        !match_->recover_frame(frame_).is_ok()) {
+      return false;
+    }
+    if (match_->get_tick() == tick) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // A failed step leaves a state that no replica ever had. A game that is not deterministic may fail

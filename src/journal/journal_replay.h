@@ -18,7 +18,8 @@ class JournalReplay {
   // From now on, keeps about 64 checkpoints in memory, which make seeking backwards fast.
   void enable_checkpoints();
   // Simulates forward to `tick`, from the nearest of the current tick, a checkpoint and a seed.
-  // Returns kNotFound if the journal lacks the tick.
+  // Returns kNotFound if the journal lacks the tick. Skips from a tick that the game does not
+  // reproduce to the next full state, if there is one up to `tick`.
   Status seek(Tick tick);
   // Goes to the next tick that the journal has: by one frame, or to the seed after a gap. Requires
   // `!is_at_end()`.
@@ -31,6 +32,8 @@ class JournalReplay {
   [[nodiscard]] const Frame* get_frame() const { return has_frame_ ? &frame_ : nullptr; }
 
  private:
+  Status advance_toward(Tick target_tick);
+  [[nodiscard]] bool skip_to_full_state(Tick target_tick);
   void restore_tick(Tick tick);
   Status restart_before(Tick tick);
   [[nodiscard]] Tick find_start_tick(Tick tick) const;

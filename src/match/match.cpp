@@ -12,6 +12,7 @@ namespace tickwire {
 namespace {
 
 thread_local std::atomic<const Match*> executing_match = nullptr;
+thread_local std::atomic<bool> is_restoring = false;
 
 // A signal handler that sees a match here may use everything else on this thread.
 void set_executing_match(const Match* match) {
@@ -277,7 +278,10 @@ Status Match::prepare_game(bool requires_equal_bytes) {
   if (!is_game_unused()) {
     return {};
   }
-  TICKWIRE_RETURN_IF_ERROR(simulation.restore_game());
+  is_restoring = true;
+  const Status status = catch_game_exception([&] { return simulation.restore_game(); });
+  is_restoring = false;
+  TICKWIRE_RETURN_IF_ERROR(status);
   if (requires_equal_bytes &&
       !std::ranges::equal(simulation.save_game(), parts_->state.private_state.get_bytes())) {
     return make_error(StatusCode::kDataLoss,
@@ -375,6 +379,8 @@ const std::string& Match::get_result() const { return parts_->state.header.resul
 bool Match::is_executing() const { return executing_match == this; }
 
 bool Match::is_executing_on_this_thread() { return executing_match != nullptr; }
+
+bool Match::is_restoring_on_this_thread() { return is_restoring; }
 
 PlayerIndex Match::get_executing_player() const {
   return parts_->simulation.get_executing_player();

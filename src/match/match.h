@@ -90,9 +90,10 @@ class Match {
   // and `is_executing` attributes its crash to this match.
   Status call_game_code(const std::function<void()>& function) const;
 
-  // These three are safe in a signal handler on the thread that steps the match.
+  // These four are safe in a signal handler on the thread that steps the match.
   [[nodiscard]] bool is_executing() const;
   [[nodiscard]] static bool is_executing_on_this_thread();  // Any match.
+  [[nodiscard]] static bool is_restoring_on_this_thread();  // Any match, in Game::restore.
   // The player whose join, input or command the game is handling, or kNoPlayer.
   [[nodiscard]] PlayerIndex get_executing_player() const;
 

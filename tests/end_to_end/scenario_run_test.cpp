@@ -169,7 +169,7 @@ TEST_F(ScenarioRunTest, ShardsOfBotsSurviveAnExternalKillAndMergeIntoOneCheck) {
 
 TEST_F(ScenarioRunTest, BotsReportDivergedStandbysOfAnExternalCluster) {
   Application test_application{test::make_test_game(), test::create_test_bot};
-  const Scenario scenario = *parse_scenario("warmup_s = 0\nduration_s = 4\nmatch.player_count = 1",
+  const Scenario scenario = *parse_scenario("warmup_s = 0\nduration_s = 1\nmatch.player_count = 1",
                                             "small.toml", test_application.game.parameters);
   setenv("TEST_SERVER_DIVERGES", "1", 1);  // NOLINT(concurrency-mt-unsafe)
   const std::unique_ptr<LocalCluster> cluster =

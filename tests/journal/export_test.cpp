@@ -124,5 +124,42 @@ TEST_F(JournalTest, ReplayStopsBeforeAFrameWhoseHashDiffers) {
   EXPECT_EQ(replay.get_match().get_world(), expected_world);
 }
 
+TEST_F(JournalTest, ReplayFollowsEveryChangeOfTheFrameKindInBothDirections) {
+  std::vector<World> expected_worlds;
+  for (const FrameKind kind :
+       {FrameKind::kState, FrameKind::kInput, FrameKind::kState, FrameKind::kInput}) {
+    primary.set_frame_kind(kind);
+    commit_ticks(200);
+    expected_worlds.push_back(primary.get_match().get_world());
+  }
+  const JournalIndex index = scan_journal(node.get_disk());
+  const MatchJournal journal(index.logs.at(0), {});
+  JournalReplay replay(game, journal);
+  replay.enable_checkpoints();
+  for (const Tick phase : {4, 3, 2, 1, 4}) {
+    ASSERT_TRUE(replay.seek(200 * phase).is_ok());
+    EXPECT_EQ(replay.get_match().get_world(), expected_worlds[phase - 1]);
+  }
+}
+
+TEST_F(JournalTest, SeekSkipsFromADivergenceToTheFullState) {
+  commit_ticks(9);
+  Frame frame = primary.run_tick();
+  frame.inputs[0].input.values[0] ^= 1;
+  node.append_frame(1, frame);
+  commit_ticks(10);
+  primary.set_frame_kind(FrameKind::kFullState);
+  commit_ticks(1);
+  primary.set_frame_kind(FrameKind::kState);
+  commit_ticks(9);
+  const JournalIndex index = scan_journal(node.get_disk());
+  const MatchJournal journal(index.logs.at(0), {});
+  JournalReplay replay(game, journal);
+  EXPECT_THAT(replay.seek(20).get_message(), HasSubstr("tick 10: the state hash"));
+  EXPECT_THAT(replay.advance().get_message(), HasSubstr("tick 10: the state hash"));
+  ASSERT_TRUE(replay.seek(30).is_ok());
+  EXPECT_EQ(*replay.get_match().save_checkpoint(), *primary.get_match().save_checkpoint());
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "match/private_state.h"
@@ -30,6 +31,33 @@ TEST(WorldDeltaTest, ReproducesEveryTickOfRandomWorlds) {
           << "seed " << seed << ", tick " << tick;
     }
   }
+}
+
+// Journals store deltas, so a change of these bytes, also through CodecPlan's motion model, needs a
+// new kFrameFormatVersion and a reader for the old one.
+TEST(WorldDeltaTest, FormatIsThatOfFrameVersion2) {
+  const auto schema = std::make_shared<Schema>();
+  const TypeId type = schema->add_type("body");
+  const IntField position = schema->add_int(type, "position");
+  const IntField velocity = schema->add_int(type, "velocity");
+  const IntField angle = schema->add_int(type, "angle", {.wrap_bits = 8});
+  schema->add_motion(position, velocity, {.denominator = 60, .acceleration = -3});
+  const CodecPlan plan(*WorldLayout::create(schema, std::array<std::size_t, 1>{8}, 2));
+  World previous(plan.layout);
+  for (int index = 0; index < 4; ++index) {
+    previous.set(previous.spawn(type), velocity, 1000 * index - 1470);
+  }
+  World world = previous;
+  world.set(world.get_id(1), position, -70000);
+  world.set(world.get_id(2), angle, 255);
+  world.set_viewer(1, {world.spawn(type), 7});
+  world.set(world.get_id(4), position, 123456);
+  world.despawn(world.get_id(0));
+  WorldAccess::canonicalize(world);
+  Bytes delta;
+  write_world_delta(plan, previous, world, delta);
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(delta, "")),
+            "2e29130004001c002442a6690a788204a0f38821865164fe1107");
 }
 
 TEST(WorldDeltaTest, DeclaredMotionCostsNothingAndAFreeSlotKeepsItsGeneration) {

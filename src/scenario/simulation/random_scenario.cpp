@@ -43,6 +43,7 @@ class ScenarioGenerator {
     draw_long_fault();
     draw_mtu();
     draw_record_fault();
+    draw_game_variant();
     return std::move(scenario_);
   }
 
@@ -100,8 +101,8 @@ class ScenarioGenerator {
     link.options.loss_percent = draw_or_zero(0.7, 10);
   }
 
-  // A heavy game has passive standbys, and a busy worker defers events and fsyncs. Both stay within
-  // a worker's capacity, so faults that add load are not combined with them.
+  // A heavy game stays on state frames, and a busy worker defers events and fsyncs. Both stay
+  // within a worker's capacity, so faults that add load are not combined with them.
   void draw_tick_cost() {
     const auto adds_load = [](const Fault& fault) {
       return fault.action == kCpuOverload || fault.action == kJoinStorm;
@@ -118,6 +119,16 @@ class ScenarioGenerator {
   void draw_mtu() {
     scenario_.links.front().options.mtu =
         choose<std::size_t>({{800, 1}, {1100, 1}, {1228, 1}, {1280, 2}, {1420, 1}, {1500, 4}});
+  }
+
+  void draw_game_variant() {
+    using enum GameVariant;
+    SimulationSection& simulation = scenario_.simulation;
+    simulation.game_variant = choose<GameVariant>(
+        {{kNondeterministic, 10}, {kUnchanged, 5}, {kSelfChecking, 4}, {kMisdeclared, 1}});
+    if (simulation.game_variant != kUnchanged) {
+      simulation.private_state_kib = choose<int>({{0, 35}, {2, 5}, {8, 6}, {64, 4}});
+    }
   }
 
   // Some state exists only in an old match: its first events are older than a client's backlog may

@@ -4,12 +4,14 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "match/fault_injection.h"
 #include "support/test_game.h"
 #include "tickwire/server.h"
 
 namespace {
 
-// Each process computes another state.
+// Each process computes another state. It saves too much for a state frame, so its standbys
+// simulate it on a machine of any speed.
 class DivergingGame : public tickwire::test::TestGame {
  public:
   using TestGame::TestGame;
@@ -21,6 +23,10 @@ class DivergingGame : public tickwire::test::TestGame {
     world.for_each(schema.scoreboard,
                    [&](tickwire::ObjectId id) { world.set(id, schema.total_hit_count, getpid()); });
   }
+  void save(tickwire::Bytes& output) const override {
+    output.resize(tickwire::kMaxSavedStateBytes + 1);
+  }
+  tickwire::Status load(tickwire::ByteSpan /*saved*/) override { return {}; }
 };
 
 // Never returns from the commands "loop" and "block", of a player or of the backend.
@@ -50,6 +56,16 @@ class LoopingGame : public tickwire::test::TestGame {
   }
 };
 
+class UnrestorableGame : public tickwire::test::TestGame {
+ public:
+  using TestGame::TestGame;
+
+  tickwire::Status load(tickwire::ByteSpan /*saved*/) override {
+    tickwire::raise_segmentation_fault();
+    return {};
+  }
+};
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -57,6 +73,11 @@ int main(int argc, char** argv) {
   tickwire::GameDefinition game = std::getenv("TEST_SERVER_DIVERGES") != nullptr
                                       ? tickwire::test::make_test_game<DivergingGame>()
                                       : tickwire::test::make_test_game<LoopingGame>();
+  game.create_match = [create = game.create_match](const tickwire::MatchInfo& info) {
+    return info.match_id == "crashes-in-restore"
+               ? tickwire::MatchSetup{.game = std::make_unique<UnrestorableGame>(info)}
+               : create(info);
+  };
   game.build = TEST_SERVER_BUILD;
   // NOLINTNEXTLINE(concurrency-mt-unsafe)
   if (std::getenv("TEST_SERVER_HAS_INVALID_SCHEMA") != nullptr) {
