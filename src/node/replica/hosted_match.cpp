@@ -144,8 +144,10 @@ void HostedMatch::send_crash_notice() {
   }
 }
 
+// A match that failed over because of another one's slow Game::restore would stall its next worker
+// in the same way, and so on.
 void HostedMatch::send_stall_notice() {
-  if (runner_ && runner_->get_match().is_executing()) {
+  if (runner_ && (runner_->get_match().is_executing() || Match::is_restoring_on_this_thread())) {
     replica_.send_stall_notice();
   }
 }
