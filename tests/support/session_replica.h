@@ -32,7 +32,7 @@ class SessionIo : public WorkerIo {
   void complete_control_request(std::uint64_t /*id*/, ControlResponse /*response*/) override {
     refuse_call();
   }
-  void record_tick_start_delay(Duration /*delay*/) override { refuse_call(); }
+  void record_tick_delay(TickStage /*stage*/, Duration /*delay*/) override { refuse_call(); }
   void record_work(WorkKind /*kind*/, std::size_t /*count*/) override { refuse_call(); }
 
   RecordingSink sink;

@@ -33,6 +33,10 @@ bool PrimaryPipeline::update_leadership() {
     runner_.get_sessions().become_primary(term_, replica_.get_start_time(), context_.get_now());
   }
   frame_timer_.finish_round_trips(replica_, context_);
+  if (const Tick tick = replica_.get_replicated_tick();
+      std::exchange(replicated_tick_, tick) < tick) {
+    record_tick_delay(TickStage::kReplicated, tick);
+  }
   is_release_pending_ |= is_new_term || replica_.get_replicated_tick() > released_tick_ ||
                          count_events_through(replica_.get_saved_tick()) > released_event_count_;
   return is_new_term;
@@ -49,7 +53,7 @@ Status PrimaryPipeline::run_tick() {
          fmt::format("the schedule moved by {:.0f} ms", to_milliseconds(stall))});
   }
   const Duration delay = now - get_next_tick_time();
-  context_.io.record_tick_start_delay(delay);
+  context_.io.record_tick_delay(TickStage::kStarted, delay);
   const int tick_rate = runner_.get_match().get_spec().tick_rate;
   const bool is_catching_up = replica_.get_tick_time(runner_.get_tick() + 2) <= now;
   TICKWIRE_RETURN_IF_ERROR(runner_.produce_frame(term_, is_catching_up));
@@ -82,6 +86,9 @@ void PrimaryPipeline::release_output() {
   const Tick saved_tick = std::min(replica_.get_saved_tick(), runner_.get_tick());
   if (std::exchange(released_tick_, replicated_tick) < replicated_tick) {
     last_replication_time_ = context_.get_now();
+    if (is_leading()) {
+      record_tick_delay(TickStage::kReleased, replicated_tick);
+    }
   }
   released_event_count_ = count_events_through(saved_tick);
   is_release_pending_ = false;
@@ -110,6 +117,10 @@ TimePoint PrimaryPipeline::poll_release_time() {
 
 TimePoint PrimaryPipeline::get_next_tick_time() const {
   return replica_.get_tick_time(runner_.get_tick() + 1);
+}
+
+void PrimaryPipeline::record_tick_delay(TickStage stage, Tick tick) {
+  context_.io.record_tick_delay(stage, context_.get_now() - replica_.get_tick_time(tick));
 }
 
 EventSequence PrimaryPipeline::count_events_through(Tick tick) const {

@@ -38,6 +38,7 @@ class PrimaryPipeline {
   [[nodiscard]] TimePoint get_next_tick_time() const;
 
  private:
+  void record_tick_delay(TickStage stage, Tick tick);
   [[nodiscard]] EventSequence count_events_through(Tick tick) const;
 
   WorkerContext& context_;
@@ -45,6 +46,7 @@ class PrimaryPipeline {
   Replica& replica_;
   MatchRunner& runner_;
   Term term_ = 0;  // In which the sessions act as primary, or 0.
+  Tick replicated_tick_ = 0;
   Tick released_tick_ = 0;
   EventSequence released_event_count_ = 0;
   FrameTimer frame_timer_;

@@ -24,6 +24,9 @@ enum class WorkKind : std::uint8_t {
 // What a background task does, from which the simulator derives its duration.
 enum class BackgroundWork : std::uint8_t { kGameLoad, kCheckpoint, kDestruction };
 
+// A primary reports how long after a tick's scheduled time it reaches each of these.
+enum class TickStage : std::uint8_t { kStarted, kReplicated, kReleased };
+
 // No function blocks or calls back into the Worker.
 class WorkerIo {
  public:
@@ -51,7 +54,7 @@ class WorkerIo {
   virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
 
   virtual void report_event(const NodeEvent& event) = 0;
-  virtual void record_tick_start_delay(Duration delay) = 0;
+  virtual void record_tick_delay(TickStage stage, Duration delay) = 0;
   // Called after the work is done. Fault injection adds the cost of a heavier game here.
   virtual void record_work(WorkKind kind, std::size_t count) = 0;
 };

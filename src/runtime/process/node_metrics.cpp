@@ -21,6 +21,12 @@ void set_value(prometheus::Gauge& gauge, Number value) {
   gauge.Set(static_cast<double>(value));
 }
 
+void observe_delays(prometheus::Histogram& histogram, std::span<const Duration> delays) {
+  for (const Duration delay : delays) {
+    histogram.Observe(to_seconds(delay));
+  }
+}
+
 }  // namespace
 
 // The series that alerts read exist from the start, so that their first increase is visible.
@@ -43,11 +49,15 @@ void NodeMetrics::record_worker_report(std::size_t worker_index, const WorkerRep
   for (const NodeEvent& event : report.events) {
     get_event_counter(event.kind).Increment();
   }
-  prometheus::Histogram& delays = get_histogram("tickwire_tick_start_delay_seconds",
-                                                "A tick's actual start minus its scheduled time");
-  for (const Duration delay : report.tick_start_delays) {
-    delays.Observe(to_seconds(delay));
-  }
+  observe_delays(get_histogram("tickwire_tick_start_delay_seconds",
+                               "A tick's actual start minus its scheduled time"),
+                 report.tick_start_delays);
+  observe_delays(get_histogram("tickwire_tick_replication_delay_seconds",
+                               "From a tick's scheduled time until a standby has acknowledged it"),
+                 report.tick_replication_delays);
+  observe_delays(get_histogram("tickwire_tick_release_delay_seconds",
+                               "From a tick's scheduled time until its snapshots are released"),
+                 report.tick_release_delays);
   set_total(get_counter("tickwire_worker_busy_seconds_total",
                         "Time that the worker spent not waiting", {{"worker", worker}}),
             to_seconds(report.busy_time));

@@ -26,6 +26,9 @@ struct WorkerReport {
   // Since this worker's previous report.
   std::vector<NodeEvent> events;
   std::vector<Duration> tick_start_delays;
+  // These two are only for the metrics, and not in the report file.
+  std::vector<Duration> tick_replication_delays;
+  std::vector<Duration> tick_release_delays;
   // Since this worker's start.
   WorkerStats stats;
   TrafficCounters client_traffic;

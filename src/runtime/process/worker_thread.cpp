@@ -99,8 +99,10 @@ void WorkerThread::complete_control_request(std::uint64_t request_id, ControlRes
   entry.mapped()(std::move(response));
 }
 
-void WorkerThread::record_tick_start_delay(Duration delay) {
-  report_.tick_start_delays.push_back(delay);
+void WorkerThread::record_tick_delay(TickStage stage, Duration delay) {
+  const std::array lists{&report_.tick_start_delays, &report_.tick_replication_delays,
+                         &report_.tick_release_delays};
+  lists.at(static_cast<std::size_t>(stage))->push_back(delay);
 }
 
 void WorkerThread::record_work(WorkKind kind, std::size_t count) {
@@ -241,6 +243,8 @@ void WorkerThread::publish_report(TimePoint now) {
   reports_.produce([&](Bytes& output) { append_worker_report(report_, output); });
   report_.events.clear();
   report_.tick_start_delays.clear();
+  report_.tick_replication_delays.clear();
+  report_.tick_release_delays.clear();
   cpu_time_at_report_ = read_thread_cpu_time();
 }
 

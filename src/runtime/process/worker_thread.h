@@ -61,7 +61,7 @@ class WorkerThread final : private WorkerIo {
                               std::function<void()> task) override;
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override { report_.events.push_back(event); }
-  void record_tick_start_delay(Duration delay) override;
+  void record_tick_delay(TickStage stage, Duration delay) override;
   void record_work(WorkKind kind, std::size_t count) override;
 
   void run_loop(WorkerOptions options);

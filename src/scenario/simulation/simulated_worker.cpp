@@ -326,8 +326,8 @@ void SimulatedWorker::post_callback(TimePoint time, EventQueue::Callback callbac
   });
 }
 
-void SimulatedWorker::record_tick_start_delay(Duration delay) {
-  if (environment_.observer.record_tick_start_delay) {
+void SimulatedWorker::record_tick_delay(TickStage stage, Duration delay) {
+  if (stage == TickStage::kStarted && environment_.observer.record_tick_start_delay) {
     apply_effect([this, delay] { environment_.observer.record_tick_start_delay(delay); });
   }
 }

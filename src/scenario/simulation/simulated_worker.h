@@ -72,7 +72,7 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
                               std::function<void()> task) override;
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override;
-  void record_tick_start_delay(Duration delay) override;
+  void record_tick_delay(TickStage stage, Duration delay) override;
   void record_work(WorkKind kind, std::size_t count) override;
 
   void run_until(TimePoint end_time) override;
