@@ -5,7 +5,10 @@ namespace {
 
 // The unacknowledged bytes: this many, or the frames of this time if they are more.
 constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10;
-constexpr Duration kWindowTime = 150ms;
+constexpr Duration kWindowTime = 500ms;
+// One answer causes the repair of at most this many bytes, or of two frames. A longer burst
+// overruns the queues on the path, and if it is reordered, the replay window of the peer link.
+constexpr std::size_t kMinRepairBurstBytes = std::size_t{64} << 10;
 // Covers the other tasks that a standby's worker may run before it reads its socket.
 constexpr Duration kAckDelayAllowance = 3ms;
 constexpr int kMaxBackoffExponent = 4;
@@ -42,6 +45,7 @@ void Follower::start_term(Term term, TimePoint now) {
   progress_.seal_time.reset();
   acknowledged_offset_.reset();
   answered_sequence_ = sequence_;
+  pending_repairs_.clear();
   sent_offset_ = state_->log.get_end_offset();
   send_probe(now);
 }
@@ -226,30 +230,41 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
 void Follower::advance_stream(const AckMessage& ack, TimePoint now) {
   acknowledged_offset_ = std::max(acknowledged_offset_.value_or(0), ack.end_offset);
   sent_offset_ = std::max(sent_offset_, *acknowledged_offset_);
-  if (ack.sequence > repair_sequence_) {
+  if (ack.sequence == answered_sequence_) {
+    // The answer shows the outcome of the repairs that were sent up to its message.
+    std::erase_if(pending_repairs_,
+                  [&](const PendingRepair& repair) { return repair.sequence <= ack.sequence; });
     repeat_ranges(ack.missing_ranges, now);
   }
   send_new_slices({}, now);
 }
 
 void Follower::repeat_ranges(std::span<const LogRange> ranges, TimePoint now) {
+  const std::size_t pending_count = pending_repairs_.size();
   const LogOffset window_end = std::min(sent_offset_, get_window_end());
-  std::optional<LogRange> pending_range;
+  std::size_t budget_bytes = std::max(kMinRepairBurstBytes, 2 * state_->log.get_mean_frame_bytes());
+  std::size_t index = 0;
   for (const LogRange& range : ranges) {
-    const LogOffset offset = std::max(range.offset, *acknowledged_offset_);
+    LogOffset offset =
+        std::max({range.offset, *acknowledged_offset_, state_->log.get_start().offset});
     const LogOffset end = std::min(range.offset + range.size, window_end);
-    if (offset >= end || offset < state_->log.get_start().offset) {
-      continue;
+    while (offset < end && budget_bytes > 0) {
+      const LogRange pending =
+          index < pending_count ? pending_repairs_[index].range : LogRange{end};
+      if (const LogOffset gap_end = std::min(pending.offset, end); offset < gap_end) {
+        const std::size_t size = std::min<std::size_t>(gap_end - offset, budget_bytes);
+        budget_bytes -= size;
+        pending_repairs_.push_back({{offset, size}, sequence_ + 1});
+      }
+      offset = std::max(offset, pending.offset + pending.size);
+      index += pending.offset + pending.size <= end && index < pending_count ? 1 : 0;
     }
-    if (pending_range) {
-      send_range(*pending_range, {}, /*is_last=*/false, now);
-    }
-    pending_range = {offset, end - offset};
   }
-  if (pending_range) {
-    repair_sequence_ = sequence_;
-    send_range(*pending_range, {}, /*is_last=*/true, now);
+  for (index = pending_count; index < pending_repairs_.size(); ++index) {
+    send_range(pending_repairs_[index].range, {}, index + 1 == pending_repairs_.size(), now);
   }
+  std::ranges::sort(pending_repairs_, {},
+                    [](const PendingRepair& repair) { return repair.range.offset; });
 }
 
 void Follower::record_round_trip(std::uint64_t sequence, TimePoint now) {

@@ -74,6 +74,12 @@ class Follower {
   [[nodiscard]] std::string_view describe_condition() const;
 
  private:
+  // A range that has been repeated, and is not repeated again before `sequence` is answered.
+  struct PendingRepair {
+    LogRange range;
+    std::uint64_t sequence = 0;
+  };
+
   enum class Phase : std::uint8_t { kQuerying, kLoadingGame, kAwaitingSeed, kSeeding, kStreaming };
 
   void update_seeding(TimePoint now);
@@ -104,7 +110,7 @@ class Follower {
   LogOffset sent_offset_ = 0;
   std::optional<LogOffset> acknowledged_offset_;  // Unknown before the term's first answer.
   std::uint64_t sequence_ = 0;
-  std::uint64_t repair_sequence_ = 0;  // Gaps reported for messages up to this one are handled.
+  std::vector<PendingRepair> pending_repairs_;  // Disjoint, by offset.
   std::uint64_t answered_sequence_ = 0;
   TimePoint redundancy_end_time_ = TimePoint::min();
 
