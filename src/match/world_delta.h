@@ -1,5 +1,5 @@
 // The change of a World over one tick, as a state frame stores it. It covers every field, the
-// generations of free slots and the viewers. docs/journals.md describes the format, which
+// generations of free slots and the viewers. docs/frames.md describes the format, which
 // kFrameFormatVersion versions.
 #pragma once
 
