@@ -174,13 +174,16 @@ TEST_P(UdpClientTest, TakesANewPortWhenNothingReachesTheOldOne) {
 }
 
 TEST_P(UdpClientTest, LackOfDescriptorsIsAnError) {
+  // UBSan needs descriptors for its first check of each polymorphic type, so those come first.
+  ASSERT_TRUE(UdpClient::connect(options, token).is_ok());
+  const std::string expected_message = std::system_category().message(EMFILE);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const rlimit zero_limit{0, limit.rlim_max};
   setrlimit(RLIMIT_NOFILE, &zero_limit);
   const Result<UdpClient> client = UdpClient::connect(options, token);
   setrlimit(RLIMIT_NOFILE, &limit);
-  EXPECT_THAT(client.get_status().get_message(), testing::HasSubstr("Too many open files"));
+  EXPECT_THAT(client.get_status().get_message(), testing::HasSubstr(expected_message));
 }
 
 TEST_P(UdpClientTest, SlowFramesSubmitSeveralInputsEach) {
