@@ -42,7 +42,7 @@ The test runs tayga in a network namespace, with the resolver's answer in a host
 ## The socket
 
 Asio opened its sockets without close-on-exec, so a crash reporter or a launcher inherited them. It also held further descriptors for its
-reactor, and its constructor threw when none was left. The client needs six system calls, so it now makes them itself, and has one dependency less.
+reactor. The client needs only a handful of system calls, so it now makes them itself, and has one dependency less.
 
 Errors that mean a dead socket reopen it within the same send. After `EBADF` or `ENOTSOCK` the descriptor is abandoned and not closed, because its number
 may belong to the application by now. A list of errors cannot be complete, and a socket can die without one, so 3 s without
