@@ -1,5 +1,6 @@
 #include "journal/archive_store.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "common/error.h"
@@ -8,7 +9,6 @@
 namespace tickwire {
 namespace {
 
-constexpr const char* kTemporaryName = "archive.tmp";
 constexpr const char* kOriginsName = "origins.two";
 
 Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& name,
@@ -30,6 +30,7 @@ std::string make_orphan_name(std::string_view match_id, ReplicaId replica_id) {
 }  // namespace
 
 Result<ArchiveRecovery> ArchiveStore::recover_copies() {
+  std::ignore = remove_stale_scratch_files(files_, recovery_range_.last);  // They only take space.
   JournalIndex index = scan_journal(files_, {.segments = recovery_range_});
   if (index.has_read_error) {
     return Status(StatusCode::kUnavailable, index.corruptions.back());
@@ -68,29 +69,50 @@ Result<ArchiveOrigins> ArchiveStore::attach_to_store(const StoreAttachment& atta
   return origins;
 }
 
+Result<EventLog> ArchiveStore::read_journaled_events(const std::string& match_id,
+                                                     ReplicaId replica_id) const {
+  const JournalIndex index =
+      scan_journal(files_, {.match_id = match_id, .segments = {.first = recovery_range_.last + 1}});
+  const auto log = std::ranges::find(index.logs, replica_id, &ReplicaLog::replica_id);
+  if (log == index.logs.end()) {
+    return make_error(StatusCode::kDataLoss, R"(the journal has no log of match "{}")", match_id);
+  }
+  Result<MatchExport> output = export_log(*log);
+  TICKWIRE_RETURN_IF_ERROR(output);
+  return std::move(output->events);
+}
+
 Status ArchiveStore::write_copy(const std::string& match_id, ByteSpan bytes) {
+  ScratchFile file = make_scratch_file(0);
+  std::ignore = file.append(bytes);  // The commit returns its error.
+  return commit_copy(match_id, file);
+}
+
+Status ArchiveStore::commit_copy(const std::string& match_id, ScratchFile& file) {
+  Status status = install_copy(match_id, file);
+  file.remove();
+  return status;
+}
+
+Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file) {
   const Result<ArchiveSummary> existing = verify_copy(match_id);
   if (const StatusCode code = existing.get_status().get_code();
       !existing.is_ok() && code != StatusCode::kNotFound && code != StatusCode::kDataLoss) {
     return existing.get_status();  // It may be the newer one.
   }
-  const Status written = write_temporary_file(bytes);
-  const Result<ArchiveSummary> summary =
-      written.is_ok() ? verify_file(files_, kTemporaryName, match_id) : written;
-  if (summary.is_ok() && (!existing.is_ok() || existing->position < summary->position)) {
-    TICKWIRE_RETURN_IF_ERROR(files_.rename_file(kTemporaryName, make_archive_name(match_id)));
-  } else {
-    std::ignore = files_.remove_file(kTemporaryName);
-  }
+  TICKWIRE_RETURN_IF_ERROR(file.sync());
+  const Result<ArchiveSummary> summary = verify_file(files_, file.get_name(), match_id);
   TICKWIRE_RETURN_IF_ERROR(summary);
-  // Also for an existing copy, whose own directory sync may have failed.
-  return files_.sync_directory();
+  if (!existing.is_ok() || existing->position < summary->position) {
+    return install_file(file, make_archive_name(match_id));
+  }
+  return files_.sync_directory();  // That of the existing copy may have failed.
 }
 
-Result<std::string> ArchiveStore::write_orphaned_copy(const std::string& match_id,
-                                                      ReplicaId replica_id, ByteSpan bytes) {
+Result<std::string> ArchiveStore::commit_orphaned_copy(const std::string& match_id,
+                                                       ReplicaId replica_id, ScratchFile& file) {
   const std::string name = make_orphan_name(match_id, replica_id);
-  TICKWIRE_RETURN_IF_ERROR(replace_file(name, bytes));
+  TICKWIRE_RETURN_IF_ERROR(install_file(file, name));
   return files_.get_path(name);
 }
 
@@ -102,17 +124,15 @@ Result<std::string> ArchiveStore::orphan_copy(const ArchiveSummary& summary) {
 }
 
 Status ArchiveStore::replace_file(const std::string& name, ByteSpan bytes) {
-  TICKWIRE_RETURN_IF_ERROR(write_temporary_file(bytes));
-  TICKWIRE_RETURN_IF_ERROR(files_.rename_file(kTemporaryName, name));
-  return files_.sync_directory();
+  ScratchFile file = make_scratch_file(0);
+  TICKWIRE_RETURN_IF_ERROR(file.append(bytes));
+  return install_file(file, name);
 }
 
-Status ArchiveStore::write_temporary_file(ByteSpan bytes) {
-  std::ignore = files_.remove_file(kTemporaryName);  // A crash may have left one.
-  const auto file = files_.create_file(kTemporaryName);
-  TICKWIRE_RETURN_IF_ERROR(file);
-  TICKWIRE_RETURN_IF_ERROR((*file)->append(bytes));
-  return (*file)->sync();
+Status ArchiveStore::install_file(ScratchFile& file, const std::string& name) {
+  TICKWIRE_RETURN_IF_ERROR(file.sync());
+  TICKWIRE_RETURN_IF_ERROR(files_.rename_file(file.get_name(), name));
+  return files_.sync_directory();
 }
 
 Result<ArchiveReader> ArchiveStore::open_copy(const std::string& match_id) const {

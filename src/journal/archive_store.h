@@ -5,6 +5,7 @@
 
 #include "journal/archive_file.h"
 #include "journal/archive_origins.h"
+#include "journal/scratch_file.h"
 
 namespace tickwire {
 
@@ -26,14 +27,25 @@ class ArchiveStore {
   // stores of the earlier ones. Repeat it after an error.
   Result<ArchiveOrigins> attach_to_store(const StoreAttachment& attachment);
 
-  // Makes `bytes`, from encode_archive, the match's durable copy, unless that is as new and intact.
-  // Returns kDataLoss if `bytes` is corrupt or of another match. Changes nothing if the existing
-  // copy cannot be read.
+  // `file_id` must differ from that of every other scratch file that exists, and from 0.
+  [[nodiscard]] ScratchFile make_scratch_file(std::uint64_t file_id) const {
+    return {files_, recovery_range_.last, file_id};
+  }
+  [[nodiscard]] const FileSystem& get_files() const { return files_; }
+  // Returns all events in the log of a replica of this run. Reads this run's whole journal.
+  [[nodiscard]] Result<EventLog> read_journaled_events(const std::string& match_id,
+                                                       ReplicaId replica_id) const;
+
+  // Makes the archive in `file` the match's durable copy, unless that is as new and intact, and
+  // removes `file`. Returns kDataLoss if it is corrupt or of another match. Changes nothing if the
+  // existing copy cannot be read.
+  Status commit_copy(const std::string& match_id, ScratchFile& file);
+  // The same for `bytes` from encode_archive.
   Status write_copy(const std::string& match_id, ByteSpan bytes);
-  // For a match whose id another match has taken: writes a file that no node reads or deletes, and
-  // returns its path.
-  Result<std::string> write_orphaned_copy(const std::string& match_id, ReplicaId replica_id,
-                                          ByteSpan bytes);
+  // For a match whose id another match has taken: turns `file` into one that no node reads or
+  // deletes, and returns its path.
+  Result<std::string> commit_orphaned_copy(const std::string& match_id, ReplicaId replica_id,
+                                           ScratchFile& file);
   // Turns the copy into such a file.
   Result<std::string> orphan_copy(const ArchiveSummary& summary);
   [[nodiscard]] Result<ArchiveReader> open_copy(const std::string& match_id) const;
@@ -45,7 +57,9 @@ class ArchiveStore {
   Result<bool> remove_copy(const ArchiveSummary& summary);
 
  private:
-  Status write_temporary_file(ByteSpan bytes);
+  Status install_copy(const std::string& match_id, ScratchFile& file);
+  // Renames `file` durably.
+  Status install_file(ScratchFile& file, const std::string& name);
   Status replace_file(const std::string& name, ByteSpan bytes);
 
   FileSystem& files_;

@@ -26,7 +26,7 @@ Status export_frame(const Frame& frame, MatchExport& output) {
                       frame.tick, frame.first_event, output.events.get_next_sequence());
   }
   for (std::size_t index = 0; index < frame.events.size(); ++index) {
-    output.events.append(frame.get_event(index), {});
+    output.events.append(frame.get_event(index), frame.events[index].group_members);
   }
   output.summary.position = {frame.term, frame.tick};
   output.summary.is_over = frame.is_last;
@@ -43,6 +43,9 @@ Result<MatchExport> export_log(const ReplicaLog& log) {
   const Result<Checkpoint> checkpoint = decode_checkpoint(bytes);
   TICKWIRE_RETURN_IF_ERROR(checkpoint);
   TICKWIRE_RETURN_IF_ERROR(read_checkpoint_events(*checkpoint, output.events));
+  Result<EventLog> history = log.read_history();
+  TICKWIRE_RETURN_IF_ERROR(history);
+  output.events.prepend(*std::move(history));
 
   Frame frame;
   Tick tick = log.seed.tick;

@@ -9,7 +9,7 @@ namespace tickwire {
 
 struct MatchExport {
   ArchiveSummary summary;
-  EventLog events;  // From the first of the match. Group membership is not restored.
+  EventLog events;  // An archive file and a version 1 frame lack the members of groups.
 };
 
 // Extends `output` to `frame`. The frames between its position and `frame` must have no events.

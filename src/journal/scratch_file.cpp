@@ -20,8 +20,10 @@ ScratchFile::ScratchFile(FileSystem& files, std::uint64_t run_id, std::uint64_t 
 Status ScratchFile::append(ByteSpan bytes) {
   TICKWIRE_RETURN_IF_ERROR(status_);
   if (file_ == nullptr) {
+    std::ignore = files_->remove_file(name_);  // A failed attempt may have left one.
     auto file = files_->create_file(name_);
-    TICKWIRE_RETURN_IF_ERROR(file);
+    status_ = file.get_status();
+    TICKWIRE_RETURN_IF_ERROR(status_);
     file_ = std::move(*file);
   }
   status_ = file_->append(bytes);

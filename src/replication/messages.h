@@ -44,14 +44,15 @@ struct StandbyHealth {
   bool is_diverged = false;  // Permanently.
   Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
   bool is_game_outdated = false;
+  bool lacks_history = false;  // Only a spare does: see Replica::set_history_missing.
   bool is_leaving = false;
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
   StandbyRank rank;
 
-  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_leaving, is_lagging,
-                  is_probed_by_clients, is_missing_clients, rank)
+  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, lacks_history, is_leaving,
+                  is_lagging, is_probed_by_clients, is_missing_clients, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

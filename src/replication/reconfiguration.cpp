@@ -117,6 +117,7 @@ bool Reconfiguration::is_ready_spare(const Follower& follower, TimePoint now) co
            other.get_progress().held_tick < follower.get_seed_tick();
   };
   return !followers_.is_listed(follower) && follower.is_fit() && follower.is_responsive(now) &&
+         !follower.get_progress().health.lacks_history &&
          follower.get_progress().held_tick + state_.count_ticks(kMaxSpareLag) >=
              state_.replicated_tick &&
          std::ranges::none_of(followers_, precedes_seed);

@@ -150,6 +150,14 @@ Tick Replica::get_diverged_tick() const {
   return primary == nullptr ? 0 : primary->get_diverged_tick();
 }
 
+void Replica::set_history_missing(bool is_missing, TimePoint now) {
+  ReplicaState& state = implementation_->get_state();
+  state.unsynced_events = {};
+  if (std::exchange(state.lacks_history, is_missing) != is_missing) {
+    implementation_->report_and_update(now);
+  }
+}
+
 void Replica::set_game_outdated(bool is_outdated) {
   implementation_->get_state().is_game_outdated = is_outdated;
 }

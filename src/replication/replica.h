@@ -124,6 +124,9 @@ class Replica {
   // Reports that the host must load the game again before it can run a tick. Meanwhile a handover
   // avoids this replica, and a takeover prefers the other standby.
   void set_game_outdated(bool is_outdated);
+  // Reports whether a spare still lacks events that precede its seed. It is not listed until it has
+  // them. Call it again after each part, because a spare that makes no progress is replaced.
+  void set_history_missing(bool is_missing, TimePoint now);
 
   // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
   // ticks are being released, the primary hands over.

@@ -78,6 +78,7 @@ class ReplicaState {
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;
   bool is_game_outdated = false;
+  bool lacks_history = false;
   bool is_leaving = false;
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;

@@ -122,6 +122,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
           .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
                      .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
                      .is_game_outdated = state_.is_game_outdated,
+                     .lacks_history = state_.lacks_history,
                      .is_leaving = state_.is_leaving,
                      .is_lagging = is_lagging,
                      .is_probed_by_clients = state_.is_probed_by_clients,

@@ -248,7 +248,7 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
     return nullptr;
   }
   const Follower& spare = *spares_.begin();
-  return spare.is_responsive(now) ? &spare : nullptr;
+  return spare.is_responsive(now) && !spare.get_progress().health.lacks_history ? &spare : nullptr;
 }
 
 void Takeover::append_fetched_frames() {

@@ -53,6 +53,7 @@ struct SimulationSection {
   double etcd_timeout_percent = 0;    // Requests that time out, and may commit at once or later.
   double failure_timeout_ms = 100;    // WorkerOptions::failure_timeout.
   double extra_snapshot_cost_us = 0;  // Lets a few players overload a worker.
+  int resident_event_kib = 256;       // WorkerOptions::min_resident_event_bytes.
   GameVariant game_variant = GameVariant::kUnchanged;
   int private_state_kib = 0;  // Random bytes that a wrapped game adds to `save`, new in each tick.
 
@@ -65,6 +66,7 @@ struct MatchSection {
   int tick_rate = 60;
   double start_spread_s = 0;
   double extra_tick_cost_us = 0;
+  double extra_load_cost_ms = 0;
   int max_downlink_kbit_s = 0;
 };
 

@@ -120,6 +120,25 @@ TEST_F(GameLoadTest, MatchPlaysWhileItsReplacementStandbyLoads) {
   EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 3);
 }
 
+TEST_F(GameLoadTest, ClientsOutlastTheLoadOfAnOnlyStandby) {
+  for (const bool kills_primary : {false, true}) {
+    players.clear();
+    start_cluster({.cluster = {.node_count = 3}});
+    MatchSpec spec = make_test_spec("m");
+    spec.standby_count = 1;
+    const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    const Client& client = join_match({"m", "alice"}).get_client();
+    cluster->run_for(1s);
+    set_all_conditions({.extra_load_cost = kLoadTime + 2s});
+    cluster->find_node((kills_primary ? match.primary : match.standbys[0]).worker.node).kill();
+    cluster->run_for(kLoadTime + 3s);
+    const Tick resumed_tick = client.get_view().get_tick();
+    cluster->run_for(1s);
+    EXPECT_GT(client.get_view().get_tick(), resumed_tick + 50)
+        << kills_primary << " " << to_string(client.get_disconnect_reason());
+  }
+}
+
 TEST_F(GameLoadTest, NodeThatCannotLoadIsReportedAndAvoided) {
   start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
   std::vector<int> failed_nodes;

@@ -26,16 +26,13 @@ constexpr Duration kEvacuationTimeout = 10s;
 // A replica that can reach the store or the other members learns of an abort within this time.
 constexpr Duration kMaxAbortNoticeDelay = 1s;
 
-// Returns the events of `match` and those of the frames that follow its tick. The failed step may
-// have added events to the match that its primary never had.
-MatchExport export_failed_match(const ArchiveSummary& summary, const Match& match,
-                                std::span<const Bytes> later_frames) {
-  MatchExport output{summary};
+// Returns the events that `match` has in memory, and those of the frames that follow its tick. A
+// failed step may have added events to the match that its primary never had.
+MatchExport export_match_tail(const ArchiveSummary& summary, const Match& match,
+                              std::span<const Bytes> later_frames) {
   const EventLog& events = match.get_event_log();
-  const EventSequence last_sequence = events.count_events_through(match.get_tick());
-  for (EventSequence sequence = 1; sequence <= last_sequence; ++sequence) {
-    output.events.append(events.get_event(sequence), {});
-  }
+  MatchExport output{summary, events.slice(events.get_first_sequence(),
+                                           events.count_events_through(match.get_tick()) + 1)};
   Frame frame;
   for (const Bytes& bytes : later_frames) {
     if (!decode_frame(bytes, frame).is_ok() || !export_frame(frame, output).is_ok()) {
@@ -105,6 +102,7 @@ void ArchiveManager::close_log(ReplicaId replica_id, const ReplicaCloseRecord& c
 }
 
 void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
+                                     std::shared_ptr<EventSpool> spool,
                                      std::span<const Bytes> later_frames, Tick saved_tick,
                                      Duration age, const StoredConfig& record) {
   const ArchiveSummary summary{.match_id = match.get_spec().match_id,
@@ -114,69 +112,65 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
                                .is_over = match.is_over(),
                                .result = match.is_over() ? match.get_result() : "",
                                .creation_time = context_.io.get_wall_time() - age};
-  MatchExport output = later_frames.empty() ? MatchExport{summary}
-                                            : export_failed_match(summary, match, later_frames);
+  MatchExport output = export_match_tail(summary, match, later_frames);
   output.summary.saved_tick = std::min(saved_tick, output.summary.position.tick);
-  const auto bytes = std::make_shared<const Bytes>(
-      encode_archive(output.summary, later_frames.empty() ? match.get_event_log() : output.events));
   ++pending_write_count_;
-  // A cordoned node can get another replica after its evacuation has started.
+  extend_evacuation();
+  const MatchConfig& config = record.config;
+  write_replica_copy(std::make_shared<ReplicaCopy>(ReplicaCopy{
+      .builder = {std::move(output.summary), std::move(spool), std::move(output.events)},
+      .match_id = summary.match_id,
+      .replica_id = replica_id,
+      .record = record,
+      .has_unseen_events = config.phase == MatchPhase::kAborted &&
+                           context_.io.get_wall_time() - config.end_time > kMaxAbortNoticeDelay}));
+}
+
+// A cordoned node can get another replica after its evacuation has started.
+void ArchiveManager::extend_evacuation() {
   evacuation_deadline_ = std::max(evacuation_deadline_, context_.get_now() + kEvacuationTimeout);
-  if (record.config.end_reason == kReplacedEndReason) {
-    write_orphaned_copy(summary.match_id, bytes, replica_id);
-  } else {
-    write_replica_copy(summary.match_id, bytes, replica_id, record);
-  }
 }
 
-void ArchiveManager::write_orphaned_copy(const std::string& match_id,
-                                         const std::shared_ptr<const Bytes>& bytes,
-                                         ReplicaId replica_id) {
+void ArchiveManager::write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy) {
+  const bool is_orphaned = copy->record.config.end_reason == kReplacedEndReason;
   context_.archive.submit(
-      [=](ArchiveStore& store) { return store.write_orphaned_copy(match_id, replica_id, *bytes); },
-      [=, this](const Result<std::string>& path) {
-        if (path.is_ok()) {
-          close_log(replica_id, {CloseKind::kAborted, kReplacedEndReason});
-          report_error(match_id,
-                       fmt::format("{}; its events are only in {}", kReplacedEndReason, *path));
-          return;
-        }
-        report_error(match_id, path.get_status().get_message());
-        context_.scheduler.run_after(
-            kMinProbeInterval, [=, this] { write_orphaned_copy(match_id, bytes, replica_id); });
-      });
-}
-
-void ArchiveManager::write_replica_copy(const std::string& match_id,
-                                        const std::shared_ptr<const Bytes>& bytes,
-                                        ReplicaId replica_id, const StoredConfig& record) {
-  context_.archive.submit(
-      [match_id, bytes](ArchiveStore& store) { return store.write_copy(match_id, *bytes); },
-      [=, this](const Status& status) {
-        if (status.is_ok()) {
-          const MatchConfig& config = record.config;
-          close_log(replica_id,
-                    {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
-                     config.end_reason});
-          copies_[match_id].partner.reset();
-          copies_[match_id].has_unseen_events =
-              config.phase == MatchPhase::kAborted &&
-              context_.io.get_wall_time() - config.end_time > kMaxAbortNoticeDelay;
-          if (config.primary.id == replica_id) {
-            schedule_check(match_id, kPrimaryListingDelay, record);
-            copies_[match_id].is_listing_members = true;
-          } else if (config.phase == MatchPhase::kEnded) {
-            wait_for_listing(match_id, config.primary.worker);
-          } else {
-            schedule_check(match_id, kStandbyListingDelay);
+      [=](ArchiveStore& store) { return copy->builder.write_part(store, is_orphaned); },
+      [=, this](const Result<std::optional<std::string>>& path) {
+        if (!path.is_ok()) {
+          copy->has_failed = true;
+          report_error(copy->match_id, path.get_status().get_message());
+          context_.scheduler.run_after(kMinProbeInterval, [=, this] { write_replica_copy(copy); });
+        } else if (!*path) {
+          if (!copy->has_failed) {
+            extend_evacuation();
           }
-          return;
+          write_replica_copy(copy);
+        } else if (is_orphaned) {
+          close_log(copy->replica_id, {CloseKind::kAborted, kReplacedEndReason});
+          report_error(copy->match_id,
+                       fmt::format("{}; its events are only in {}", kReplacedEndReason, **path));
+        } else {
+          handle_replica_copy(*copy);
         }
-        report_error(match_id, status.get_message());
-        context_.scheduler.run_after(kMinProbeInterval, [=, this] {
-          write_replica_copy(match_id, bytes, replica_id, record);
-        });
       });
+}
+
+void ArchiveManager::handle_replica_copy(const ReplicaCopy& copy) {
+  const std::string& match_id = copy.match_id;
+  const MatchConfig& config = copy.record.config;
+  close_log(copy.replica_id,
+            {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
+             config.end_reason});
+  copies_[match_id].partner.reset();
+  copies_[match_id].has_unseen_events = copy.has_unseen_events;
+  if (config.primary.id == copy.replica_id) {
+    schedule_check(match_id, kPrimaryListingDelay, copy.record);
+    copies_[match_id].is_listing_members = true;
+  } else if (config.phase == MatchPhase::kEnded) {
+    wait_for_listing(match_id, config.primary.worker);
+  } else {
+    schedule_check(match_id, kStandbyListingDelay);
+  }
 }
 
 // While the store is slow, two more writers per match would slow it further.
@@ -202,19 +196,13 @@ bool ArchiveManager::is_listing_copies(const std::string& match_id) const {
   return copy != copies_.end() && copy->second.is_listing_members;
 }
 
-void ArchiveManager::add_copy(const std::string& match_id, Bytes bytes,
-                              const Callback<bool>& callback) {
-  context_.archive.submit([match_id, bytes = std::move(bytes)](
-                              ArchiveStore& store) { return store.write_copy(match_id, bytes); },
-                          [=, this](const Status& status) {
-                            if (status.is_ok()) {
-                              copies_.try_emplace(match_id);
-                              request_check(match_id);
-                            } else {
-                              report_error(match_id, status.get_message());
-                            }
-                            callback(status.is_ok());
-                          });
+void ArchiveManager::add_copy(const std::string& match_id, const Status& write_status) {
+  if (write_status.is_ok()) {
+    copies_.try_emplace(match_id);
+    request_check(match_id);
+  } else {
+    report_error(match_id, write_status.get_message());
+  }
 }
 
 void ArchiveManager::request_check(const std::string& match_id,
@@ -451,7 +439,7 @@ void ArchiveManager::finish_check(const Check& check, bool has_enough_copies) {
     repeat_check(check, std::max(kMinProbeInterval, kProbeIntervalPerCopy * std::ssize(copies_)));
   } else if (find_copy(check) != nullptr) {
     unevacuated_count_ += has_enough_copies ? 0 : 1;
-    evacuation_deadline_ = std::max(evacuation_deadline_, context_.get_now() + kEvacuationTimeout);
+    extend_evacuation();
     forget_copy(check);
   }
 }

@@ -6,6 +6,7 @@
 #include <memory>
 #include <set>
 
+#include "journal/archive_builder.h"
 #include "journal/record.h"
 #include "match/match.h"
 #include "node/archive/copy_listing.h"
@@ -26,11 +27,12 @@ class ArchiveManager {
   // then the log stays open, so that a restart recovers the copy from it.
   // `age` is the time since the match's creation, and `record` the one that says that the match is
   // over. `later_frames` are those that the replica has journaled, but `match` has failed to run.
-  void archive_replica(ReplicaId replica_id, const Match& match,
+  // `spool` has the events that `match` has dropped, and is removed afterwards.
+  void archive_replica(ReplicaId replica_id, const Match& match, std::shared_ptr<EventSpool> spool,
                        std::span<const Bytes> later_frames, Tick saved_tick, Duration age,
                        const StoredConfig& record);
-  // Writes a copy that another node sent, and answers whether it is durable.
-  void add_copy(const std::string& match_id, Bytes bytes, const Callback<bool>& callback);
+  // Manages a copy that another node has sent, or reports the error of its write.
+  void add_copy(const std::string& match_id, const Status& write_status);
   // If this worker manages a copy of the match, compares it with `record`, or with the store's.
   void request_check(const std::string& match_id, std::optional<StoredConfig> record = {});
   [[nodiscard]] bool is_listing_copies(const std::string& match_id) const;
@@ -63,6 +65,15 @@ class ArchiveManager {
     CopyOrigin origin = CopyOrigin::kThisStore;
     bool had_failure = false;  // The last check found too few copies, or a holder without one.
   };
+  // The copy of a replica, while it is being written.
+  struct ReplicaCopy {
+    ArchiveBuilder builder;  // Only for the archive thread.
+    std::string match_id;
+    ReplicaId replica_id = 0;
+    StoredConfig record;
+    bool has_unseen_events = false;
+    bool has_failed = false;
+  };
   struct Check {
     std::string match_id;
     std::uint64_t id = 0;
@@ -70,11 +81,11 @@ class ArchiveManager {
 
   void recover_copies();
   void attach_to_store(const StoreAttachment& attachment);
-  void write_orphaned_copy(const std::string& match_id, const std::shared_ptr<const Bytes>& bytes,
-                           ReplicaId replica_id);
+  void extend_evacuation();
   void close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
-  void write_replica_copy(const std::string& match_id, const std::shared_ptr<const Bytes>& bytes,
-                          ReplicaId replica_id, const StoredConfig& record);
+  // Writes the next part, and continues until the file is complete.
+  void write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy);
+  void handle_replica_copy(const ReplicaCopy& copy);
   void wait_for_listing(const std::string& match_id, const WorkerEndpoint& primary);
   void report_error(const std::string& match_id, const std::string& message);
 

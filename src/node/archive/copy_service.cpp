@@ -5,9 +5,9 @@
 namespace tickwire {
 namespace {
 
-// Each transfer holds its file in memory.
 constexpr std::size_t kMaxTransferCount = 8;
 constexpr Duration kChunkTimeout = 2s;
+constexpr std::size_t kMaxUnwrittenBytes = 8 * kCopyChunkBytes;
 
 // A match id becomes part of a file name, so one from the network is validated first.
 Result<ArchiveReader> open_copy(const ArchiveStore& store, const std::string& match_id,
@@ -115,26 +115,62 @@ void CopyService::start_transfer(const FetchCopyRequest& request, const Callback
     --transfer_count_;
     respond(is_copied);
   };
-  fetch_next_chunk(std::make_shared<Transfer>(Transfer{request, finish_transfer}));
+  fetch_next_chunk(std::make_shared<Transfer>(
+      Transfer{request, finish_transfer, context_.io.get_entropy().draw_id()}));
 }
 
 void CopyService::fetch_next_chunk(const std::shared_ptr<Transfer>& transfer) {
   const auto& [match_id, source] = transfer->request;
   context_.rpc.call(source.worker,
-                    ReadCopyChunkRequest{match_id, source.position, transfer->bytes.size()},
+                    ReadCopyChunkRequest{match_id, source.position, transfer->offset},
                     {kChunkTimeout}, [this, transfer](const Result<CopyChunk>& chunk) {
                       if (!chunk.is_ok() || !chunk->status.is_ok()) {
-                        transfer->respond(false);
+                        abandon_transfer(transfer);
                         return;
                       }
-                      ByteWriter(transfer->bytes).write_bytes(chunk->bytes);
-                      if (chunk->bytes.size() == kCopyChunkBytes) {
-                        fetch_next_chunk(transfer);
+                      ByteWriter(transfer->unwritten_bytes).write_bytes(chunk->bytes);
+                      transfer->offset += chunk->bytes.size();
+                      const bool is_last = chunk->bytes.size() != kCopyChunkBytes;
+                      if (is_last || transfer->unwritten_bytes.size() >= kMaxUnwrittenBytes) {
+                        write_chunks(transfer, is_last);
                       } else {
-                        archives_.add_copy(transfer->request.match_id, std::move(transfer->bytes),
-                                           transfer->respond);
+                        fetch_next_chunk(transfer);
                       }
                     });
+}
+
+void CopyService::write_chunks(const std::shared_ptr<Transfer>& transfer, bool is_last) {
+  context_.archive.submit(
+      [transfer, is_last](ArchiveStore& store) {
+        if (!transfer->file) {
+          transfer->file = store.make_scratch_file(transfer->file_id);
+        }
+        const Status status = transfer->file->append(transfer->unwritten_bytes);
+        transfer->unwritten_bytes.clear();
+        // After an error the commit only removes the file, and returns that error.
+        return is_last || !status.is_ok()
+                   ? store.commit_copy(transfer->request.match_id, *transfer->file)
+                   : status;
+      },
+      [this, transfer, is_last](const Status& status) {
+        if (is_last || !status.is_ok()) {
+          archives_.add_copy(transfer->request.match_id, status);
+          transfer->respond(status.is_ok());
+        } else {
+          fetch_next_chunk(transfer);
+        }
+      });
+}
+
+void CopyService::abandon_transfer(const std::shared_ptr<Transfer>& transfer) {
+  context_.archive.submit(
+      [transfer](ArchiveStore& /*store*/) {
+        if (transfer->file) {
+          transfer->file->remove();
+        }
+        return false;
+      },
+      transfer->respond);
 }
 
 }  // namespace tickwire

@@ -13,13 +13,19 @@ class CopyService {
   struct Transfer {
     FetchCopyRequest request;
     Callback<bool> respond;
-    Bytes bytes;
+    std::uint64_t file_id = 0;
+    std::uint64_t offset = 0;  // Of the next chunk.
+    // The archive thread uses these two while its task runs.
+    Bytes unwritten_bytes{};
+    std::optional<ScratchFile> file{};
   };
 
   void describe_copy(const DescribeCopyRequest& request, const Callback<CopyState>& respond);
   void read_copy(const ReadCopyRequest& request, const Callback<ControlResponse>& respond);
   void start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond);
   void fetch_next_chunk(const std::shared_ptr<Transfer>& transfer);
+  void write_chunks(const std::shared_ptr<Transfer>& transfer, bool is_last);
+  void abandon_transfer(const std::shared_ptr<Transfer>& transfer);
 
   WorkerContext& context_;
   ArchiveManager& archives_;

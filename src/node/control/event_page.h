@@ -8,6 +8,8 @@ namespace tickwire {
 // Collects the events of one EventPage, up to a count and to a size that fits a peer message.
 class EventPageBuilder {
  public:
+  static constexpr std::size_t kMaxPageBytes = 65536;
+
   explicit EventPageBuilder(std::size_t limit) : limit_(limit) {}
 
   // Returns false if the page is now full.
@@ -19,7 +21,6 @@ class EventPageBuilder {
   EventPage take_page() { return std::move(page_); }
 
  private:
-  static constexpr std::size_t kMaxPageBytes = 65536;
   static constexpr std::size_t kEventOverheadBytes = 24;
 
   std::size_t limit_;

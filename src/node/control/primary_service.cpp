@@ -78,14 +78,26 @@ ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig&
   return {.body = IssuedToken{*std::move(token), claims.expiry_time}};
 }
 
-EventPage read_events(const ReadEventsRequest& request, const EventLog& log, Tick saved_tick) {
-  EventPageBuilder builder(request.limit);
-  const EventSequence last_sequence = log.count_events_through(saved_tick);
-  EventSequence sequence = request.first_sequence;
-  while (sequence <= last_sequence && builder.add_event(log.get_event(sequence))) {
-    ++sequence;
-  }
-  return builder.take_page();
+void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick saved_tick,
+                 const Callback<ServeRequest::Response>& respond) {
+  const EventSequence saved_end =
+      runner.get_match().get_event_log().count_events_through(saved_tick) + 1;
+  const EventSequence first = std::min(request.first_sequence, saved_end);
+  runner.get_events().read_events(first, std::min(saved_end, first + request.limit),
+                                  EventPageBuilder::kMaxPageBytes,
+                                  [respond, limit = request.limit](const Result<EventLog>& events) {
+                                    if (!events.is_ok()) {
+                                      respond(ControlResponse{events.get_status()});
+                                      return;
+                                    }
+                                    EventPageBuilder builder(limit);
+                                    EventSequence sequence = events->get_first_sequence();
+                                    while (sequence < events->get_next_sequence() &&
+                                           builder.add_event(events->get_event(sequence))) {
+                                      ++sequence;
+                                    }
+                                    respond(ControlResponse{.body = builder.take_page()});
+                                  });
 }
 
 void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
@@ -94,30 +106,34 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
   const auto enqueue = [&](const auto& queued) {
     runner.get_backend_queue().add_request(queued, respond);
   };
-  std::visit(
-      Overloaded{
-          [&](const GetMatchRequest&) {
-            respond(ControlResponse{.body = get_match_status(match, runner, context.get_now())});
-          },
-          [&](const ReadEventsRequest& events) {
-            respond(ControlResponse{.body = read_events(events, runner.get_match().get_event_log(),
-                                                        replica.get_saved_tick())});
-          },
-          [&](const SendCommandRequest& command) { enqueue(command); },
-          [&](const KickPlayerRequest& kick) { enqueue(kick); },
-          [&](const EndMatchRequest& end) { enqueue(end); },
-          [&](const auto&) {
-            respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
-                                               R"(match "{}" is still running)",
-                                               get_match_id(request))});
-          }},
-      request);
+  std::visit(Overloaded{[&](const GetMatchRequest&) {
+                          respond(ControlResponse{
+                              .body = get_match_status(match, runner, context.get_now())});
+                        },
+                        [&](const ReadEventsRequest& events) {
+                          read_events(events, runner, replica.get_saved_tick(), respond);
+                        },
+                        [&](const SendCommandRequest& command) { enqueue(command); },
+                        [&](const KickPlayerRequest& kick) { enqueue(kick); },
+                        [&](const EndMatchRequest& end) { enqueue(end); },
+                        [&](const auto&) {
+                          respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
+                                                             R"(match "{}" is still running)",
+                                                             get_match_id(request))});
+                        }},
+             request);
 }
 
 }  // namespace
 
 void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
                             MatchTable& matches) {
+  context.rpc.serve<ReadHistoryRequest>(
+      [&matches](const ReadHistoryRequest& request,
+                 const Callback<ReadHistoryRequest::Response>& respond) {
+        HostedMatch* const match = matches.find_replica(request.replica_id);
+        answer_history_request(match == nullptr ? nullptr : match->find_events(), request, respond);
+      });
   context.rpc.serve<ServeRequest>(
       [&context, &directory, &matches](const ServeRequest& call,
                                        const Callback<ServeRequest::Response>& respond) {

@@ -187,8 +187,9 @@ void HostedMatch::create_seed(ReplicaId spare_id) {
   context_.io.record_work(WorkKind::kCheckpoint, 1);
   seed_tasks_[spare_id] = context_.background.submit(
       BackgroundWork::kCheckpoint,
-      [checkpoint = runner_->get_match().save_checkpoint()]() mutable {
-        return checkpoint.is_ok() ? *std::move(checkpoint) : Bytes();
+      [content = runner_->get_match().capture_checkpoint(
+           runner_->get_events().find_seed_start(replica_.get_saved_tick()))] {
+        return content.is_ok() ? encode_checkpoint(*content) : Bytes();
       },
       [this, spare_id](Bytes seed) {
         seed_tasks_.erase(spare_id);
@@ -208,8 +209,31 @@ void HostedMatch::load_seed(Bytes seed, Tick tick) {
                                               loaded.get_status().get_message());
                           }
                           replica_.finish_seed_load(loaded.get_status(), context_.get_now());
+                          if (runner_ && !runner_->get_events().has_history()) {
+                            start_history_fetch();
+                          }
                           poll_replica();
                         });
+}
+
+void HostedMatch::start_history_fetch() {
+  const auto list_sources = [this] {
+    std::vector<ReplicaEndpoint> sources = get_members(replica_.get_config());
+    std::erase_if(sources, [&](const auto& source) { return source.id == 0 || source.id == id_; });
+    // The seeder is known to be alive.
+    std::ranges::stable_partition(
+        sources, [&](const auto& source) { return source.worker.machine == seeder_machine_; });
+    return sources;
+  };
+  const auto handle_progress = [this] {
+    replica_.set_history_missing(!runner_->get_events().has_history(), context_.get_now());
+    poll_replica();
+  };
+  replica_.set_history_missing(true, context_.get_now());
+  history_fetcher_.emplace(
+      context_, runner_->get_events(), runner_->get_journal(),
+      HistoryFetcher::Handlers{list_sources, [this] { return replica_.get_replicated_tick(); },
+                               handle_progress});
 }
 
 void HostedMatch::handle_hints(ByteSpan hints, Tick /*tick*/) {
@@ -245,6 +269,11 @@ void HostedMatch::poll_replica() {
   if (runner_ && !is_closed_) {
     journal_new_frames();
     update_replica_list();
+    runner_->get_sessions().set_awaiting_standby(replica_.is_loading_game());
+    if (ReplicaEvents& events = runner_->get_events(); events.is_move_due()) {
+      events.move_to_spool(replica_.get_saved_tick(),
+                           runner_->get_sessions().find_acknowledged_end());
+    }
     follower_->poll();
     const bool may_lead = pipeline_->is_leading() || !runner_->get_match().is_game_outdated();
     const bool is_new_term = is_active() && may_lead && pipeline_->update_leadership();
@@ -313,7 +342,9 @@ void HostedMatch::close() {
     return;
   }
   pipeline_->cancel();
+  history_fetcher_.reset();
   if (replica_.get_role() == ReplicaRole::kDiscarded) {
+    runner_->get_events().remove_spool();
     runner_->get_backend_queue().cancel_requests();
     runner_->get_journal().append_close(CloseKind::kDiscarded,
                                         replica_.get_discard_reason().get_message());
@@ -326,9 +357,9 @@ void HostedMatch::close() {
   runner_->get_backend_queue().cancel_requests();
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
-  archives_.archive_replica(id_, runner_->get_match(), follower_->copy_unapplied_frames(),
-                            replica_.get_saved_tick(), get_age(),
-                            {config, replica_.get_revision()});
+  archives_.archive_replica(id_, runner_->get_match(), runner_->get_events().get_spool(),
+                            follower_->copy_unapplied_frames(), replica_.get_saved_tick(),
+                            get_age(), {config, replica_.get_revision()});
   runner_->get_sessions().close(
       has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
       context_.get_now());

@@ -8,6 +8,7 @@
 #include "node/control/placement.h"
 #include "node/replica/frame_follower.h"
 #include "node/replica/game_loader.h"
+#include "node/replica/history_fetcher.h"
 #include "node/replica/match_runner.h"
 #include "node/replica/primary_pipeline.h"
 #include "node/replica/standby_batch.h"
@@ -76,6 +77,8 @@ class HostedMatch final : private ReplicaHost {
   // Returns the runner if this is a primary whose ticks have recently been replicated, so that it
   // may answer for the match.
   MatchRunner* find_leading_runner();
+  // Null before the seed and after the end.
+  ReplicaEvents* find_events() { return runner_ && !is_closed_ ? &runner_->get_events() : nullptr; }
   [[nodiscard]] ReplicaId get_id() const { return id_; }
   [[nodiscard]] const MatchSpec& get_spec() const { return spec_; }
   [[nodiscard]] const Replica& get_replica() const { return replica_; }
@@ -114,6 +117,7 @@ class HostedMatch final : private ReplicaHost {
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
 
   void start_runner(LoadedMatch loaded);
+  void start_history_fetch();
   void report_node_event(NodeEventKind kind, std::string detail,
                          std::vector<ReplicaId> replica_ids = {});
 
@@ -146,6 +150,7 @@ class HostedMatch final : private ReplicaHost {
   // Both exist while there is a runner.
   std::optional<PrimaryPipeline> pipeline_;
   std::optional<FrameFollower> follower_;
+  std::optional<HistoryFetcher> history_fetcher_;  // If the seed has lacked older events.
   std::optional<std::uint64_t> created_spec_hash_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;

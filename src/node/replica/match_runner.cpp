@@ -9,11 +9,12 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
     : context_(context),
       match_(match.release(), {&context.background}),
       sessions_(gateway, *match_, replica_id, context.get_now()),
+      events_(context, replica_id, *match_),
       journal_(context, replica_id),
       tick_(match_->get_tick()) {
   match_->set_crash_hook(context.options.crash_hook);
   report_game_log(context, *match_);
-  journal_.append_start(checkpoint, tick_);
+  journal_.append_start(checkpoint, tick_, !events_.has_history());
 }
 
 Status MatchRunner::produce_frame(Term term, bool is_catching_up) {

@@ -7,6 +7,7 @@
 #include "match/match.h"
 #include "node/replica/backend_queue.h"
 #include "node/replica/frame_kind_policy.h"
+#include "node/replica/replica_events.h"
 #include "node/replica/replica_journal.h"
 #include "node/sessions/match_sessions.h"
 
@@ -42,6 +43,7 @@ class MatchRunner {
   [[nodiscard]] const MatchSessions& get_sessions() const { return sessions_; }
   MatchSessions& get_sessions() { return sessions_; }
   FrameKindPolicy& get_frame_kind_policy() { return frame_kind_policy_; }
+  ReplicaEvents& get_events() { return events_; }
   ReplicaJournal& get_journal() { return journal_; }
   BackendQueue& get_backend_queue() { return backend_queue_; }
 
@@ -53,6 +55,7 @@ class MatchRunner {
   std::unique_ptr<Match, BackgroundDeleter> match_;
   FrameKindPolicy frame_kind_policy_{*match_};
   MatchSessions sessions_;
+  ReplicaEvents events_;
   ReplicaJournal journal_;
   BackendQueue backend_queue_;
   Tick tick_;

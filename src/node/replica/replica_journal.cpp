@@ -14,11 +14,17 @@ std::uint64_t ReplicaJournal::append_record(decltype(JournalRecord::body) body, 
   return context_.append_journal_record(buffer_, is_urgent);
 }
 
-void ReplicaJournal::append_start(ByteSpan checkpoint, Tick tick) {
+void ReplicaJournal::append_start(ByteSpan checkpoint, Tick tick, bool lacks_history) {
+  lacks_history_ = lacks_history;
   last_tick_ = tick;
   const ReplicaStartRecord record{context_.io.get_wall_time(), checkpoint};
   pending_ticks_.push_back({append_record(record, true), tick});
   buffer_ = {};  // Frames need a small fraction of its capacity.
+}
+
+void ReplicaJournal::append_history(const EventHistoryRecord& record, bool is_last) {
+  undurable_history_records_.push_back(append_record(record, true));
+  lacks_history_ = !is_last;
 }
 
 void ReplicaJournal::append_frame(ByteSpan frame, bool is_urgent) {
@@ -42,6 +48,11 @@ void ReplicaJournal::append_close(CloseKind kind, std::string reason) {
 }
 
 std::optional<Tick> ReplicaJournal::take_durable_tick(std::uint64_t durable_record_count) {
+  std::erase_if(undurable_history_records_,
+                [&](std::uint64_t number) { return number <= durable_record_count; });
+  if (lacks_history_ || !undurable_history_records_.empty()) {
+    return std::nullopt;
+  }
   const auto end = std::ranges::upper_bound(pending_ticks_, durable_record_count, {},
                                             &PendingTick::record_number);
   if (end == pending_ticks_.begin()) {

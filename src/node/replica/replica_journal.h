@@ -14,8 +14,13 @@ class ReplicaJournal {
   ReplicaJournal(WorkerContext& context, ReplicaId replica_id)
       : context_(context), replica_id_(replica_id) {}
 
-  // `checkpoint` is the state at `tick`. The other functions require this call.
-  void append_start(ByteSpan checkpoint, Tick tick);
+  // `checkpoint` is the state at `tick`. The other functions require this call. If it
+  // `lacks_history`, no tick is durable before the last record of `append_history` is.
+  void append_start(ByteSpan checkpoint, Tick tick, bool lacks_history);
+  void append_history(const EventHistoryRecord& record, bool is_last);
+  [[nodiscard]] std::size_t count_undurable_history_records() const {
+    return undurable_history_records_.size();
+  }
   // Appends the frame of get_last_tick() + 1. `is_urgent` if an event or the end waits for it.
   void append_frame(ByteSpan frame, bool is_urgent);
   // Appends a record if `saved_tick` has passed an urgent frame, and otherwise rarely.
@@ -40,6 +45,8 @@ class ReplicaJournal {
   Tick last_tick_ = 0;
   Tick recorded_saved_tick_ = 0;
   std::vector<PendingTick> pending_ticks_;
+  bool lacks_history_ = false;
+  std::vector<std::uint64_t> undurable_history_records_;  // Their numbers.
   std::vector<Tick> unsaved_urgent_ticks_;
 };
 

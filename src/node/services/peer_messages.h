@@ -41,6 +41,7 @@ enum class RpcMethod : std::uint8_t {
   kOfferPrimary,
   kProbeLatency,
   kGetUnreadyReason,
+  kReadHistory,
 };
 
 struct RpcRequestMessage {

@@ -167,6 +167,21 @@ bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoi
                                         was_hit_without_record(state, match, cause_interval));
 }
 
+// A match that is down to one replica stalls until a new standby has loaded the game.
+bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
+                               const TimeInterval& interval) {
+  const Duration load_time = from_milliseconds(state.scenario.match.extra_load_cost_ms);
+  const TimeInterval extended = extend_start(interval, load_time);
+  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
+    return replicas.size() == 2 && std::ranges::any_of(replicas, [&](const PlacedReplica& replica) {
+             return part.overlaps_any(list_hits(state, replica, disables_replicas));
+           });
+  };
+  return load_time > Duration::zero() &&
+         (holds_in_any_configuration_or_proposal(match, extended, is_hit) ||
+          has_two_hits(state, match, extended, disables_replicas));
+}
+
 // True if no design could have kept the match playing during `interval`. Without the store's
 // majority, that takes only one disabled replica: the primary, or the only standby.
 bool was_match_disabled(const RunState& state, const TrackedMatch& match,
@@ -174,6 +189,7 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
   const int machine_count = state.scenario.cluster.get_machine_count();
   return was_abort_pending(state, match, interval.end) ||
+         was_waiting_for_game_load(state, match, extended) ||
          has_two_hits(state, match, extended, disables_replicas) ||
          was_hit_without_record(state, match, extended) ||
          state.faults.count_healthy_machines(extended) < std::min(machine_count, 2) ||

@@ -83,6 +83,7 @@ void visit_keys(auto& visitor, SimulationSection& simulation) {
   visitor.visit_number("private_state_kib", simulation.private_state_kib, 0, 2048);
   visitor.visit_number("failure_timeout_ms", simulation.failure_timeout_ms, 20, 10'000);
   visitor.visit_number("extra_snapshot_cost_us", simulation.extra_snapshot_cost_us, 0, 100'000);
+  visitor.visit_number("resident_event_kib", simulation.resident_event_kib, 0, 1 << 20);
 }
 
 void visit_keys(auto& visitor, MatchSection& match) {
@@ -91,6 +92,7 @@ void visit_keys(auto& visitor, MatchSection& match) {
   visitor.visit_number("tick_rate", match.tick_rate, kMinTickRate, kMaxTickRate);
   visitor.visit_number("start_spread_s", match.start_spread_s, 0, kMaxScenarioSeconds);
   visitor.visit_number("extra_tick_cost_us", match.extra_tick_cost_us, 0, 1'000'000);
+  visitor.visit_number("extra_load_cost_ms", match.extra_load_cost_ms, 0, 50'000);
   visitor.visit_number("max_downlink_kbit_s", match.max_downlink_kbit_s, 0, kMaxDownlinkCapKbitS);
 }
 

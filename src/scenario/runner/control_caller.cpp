@@ -11,11 +11,12 @@ constexpr int kMaxBackoffFactor = 8;
 }  // namespace
 
 ControlCaller::ControlCaller(int node_count, int first_node, ScenarioHost& host, Scheduler& timers,
-                             const ClusterFaults& faults)
+                             const ClusterFaults& faults, Duration load_time)
     : node_count_(node_count),
       host_(host),
       timers_(timers),
       faults_(faults),
+      load_time_(load_time),
       next_node_(first_node % node_count) {}
 
 void ControlCaller::call(ControlRequest request, Callback callback, std::optional<int> first_node) {
@@ -45,11 +46,13 @@ void ControlCaller::start_attempt(const std::shared_ptr<Call>& call,
   ++call->attempt_count;
   attempts_.emplace(call->last_request_id, Attempt{call, timers_.get_now()});
   host_.submit_control_request(call->last_request_id, choose_node(preferred_node), call->request);
-  retry_after(kAttemptTimeout, call);
+  retry_after(kAttemptTimeout, call,
+              std::holds_alternative<CreateMatchRequest>(call->request) ? load_time_ : Duration());
 }
 
-void ControlCaller::retry_after(Duration delay, const std::shared_ptr<Call>& call) {
-  timers_.run_after(delay * std::min(call->attempt_count, kMaxBackoffFactor),
+void ControlCaller::retry_after(Duration delay, const std::shared_ptr<Call>& call,
+                                Duration extra_delay) {
+  timers_.run_after(delay * std::min(call->attempt_count, kMaxBackoffFactor) + extra_delay,
                     [this, call, request_id = call->last_request_id] {
                       if (call->callback && call->last_request_id == request_id) {
                         start_attempt(call, std::nullopt);

@@ -13,9 +13,9 @@ class ControlCaller {
   // `send_time` is that of the attempt that was answered.
   using Callback = std::function<void(const ControlResponse& response, TimePoint send_time)>;
 
-  // The references must outlive the caller.
+  // The references must outlive the caller. An attempt of a creation may take `load_time` longer.
   ControlCaller(int node_count, int first_node, ScenarioHost& host, Scheduler& timers,
-                const ClusterFaults& faults);
+                const ClusterFaults& faults, Duration load_time);
 
   // Tries one node after another until the answer is not kUnavailable, starting at `first_node` if
   // that is serving. An answer to an earlier attempt still counts.
@@ -37,13 +37,14 @@ class ControlCaller {
   };
 
   void start_attempt(const std::shared_ptr<Call>& call, std::optional<int> preferred_node);
-  void retry_after(Duration delay, const std::shared_ptr<Call>& call);
+  void retry_after(Duration delay, const std::shared_ptr<Call>& call, Duration extra_delay = {});
   int choose_node(std::optional<int> preferred_node);
 
   int node_count_;
   ScenarioHost& host_;
   Scheduler& timers_;
   const ClusterFaults& faults_;
+  Duration load_time_;
   int next_node_;
   std::uint64_t next_request_id_ = 1;
   std::map<std::uint64_t, Attempt> attempts_;

@@ -28,6 +28,7 @@ std::vector<std::string> list_api_urls(const LocalCluster& cluster) {
 // Adds what the scenario imposes on every node.
 NodeConditions add_base_conditions(const Scenario& scenario, NodeConditions conditions) {
   conditions.extra_tick_cost += from_milliseconds(scenario.match.extra_tick_cost_us / 1000);
+  conditions.extra_load_cost += from_milliseconds(scenario.match.extra_load_cost_ms);
   conditions.peer_delay += from_milliseconds(scenario.cluster.link_rtt_ms / 2);
   conditions.peer_input_loss = scenario.cluster.link_loss_percent / 100;
   return conditions;

@@ -126,7 +126,7 @@ struct RunState {
         timers(start_time),
         faults(scenario.cluster, host, timers),
         control(scenario.cluster.node_count, static_cast<int>(options.shard_index), host, timers,
-                faults) {}
+                faults, from_milliseconds(scenario.match.extra_load_cost_ms)) {}
 
   [[nodiscard]] TimePoint get_now() const { return timers.get_now(); }
   [[nodiscard]] bool is_draining() const { return get_now() >= measured_interval.end; }

@@ -44,6 +44,7 @@ class ScenarioGenerator {
     draw_mtu();
     draw_record_fault();
     draw_game_variant();
+    draw_seed_costs();
     return std::move(scenario_);
   }
 
@@ -113,6 +114,17 @@ class ScenarioGenerator {
     const double load = random_.draw_bool(0.5) ? draw_number(0.05, 0.3) : draw_number(0.69, 0.72);
     scenario_.match.extra_tick_cost_us =
         std::round(1e6 * load / scenario_.match.tick_rate / scenario_.match.count);
+  }
+
+  // A sweep's matches have few events, so most would never spool one or fetch a history.
+  void draw_seed_costs() {
+    scenario_.simulation.resident_event_kib = choose<int>({{0, 1}, {256, 1}});
+    if (random_.draw_bool(0.15)) {
+      const double load_s = draw_number(0.01, choose<double>({{0.5, 5}, {3, 2}, {10, 1}}));
+      scenario_.match.extra_load_cost_ms = std::round(1000 * load_s);
+      scenario_.warmup_s = round_number(scenario_.warmup_s + load_s);
+      scenario_.duration_s = round_number(scenario_.duration_s + load_s);
+    }
   }
 
   // A sweep has small snapshots, so it is the events of a storm that meet a small MTU.

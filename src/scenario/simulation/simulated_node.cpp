@@ -188,6 +188,8 @@ void SimulatedNode::start_process() {
     options.store.member_count =
         static_cast<std::size_t>(environment_.options.cluster.etcd_member_count);
     options.failure_timeout = from_milliseconds(environment_.options.simulation.failure_timeout_ms);
+    options.min_resident_event_bytes =
+        static_cast<std::size_t>(environment_.options.simulation.resident_event_kib) << 10;
     options.endpoint.client_address = Address::from_ipv4(ip, kFirstClientPort + index);
     options.endpoint.peer_address = Address::from_ipv4(ip, kFirstPeerPort + index);
     workers_.push_back(

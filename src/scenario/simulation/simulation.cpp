@@ -33,6 +33,7 @@ SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
   const bool is_large =
       scenario.cluster.node_count * scenario.cluster.threads_per_node >= kMinBatchedWorkerCount;
   CpuCosts costs;
+  costs.game_load = from_milliseconds(scenario.match.extra_load_cost_ms);
   costs.snapshot_encode += from_milliseconds(scenario.simulation.extra_snapshot_cost_us / 1000);
   return {
       .seed = scenario.seed,

@@ -3,6 +3,7 @@
 
 #include <cstdlib>
 #include <ctime>
+#include <thread>
 
 #include "match/fault_injection.h"
 #include "support/test_game.h"
@@ -79,6 +80,17 @@ int main(int argc, char** argv) {
                : create(info);
   };
   game.build = TEST_SERVER_BUILD;
+  game.create_match =
+      [create_setup = game.create_match](
+          const tickwire::MatchInfo& info) -> tickwire::Result<tickwire::MatchSetup> {
+    if (info.match_id == "missing-map") {
+      return tickwire::Status(tickwire::StatusCode::kNotFound, "cannot open dust.map");
+    }
+    if (info.match_id == "slow-load") {
+      std::this_thread::sleep_for(std::chrono::seconds(7));  // Longer than any request's timeout.
+    }
+    return create_setup(info);
+  };
   // NOLINTNEXTLINE(concurrency-mt-unsafe)
   if (std::getenv("TEST_SERVER_HAS_INVALID_SCHEMA") != nullptr) {
     const auto schema = std::make_shared<tickwire::Schema>();

@@ -1,0 +1,35 @@
+// Writes the archive file of a finished replica in parts of bounded size.
+#pragma once
+
+#include <optional>
+
+#include "journal/event_spool.h"
+
+namespace tickwire {
+
+// Blocks in the file system, so only the thread that owns the ArchiveStore may use it.
+class ArchiveBuilder {
+ public:
+  // `spool` has the events before the first of `newest_events`, which ends with the last event.
+  ArchiveBuilder(ArchiveSummary summary, std::shared_ptr<EventSpool> spool, EventLog newest_events)
+      : summary_(std::move(summary)), spool_(std::move(spool)), events_(std::move(newest_events)) {}
+
+  // Writes the next part. After the last, it commits the file as the match's copy, or as an
+  // orphaned one, removes the spool, and returns the file's path. After an error it starts over.
+  Result<std::optional<std::string>> write_part(ArchiveStore& store, bool is_orphaned);
+
+ private:
+  Result<std::optional<std::string>> continue_file(ArchiveStore& store, bool is_orphaned);
+  Status write_header();
+  Status write_pages(ArchiveStore& store);
+
+  ArchiveSummary summary_;
+  std::shared_ptr<EventSpool> spool_;
+  EventLog events_;
+  std::optional<ScratchFile> file_;
+  std::vector<ArchivePage> pages_;
+  std::size_t page_index_ = 0;
+  EventSequence next_sequence_ = 1;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,59 @@
+// Copies the events that precede a new replica's seed from the other members, at a bounded rate
+// unless the match is waiting for it.
+#pragma once
+
+#include "node/replica/replica_events.h"
+#include "node/replica/replica_journal.h"
+
+namespace tickwire {
+
+// Answered with the events from `first_sequence` on, as EventLog::save writes them, or with nothing
+// if the replica cannot read them.
+struct ReadHistoryRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadHistory;
+  using Response = std::optional<Bytes>;
+  ReplicaId replica_id = 0;
+  EventSequence first_sequence = 0;
+  EventSequence end_sequence = 0;
+  std::size_t byte_count = 0;
+  TICKWIRE_FIELDS(replica_id, first_sequence, end_sequence, byte_count)
+};
+
+// `events` is null if the worker has no such replica.
+void answer_history_request(ReplicaEvents* events, const ReadHistoryRequest& request,
+                            const Callback<ReadHistoryRequest::Response>& respond);
+
+class HistoryFetcher {
+ public:
+  struct Handlers {
+    // Returns the replicas that may have the history, the preferred one first.
+    std::function<std::vector<ReplicaEndpoint>()> list_sources;
+    std::function<Tick()> get_replicated_tick;
+    // Called after each batch. It may destroy the fetcher.
+    std::function<void()> handle_progress;
+  };
+
+  // Starts at once. The references must outlive the fetcher, and `events` must lack its history.
+  HistoryFetcher(WorkerContext& context, ReplicaEvents& events, ReplicaJournal& journal,
+                 Handlers handlers);
+
+ private:
+  void schedule_request(TimePoint time);
+  void send_request();
+  void handle_response(const Result<ReadHistoryRequest::Response>& response, TimePoint send_time);
+
+  WorkerContext& context_;
+  ReplicaEvents& events_;
+  ReplicaJournal& journal_;
+  Handlers handlers_;
+  std::size_t source_index_ = 0;
+  int failure_count_ = 0;  // Since the last batch.
+  std::size_t batch_bytes_;
+  Duration timeout_;
+  Tick replicated_tick_ = 0;
+  TimePoint stall_time_ = TimePoint::min();  // From then on the requests are not paced.
+  // Callbacks hold a weak reference, because they may outlive this object.
+  std::shared_ptr<HistoryFetcher*> self_ = std::make_shared<HistoryFetcher*>(this);
+};
+
+}  // namespace tickwire

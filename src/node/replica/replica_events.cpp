@@ -1,0 +1,128 @@
+#include "node/replica/replica_events.h"
+
+#include <algorithm>
+
+#include "node/sessions/event_sender.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kMoveInterval = 20ms;
+constexpr Duration kSpoolRetryDelay = 1s;
+// Bounds the time of one call. It is several times what a match can emit in kMoveInterval.
+constexpr EventSequence kMaxMovedEventCount = 32768;
+constexpr std::size_t kMaxUnspooledHistoryBytes = std::size_t{4} << 20;
+// A standby knows the acknowledgements from hints, which a delayed datagram of a client can undo.
+constexpr Duration kMinRetention = 2s;
+// A client that lacks an older event is disconnected before it could receive it.
+constexpr Duration kMaxRetention = kMaxEventBacklogAge + 5s;
+
+}  // namespace
+
+ReplicaEvents::ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match)
+    : context_(context),
+      match_(match),
+      spool_(std::make_shared<EventSpool>(match.get_spec().match_id, replica_id)) {
+  if (match.get_event_log().get_first_sequence() > 1) {
+    history_.emplace();
+  }
+}
+
+EventSequence ReplicaEvents::find_seed_start(Tick saved_tick) const {
+  const EventLog& log = match_.get_event_log();
+  return saved_tick == 0 ? log.get_first_sequence()
+                         : std::min(log.find_tail_start(context_.options.min_resident_event_bytes),
+                                    log.count_events_through(saved_tick) + 1);
+}
+
+bool ReplicaEvents::is_move_due() const {
+  return context_.get_now() >= next_move_time_ &&
+         (history_ ||
+          match_.get_event_log().get_total_bytes() > context_.options.min_resident_event_bytes);
+}
+
+void ReplicaEvents::move_to_spool(Tick saved_tick, EventSequence acknowledged_end) {
+  next_move_time_ = context_.get_now() + kMoveInterval;
+  EventLog& log = history_ ? *history_ : match_.get_event_log();
+  const EventSequence end = history_ ? log.get_next_sequence() : find_seed_start(saved_tick);
+  write_spool(log, std::min(end, progress_->end + kMaxMovedEventCount));
+
+  const auto find_retained_start = [&](Duration retention) {
+    const Tick tick_count = retention * match_.get_spec().tick_rate / 1s;
+    return match_.get_tick() < tick_count
+               ? 1
+               : log.count_events_through(match_.get_tick() - tick_count) + 1;
+  };
+  log.drop_before(std::min({end, progress_->end, log.get_first_sequence() + kMaxMovedEventCount,
+                            std::max(std::min(acknowledged_end, find_retained_start(kMinRetention)),
+                                     find_retained_start(kMaxRetention))}));
+}
+
+void ReplicaEvents::write_spool(const EventLog& log, EventSequence end) {
+  if (end <= progress_->end || progress_->is_writing ||
+      context_.get_now() < progress_->retry_time) {
+    return;
+  }
+  progress_->is_writing = true;
+  context_.archive.submit(
+      [spool = spool_, events = std::make_shared<EventLog>(log.slice(progress_->end, end))](
+          ArchiveStore& store) { return spool->append_events(store, *events); },
+      // After an error the events stay in memory. The journal reports a full disk.
+      [&context = context_, progress = progress_, end](const Status& status) {
+        progress->is_writing = false;
+        if (status.is_ok()) {
+          progress->end = end;
+        } else {
+          progress->retry_time = context.get_now() + kSpoolRetryDelay;
+        }
+      });
+}
+
+void ReplicaEvents::read_events(EventSequence first, EventSequence end, std::size_t byte_count,
+                                Callback<Result<EventLog>> callback) {
+  const EventLog& log = match_.get_event_log();
+  if (history_ || first == 0 || first > end || end > log.get_next_sequence()) {
+    callback(make_error(StatusCode::kUnavailable, "the replica lacks the events {} to {}", first,
+                        end - 1));
+  } else if (first >= log.get_first_sequence()) {
+    callback(log.slice(first, log.find_batch_end(first, end, byte_count)));
+  } else {
+    context_.archive.submit(
+        [=, spool = spool_](ArchiveStore& store) -> Result<EventLog> {
+          const Result<EventLog> events = spool->read_events(store, first, end, byte_count);
+          TICKWIRE_RETURN_IF_ERROR(events);
+          return events->slice(
+              first, events->find_batch_end(first, events->get_next_sequence(), byte_count));
+        },
+        std::move(callback));
+  }
+}
+
+std::pair<EventSequence, EventSequence> ReplicaEvents::get_missing_range() const {
+  return {history_->get_next_sequence(), match_.get_event_log().get_first_sequence()};
+}
+
+void ReplicaEvents::append_history(const EventLog& events) {
+  history_->append_range(events, events.get_next_sequence());
+  if (const auto [first, end] = get_missing_range(); first == end) {
+    match_.get_event_log().prepend(*std::exchange(history_, std::nullopt));
+  }
+}
+
+bool ReplicaEvents::is_spool_behind() const {
+  return progress_->is_writing &&
+         history_->find_tail_start(kMaxUnspooledHistoryBytes) > progress_->end;
+}
+
+void ReplicaEvents::remove_spool() {
+  if (progress_->end > 1 || progress_->is_writing || progress_->retry_time != TimePoint::min()) {
+    context_.archive.submit(
+        [spool = spool_](ArchiveStore& /*store*/) {
+          spool->remove_files();
+          return true;
+        },
+        [](bool /*is_removed*/) {});
+  }
+}
+
+}  // namespace tickwire

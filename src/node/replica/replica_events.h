@@ -1,0 +1,62 @@
+// All events of one replica: the newest in its match's EventLog, and the older ones in a spool.
+#pragma once
+
+#include <optional>
+
+#include "journal/event_spool.h"
+#include "match/match.h"
+#include "node/services/worker_context.h"
+
+namespace tickwire {
+
+// The *history* is the events before the first of the replica's seed. Until it has been appended,
+// the replica can neither serve clients nor write an archive.
+class ReplicaEvents {
+ public:
+  // `match` must outlive this object.
+  ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match);
+
+  // True if `move_to_spool` has work. Cheap.
+  [[nodiscard]] bool is_move_due() const;
+  // Spools the older saved events, and frees those that no client needs. All clients have
+  // acknowledged the events before `acknowledged_end`.
+  void move_to_spool(Tick saved_tick, EventSequence acknowledged_end);
+  // Returns the first event of a seed. The earlier ones are saved, so all members agree on them.
+  [[nodiscard]] EventSequence find_seed_start(Tick saved_tick) const;
+
+  // Passes the events from `first` on: at least one unless `first == end`, at most up to `end`, and
+  // about `byte_count` bytes at most. The error is kUnavailable if this replica lacks them.
+  // `callback` may run before the call returns, or after this object is destroyed.
+  void read_events(EventSequence first, EventSequence end, std::size_t byte_count,
+                   Callback<Result<EventLog>> callback);
+
+  [[nodiscard]] bool has_history() const { return !history_; }
+  // These three require `!has_history()`. The range is the part that is missing.
+  [[nodiscard]] std::pair<EventSequence, EventSequence> get_missing_range() const;
+  void append_history(const EventLog& events);
+  // True while the spool is so far behind that more history would only fill the memory.
+  [[nodiscard]] bool is_spool_behind() const;
+
+  // Only tasks of the archive thread may use the result.
+  [[nodiscard]] const std::shared_ptr<EventSpool>& get_spool() const { return spool_; }
+  void remove_spool();
+
+ private:
+  // Shared with the continuation of a task.
+  struct SpoolProgress {
+    EventSequence end = 1;
+    bool is_writing = false;
+    TimePoint retry_time = TimePoint::min();
+  };
+
+  void write_spool(const EventLog& log, EventSequence end);
+
+  WorkerContext& context_;
+  Match& match_;
+  std::optional<EventLog> history_;  // The part that has arrived, while another is missing.
+  std::shared_ptr<EventSpool> spool_;
+  std::shared_ptr<SpoolProgress> progress_ = std::make_shared<SpoolProgress>();
+  TimePoint next_move_time_ = TimePoint::min();
+};
+
+}  // namespace tickwire

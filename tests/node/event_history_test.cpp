@@ -1,0 +1,183 @@
+// Matches with more events than a replica keeps in memory or a seed holds.
+#include "node/archive_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+constexpr int kStormCount = 30;
+constexpr std::size_t kStormEventCount = 3000;
+
+class EventHistoryTest : public ArchiveTest {
+ protected:
+  // Node 0 holds no replica, and serves the requests.
+  void create_storm_match(int standby_count = 2) {
+    start_cluster({.cluster = {.node_count = 7}});
+    cluster->get_node(0).set_conditions({.fails_game_load = true});
+    MatchSpec spec = make_test_spec("m");
+    spec.allows_fault_injection = true;
+    spec.standby_count = standby_count;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  }
+
+  void emit_storms(int storm_count = kStormCount) {
+    for (int storm = 0; storm < storm_count; ++storm) {
+      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(kStormEventCount)});
+    }
+  }
+
+  // Returns once the replicas have dropped the events from memory.
+  void play_long_match(int standby_count = 2) {
+    create_storm_match(standby_count);
+    emit_storms();
+    cluster->run_for(3s);
+    live_events = read_saved_events();
+    ASSERT_GE(live_events.size(), kStormCount * kStormEventCount);
+  }
+
+  std::vector<Event> read_saved_events() {
+    std::vector<Event> saved;
+    for (EventPage page; !(page = read_page(saved.size() + 1, 0)).events.empty();) {
+      append_events(page, saved);
+    }
+    return saved;
+  }
+
+  SimulatedNode& find_node(const ReplicaEndpoint& replica) {
+    return cluster->find_node(replica.worker.node);
+  }
+
+  bool wait_for_replacement(const ReplicaEndpoint& lost, Duration timeout = 5s) {
+    return cluster->run_until(
+        [&] {
+          const MatchConfig config = read_record();
+          return !config.has_member(lost.id) && std::ssize(config.standbys) == config.standby_count;
+        },
+        timeout);
+  }
+
+  // Includes the time for which reads wait for the copies of all members.
+  void wait_for_abort() {
+    ASSERT_TRUE(
+        cluster->run_until([&] { return read_record().phase == MatchPhase::kAborted; }, 60s));
+    cluster->run_for(5s);
+  }
+
+  // Makes a copy of the history take longer than 500 ms.
+  void slow_down_other_nodes() {
+    for (int index = 1; index < cluster->get_node_count(); ++index) {
+      if (&cluster->get_node(index) != &find_node(match.primary)) {
+        cluster->get_node(index).set_conditions({.peer_delay = 40ms});
+      }
+    }
+  }
+
+  static std::vector<std::string> list_scratch_files(SimulatedNode& node) {
+    std::vector<std::string> names;
+    for (const std::vector<FileInfo> files = *node.get_disk().list_files();
+         const FileInfo& file : files) {
+      if (file.name.starts_with("scratch-")) {
+        names.push_back(file.name);
+      }
+    }
+    return names;
+  }
+};
+
+TEST_F(EventHistoryTest, EventsOutliveAllOriginalReplicasAndSeedsStaySmall) {
+  play_long_match();
+  for (const ReplicaEndpoint& original : {match.standbys[0], match.primary, match.standbys[1]}) {
+    find_node(original).kill();
+    ASSERT_TRUE(wait_for_replacement(original));
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 5);
+  for (const ReplicaEndpoint& member : get_members(read_record())) {
+    cluster->run_for(200ms);
+    const JournalIndex index = scan_journal(find_node(member).get_disk());
+    ASSERT_EQ(index.logs.size(), 1U);
+    EXPECT_LT(index.logs[0].seed_location.size, 300'000U);
+    EXPECT_GT(index.logs[0].first_seed_event, live_events.size() * 3 / 4);
+  }
+  std::vector<Event> saved = read_saved_events();
+  saved.resize(live_events.size());
+  EXPECT_TRUE(saved == live_events);
+
+  end_match();
+  expect_complete_archive();
+  for (SimulatedNode* const holder : find_holders()) {
+    EXPECT_THAT(list_scratch_files(*holder), testing::IsEmpty());
+  }
+}
+
+TEST_F(EventHistoryTest, DiskOfAReplacementAloneHasEveryEvent) {
+  play_long_match();
+  find_node(match.standbys[0]).kill();
+  ASSERT_TRUE(wait_for_replacement(match.standbys[0]));
+  cluster->run_for(200ms);
+  SimulatedNode& replacement = find_node(read_record().standbys[1]);
+  stop_cluster();
+  replacement.restart();
+  cluster->get_node(0).restart();
+  wait_for_abort();
+  expect_complete_archive();
+  EXPECT_THAT(list_scratch_files(replacement), testing::IsEmpty());
+}
+
+TEST_F(EventHistoryTest, DrainingStandbyStaysUntilItsReplacementHasTheHistory) {
+  play_long_match();
+  slow_down_other_nodes();
+  find_node(match.standbys[0]).start_drain();
+  ASSERT_TRUE(wait_for_replacement(match.standbys[0], 60s));
+  EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 3);
+  EXPECT_EQ(scan_journal(find_node(read_record().standbys[1]).get_disk()).logs.size(), 1U);
+}
+
+TEST_F(EventHistoryTest, MatchWithOneStandbyResumesOnceTheReplacementHasTheHistory) {
+  play_long_match(/*standby_count=*/1);
+  find_node(match.primary).kill();
+  ASSERT_TRUE(wait_for_replacement(match.primary, 500ms));
+  end_match();
+  expect_complete_archive();
+}
+
+// The lost standby stays listed, so its node keeps its copy after the restart.
+TEST_F(EventHistoryTest, SpareWithoutTheHistoryNeverReplacesAStandby) {
+  play_long_match(/*standby_count=*/1);
+  slow_down_other_nodes();
+  find_node(match.standbys[0]).kill();
+  find_node(match.standbys[0]).restart();
+  ASSERT_FALSE(wait_for_replacement(match.standbys[0], 500ms));
+  ASSERT_EQ(count_events(NodeEventKind::kStandbySeeded), 2);
+  find_node(match.primary).wipe_disk();
+  wait_for_abort();
+  expect_complete_archive();
+}
+
+TEST_F(EventHistoryTest, LaggingClientGetsEveryEventFromAReplacement) {
+  create_storm_match();
+  const SimulatedClient& player = join_match({"m", "alice"});
+  emit_storms(10);
+  for (const ReplicaEndpoint& original : {match.standbys[0], match.standbys[1], match.primary}) {
+    find_node(original).kill();
+    ASSERT_TRUE(wait_for_replacement(original));
+    cluster->run_for(700ms);
+  }
+  cluster->run_for(30s);
+  const auto is_injected = [](const Event& event) { return event.type == kInjectedEventType; };
+  EXPECT_EQ(std::ranges::count_if(player.get_events(), is_injected), 10 * kStormEventCount);
+}
+
+TEST_F(EventHistoryTest, DeletedSpoolIsRestoredFromTheJournal) {
+  play_long_match();
+  for (const ReplicaEndpoint& member : get_members(read_record())) {
+    const std::vector<std::string> names = list_scratch_files(find_node(member));
+    ASSERT_EQ(names.size(), 1U);
+    ASSERT_TRUE(find_node(member).get_disk().remove_file(names[0]).is_ok());
+  }
+  EXPECT_EQ(read_page(1, 0).events.at(0).event, live_events[0]);
+  end_match();
+  EXPECT_EQ(find_holders().size(), 3U);
+  expect_complete_archive();
+}
+
+}  // namespace
+}  // namespace tickwire::test
