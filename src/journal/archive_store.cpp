@@ -73,8 +73,9 @@ Result<EventLog> ArchiveStore::read_journaled_events(const std::string& match_id
                                                      ReplicaId replica_id) const {
   const JournalIndex index =
       scan_journal(files_, {.match_id = match_id, .segments = {.first = recovery_range_.last + 1}});
-  const auto log = std::ranges::find(index.logs, replica_id, &ReplicaLog::replica_id);
-  if (log == index.logs.end()) {
+  const auto log = std::ranges::find(index.logs.rbegin(), index.logs.rend(), replica_id,
+                                     &ReplicaLog::replica_id);
+  if (log == index.logs.rend()) {
     return make_error(StatusCode::kDataLoss, R"(the journal has no log of match "{}")", match_id);
   }
   Result<MatchExport> output = export_log(*log);

@@ -36,7 +36,8 @@ class JournalScanner {
   JournalIndex take_index() {
     std::vector<ReplicaLog> logs = std::exchange(index_.logs, {});
     for (std::size_t index = 0; index < logs.size(); ++index) {
-      if (history_ends_[index] == logs[index].first_seed_event) {
+      if (histories_[index].end == logs[index].first_seed_event) {
+        logs[index].history = std::move(histories_[index].locations);
         index_.logs.push_back(std::move(logs[index]));
       }
     }
@@ -44,6 +45,11 @@ class JournalScanner {
   }
 
  private:
+  struct History {
+    std::map<EventSequence, JournalLocation> locations;
+    EventSequence end = 1;  // Of the part without a gap.
+  };
+
   void scan_segment(const SegmentFile& segment, const Result<SegmentHeader>& header,
                     std::uint64_t synced_size) {
     segment_index_ = segment.index;
@@ -96,6 +102,15 @@ class JournalScanner {
     if (const auto* const start = std::get_if<ReplicaStartRecord>(&record->body)) {
       return index_start(record->replica_id, *start);
     }
+    const auto* const history = std::get_if<EventHistoryRecord>(&record->body);
+    if (history != nullptr && history->precedes_start) {
+      History& next = next_histories_[record->replica_id];
+      if (history->first_sequence == 1) {
+        next = {};  // The replica has abandoned an earlier copy.
+      }
+      index_history(*history, next);
+      return true;
+    }
     // The start of an unknown replica has expired, or is of another match.
     const auto entry = log_indices_.find(record->replica_id);
     if (entry == log_indices_.end()) {
@@ -105,18 +120,21 @@ class JournalScanner {
     if (const auto* const frame = std::get_if<FrameRecord>(&record->body)) {
       return index_frame(log, frame->frame);
     }
-    if (const auto* const history = std::get_if<EventHistoryRecord>(&record->body)) {
-      EventSequence& history_end = history_ends_[entry->second];
-      if (history->first_sequence <= history_end) {
-        log.history[history->first_sequence] = locate_bytes(history->events);
-        history_end = std::max(history_end, history->end_sequence);
-      }
+    if (history != nullptr) {
+      index_history(*history, histories_[entry->second]);
     } else if (const auto* const saved = std::get_if<SavedTickRecord>(&record->body)) {
       log.saved_tick = std::max(log.saved_tick, saved->saved_tick);
     } else {
       log.close = std::get<ReplicaCloseRecord>(record->body);
     }
     return true;
+  }
+
+  void index_history(const EventHistoryRecord& record, History& history) const {
+    if (record.first_sequence <= history.end) {
+      history.locations[record.first_sequence] = locate_bytes(record.events);
+      history.end = std::max(history.end, record.end_sequence);
+    }
   }
 
   bool index_start(ReplicaId replica_id, const ReplicaStartRecord& start) {
@@ -130,8 +148,11 @@ class JournalScanner {
     }
     const auto entry = log_indices_.find(replica_id);
     if (entry == log_indices_.end() || index_.logs[entry->second].seed != seed) {
+      histories_.push_back(std::exchange(next_histories_[replica_id], {}));
+      if (entry != log_indices_.end() && histories_.back().end == checkpoint->first_event) {
+        index_.logs[entry->second].close = {CloseKind::kDiscarded, "superseded by a checkpoint"};
+      }
       log_indices_[replica_id] = index_.logs.size();
-      history_ends_.push_back(1);
       index_.logs.push_back({.files = &files_,
                              .replica_id = replica_id,
                              .start_time = start.wall_time,
@@ -160,8 +181,8 @@ class JournalScanner {
       if (options_.indexes_frames) {
         log.frames.push_back(entry);
       }
-    } else if (is_repeated && !options_.indexes_frames) {
-      return true;
+    } else if (header->tick <= log.seed.tick || (is_repeated && !options_.indexes_frames)) {
+      return true;  // The first kind is repeated together with a superseding start.
     } else if (is_repeated && log.get_version(header->tick) == entry.version) {
       log.frames[header->tick - log.seed.tick - 1] = entry;
     } else {
@@ -197,7 +218,8 @@ class JournalScanner {
   const ScanOptions& options_;
   JournalIndex index_;
   std::map<ReplicaId, std::size_t> log_indices_;
-  std::vector<EventSequence> history_ends_;  // By log: the end of its history without a gap.
+  std::vector<History> histories_;  // By log.
+  std::map<ReplicaId, History> next_histories_;
   SegmentIndex segment_index_ = 0;
   Bytes bytes_;  // Of that segment.
 };

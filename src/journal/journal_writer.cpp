@@ -69,6 +69,7 @@ Status JournalWriter::commit() {
   }
   const Status space = delete_expired_segments();
   health_ = status.is_ok() ? space : status;
+  needs_trim_ = status.is_ok() && is_short_of_space();
   return status;
 }
 
@@ -162,8 +163,15 @@ void JournalWriter::abandon_segment() {
 void JournalWriter::track_replica(ByteSpan record) {
   const std::optional<JournalRecord> decoded = decode_record(record);
   if (decoded && std::holds_alternative<ReplicaStartRecord>(decoded->body)) {
-    open_replica_indices_.emplace(decoded->replica_id, file_index_);
+    const auto history = history_indices_.extract(decoded->replica_id);
+    open_replica_indices_[decoded->replica_id] = history ? history.mapped() : file_index_;
+  } else if (decoded && std::holds_alternative<EventHistoryRecord>(decoded->body)) {
+    if (const auto& history = std::get<EventHistoryRecord>(decoded->body);
+        history.precedes_start && history.first_sequence == 1) {
+      history_indices_[decoded->replica_id] = file_index_;
+    }
   } else if (decoded && std::holds_alternative<ReplicaCloseRecord>(decoded->body)) {
+    history_indices_.erase(decoded->replica_id);
     const bool was_open = open_replica_indices_.erase(decoded->replica_id) > 0;
     is_header_outdated_ |= was_open && decoded->replica_id == kEarlierRunsId;
   }
@@ -186,6 +194,16 @@ Status JournalWriter::check_free_space() const {
                       *free_bytes, options_.min_free_bytes);
   }
   return {};
+}
+
+// The margin lets a trim complete before the journal becomes unhealthy.
+bool JournalWriter::is_short_of_space() const {
+  if (segments_.size() <= 1 || segments_.front().index < find_oldest_open_index()) {
+    return false;
+  }
+  const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
+  return get_disk_bytes() > options_.quota_bytes ||
+         (free_bytes.is_ok() && *free_bytes / 2 < options_.min_free_bytes);
 }
 
 Status JournalWriter::delete_expired_segments() {

@@ -45,6 +45,9 @@ class JournalWriter {
   // An error after a failed commit, and while the disk is short of space.
   [[nodiscard]] const Status& get_health() const { return health_; }
   [[nodiscard]] bool is_healthy() const { return health_.is_ok(); }
+  // True while an open replica keeps the oldest segment from being deleted for space. A new start
+  // record of that replica releases it.
+  [[nodiscard]] bool needs_trim() const { return needs_trim_; }
   // The segments in which earlier runs may have left replicas open. See kEarlierRunsId.
   [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }
   // The size of all segments.
@@ -66,6 +69,7 @@ class JournalWriter {
   void abandon_segment();
   void track_replica(ByteSpan record);
   [[nodiscard]] Status check_free_space() const;
+  [[nodiscard]] bool is_short_of_space() const;
   // Returns an error if the disk is still short of space, or a deletion failed.
   Status delete_expired_segments();
 
@@ -75,7 +79,9 @@ class JournalWriter {
   std::deque<SegmentFile> segments_;
   SegmentIndex next_index_ = 1;
   SegmentRange recovery_range_{.last = 0};
-  std::map<ReplicaId, SegmentIndex> open_replica_indices_;  // The segment of each start record.
+  std::map<ReplicaId, SegmentIndex> open_replica_indices_;  // The first segment that each needs.
+  std::map<ReplicaId, SegmentIndex>
+      history_indices_;  // Where the history of its next start begins.
 
   // The last segment that this run has written to. `file_` is null after an error.
   std::unique_ptr<WritableFile> file_;
@@ -90,6 +96,7 @@ class JournalWriter {
   std::vector<std::size_t> record_sizes_;
   std::uint64_t durable_record_count_ = 0;
   Status health_;
+  bool needs_trim_ = false;
 };
 
 }  // namespace tickwire

@@ -1,6 +1,7 @@
 // The records that a replica appends to its node's journal: one start, then frames in tick order
 // with saved ticks between them, and one close. History records follow a start whose checkpoint
-// lacks the older events.
+// lacks the older events. A later start supersedes the replica's earlier records, and has its
+// history before it.
 #pragma once
 
 #include <optional>
@@ -59,8 +60,9 @@ struct ReplicaCloseRecord {
 struct EventHistoryRecord {
   EventSequence first_sequence = 0;
   EventSequence end_sequence = 0;
-  ByteSpan events;  // From EventLog::save.
-  TICKWIRE_FIELDS(first_sequence, end_sequence, events)
+  ByteSpan events;              // From EventLog::save.
+  bool precedes_start = false;  // It belongs to the replica's next start record, not to the last.
+  TICKWIRE_FIELDS(first_sequence, end_sequence, events, precedes_start)
 };
 
 struct JournalRecord {

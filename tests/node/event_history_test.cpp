@@ -1,4 +1,5 @@
 // Matches with more events than a replica keeps in memory or a seed holds.
+#include "journal/match_export.h"
 #include "node/archive_fixture.h"
 
 namespace tickwire::test {
@@ -11,7 +12,7 @@ class EventHistoryTest : public ArchiveTest {
  protected:
   // Node 0 holds no replica, and serves the requests.
   void create_storm_match(int standby_count = 2) {
-    start_cluster({.cluster = {.node_count = 7}});
+    start_cluster({.cluster = {.node_count = 7}, .journal = journal_options});
     cluster->get_node(0).set_conditions({.fails_game_load = true});
     MatchSpec spec = make_test_spec("m");
     spec.allows_fault_injection = true;
@@ -81,6 +82,8 @@ class EventHistoryTest : public ArchiveTest {
     }
     return names;
   }
+
+  JournalOptions journal_options;
 };
 
 TEST_F(EventHistoryTest, EventsOutliveAllOriginalReplicasAndSeedsStaySmall) {
@@ -164,6 +167,42 @@ TEST_F(EventHistoryTest, LaggingClientGetsEveryEventFromAReplacement) {
   cluster->run_for(30s);
   const auto is_injected = [](const Event& event) { return event.type == kInjectedEventType; };
   EXPECT_EQ(std::ranges::count_if(player.get_events(), is_injected), 10 * kStormEventCount);
+}
+
+TEST_F(EventHistoryTest, JournalAboveItsQuotaDropsOldFramesButNoEvent) {
+  journal_options = {.segment_bytes = 64 << 10, .quota_bytes = 1 << 20};
+  play_long_match();
+  cluster->run_for(25s);
+  for (const ReplicaEndpoint& member : get_members(read_record())) {
+    const JournalIndex index = scan_journal(find_node(member).get_disk());
+    EXPECT_THAT(index.corruptions, testing::IsEmpty());
+    ASSERT_EQ(index.logs.size(), 1U);
+    EXPECT_GT(index.logs[0].seed.tick, 1000U);
+  }
+  EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 2);
+  restart_cluster_after_power_loss();
+  expect_complete_archive();
+}
+
+TEST_F(EventHistoryTest, PowerLossAtAnyMomentOfATrimLosesNoEvent) {
+  journal_options = {.segment_bytes = 64 << 10, .quota_bytes = 256 << 10};
+  for (Duration time = 9980ms; time < 10160ms && !HasFailure(); time += 12ms) {
+    create_storm_match();
+    const TimePoint start_time = cluster->get_time();
+    emit_storms(8);
+    cluster->run_for(100ms);
+    live_events = read_saved_events();
+    cluster->run_for(start_time + time - cluster->get_time());
+    stop_cluster();
+    for (const ReplicaEndpoint& member : get_members(read_record())) {
+      const JournalIndex index = scan_journal(find_node(member).get_disk());
+      ASSERT_FALSE(index.logs.empty() || index.logs.back().close);
+      const Result<MatchExport> output = export_log(index.logs.back());
+      ASSERT_TRUE(output.is_ok()) << output.get_status().get_message();
+      ASSERT_GT(output->events.get_next_sequence(), live_events.size());
+      EXPECT_EQ(output->events.get_event(1).to_event(), live_events.front());
+    }
+  }
 }
 
 TEST_F(EventHistoryTest, DeletedSpoolIsRestoredFromTheJournal) {

@@ -87,6 +87,7 @@ void HostedMatch::start_runner(LoadedMatch loaded) {
   runner_ = std::make_unique<MatchRunner>(context_, gateway_, id_, std::move(loaded.match),
                                           loaded.checkpoint);
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
+  trimmer_.emplace(context_, *runner_);
   pipeline_.emplace(context_, gateway_, replica_, *runner_);
   follower_.emplace(context_, replica_, *runner_, loader_, [this] { poll_replica(); });
   context_.io.record_work(WorkKind::kCheckpoint, 1);
@@ -268,6 +269,7 @@ void HostedMatch::poll_replica() {
   }
   if (runner_ && !is_closed_) {
     journal_new_frames();
+    trimmer_->poll(replica_.get_saved_tick());
     update_replica_list();
     runner_->get_sessions().set_awaiting_standby(replica_.is_loading_game());
     if (ReplicaEvents& events = runner_->get_events(); events.is_move_due()) {
@@ -343,6 +345,7 @@ void HostedMatch::close() {
   }
   pipeline_->cancel();
   history_fetcher_.reset();
+  trimmer_.reset();
   if (replica_.get_role() == ReplicaRole::kDiscarded) {
     runner_->get_events().remove_spool();
     runner_->get_backend_queue().cancel_requests();

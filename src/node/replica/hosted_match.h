@@ -9,6 +9,7 @@
 #include "node/replica/frame_follower.h"
 #include "node/replica/game_loader.h"
 #include "node/replica/history_fetcher.h"
+#include "node/replica/log_trimmer.h"
 #include "node/replica/match_runner.h"
 #include "node/replica/primary_pipeline.h"
 #include "node/replica/standby_batch.h"
@@ -150,6 +151,7 @@ class HostedMatch final : private ReplicaHost {
   // Both exist while there is a runner.
   std::optional<PrimaryPipeline> pipeline_;
   std::optional<FrameFollower> follower_;
+  std::optional<LogTrimmer> trimmer_;              // From the seed until the close.
   std::optional<HistoryFetcher> history_fetcher_;  // If the seed has lacked older events.
   std::optional<std::uint64_t> created_spec_hash_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.

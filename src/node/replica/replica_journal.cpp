@@ -27,6 +27,17 @@ void ReplicaJournal::append_history(const EventHistoryRecord& record, bool is_la
   lacks_history_ = !is_last;
 }
 
+std::uint64_t ReplicaJournal::append_copied_history(EventSequence first, EventSequence end,
+                                                    ByteSpan events) {
+  return append_record(EventHistoryRecord{first, end, events, /*precedes_start=*/true}, true);
+}
+
+void ReplicaJournal::append_checkpoint(ByteSpan checkpoint) {
+  append_record(ReplicaStartRecord{context_.io.get_wall_time(), checkpoint}, false);
+  buffer_ = {};
+  append_record(SavedTickRecord{recorded_saved_tick_}, false);
+}
+
 void ReplicaJournal::append_frame(ByteSpan frame, bool is_urgent) {
   pending_ticks_.push_back({append_record(FrameRecord{frame}, is_urgent), ++last_tick_});
   if (is_urgent) {

@@ -21,6 +21,10 @@ class ReplicaJournal {
   [[nodiscard]] std::size_t count_undurable_history_records() const {
     return undurable_history_records_.size();
   }
+  // These two start the log again. The first returns the record's number. `checkpoint` is the state
+  // at get_last_tick(), and has the events after the copied ones.
+  std::uint64_t append_copied_history(EventSequence first, EventSequence end, ByteSpan events);
+  void append_checkpoint(ByteSpan checkpoint);
   // Appends the frame of get_last_tick() + 1. `is_urgent` if an event or the end waits for it.
   void append_frame(ByteSpan frame, bool is_urgent);
   // Appends a record if `saved_tick` has passed an urgent frame, and otherwise rarely.

@@ -65,6 +65,8 @@ struct WorkerContext {
     Bytes hints;
   } scratch;
   std::uint64_t journal_record_count = 0;
+  JournalProgress journal_progress;
+  TimePoint next_trim_time = TimePoint::min();  // Of the checkpoint of any LogTrimmer.
   // Until then placement prefers other workers, because a game took long to fail its load here.
   TimePoint load_failure_end_time = TimePoint::min();
 };

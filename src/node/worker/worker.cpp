@@ -215,6 +215,7 @@ void Worker::handle_store_response(std::uint64_t attempt_id, const StoreResponse
 
 void Worker::handle_journal_progress(const JournalProgress& progress, TimePoint now) {
   implementation_->run_call(now, [&] {
+    implementation_->context.journal_progress = progress;
     implementation_->is_disk_healthy = progress.is_healthy;
     implementation_->update_hosting_policy();
     for (const auto& match : implementation_->matches.get_matches()) {

@@ -40,6 +40,9 @@ struct JournalProgress {
   std::uint64_t durable_record_count = 0;
   // False while writes fail or the disk is short of space. Failed writes are retried, in order.
   bool is_healthy = true;
+  bool needs_trim = false;  // JournalWriter::needs_trim.
+
+  bool operator==(const JournalProgress&) const = default;
 };
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.

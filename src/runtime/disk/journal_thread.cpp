@@ -69,6 +69,7 @@ Status JournalThread::commit_records(JournalGuard::Scope scope) {
   const Status& health = status.is_ok() ? writer_->get_health() : status;
   const bool is_healthy = health.is_ok();
   for (JournalQueue& queue : queues_) {
+    queue.needs_trim_ = writer_->needs_trim();
     bool should_notify = queue.is_healthy_.exchange(is_healthy) != is_healthy;
     if (status.is_ok()) {
       queue.durable_count_ = queue.appended_count_;

@@ -19,7 +19,9 @@ class JournalQueue {
 
   void append_record(ByteSpan record, bool is_urgent);
   void start_commit() const { journal_wakeup_.notify(); }
-  [[nodiscard]] JournalProgress get_progress() const { return {durable_count_, is_healthy_}; }
+  [[nodiscard]] JournalProgress get_progress() const {
+    return {durable_count_, is_healthy_, needs_trim_};
+  }
   // Notified when an urgent record is durable, and when the health changes. The worker may use it
   // for its other notifications too.
   [[nodiscard]] const WakeupEvent& get_worker_wakeup() const { return worker_wakeup_; }
@@ -36,6 +38,7 @@ class JournalQueue {
   DoubleBuffer<Batch> batches_;
   std::atomic<std::uint64_t> durable_count_ = 0;
   std::atomic<bool> is_healthy_ = true;
+  std::atomic<bool> needs_trim_ = false;
   // The journal thread's.
   std::uint64_t appended_count_ = 0;
   bool awaits_notification_ = false;

@@ -187,8 +187,7 @@ void WorkerThread::deliver_client_input() {
 
 void WorkerThread::deliver_notifications() {
   const JournalProgress progress = services_.journal.get_progress();
-  if (progress.durable_record_count != journal_progress_.durable_record_count ||
-      progress.is_healthy != journal_progress_.is_healthy) {
+  if (progress != journal_progress_) {
     journal_progress_ = progress;
     worker_->handle_journal_progress(progress, read_monotonic_clock());
   }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "journal/journal_writer.h"
 #include "node/services/node_event.h"
 #include "node/worker/worker.h"
 #include "scenario/scenario.h"
@@ -28,6 +29,7 @@ struct SimulatedClusterOptions {
   // clusters, where it gains nothing (journal/fleet-simulation.md).
   std::size_t batch_thread_count = 0;
   Duration record_retention = WorkerOptions().record_retention;
+  JournalOptions journal{};
 };
 
 // Callbacks run from the event queue, never from within a worker, so they may call the cluster.

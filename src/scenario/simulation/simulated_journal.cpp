@@ -14,7 +14,8 @@ constexpr Duration kMaxSyncTime = 600us;
 
 SimulatedJournal::SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk,
                                    const NodeConditions& conditions, std::size_t worker_count,
-                                   std::uint64_t seed, ProgressCallback callback)
+                                   std::uint64_t seed, ProgressCallback callback,
+                                   const JournalOptions& options)
     : queue_(queue),
       disk_(disk),
       conditions_(conditions),
@@ -28,7 +29,7 @@ SimulatedJournal::SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk,
   SeededEntropy entropy(random_.draw_bits());
   disk_.set_time(queue_.get_time());
   disk_.set_full(conditions_.is_disk_full);
-  writer_ = *JournalWriter::open(disk_, {}, entropy);
+  writer_ = *JournalWriter::open(disk_, options, entropy);
   if (!writer_->is_healthy()) {
     commit_start_time_ = queue_.get_time();
     timer_.schedule(commit_start_time_);
@@ -133,8 +134,8 @@ void SimulatedJournal::finish_commit() {
     JournalProgress& progress = progress_[index];
     const std::uint64_t count =
         is_durable ? submitted_counts_[index] : progress.durable_record_count;
-    if (count != progress.durable_record_count || is_healthy != progress.is_healthy) {
-      progress = {.durable_record_count = count, .is_healthy = is_healthy};
+    if (const JournalProgress next{count, is_healthy, writer_->needs_trim()};
+        std::exchange(progress, next) != next) {
       callback_(index, progress);
     }
   }

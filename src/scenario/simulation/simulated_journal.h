@@ -21,7 +21,8 @@ class SimulatedJournal {
 
   // The references must outlive the journal.
   SimulatedJournal(EventQueue& queue, MemoryFileSystem& disk, const NodeConditions& conditions,
-                   std::size_t worker_count, std::uint64_t seed, ProgressCallback callback);
+                   std::size_t worker_count, std::uint64_t seed, ProgressCallback callback,
+                   const JournalOptions& options = {});
 
   void append_record(std::size_t worker_index, ByteSpan record, TimePoint time);
   void request_commit(TimePoint time);

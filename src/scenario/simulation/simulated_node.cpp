@@ -177,7 +177,8 @@ void SimulatedNode::start_process() {
         workers_[worker_index]->post_message([progress](Worker& worker, TimePoint now) {
           worker.handle_journal_progress(progress, now);
         });
-      });
+      },
+      environment_.options.journal);
   const std::uint32_t ip = kFirstNodeIp + static_cast<std::uint32_t>(process_.node_index);
   for (std::size_t index = 0; index < worker_count; ++index) {
     WorkerOptions options{.endpoint = endpoint_,

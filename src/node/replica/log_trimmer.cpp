@@ -1,0 +1,79 @@
+#include "node/replica/log_trimmer.h"
+
+namespace tickwire {
+namespace {
+
+// These two bound the cost if the journal stays short of space whatever is trimmed.
+constexpr Duration kMinLogAge = 10s;
+constexpr double kMaxMeanCopiedBytesPerSecond = 2e6;
+// Between the checkpoints of one worker, each of which takes about a millisecond.
+constexpr Duration kCheckpointSpacing = 20ms;
+constexpr std::size_t kBatchBytes = 65536;
+constexpr Duration kBatchInterval = 4ms;
+
+}  // namespace
+
+LogTrimmer::LogTrimmer(WorkerContext& context, MatchRunner& runner)
+    : context_(context), runner_(runner), next_step_time_(context.get_now() + kMinLogAge) {}
+
+void LogTrimmer::poll(Tick saved_tick) {
+  const TimePoint now = context_.get_now();
+  if (now < next_step_time_ || !runner_.get_events().has_history()) {
+    return;
+  }
+  if (!attempt_ && context_.journal_progress.needs_trim) {
+    attempt_ = std::make_shared<Attempt>();
+  }
+  if (!attempt_ || attempt_->is_reading ||
+      attempt_->record_number > context_.journal_progress.durable_record_count) {
+    return;
+  }
+  if (const EventSequence end = runner_.get_events().find_seed_start(saved_tick);
+      attempt_->history_end < end) {
+    copy_history(end);
+  } else if (runner_.get_tick() == runner_.get_journal().get_last_tick() &&
+             now >= context_.next_trim_time) {
+    append_checkpoint();
+  }
+}
+
+void LogTrimmer::copy_history(EventSequence end) {
+  attempt_->is_reading = true;
+  next_step_time_ = context_.get_now() + kBatchInterval;
+  runner_.get_events().read_events(
+      attempt_->history_end, end, kBatchBytes,
+      [this, attempt = std::weak_ptr(attempt_)](const Result<EventLog>& batch) {
+        if (attempt.expired()) {
+          return;
+        }
+        if (!batch.is_ok()) {
+          attempt_.reset();
+          next_step_time_ = context_.get_now() + kMinLogAge;
+          return;
+        }
+        Bytes bytes;
+        ByteWriter writer(bytes);
+        batch->save(writer, batch->get_first_sequence(), batch->get_next_sequence());
+        *attempt_ = {.history_end = batch->get_next_sequence(),
+                     .record_number = runner_.get_journal().append_copied_history(
+                         batch->get_first_sequence(), batch->get_next_sequence(), bytes)};
+      });
+}
+
+// The next frame must follow the record, so the checkpoint is compressed on this thread.
+void LogTrimmer::append_checkpoint() {
+  const Result<CheckpointContent> content =
+      runner_.get_match().capture_checkpoint(attempt_->history_end);
+  if (content.is_ok()) {
+    runner_.get_journal().append_checkpoint(encode_checkpoint(*content));
+    context_.io.record_work(WorkKind::kCheckpoint, 1);
+  }
+  attempt_.reset();
+  const auto event_bytes =
+      static_cast<double>(runner_.get_match().get_event_log().get_total_bytes());
+  next_step_time_ =
+      context_.get_now() + kMinLogAge + from_seconds(event_bytes / kMaxMeanCopiedBytesPerSecond);
+  context_.next_trim_time = context_.get_now() + kCheckpointSpacing;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,33 @@
+// Lets the journal delete the old frames of a live replica, by starting its log again: first a copy
+// of the older events, and then a checkpoint, which supersedes the earlier records.
+#pragma once
+
+#include "node/replica/match_runner.h"
+
+namespace tickwire {
+
+class LogTrimmer {
+ public:
+  // Both references must outlive the trimmer.
+  LogTrimmer(WorkerContext& context, MatchRunner& runner);
+
+  // Does the next step, if the journal is short of space. Call it at least once per tick.
+  void poll(Tick saved_tick);
+
+ private:
+  struct Attempt {
+    EventSequence history_end = 1;
+    bool is_reading = false;
+    std::uint64_t record_number = 0;  // Of the last history record.
+  };
+
+  void copy_history(EventSequence end);
+  void append_checkpoint();
+
+  WorkerContext& context_;
+  MatchRunner& runner_;
+  std::shared_ptr<Attempt> attempt_;  // A read holds a weak reference.
+  TimePoint next_step_time_;
+};
+
+}  // namespace tickwire
