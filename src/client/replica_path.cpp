@@ -84,7 +84,8 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
   }
   const PacketNumber payload_id = packet.number - header.packet_offset;
   // The shards are equal and as few as possible, so their size determines their number.
-  const ShardLayout layout = ShardLayout::plan(header.payload_size, shard.size());
+  const ShardLayout layout =
+      ShardLayout::plan(header.payload_size.value_or(shard.size()), shard.size());
   const ShardOutcome outcome = reassembler_.add_shard(payload_id, layout, header.index, shard);
   if (outcome == ShardOutcome::kInvalid) {
     return {.fault = DatagramFault::kMalformed};

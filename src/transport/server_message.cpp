@@ -3,6 +3,14 @@
 #include "transport/wire_fields.h"
 
 namespace tickwire {
+namespace {
+
+// The low bits of a shard header's first number. The others are the shard's index.
+constexpr std::uint64_t kContinuesBurst = 1;
+constexpr std::uint64_t kHasPayloadSize = 2;
+constexpr unsigned kShardFlagBitCount = 2;
+
+}  // namespace
 
 std::uint16_t hash_replica_list(const ReplicaList& replicas) {
   std::uint64_t sum = 0;
@@ -83,16 +91,28 @@ ServerMessage read_server_message(ByteReader& reader) {
 
 void write_shard_header(const ShardHeader& header, Bytes& output) {
   ByteWriter writer(output);
-  write_values(writer, header.packet_offset,
-               static_cast<std::uint16_t>(2 * header.index + (header.continues_burst ? 1 : 0)),
-               header.payload_size);
+  writer.write_varint(std::uint64_t{header.index} << kShardFlagBitCount |
+                      (header.continues_burst ? kContinuesBurst : 0) |
+                      (header.payload_size ? kHasPayloadSize : 0));
+  if (header.index != 0) {
+    write_values(writer, header.packet_offset);
+  }
+  if (header.payload_size) {
+    write_values(writer, *header.payload_size);
+  }
 }
 
 ShardHeader read_shard_header(ByteReader& reader) {
-  ShardHeader header;
-  read_values(reader, header.packet_offset, header.index, header.payload_size);
-  header.continues_burst = header.index % 2 != 0;
-  header.index /= 2;
+  std::uint16_t prefix = 0;
+  read_values(reader, prefix);
+  ShardHeader header{.index = static_cast<std::uint16_t>(prefix >> kShardFlagBitCount),
+                     .continues_burst = (prefix & kContinuesBurst) != 0};
+  if (header.index != 0) {
+    read_values(reader, header.packet_offset);
+  }
+  if ((prefix & kHasPayloadSize) != 0) {
+    read_values(reader, header.payload_size.emplace());
+  }
   return header;
 }
 

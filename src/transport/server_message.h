@@ -60,8 +60,8 @@ struct ShardHeader {
   // This datagram's packet number minus that of shard 0, which identifies the payload.
   std::uint16_t packet_offset = 0;
   std::uint16_t index = 0;
-  bool continues_burst = false;  // The next shard was sent right after this one.
-  std::uint32_t payload_size = 0;
+  bool continues_burst = false;               // The next shard was sent right after this one.
+  std::optional<std::uint32_t> payload_size;  // Nullopt if it is the size of the shard.
 };
 
 void write_shard_header(const ShardHeader& header, Bytes& output);
@@ -74,6 +74,11 @@ inline constexpr std::size_t kShardOverheadBytes = 28 + kServerOverheadBytes + k
 
 constexpr std::size_t get_max_shard_size(std::size_t datagram_size) {
   return datagram_size - kServerOverheadBytes - kMaxShardHeaderBytes;
+}
+
+// A payload of up to this size is one shard, whose header is one byte.
+constexpr std::size_t get_max_unsplit_size(std::size_t datagram_size) {
+  return datagram_size - kServerOverheadBytes - 1;
 }
 
 // Shards are equal, so the first of several has at least this size.

@@ -160,6 +160,8 @@ TEST(MessageFormatTest, LargestServerMessageStaysWithinItsLimit) {
   ServerMessage message{.term = kMaxWireCounter - 1,
                         .tick = kMaxWireCounter - 1,
                         .baseline_age = kMaxWireCounter - 1,
+                        .is_chained = true,
+                        .inputs_per_datagram = kMaxInputsPerDatagram,
                         .link_status = LinkStatus{0xffff, 0xff, true},
                         .disconnect_reason = kLastDisconnectReason,
                         .event_block = events};
@@ -175,7 +177,26 @@ TEST(MessageFormatTest, LargestServerMessageStaysWithinItsLimit) {
   const ServerMessage parsed = read_server_message(reader);
   EXPECT_TRUE(reader.is_complete());
   EXPECT_EQ(parsed.replicas, message.replicas);
+  EXPECT_TRUE(parsed.is_chained);
+  EXPECT_EQ(parsed.inputs_per_datagram, kMaxInputsPerDatagram);
   EXPECT_EQ(parsed.link_status, message.link_status);
+}
+
+TEST(MessageFormatTest, ShardHeaderRoundTripsAndIsOneByteForAWholePayload) {
+  for (const auto& [header, expected_size] :
+       {std::pair{ShardHeader{}, 1},
+        {{.continues_burst = true, .payload_size = 2000}, 3},
+        {{.packet_offset = 2000, .index = 1151, .payload_size = 1'400'000}, 7}}) {
+    Bytes bytes;
+    write_shard_header(header, bytes);
+    EXPECT_EQ(bytes.size(), expected_size);
+    ByteReader reader(bytes);
+    const ShardHeader copy = read_shard_header(reader);
+    EXPECT_TRUE(reader.is_complete());
+    EXPECT_EQ(
+        std::tie(copy.packet_offset, copy.index, copy.continues_burst, copy.payload_size),
+        std::tie(header.packet_offset, header.index, header.continues_burst, header.payload_size));
+  }
 }
 
 TEST(PacketCipherTest, TruncatedNumbersExpandAcrossTheWrap) {

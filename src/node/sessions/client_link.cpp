@@ -108,7 +108,9 @@ std::optional<SentSnapshot> ClientLink::send_snapshot(const ServerMessage& messa
   write_server_message(message, payload);
   payload.insert(payload.end(), snapshot.begin(), snapshot.end());
   const ShardLayout layout =
-      ShardLayout::plan(payload.size(), get_max_shard_size(get_datagram_size()));
+      payload.size() <= get_max_unsplit_size(get_datagram_size())
+          ? ShardLayout{payload.size()}
+          : ShardLayout::plan(payload.size(), get_max_shard_size(get_datagram_size()));
   if (!layout.is_valid()) {
     return std::nullopt;
   }
@@ -140,6 +142,10 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
   Bytes& header = gateway_.scratch.shard_header;
   const auto [min_count, max_queue] = burst_limit_.get_limits(estimator_.get_shard_loss_rate());
   const std::size_t wire_size = transfer_.layout.get_shard_size() + kShardOverheadBytes;
+  std::optional<std::uint32_t> payload_size;
+  if (transfer_.layout.data_count > 1) {
+    payload_size = static_cast<std::uint32_t>(payload.size());
+  }
   std::size_t& index = transfer_.next_index;
   for (bool continues = ignores_budget || index == 0 || budget_.check_credit(now + max_queue);
        continues; ++index) {
@@ -151,7 +157,7 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
                                                                     transfer_.first_number),
                         .index = static_cast<std::uint16_t>(index),
                         .continues_burst = continues,
-                        .payload_size = static_cast<std::uint32_t>(payload.size())},
+                        .payload_size = payload_size},
                        header);
     const std::span<std::byte> datagram = sink.add_datagram(
         *address_, cipher_.get_datagram_size(header.size() + transfer_.layout.get_shard_size()));
