@@ -26,13 +26,13 @@ TEST(EventHoldTest, WaitsOnlyWhileFsyncsAreUsuallyQuick) {
   EventHold hold;
   TimePoint now;
   for (int index = 0; index < 30; ++index) {
-    run_event_tick(hold, now, 5ms);
+    run_event_tick(hold, now, 8ms);
   }
-  EXPECT_EQ(run_event_tick(hold, now, 5ms), 0ms);
+  EXPECT_EQ(run_event_tick(hold, now, 8ms), 0ms);
   for (int index = 0; index < 30; ++index) {
-    run_event_tick(hold, now, 400us);
+    run_event_tick(hold, now, 3ms);
   }
-  EXPECT_EQ(run_event_tick(hold, now, 400us), EventHold::kMaxHold);
+  EXPECT_EQ(run_event_tick(hold, now, 3ms), EventHold::kMaxHold);
 }
 
 }  // namespace

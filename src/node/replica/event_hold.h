@@ -1,6 +1,6 @@
-// A tick with events is replicated shortly before it is saved. Sending its snapshots at the first
-// moment and its events at the second takes two datagrams per client, so the snapshots wait for the
-// fsync if that is usually quick. See journal/tick-cost.md.
+// Times the release of a tick with events. It is replicated shortly before it is saved, and sending
+// its snapshots at the first moment and its events at the second takes two datagrams per client. So
+// the snapshots wait for the save if that is usually quick. See journal/event-timing.md.
 #pragma once
 
 #include <cmath>
@@ -11,7 +11,8 @@ namespace tickwire {
 
 class EventHold {
  public:
-  static constexpr Duration kMaxHold = 1500us;
+  // Covers the fsync of a standby on another machine.
+  static constexpr Duration kMaxHold = 4ms;
 
   // Call when output is ready to be released. Returns the time at which to release it, which is
   // `now` unless `has_unsaved_events`: the replicated ticks have events that are not saved yet.
