@@ -43,6 +43,24 @@ struct EventPath {
   PacketNumber packet = 0;
 };
 
+TEST(EventSenderTest, TailLeavesOutOldEventsOnlyOnceTheyHaveBeenSent) {
+  EventPath path;
+  const auto write_recent_tail = [&] {
+    Bytes block;
+    path.sender->write_tail(path.log.get_next_sequence(), EventSender::TailMode::kAllAlways, 300,
+                            block, /*first_repeated_tick=*/2);
+    return block;
+  };
+  append_events(path.log, 3, 10);
+  const Bytes first_block = write_recent_tail();
+  EXPECT_TRUE(write_recent_tail().empty());
+  append_events(path.log, 1, 10);
+  path.lane.handle_block(write_recent_tail());
+  EXPECT_EQ(path.lane.get_next_sequence(), 1);
+  path.lane.handle_block(first_block);
+  EXPECT_EQ(path.lane.get_next_sequence(), 5);
+}
+
 TEST(EventSenderTest, NeverSkipsADroppedEventOfItsAudience) {
   EventPath path;
   append_events(path.log, 2, 10, {Audience::Kind::kPlayer, 5});

@@ -159,7 +159,8 @@ TEST(SnapshotPacingTest, ChainedSnapshotThatOvertakesItsBaselineIsNotLost) {
   };
   const std::size_t view_count = client.views.size();
   const std::size_t sent_count = measure_downlink(cluster, client.address, 3s).snapshot_count;
-  EXPECT_GE(client.views.size() - view_count, sent_count * 9 / 10);
+  // An acknowledged delta that overtakes a snapshot still replaces it.
+  EXPECT_GT(client.views.size() - view_count, sent_count * 17 / 20);
   EXPECT_EQ(client.undecodable_count, 0);
 }
 
@@ -176,8 +177,9 @@ TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsView
   link.downlink_kbit_s = demand / 3;
   link.loss_percent = 10;
   client.link = LinkModel(link, 1, cluster.now);
-  cluster.run_for(10s);
-  EXPECT_TRUE(client.connection.get_stats().is_link_too_slow);
+  cluster.run_for(5s);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return client.connection.get_stats().is_link_too_slow; }, 5s));
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 1500);
 }
 

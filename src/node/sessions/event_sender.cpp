@@ -121,8 +121,8 @@ std::pair<EventSequence, bool> EventSender::write_events(EventRange range, std::
   return {written_end, next >= range.end};
 }
 
-void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_size,
-                             Bytes& output) {
+void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_size, Bytes& output,
+                             Tick first_repeated_tick) {
   output.clear();
   if (lacks_dropped_event()) {
     return;
@@ -133,8 +133,13 @@ void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_s
       (mode == TailMode::kAllIfNew && find_event(new_start, end) >= end)) {
     return;
   }
-  const auto [written_end, is_complete] = write_events(
-      {mode == TailMode::kNewEvents ? new_start : get_tail_start(), end}, max_size, output);
+  EventSequence start = mode == TailMode::kNewEvents ? new_start : get_tail_start();
+  for (EventSequence next = find_event(start, end);
+       next < std::min(new_start, end) && log_.get_event(next).tick < first_repeated_tick;
+       next = find_event(start, end)) {
+    start = next + 1;
+  }
+  const auto [written_end, is_complete] = write_events({start, end}, max_size, output);
   if (is_complete) {
     sent_end_ = std::max(sent_end_, written_end);
   } else {

@@ -46,8 +46,10 @@ class EventSender {
   std::optional<Tick> find_oldest_tick(EventSequence end);
 
   // Replaces `output` with the tail. Leaves it empty if `mode` selects no event, or if the events
-  // take more than `max_size` bytes, which makes them a backlog.
-  void write_tail(EventSequence end, TailMode mode, std::size_t max_size, Bytes& output);
+  // take more than `max_size` bytes, which makes them a backlog. Events from before
+  // `first_repeated_tick` are left out if they have been sent.
+  void write_tail(EventSequence end, TailMode mode, std::size_t max_size, Bytes& output,
+                  Tick first_repeated_tick = 0);
 
   // True if a block is lost, or if a new one is waiting and the client has room for it.
   [[nodiscard]] bool has_backlog() const { return lost_count_ > 0 || can_add_block(); }

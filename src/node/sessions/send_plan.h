@@ -37,6 +37,7 @@ enum class BlockMode : std::uint8_t {
 struct EventPlan {
   std::optional<EventSender::TailMode> tail_mode;  // Nullopt if no event is sent.
   BlockMode block_mode = BlockMode::kNone;
+  Tick first_repeated_tick = 0;  // The tail leaves out older events that have been sent.
 };
 
 struct SendPlan {

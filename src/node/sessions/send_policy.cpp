@@ -24,6 +24,10 @@ constexpr double kMinBacklogLossRate = 0.05;
 // guarantee of the minimum rate.
 constexpr double kSnapshotShare = 1.0 / 3;
 constexpr double kSlowLinkSnapshotShare = 0.5;
+// An event of this age has outlasted nearly every burst of loss, and only waits for its
+// acknowledgement. It is then repeated at the second interval instead of with each tick.
+constexpr Duration kOldEventAge = 100ms;
+constexpr Duration kOldEventInterval = 50ms;
 // Leaves room for the one snapshot by which a second can exceed its allowance.
 constexpr double kCapShare = 0.97;
 
@@ -107,6 +111,12 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
                          link.has_message_credit &&
                          (link.kind == LinkKind::kSteady || !link.has_low_loss);
     plan.events.tail_mode = repeats ? TailMode::kAllAlways : get_first_tail_mode(link);
+  }
+  if (const Tick tick = context_.match.get_tick();
+      tick - full_tail_tick_ < context_.count_ticks(kOldEventInterval)) {
+    plan.events.first_repeated_tick = tick - std::min(tick, context_.count_ticks(kOldEventAge));
+  } else if (plan.events.tail_mode == TailMode::kAllAlways) {
+    full_tail_tick_ = tick;
   }
   return plan;
 }

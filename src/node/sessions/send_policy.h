@@ -71,6 +71,7 @@ class SendPolicy {
   // Bit N is set if tick `planned_tick_ - N` counts towards the minimum rate.
   std::bitset<kMaxTickRate> window_;
   Tick planned_tick_ = 0;
+  Tick full_tail_tick_ = 0;  // When the old events were last repeated.
   // In bytes, as sent.
   double debt_ = 0;  // Beyond the allowance of the ticks so far.
   double recovery_bytes_ = 0;

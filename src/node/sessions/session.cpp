@@ -370,7 +370,8 @@ ByteSpan Session::write_event_tail(const EventPlan& plan) {
       std::clamp(rate * kEventTailShare / context_.tick_rate, kMinEventTailBytes,
                  static_cast<double>(get_max_event_block_size(link_.get_datagram_size())));
   Bytes& tail = context_.gateway.scratch.event_block;
-  events_.write_tail(get_event_end(), *plan.tail_mode, static_cast<std::size_t>(max_size), tail);
+  events_.write_tail(get_event_end(), *plan.tail_mode, static_cast<std::size_t>(max_size), tail,
+                     plan.first_repeated_tick);
   return tail;
 }
 
