@@ -7,7 +7,7 @@ namespace {
 
 // The last is for a queue that holds one datagram.
 constexpr auto kLevels =
-    std::to_array<BurstLimit::Limits>({{4, BurstLimit::kMaxQueue}, {1, 8ms}, {1, 0ms}});
+    std::to_array<BurstLimit::Limits>({{4, BurstLimit::kMaxQueue}, {2, 8ms}, {1, 0ms}});
 constexpr Duration kLevelDuration = 20s;
 // Added to the round trip: until then, reports are of bursts from before a change.
 constexpr Duration kReportDelay = 200ms;

@@ -29,6 +29,7 @@ constexpr double kCapacityShare = 0.95;
 // The share of the capacity that snapshots plan for. A queue shows a round trip too late.
 constexpr double kUsableShare = 0.9;
 constexpr double kNearCapacityShare = 0.7;
+constexpr double kUnmeasuredCapacityGrowth = 0.002;  // Per sample.
 constexpr double kCapacityWeight = 1.0 / 8;
 // The growth per sample starts slowly near the capacity, and accelerates while no queue appears.
 constexpr double kMinGrowth = 0.02;
@@ -98,7 +99,7 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
     rate_ = std::min(rate_, capacity_);
   }
   estimator.set_capacity(capacity_);
-  estimator.set_has_room(!std::exchange(was_limited_, false));
+  estimator.set_has_room(!std::exchange(was_limited_, false) && !is_near_capacity(sample));
   rate_ = std::clamp(rate_, kMinRate, kMaxRate);
   mean_rate_ += (rate_ - mean_rate_) / 6;
   long_term_rate_ += (rate_ - long_term_rate_) / 24;
@@ -113,7 +114,7 @@ void SendBudget::update_capacity(const LinkSample& sample) {
   if (sample.burst_rate == 0) {
     // Snapshots of one shard measure nothing, and the link may have become faster.
     if (is_near_capacity(sample)) {
-      capacity_ *= 1 + kGrowthAboveBurstRate;
+      capacity_ *= 1 + kUnmeasuredCapacityGrowth;
     }
   } else if (capacity_ == 0) {
     capacity_ = sample.burst_rate;

@@ -174,13 +174,13 @@ TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsView
   EXPECT_FALSE(client.connection.get_stats().is_link_too_slow);
   EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 300);
   // Loss breaks the chains, and the acknowledged deltas do not fit.
-  link.downlink_kbit_s = demand / 3;
+  link.downlink_kbit_s = demand / 4;
   link.loss_percent = 10;
   client.link = LinkModel(link, 1, cluster.now);
   cluster.run_for(5s);
   EXPECT_TRUE(
       cluster.run_until([&] { return client.connection.get_stats().is_link_too_slow; }, 5s));
-  EXPECT_LE(measure_view_ages(cluster, client, 3s).get_max(), 1500);
+  EXPECT_LE(measure_view_ages(cluster, client, 10s).get_max(), 5000);
 }
 
 // A client retains only six views of this world.

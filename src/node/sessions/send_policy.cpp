@@ -264,11 +264,11 @@ bool SendPolicy::is_snapshot_due(const LinkState& link) const {
          tick - *sent_tick_ >= context_.count_ticks(get_min_interval(link));
 }
 
-// The previous one has probably arrived, unless a report has passed it, and this one would delay
-// the deltas that follow it.
+// The previous one has probably arrived, and this one would delay the deltas that follow it. A
+// client without a view does not wait once a report has passed the previous one.
 bool SendPolicy::is_recovery_early(const LinkState& link, const SnapshotPlan& plan) const {
   if (!recovery_tick_ || std::max(baseline_, plan.baseline) >= recovery_tick_ ||
-      link.reported_packet > recovery_end_) {
+      (!plan.baseline && link.reported_packet > recovery_end_)) {
     return false;
   }
   const Duration interval =
@@ -291,6 +291,8 @@ bool SendPolicy::is_below_min_rate(const LinkState& link, bool is_recovery) {
 }
 
 bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) const {
+  // The minimum would flush the rest of a recovery snapshot into a queue that cannot hold it.
+  is_recovery = is_recovery || (is_recovering() && link.has_unsent_shards);
   const double min_rate =
       (is_recovery && is_recovering() ? recovery_bytes_ : mean_snapshot_bytes_) * kMinSnapshotRate /
       (link.has_event_backlog ? 1 - SendBudget::kMessageShare : 1);
