@@ -17,7 +17,7 @@ BUILD_PACKAGES=(
 TEST_PACKAGES=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
   git
-  iproute2 tayga
+  ethtool iproute2 tayga
   openssl prometheus python3-jsonschema
   shellcheck
   xauth xdotool xvfb

@@ -12,6 +12,7 @@ struct RunArguments {
   ReportOutput output;
   std::filesystem::path history_directory;
   std::vector<std::string> node_arguments;
+  bool uses_veth = false;
   bool is_quiet = false;
 };
 
@@ -22,6 +23,7 @@ Result<int> run_scenario(const RunArguments& arguments, const Application& appli
   const SignalReceiver signals({SIGINT, SIGTERM, SIGHUP});
   ProcessRunOptions options{.node_arguments = arguments.node_arguments,
                             .observer = create_terminal_observer(arguments.is_quiet)};
+  options.client_network = arguments.uses_veth ? ClientNetwork::kVeth : ClientNetwork::kLoopback;
   options.observer.signals = &signals;
   const std::filesystem::path& directory = arguments.history_directory;
   if (!directory.empty()) {
@@ -59,6 +61,8 @@ void add_scenario_run_commands(CommandLine& command_line) {
                   "Passes a flag to every node, as in --node-argument=--failure-timeout-ms=200")
       ->default_str("")
       ->allow_extra_args(false);
+  command.add_flag("--veth", arguments->uses_veth,
+                   "Players reach each node over a veth link with an MTU of 1,500; requires root");
   command.add_flag("--quiet", arguments->is_quiet, "Prints no progress");
 }
 

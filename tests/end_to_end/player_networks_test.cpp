@@ -97,7 +97,8 @@ exec {1} "$@" --config {0}.$port
 
   const TestPlayer& add_player(int number) {
     const std::string token = issue_token(0, "m", fmt::format("player-{}", number));
-    const NetworkNamespaceScope scope(fmt::format("n{}", number));
+    const NetworkNamespaceScope scope(
+        open_network_namespace(fmt::format("/run/netns/n{}", number)));
     return players_.emplace_back(token);
   }
 

@@ -13,6 +13,7 @@
 #include "scenario/check/history_check.h"
 #include "scenario/runner/external_runner.h"
 #include "scenario/runner/process_runner.h"
+#include "support/private_network.h"
 #include "support/test_game.h"
 
 namespace tickwire {
@@ -51,10 +52,12 @@ class ScenarioRunTest : public testing::Test {
                            application.game.parameters, overrides);
   }
 
-  CheckedRun run_on_processes(const Scenario& scenario) {
-    return *run_scenario_on_processes(
-        scenario, application,
-        {.node_executable = kExecutable, .node_arguments = {kFailureTimeoutArgument}});
+  CheckedRun run_on_processes(const Scenario& scenario,
+                              ClientNetwork network = ClientNetwork::kLoopback) {
+    return *run_scenario_on_processes(scenario, application,
+                                      {.node_executable = kExecutable,
+                                       .node_arguments = {kFailureTimeoutArgument},
+                                       .client_network = network});
   }
 
   static void expect_safe_failover(const RunRecord& record, const CheckResult& result) {
@@ -92,6 +95,16 @@ TEST_F(ScenarioRunTest, PlayContinuesWithACleanHistoryAfterThePrimaryIsKilled) {
     EXPECT_TRUE(client.expects_all_inputs);
     EXPECT_EQ(client.expects_events_through_tick, ClientHistory::kAllTicks);
   }
+}
+
+TEST_F(ScenarioRunTest, PlayContinuesOverVethLinksAfterThePrimaryIsKilled) {
+  if (const Status status = test::check_veth_support(); !status.is_ok()) {
+    GTEST_SKIP() << status.get_message();
+  }
+  const CheckedRun run =
+      run_on_processes(parse_small_scenario(kStormsAndKill), ClientNetwork::kVeth);
+
+  expect_safe_failover(run.record, run.check_result);
 }
 
 TEST_F(ScenarioRunTest, PrimaryThatReturnsWithAnOldDiskChangesNoAnswer) {

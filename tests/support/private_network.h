@@ -1,11 +1,9 @@
 // Network namespaces for tests that need addresses, routes and MTUs of their own.
 #pragma once
 
-#include <fcntl.h>
-#include <sched.h>
-
 #include <cstdlib>
 
+#include "runtime/local/veth_network.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -49,20 +47,16 @@ inline void run_script(const std::string& script) {
   return false;
 }
 
-// While it exists, the calling thread and the threads that it starts are in a namespace of
-// `ip netns`.
-class NetworkNamespaceScope {
- public:
-  explicit NetworkNamespaceScope(const std::string& name) {
-    const FileDescriptor target(open(("/run/netns/" + name).c_str(), O_RDONLY | O_CLOEXEC));
-    check(setns(target.get(), CLONE_NEWNET) == 0, "cannot enter a network namespace");
-  }
-  NetworkNamespaceScope(const NetworkNamespaceScope&) = delete;
-  NetworkNamespaceScope& operator=(const NetworkNamespaceScope&) = delete;
-  ~NetworkNamespaceScope() { setns(original_.get(), CLONE_NEWNET); }
-
- private:
-  FileDescriptor original_{open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
-};
+// Fails without root, and in a container, which hides the kernel's threads.
+inline Status check_veth_support() {
+  const CommandResult trial = run_command(
+      {"unshare", "--mount", "--net", "sh", "-ec",
+       "PATH=$PATH:/usr/sbin:/sbin; grep kthreadd /proc/2/comm; mount -t sysfs sysfs /sys; "
+       "ip link add near type veth peer name far; ethtool -K near gro on; "
+       "tc qdisc add dev near root pfifo; chrt -f 1 true"});
+  return trial.exit_status == 0
+             ? Status()
+             : Status(StatusCode::kUnavailable, "veth links are not available: " + trial.output);
+}
 
 }  // namespace tickwire::test

@@ -55,6 +55,7 @@ ProcessUsage sum_usage(const std::vector<RestartableProcess>& processes) {
 struct LocalCluster::State {
   Status prepare_directory();
   Status divide_cores();
+  Status create_network();
   Status start_etcd();
   Status start_new_node(const std::filesystem::path& executable);
   Status start_node(std::size_t index);
@@ -62,6 +63,7 @@ struct LocalCluster::State {
 
   LocalClusterOptions options;
   std::unique_ptr<TemporaryDirectory> temporary_directory;
+  std::unique_ptr<VethNetwork> veth;
   ApiCredentials credentials;
   std::vector<int> pinned_cores;
   std::vector<int> spare_cores;
@@ -71,7 +73,7 @@ struct LocalCluster::State {
   std::vector<LocalNode> nodes;
   std::vector<NodeInstrumentation> instrumentation;
   std::vector<RestartableProcess> processes;
-  HttpClient http_client;
+  std::optional<HttpClient> http_client;  // Its thread must start in the servers' namespace.
 };
 
 Status LocalCluster::State::prepare_directory() {
@@ -108,6 +110,17 @@ Status LocalCluster::State::divide_cores() {
   const auto first = spare_cores.begin() + 1;
   pinned_cores.assign(first, first + static_cast<std::ptrdiff_t>(count));
   spare_cores.erase(first, first + static_cast<std::ptrdiff_t>(count));
+  return {};
+}
+
+Status LocalCluster::State::create_network() {
+  if (options.client_network != ClientNetwork::kLoopback) {
+    Result<std::unique_ptr<VethNetwork>> network =
+        VethNetwork::create(options.directory / "veth.log");
+    TICKWIRE_RETURN_IF_ERROR(network);
+    veth = std::move(*network);
+  }
+  http_client.emplace();
   return {};
 }
 
@@ -149,6 +162,10 @@ Status LocalCluster::State::start_new_node(const std::filesystem::path& executab
   node.data_directory = options.directory / node.name;
   node.journal_directory = get_journal_directory(node.data_directory);
   node.log_file = options.directory / (node.name + ".log");
+  const Result<VethLink> link =
+      veth ? veth->add_link(options.threads_per_node, get_node_cores(index), spare_cores)
+           : VethLink{"lo", "127.0.0.1"};
+  TICKWIRE_RETURN_IF_ERROR(link);
 
   std::vector<std::string> arguments{
       executable,
@@ -160,7 +177,7 @@ Status LocalCluster::State::start_new_node(const std::filesystem::path& executab
       "--key-directory=" + (options.directory / "keys").string(),
       fmt::format("--threads={}", options.threads_per_node),
       fmt::format("--api-bind=127.0.0.1:{}", api_port),
-      fmt::format("--client-bind=127.0.0.1:{}", *port + 1),
+      fmt::format("--client-bind={}:{}", link->ip, *port + 1),
       fmt::format("--peer-bind=127.0.0.1:{}", *port + 1 + options.threads_per_node),
       fmt::format("--etcd-endpoints={}", fmt::join(etcd->get_endpoints(), ","))};
   if (options.uses_etcd_tls) {
@@ -205,6 +222,7 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOpti
   state.options = options;
   TICKWIRE_RETURN_IF_ERROR(state.divide_cores());
   TICKWIRE_RETURN_IF_ERROR(state.prepare_directory());
+  TICKWIRE_RETURN_IF_ERROR(state.create_network());
   TICKWIRE_RETURN_IF_ERROR(state.start_etcd());
   const std::filesystem::path executable = options.executable.empty()
                                                ? std::filesystem::read_symlink("/proc/self/exe")
@@ -241,6 +259,10 @@ std::vector<std::string> LocalCluster::get_etcd_endpoints() const {
 
 const std::vector<int>& LocalCluster::get_spare_cores() const { return state_->spare_cores; }
 
+const FileDescriptor* LocalCluster::get_player_namespace() const {
+  return state_->veth ? &state_->veth->get_player_namespace() : nullptr;
+}
+
 void LocalCluster::signal_node(std::size_t node_index, int signal_number) {
   state_->processes.at(node_index).send_signal(signal_number);
 }
@@ -267,7 +289,7 @@ Status LocalCluster::wait_until_node_ready(std::size_t node_index) {
                       .headers = {"Authorization: Bearer " + state_->credentials.admin.back()},
                       .timeout = 1s};
   return state_->processes[node_index].wait_until_ready(node.name, [&] {
-    const Result<Json> status = decode_json_reply(state_->http_client.call(call));
+    const Result<Json> status = decode_json_reply(state_->http_client->call(call));
     return status.is_ok() && status->value("state", "") == "ready";
   });
 }
@@ -293,7 +315,11 @@ Status LocalCluster::restart_etcd_member(std::size_t member_index) {
   return state_->etcd->get_members().at(member_index).restart();
 }
 
-ProcessUsage LocalCluster::get_node_usage() const { return sum_usage(state_->processes); }
+ProcessUsage LocalCluster::get_node_usage() const {
+  ProcessUsage usage = sum_usage(state_->processes);
+  usage.cpu_time += state_->veth ? state_->veth->get_receive_cpu_time() : Duration();
+  return usage;
+}
 
 ProcessUsage LocalCluster::get_etcd_usage() const { return sum_usage(state_->etcd->get_members()); }
 

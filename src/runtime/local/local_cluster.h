@@ -7,11 +7,19 @@
 #include <vector>
 
 #include "runtime/http/api_client.h"
+#include "runtime/local/veth_network.h"
 #include "runtime/process/fault_file.h"
 #include "runtime/process/worker_report.h"
 #include "runtime/system/process_usage.h"
 
 namespace tickwire {
+
+enum class ClientNetwork : std::uint8_t {
+  kLoopback,
+  // A VethNetwork. The thread that starts the cluster is in the servers' namespace until it
+  // destroys the cluster.
+  kVeth,
+};
 
 struct LocalClusterOptions {
   // Holds keys, data and logs. If empty, a temporary directory that the destructor removes.
@@ -29,6 +37,7 @@ struct LocalClusterOptions {
   // Confines each node to `threads_per_node` cores of its own, and etcd to the spare cores. Fails
   // unless the caller's affinity mask leaves at least one spare core.
   bool pin_cores = false;
+  ClientNetwork client_network = ClientNetwork::kLoopback;
   // Enables `set_node_conditions`, `read_node_reports` and MatchSpec::allows_fault_injection.
   bool enable_fault_injection = false;
   std::uint16_t first_api_port = 0;  // Node N serves HTTP on this port plus N. 0 picks free ports.
@@ -62,6 +71,8 @@ class LocalCluster {
   [[nodiscard]] std::vector<std::string> get_etcd_endpoints() const;
   // The cores of the caller's affinity mask to which no node is pinned.
   [[nodiscard]] const std::vector<int>& get_spare_cores() const;
+  // The network namespace from which players reach the nodes. Null with kLoopback.
+  [[nodiscard]] const FileDescriptor* get_player_namespace() const;
 
   // SIGKILL (returns when the process is gone), SIGSTOP, SIGCONT, or SIGTERM to drain. Does nothing
   // if the node is not running.
@@ -84,7 +95,8 @@ class LocalCluster {
   void signal_etcd_member(std::size_t member_index, int signal_number);
   Status restart_etcd_member(std::size_t member_index);
 
-  // Sums over all nodes, or all members. CPU time includes the processes that have exited.
+  // Sums over all nodes, or all members. CPU time includes the processes that have exited, and
+  // the kernel threads that receive on veth links.
   [[nodiscard]] ProcessUsage get_node_usage() const;
   [[nodiscard]] ProcessUsage get_etcd_usage() const;
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/error.h"
+#include "runtime/local/network_namespace.h"
 #include "runtime/network/udp_socket.h"
 #include "scenario/runner/run_schedule.h"
 #include "transport/aead.h"
@@ -60,6 +61,7 @@ class BotThreads::Thread final : private PlayerHost {
          const BotThreadOptions& options, TimePoint start_time)
       : owner_(owner),
         bind_address_(options.bind_address),
+        network_namespace_(options.network_namespace),
         timeline_step_(get_timeline_step(scenario)),
         bin_end_time_(start_time + timeline_step_),
         group_(scenario, application, *this, start_time, options.players),
@@ -82,7 +84,10 @@ class BotThreads::Thread final : private PlayerHost {
     Result<UdpSocket> socket = UdpSocket::open(bind_address_, kSocketBufferBytes);
     TICKWIRE_RETURN_IF_ERROR(socket);
     // Otherwise loopback splits each GSO message on the server's time, which is a device's work.
-    socket->enable_gro();
+    // On a veth link, GRO would hold a datagram for up to a jiffy.
+    if (network_namespace_ == nullptr) {
+      socket->enable_gro();
+    }
     return {std::make_unique<UdpPlayerSocket>(std::move(*socket), receive_batch_)};
   }
 
@@ -96,6 +101,10 @@ class BotThreads::Thread final : private PlayerHost {
   void run_loop(const std::stop_token& stop_token) {
     set_thread_name("bots");
     minimize_timer_slack();
+    std::optional<NetworkNamespaceScope> scope;
+    if (network_namespace_ != nullptr) {
+      scope.emplace(*network_namespace_);
+    }
     while (!stop_token.stop_requested()) {
       for (const PlayerCommand& command : commands_.take_all()) {
         group_.handle_command(command, read_monotonic_clock());
@@ -126,6 +135,7 @@ class BotThreads::Thread final : private PlayerHost {
 
   BotThreads& owner_;
   Address bind_address_;
+  const FileDescriptor* network_namespace_;
   Duration timeline_step_;
   TimePoint bin_end_time_;
   std::size_t bin_index_ = 0;

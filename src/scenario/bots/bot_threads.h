@@ -14,6 +14,8 @@ struct BotThreadOptions {
   std::size_t thread_count = 1;
   Address bind_address;  // With port 0.
   PlayerOptions players{};
+  // The players' side of a VethNetwork. If null, the namespace of the constructing thread.
+  const FileDescriptor* network_namespace = nullptr;
 };
 
 // Returns how many threads `client_count` clients need, at most `core_count` and at least 1.

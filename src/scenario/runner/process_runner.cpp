@@ -270,6 +270,7 @@ Result<std::unique_ptr<LocalCluster>> start_cluster(const Scenario& scenario,
        .etcd_member_count = static_cast<std::size_t>(cluster.etcd_member_count),
        .uses_etcd_tls = cluster.etcd_tls,
        .pin_cores = cluster.pin_cores,
+       .client_network = options.client_network,
        .enable_fault_injection = true,
        .node_arguments = options.node_arguments});
 }
@@ -292,10 +293,13 @@ Result<CheckedRun> run_scenario_on_processes(const Scenario& scenario,
 
   const TimePoint start_time = read_monotonic_clock();
   ProcessHost host(scenario, application, **cluster, start_time);
-  const BotThreadOptions bot_options{.thread_count = choose_bot_thread_count(
-                                         scenario, count_requested_players(scenario),
-                                         count_bot_cores(scenario.cluster, spare_cores.size())),
-                                     .bind_address = Address::from_ipv4(kLoopbackIp, 0)};
+  const FileDescriptor* const player_namespace = (*cluster)->get_player_namespace();
+  const BotThreadOptions bot_options{
+      .thread_count =
+          choose_bot_thread_count(scenario, count_requested_players(scenario),
+                                  count_bot_cores(scenario.cluster, spare_cores.size())),
+      .bind_address = Address::from_ipv4(player_namespace == nullptr ? kLoopbackIp : 0, 0),
+      .network_namespace = player_namespace};
   Result<RunRecord> record = host.play_scenario({}, bot_options, options.observer, start_time);
   TICKWIRE_RETURN_IF_ERROR(record);
   record->servers = host.stop_cluster();

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "runtime/local/local_cluster.h"
 #include "scenario/check/checker.h"
 #include "scenario/runner/real_time_host.h"
 
@@ -13,6 +14,7 @@ struct ProcessRunOptions {
   std::filesystem::path cluster_directory{};
   std::filesystem::path node_executable{};  // If empty, the running program.
   std::vector<std::string> node_arguments{};
+  ClientNetwork client_network = ClientNetwork::kLoopback;
   RunObserver observer{};
 };
 
