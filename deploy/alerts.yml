@@ -29,6 +29,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The game crashed or threw an exception.
+      - alert: TickwireGameLoadFailed
+        expr: increase(tickwire_events_total{kind="game_load_failed"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The game failed to load its level on this node.
       - alert: TickwireStandbyDiverged
         expr: increase(tickwire_events_total{kind="standby_diverged"}[5m]) > 0
         labels: {severity: critical}

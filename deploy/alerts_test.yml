@@ -36,6 +36,14 @@ tests:
         exp_samples: [{labels: '{instance="failing"}', value: 1}]
   - interval: 30s
     input_series:
+      - {series: 'tickwire_events_total{kind="game_load_failed",instance="healthy"}', values: 3x20}
+      - {series: 'tickwire_events_total{kind="game_load_failed",instance="failing"}', values: 0x8 1x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TickwireGameLoadFailed",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]
+  - interval: 30s
+    input_series:
       - {series: 'tickwire_events_total{kind="standby_diverged",instance="healthy"}', values: 3x20}
       - {series: 'tickwire_events_total{kind="standby_diverged",instance="failing"}', values: 0x8 1x12}
     promql_expr_test:

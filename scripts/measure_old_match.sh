@@ -76,9 +76,10 @@ report_phase "emitting"
 echo "primaries on the lost node: $(call_api "$TICKWIRE_API_URL/v1/matches" |
   jq "[.matches[] | select(.primary.node == \"$lost_node\")] | length")"
 kill -KILL "$(get_node_field "$lost_node" pid)"
-time_condition "new standby" has_new_standby
-sleep 2
-report_phase "standby lost"
+sleep 1
+report_phase "first second after the loss"
+time_condition "new standby, after that" has_new_standby
+report_phase "until the new standby"
 
 "$tickwire" match end old > /dev/null || true
 time_condition "result" "$tickwire" match result old
