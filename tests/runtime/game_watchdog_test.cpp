@@ -1,6 +1,7 @@
 #include "runtime/process/game_watchdog.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include <thread>
 
@@ -15,7 +16,7 @@ class GameWatchdogTest : public testing::Test {
   // Returns false if `is_done` does not hold within the timeout of a test.
   bool run_game_task(const std::function<bool()>& is_done, bool blocks) {
     const TimePoint deadline = read_monotonic_clock() + 60s;
-    watchdog.start_task();
+    watchdog.start_task(read_monotonic_clock());
     std::ignore = match->call_game_code([&] {
       while (!is_done() && read_monotonic_clock() < deadline) {
         std::this_thread::sleep_for(blocks ? 5ms : 0ms);
@@ -52,15 +53,23 @@ TEST_F(GameWatchdogTest, PauseOfTheThreadCountsOnce) {
     std::this_thread::sleep_for(1200ms);
     pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
   };
-  watchdog.start_task();
+  watchdog.start_task(read_monotonic_clock());
   EXPECT_TRUE(match->call_game_code(pause_thread).is_ok());
   EXPECT_EQ(timeout_count, 0);
 }
 
 TEST_F(GameWatchdogTest, LongTaskOutsideTheGameIsNotReported) {
-  watchdog.start_task();
+  watchdog.start_task(read_monotonic_clock());
   std::this_thread::sleep_for(100ms);
   EXPECT_EQ(stall_count + timeout_count, 0);
+}
+
+TEST_F(GameWatchdogTest, StoppedTimerDoesNotInterruptASleepAndRestartsWithTheNextTask) {
+  watchdog.start_task(read_monotonic_clock());
+  watchdog.finish_task();
+  watchdog.stop_timer();
+  EXPECT_EQ(poll(nullptr, 0, 100), 0);
+  EXPECT_TRUE(run_game_task([&] { return stall_count > 0; }, /*blocks=*/true));
 }
 
 }  // namespace

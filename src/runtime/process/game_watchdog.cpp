@@ -3,7 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <condition_variable>
+#include <utility>
 
 #include "match/match.h"
 
@@ -26,20 +26,21 @@ GameWatchdog::GameWatchdog(Duration failure_timeout, Handlers handlers)
     : interval_(failure_timeout / kChecksPerFailureTimeout),
       max_check_count_(std::max(kMinTimeout, 2 * failure_timeout) / interval_),
       handlers_(std::move(handlers)),
-      interrupter_([this] { check_task(); }),
-      monitor_([this](const std::stop_token& stop) { monitor_tasks(stop); }) {}
+      interrupter_([this] { check_task(); }) {}
 
-void GameWatchdog::monitor_tasks(const std::stop_token& stop) const {
-  set_thread_name("watchdog");
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any stop_signal;
-  std::uint64_t previous_task = 0;
-  while (!stop_signal.wait_for(lock, stop, interval_, [&] { return stop.stop_requested(); })) {
-    const std::uint64_t task = running_task_.load(std::memory_order_relaxed);
-    if (std::exchange(previous_task, task) == task && task != 0) {
-      interrupter_.interrupt();
-    }
+// A task is first interrupted after one to two intervals, so a busy thread restarts the timer only
+// once per interval.
+void GameWatchdog::start_task(TimePoint now) {
+  if (!timer_start_time_ || now >= *timer_start_time_ + interval_) {
+    interrupter_.start_timer(2 * interval_, interval_);
+    timer_start_time_ = now;
+  }
+  running_task_.store(++task_count_, std::memory_order_relaxed);
+}
+
+void GameWatchdog::stop_timer() {
+  if (std::exchange(timer_start_time_, std::nullopt)) {
+    interrupter_.stop_timer();
   }
 }
 

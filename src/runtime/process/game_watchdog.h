@@ -4,13 +4,13 @@
 
 #include <atomic>
 #include <functional>
-#include <thread>
+#include <optional>
 
 #include "runtime/system/signals.h"
 
 namespace tickwire {
 
-// A monitor thread interrupts a task that is old, several times per failure timeout. Time counts in
+// A timer interrupts a task that is old, several times per failure timeout. Time counts in
 // handled interruptions, so a pause of the thread, the process or the machine counts once at most.
 // Use it only on the constructing thread.
 class GameWatchdog {
@@ -24,17 +24,19 @@ class GameWatchdog {
 
   GameWatchdog(Duration failure_timeout, Handlers handlers);
 
-  void start_task() { running_task_.store(++task_count_, std::memory_order_relaxed); }
+  void start_task(TimePoint now);
   void finish_task() { running_task_.store(0, std::memory_order_relaxed); }
+  // Call before the thread sleeps, so that the timer does not wake it.
+  void stop_timer();
 
  private:
-  void monitor_tasks(const std::stop_token& stop) const;
   void check_task();
 
   const Duration interval_;
   const std::int64_t max_check_count_;
   const Handlers handlers_;
   std::uint64_t task_count_ = 0;
+  std::optional<TimePoint> timer_start_time_;
   std::atomic<std::uint64_t> running_task_ = 0;  // Its number, or 0 between tasks.
 
   // Used only in the signal handler.
@@ -43,7 +45,6 @@ class GameWatchdog {
   std::int64_t page_fault_count_ = 0;
 
   ThreadInterrupter interrupter_;
-  std::jthread monitor_;
 };
 
 }  // namespace tickwire

@@ -152,6 +152,7 @@ void WorkerThread::run_loop(WorkerOptions options) {
     }
     readiness = {.has_peer_input = false, .has_client_input = false};
     if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now) {
+      watchdog_->stop_timer();
       readiness =
           network_.wait_for_input(now, std::min(deadline, report_.time + kWorkerReportInterval),
                                   services_.journal.get_worker_wakeup());
@@ -205,7 +206,7 @@ void WorkerThread::run_task() {
     deliver_client_input();
     now = read_monotonic_clock();
   }
-  watchdog_->start_task();
+  watchdog_->start_task(now);
   is_running_task_ = true;
   worker_->run_next_task(now);
   is_running_task_ = false;

@@ -121,10 +121,22 @@ ThreadInterrupter::ThreadInterrupter(std::function<void()> handler) : handler_(s
   action.sa_flags = SA_RESTART;
   sigaction(SIGVTALRM, &action, nullptr);
   thread_interrupt_handler = &handler_;
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = SIGVTALRM;
+  event._sigev_un._tid = gettid();  // glibc 2.36 lacks the name sigev_notify_thread_id.
+  check(timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0,
+        "timer_create failed: the user's limit of pending signals (ulimit -i) is reached");
 }
 
-ThreadInterrupter::~ThreadInterrupter() { thread_interrupt_handler = nullptr; }
+ThreadInterrupter::~ThreadInterrupter() {
+  timer_delete(timer_);
+  thread_interrupt_handler = nullptr;
+}
 
-void ThreadInterrupter::interrupt() const { pthread_kill(thread_, SIGVTALRM); }
+void ThreadInterrupter::start_timer(Duration delay, Duration period) const {
+  const itimerspec schedule{.it_interval = to_timespec(period), .it_value = to_timespec(delay)};
+  timer_settime(timer_, 0, &schedule, nullptr);
+}
 
 }  // namespace tickwire

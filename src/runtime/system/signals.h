@@ -1,8 +1,7 @@
 #pragma once
 
-#include <pthread.h>
-
 #include <csignal>
+#include <ctime>
 #include <functional>
 #include <initializer_list>
 #include <optional>
@@ -53,7 +52,7 @@ class ThreadCrashHandler {
   stack_t previous_stack_{};
 };
 
-// Lets other threads run `handler` on the constructing thread, in a handler of SIGVTALRM. One per
+// A timer that runs `handler` on the constructing thread, in a handler of SIGVTALRM. One per
 // thread.
 class ThreadInterrupter {
  public:
@@ -62,12 +61,14 @@ class ThreadInterrupter {
   ThreadInterrupter& operator=(const ThreadInterrupter&) = delete;
   ~ThreadInterrupter();
 
-  // Thread-safe. Calls that the thread has not handled yet merge into one.
-  void interrupt() const;
+  // Expires after `delay`, and then every `period`. Expirations that the thread has not handled yet
+  // merge into one.
+  void start_timer(Duration delay, Duration period) const;
+  void stop_timer() const { start_timer({}, {}); }
 
  private:
   std::function<void()> handler_;
-  pthread_t thread_ = pthread_self();
+  timer_t timer_{};
 };
 
 }  // namespace tickwire
