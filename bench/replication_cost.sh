@@ -24,13 +24,13 @@ read_counters() {
     for url in "${api_urls[@]}"; do curl -sSf "$url/metrics"; done
     for pid in "${server_pids[@]}"; do awk '{ print "cpu", $2, $14 + $15 }' "/proc/$pid/stat"; done
   } | awk -v rate="$(getconf CLK_TCK)" '
-    /^cpu / { cpu += $NF / rate }
+    /^cpu / { cpu += $NF / rate; if ($NF / rate > busiest) busiest = $NF / rate }
     /^cpu .etcd. / { etcd += $NF / rate }
     /^tickwire_primary_ticks_total/ { ticks += $NF }
     /^tickwire_sent_bytes_total.*"peer"/ { peer += $NF }
     /^tickwire_journal_bytes/ { journal += $NF }
-    END { printf "{\"cpu\":%f,\"etcd\":%f,\"ticks\":%f,\"peer\":%f,\"journal\":%f}\n",
-      cpu, etcd, ticks, peer, journal }'
+    END { print cpu, busiest, etcd + 0, ticks, peer, journal }' |
+    jq -s '{ cpu: .[0], busiest: .[1], etcd: .[2], ticks: .[3], peer: .[4], journal: .[5] }'
 }
 
 # Plays on the nodes, whose keys are in $2, and prints the result under the name $1.
@@ -47,6 +47,7 @@ measure_nodes() {
   jq -c --arg name "$1" --argjson before "$before" --argjson after "$after" '
     def per_tick(key): ($after[key] - $before[key]) / ($after.ticks - $before.ticks);
     { nodes: $name, cpu_us_per_match_tick: (per_tick("cpu") * 1e6 | round),
+      busiest_node_us_per_match_tick: (per_tick("busiest") * 1e6 | round),
       etcd_us_per_match_tick: (per_tick("etcd") * 1e6 | round),
       peer_bytes_per_match_tick: (per_tick("peer") | round),
       journal_bytes_per_match_tick: (per_tick("journal") | round),
