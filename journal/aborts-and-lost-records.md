@@ -70,11 +70,19 @@ Every simulated run now ends with a comparison of the API's events with the deli
 | 2499, 4769, 6055 | The key was deleted within about a second of the creation, and a repeated write of a competing creation made a second match with that id. | None. The first match's events were in orphaned files. The checker cannot model two matches with one id, so the sweep deletes only records that are 12 s old. |
 | 2499 | A restarted standby restored the record as aborted before the primary had seen the loss. | None: two faults, and no event was lost. |
 
+Later seeds found three more.
+
+| Seed | Finding | Change |
+| --- | --- | --- |
+| 102000 | Two workers that were cut off together confirmed each other's verdict on a healthy match, and the abort committed when they returned. At 44952ff that match would have played on. | The sweeper counts silence only while etcd answers, as a standby does. |
+| 10502 | A request got 404 while the record was missing and the primary was paused. | Any member answers the search. |
+| 105710 | An event was on two standbys, because the primary's disk was slow. One was removed, the other's disk destroyed, and the primary lost power. Only the removed standby's closed log had the event. | None: that is two failures after the removal. The comparison with the API skips runs with both a destroyed and a slow or full disk; the journals must still hold the event. |
+
 ## Three faults of archive files
 
 - A read error of the existing file counted as "no file", so an older copy replaced it. It now fails the write, which is repeated.
 - A standby journals a frame before it simulates it. After a divergence it archived its simulated events, which lacked up to
-  a batch of frames whose fsync had made events saved. It now appends the events of those frames. Reading them back from
+  a batch of frames whose fsync had made events saved (real: the result ended at tick 56, and tick 60 was saved). It now appends the events of those frames. Reading them back from
   the journal would scan the node's whole log.
 - `replay` exited 0 when the first ticks had been deleted for space. Keeping the logs of discarded replicas until the match
   ends would pin a disk that the replica has just left for being full, so retention is unchanged and `replay` names the

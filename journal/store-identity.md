@@ -38,5 +38,11 @@ Only the last was built.
 - A store of 0.2.0 has no identity, and the first upgraded node writes one. It waits while any registered node rejects its keys,
   or it would claim the other cluster's store.
 
+That last rule broke within the hour. The peer datagram's version was raised for a changed call, nodes of 0.2.0 no longer
+sent rejections, and the third case above lost all three copies again. The same change would have let each release's sweeper
+abort the other's matches as silent. The datagram itself was unchanged, so it is version 1 again: changed calls get new method
+numbers, and the probe for a replica keeps its own. Real: five nodes of 44952ff and three new ones ran one match each for 30 s
+on one prefix, without an abort.
+
 Not covered: a node's very first start after the upgrade, on the prefix of a cluster that has the same keys, or that still runs
-0.2.0 and has no running node of the same game build.
+0.2.0 and is stopped.

@@ -8,7 +8,7 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kPeerFormatVersion = 2;
+inline constexpr std::uint8_t kPeerFormatVersion = 1;
 
 enum class PeerDatagramKind : std::uint8_t {
   kMessages,  // Whole messages, each with a 16-bit size.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "journal/match_export.h"
+#include "replication/record_recovery.h"
 
 namespace tickwire {
 namespace {
@@ -67,7 +68,7 @@ void ArchiveManager::recover_copies() {
         }
         unchecked_match_ids_.emplace(recovery->match_ids.begin(), recovery->match_ids.end());
         close_log(kEarlierRunsId, {});
-        identify_store(context_, keys_,
+        identify_store(context_, directory_, keys_,
                        [this, match_ids = recovery->match_ids](const StoreIdentity& identity) {
                          attach_to_store({identity.id, identity.has_own_keys, match_ids});
                        });
@@ -114,6 +115,9 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
                                .creation_time = context_.io.get_wall_time() - age};
   MatchExport output = export_match_tail(summary, match, later_frames);
   output.summary.saved_tick = std::min(saved_tick, output.summary.position.tick);
+  // Its players are told of an abort, so the copy must not make a restored record say otherwise.
+  output.summary.is_over &=
+      record.config.phase == MatchPhase::kEnded || !replication::is_of_lost_record(record.config);
   ++pending_write_count_;
   extend_evacuation();
   const MatchConfig& config = record.config;

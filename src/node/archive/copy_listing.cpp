@@ -71,7 +71,8 @@ void add_copies(WorkerContext& context, const ArchiveSummary& summary, const Sto
   // The record may have been restored from a copy that ends before the match did, or from that
   // of a deposed primary.
   if (config->end_reason == kRestoredEndReason &&
-      summary.position > LogPosition{config->term, config->min_tick}) {
+      std::pair(summary.position, summary.is_over) >
+          std::pair(LogPosition{config->term, config->min_tick}, false)) {
     config->phase = summary.is_over ? MatchPhase::kEnded : MatchPhase::kAborted;
     config->term = summary.position.term;
     config->min_tick = summary.position.tick;

@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "node/control/replica_probe.h"
+
 namespace tickwire {
 namespace {
 
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr Duration kKeyCheckPollInterval = 20ms;
+constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kRetryDelay = 500ms;
 
 // It is written once, and never changed.
@@ -38,8 +41,9 @@ StoreIdentity parse_identity(WorkerContext& context, const StoreEntry& entry) {
 
 class Identification : public std::enable_shared_from_this<Identification> {
  public:
-  Identification(WorkerContext& context, KeyMonitor& keys, Callback<StoreIdentity> callback)
-      : context_(context), keys_(keys), callback_(std::move(callback)) {}
+  Identification(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys,
+                 Callback<StoreIdentity> callback)
+      : context_(context), directory_(directory), keys_(keys), callback_(std::move(callback)) {}
 
   void submit_request(StoreRequest request) {
     request.key = kIdentityKey;
@@ -49,7 +53,7 @@ class Identification : public std::enable_shared_from_this<Identification> {
       if (!response.is_answered) {
         read_after_delay();
       } else if (response.entries.empty()) {
-        write_identity();
+        check_own_build();
       } else {
         callback_(parse_identity(context_, response.entries.front()));
       }
@@ -64,25 +68,47 @@ class Identification : public std::enable_shared_from_this<Identification> {
 
   // A store without an identity may be in use by another cluster that runs release 0.2.0. Its nodes
   // reject this one's keys.
-  void write_identity() {
+  void check_own_build() {
     const std::optional<std::size_t> rejection_count = keys_.get_rejection_count();
     if (!rejection_count) {
       context_.scheduler.run_after(kKeyCheckPollInterval,
-                                   [self = shared_from_this()] { self->write_identity(); });
+                                   [self = shared_from_this()] { self->check_own_build(); });
     } else if (*rejection_count > 0) {
-      report_shared_store();
       keys_.request_check();
-      read_after_delay();
+      wait_for_other_cluster();
     } else {
-      const IdentityRecord record{
-          .id = context_.io.get_entropy().draw_id(),
-          .key_fingerprints = list_key_fingerprints(*context_.options.keyring)};
-      submit_request({.kind = StoreRequest::Kind::kCompareAndSwap,
-                      .value = std::string(to_string_view(serialize(record)))});
+      directory_.list_other_builds(
+          std::bind_front(&Identification::check_other_builds, shared_from_this()));
     }
   }
 
-  void report_shared_store() {
+  void check_other_builds(const WorkerDirectory::Sample& workers) {
+    for (const WorkerEndpoint& worker : workers) {
+      context_.rpc.call(worker, FindReplicaRequest{}, {kProbeTimeout}, [](const Result<bool>&) {});
+    }
+    context_.scheduler.run_after(
+        workers.empty() ? 0s : kProbeTimeout,
+        [this, self = shared_from_this(), workers, send_time = context_.get_now()] {
+          if (std::ranges::any_of(workers, [&](const WorkerEndpoint& worker) {
+                return keys_.has_other_keys(worker.id, send_time);
+              })) {
+            wait_for_other_cluster();
+          } else {
+            write_identity();
+          }
+        });
+  }
+
+  void write_identity() {
+    const IdentityRecord record{
+        .id = context_.io.get_entropy().draw_id(),
+        .key_fingerprints = list_key_fingerprints(*context_.options.keyring)};
+    submit_request({.kind = StoreRequest::Kind::kCompareAndSwap,
+                    .value = std::string(to_string_view(serialize(record)))});
+  }
+
+  void wait_for_other_cluster() {
+    read_after_delay();
     if (!std::exchange(has_reported_, true)) {
       context_.io.report_event(
           {.kind = NodeEventKind::kArchiveError,
@@ -93,6 +119,7 @@ class Identification : public std::enable_shared_from_this<Identification> {
   }
 
   WorkerContext& context_;
+  WorkerDirectory& directory_;
   KeyMonitor& keys_;
   Callback<StoreIdentity> callback_;
   bool has_reported_ = false;
@@ -100,9 +127,9 @@ class Identification : public std::enable_shared_from_this<Identification> {
 
 }  // namespace
 
-void identify_store(WorkerContext& context, KeyMonitor& keys,
+void identify_store(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys,
                     const Callback<StoreIdentity>& callback) {
-  std::make_shared<Identification>(context, keys, callback)->submit_request({});
+  std::make_shared<Identification>(context, directory, keys, callback)->submit_request({});
 }
 
 }  // namespace tickwire

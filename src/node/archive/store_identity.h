@@ -17,7 +17,7 @@ struct StoreIdentity {
 
 // Reads the identity, and writes one if the store has none. Repeats that until it succeeds, and
 // then calls `callback`.
-void identify_store(WorkerContext& context, KeyMonitor& keys,
+void identify_store(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys,
                     const Callback<StoreIdentity>& callback);
 
 }  // namespace tickwire

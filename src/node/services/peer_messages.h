@@ -23,12 +23,14 @@ struct ReplicaGoneMessage {
   TICKWIRE_FIELDS(gone, destination)
 };
 
-// The values are sent on the wire, so they may only be appended.
+// The values are sent on the wire. Nodes of two releases share a store during an upgrade, so a call
+// whose format changes needs a value that no release has used: 0.2.0 has those up to 15.
 enum class RpcMethod : std::uint8_t {
-  kProbeLoad,
+  // It must never change: a node aborts the matches whose replicas do not answer it.
+  kFindReplica = 3,
+  kProbeLoad = 16,
   kHostReplica,
   kServeRequest,
-  kFindReplica,
   kProbeMembers,
   kGetHealth,
   kDescribeCopy,
@@ -36,12 +38,13 @@ enum class RpcMethod : std::uint8_t {
   kFetchCopy,
   kReadCopyChunk,
   kReadCopy,
-  kReportTraffic = 12,  // 11 is unused.
+  kReportTraffic,
   kIsListingCopies,
   kOfferPrimary,
   kProbeLatency,
   kGetUnreadyReason,
   kReadHistory,
+  kFindPrimary,
 };
 
 struct RpcRequestMessage {

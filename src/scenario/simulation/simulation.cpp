@@ -82,9 +82,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     const bool allows_data_loss = count_machines_with_lost_disks() > 1;
     if (scenario_.cluster.node_count <= kMaxResultCheckNodeCount) {
       stop_scenario();
-      std::ranges::move(
-          check_results(cluster_, scenario_.cluster, result.record.players, allows_data_loss),
-          std::back_inserter(result.record.director.failures));
+      std::ranges::move(check_results(cluster_, scenario_.cluster, result.record.players,
+                                      allows_data_loss || may_have_one_listed_copy()),
+                        std::back_inserter(result.record.director.failures));
     }
     std::vector<JournalSource> sources = cluster_.shut_down();
     if (options.handle_disks) {
@@ -110,6 +110,16 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     is_stopped_ = true;
     cluster_.set_observer(
         {.handle_event = std::bind_front(&ScenarioSimulation::trace_event, this)});
+  }
+
+  // A standby that is removed may hold the second copy of an event that a slow or full disk lacks.
+  // After two further failures, only its closed log has that event, as the Checker verifies.
+  bool may_have_one_listed_copy() {
+    return count_machines_with_lost_disks() > 0 &&
+           std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
+             return fault.action == FaultAction::kSlowDisk ||
+                    fault.action == FaultAction::kDiskFull;
+           });
   }
 
   std::size_t count_machines_with_lost_disks() {
