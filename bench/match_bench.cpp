@@ -99,6 +99,9 @@ void add_stage(const char* name, Function function) {
   add_stage("save_checkpoint", [](const Recording& recording) {
     benchmark::DoNotOptimize(recording.source.get_match().save_checkpoint());
   });
+  add_stage("capture_checkpoint", [](const Recording& recording) {
+    benchmark::DoNotOptimize(recording.source.get_match().capture_checkpoint(1));
+  });
   add_stage("load_checkpoint", [](const Recording& recording) {
     benchmark::DoNotOptimize(Match::load(recording.game, recording.checkpoint));
   });
@@ -121,7 +124,7 @@ void add_stage(const char* name, Function function) {
   return true;
 }();
 
-// A checkpoint and an archive file hold all events so far, so their cost grows with the match.
+// A checkpoint with all events, as a replay makes it, and an archive file grow with the match.
 const Recording& get_ten_minute_recording() {
   static const Recording recording(36000 - 2 * kFrameCount);
   return recording;

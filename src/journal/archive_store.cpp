@@ -4,11 +4,14 @@
 #include <limits>
 
 #include "common/error.h"
+#include "journal/archive_builder.h"
 #include "journal/match_export.h"
 
 namespace tickwire {
 namespace {
 
+// Of the events that the recovery of a copy holds in memory.
+constexpr std::size_t kMaxRecoveryBytes = std::size_t{1} << 20;
 constexpr const char* kOriginsName = "origins.two";
 
 Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& name,
@@ -21,6 +24,25 @@ Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& n
                       files.get_path(name), reader->get_summary().match_id, match_id);
   }
   return reader->get_summary();
+}
+
+Status move_to_spool(ArchiveStore& store, EventLog& events, EventSpool& spool) {
+  if (events.find_tail_start(kMaxRecoveryBytes) > events.get_first_sequence()) {
+    TICKWIRE_RETURN_IF_ERROR(spool.append_events(store, events));
+    events.drop_before(events.get_next_sequence());
+  }
+  return {};
+}
+
+Status build_copy(ArchiveStore& store, MatchExport output, std::shared_ptr<EventSpool> spool) {
+  ArchiveBuilder builder(std::move(output.summary), std::move(spool), std::move(output.events));
+  while (true) {
+    const Result<std::optional<std::string>> path =
+        builder.write_part(store, /*is_orphaned=*/false);
+    if (!path.is_ok() || *path) {
+      return path.get_status();
+    }
+  }
 }
 
 std::string make_orphan_name(std::string_view match_id, ReplicaId replica_id) {
@@ -39,14 +61,18 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies() {
     if (log.close) {
       continue;
     }
-    const Result<MatchExport> output = export_log(log);
-    if (output.get_status().get_code() == StatusCode::kDataLoss) {
-      index.corruptions.push_back(output.get_status().get_message());
-      continue;
+    const auto spool = std::make_shared<EventSpool>(log.seed.spec.match_id, log.replica_id);
+    Result<MatchExport> output =
+        export_log(log, [&](EventLog& events) { return move_to_spool(*this, events, *spool); });
+    const bool is_corrupt = output.get_status().get_code() == StatusCode::kDataLoss;
+    Status status =
+        output.is_ok() ? build_copy(*this, *std::move(output), spool) : output.get_status();
+    spool->remove_files();
+    if (is_corrupt) {
+      index.corruptions.push_back(status.get_message());
+    } else if (!status.is_ok()) {
+      return status;
     }
-    TICKWIRE_RETURN_IF_ERROR(output);
-    TICKWIRE_RETURN_IF_ERROR(
-        write_copy(output->summary.match_id, encode_archive(output->summary, output->events)));
   }
   auto match_ids = list_archives(files_);
   TICKWIRE_RETURN_IF_ERROR(match_ids);

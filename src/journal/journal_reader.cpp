@@ -246,7 +246,7 @@ Status ReplicaLog::read_bytes(Tick tick, Bytes& bytes) const {
                           bytes);
 }
 
-Result<EventLog> ReplicaLog::read_history() const {
+Result<EventLog> ReplicaLog::read_history(const EventDrain& drain) const {
   EventLog events;
   Bytes bytes;
   for (auto entry = history.begin(); entry != history.end();) {
@@ -258,6 +258,7 @@ Result<EventLog> ReplicaLog::read_history() const {
       return make_error(StatusCode::kDataLoss, "{}, offset {}: the event history is malformed",
                         files->get_path(name), location.offset);
     }
+    TICKWIRE_RETURN_IF_ERROR(drain ? drain(events) : Status());
   }
   return events;
 }

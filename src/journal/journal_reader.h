@@ -1,6 +1,7 @@
 // Indexes the replica logs in one node's journal directory.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -25,6 +26,9 @@ struct TickVersion {
   std::uint64_t state_hash = 0;
   bool operator==(const TickVersion&) const = default;
 };
+
+// Called while a log is read into `events`. It may store and then drop them, to bound the memory.
+using EventDrain = std::function<Status(EventLog& events)>;
 
 struct FrameEntry {
   JournalLocation location;
@@ -59,7 +63,7 @@ struct ReplicaLog {
   // Replaces `bytes` with the seed or the encoded frame of `tick`.
   Status read_bytes(Tick tick, Bytes& bytes) const;
   // Returns the events before `first_seed_event`.
-  [[nodiscard]] Result<EventLog> read_history() const;
+  [[nodiscard]] Result<EventLog> read_history(const EventDrain& drain = {}) const;
   // Requires `seed.tick < tick <= last_tick`. `buffer` is scratch space.
   Status read_frame(Tick tick, Frame& frame, Bytes& buffer) const;
 };

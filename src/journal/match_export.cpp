@@ -34,7 +34,7 @@ Status export_frame(const Frame& frame, MatchExport& output) {
   return {};
 }
 
-Result<MatchExport> export_log(const ReplicaLog& log) {
+Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain) {
   MatchExport output{{log.seed.spec.match_id, log.seed.spec.build, log.replica_id,
                       log.get_position(), log.get_confirmed_tick(), log.is_over, log.seed.result,
                       log.start_time - get_tick_offset(log.seed.tick, log.seed.spec.tick_rate)}};
@@ -43,7 +43,7 @@ Result<MatchExport> export_log(const ReplicaLog& log) {
   const Result<Checkpoint> checkpoint = decode_checkpoint(bytes);
   TICKWIRE_RETURN_IF_ERROR(checkpoint);
   TICKWIRE_RETURN_IF_ERROR(read_checkpoint_events(*checkpoint, output.events));
-  Result<EventLog> history = log.read_history();
+  Result<EventLog> history = log.read_history(drain);
   TICKWIRE_RETURN_IF_ERROR(history);
   output.events.prepend(*std::move(history));
 
@@ -55,6 +55,7 @@ Result<MatchExport> export_log(const ReplicaLog& log) {
     }
     TICKWIRE_RETURN_IF_ERROR(log.read_frame(tick, frame, bytes));
     TICKWIRE_RETURN_IF_ERROR(export_frame(frame, output));
+    TICKWIRE_RETURN_IF_ERROR(drain ? drain(output.events) : Status());
   }
   return output;
 }

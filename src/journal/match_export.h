@@ -16,7 +16,7 @@ struct MatchExport {
 Status export_frame(const Frame& frame, MatchExport& output);
 
 // Needs no game.
-Result<MatchExport> export_log(const ReplicaLog& log);
+Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain = {});
 
 // Exports the newest of the match's logs and of its archive files in `directories`. A source that
 // cannot be read is described in `corruptions`, and the next newest is used. Returns kNotFound if
