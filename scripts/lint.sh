@@ -17,6 +17,7 @@ select_files() { printf '%s\n' "${files[@]}" | { grep -E "$1" || true; }; }
 
 select_files '\.(c|cpp|h)$' | xargs -r clang-format-19 "${format_options[@]}"
 select_files '\.sh$|^\.ci/run$' | xargs -r shellcheck -x
+scripts/check_layers.sh
 # The asan preset compiles every source file, including the fuzz targets.
 cmake --preset asan --log-level=WARNING >/dev/null
 select_files '\.(c|cpp)$' | xargs -r -n 1 -P "$(nproc)" \

@@ -1,7 +1,7 @@
 // The calls by which workers reach each other's copies of finished matches.
 #pragma once
 
-#include "node/control/control.h"
+#include "node/services/control.h"
 #include "node/services/rpc.h"
 #include "replication/stored_config.h"
 

@@ -4,7 +4,7 @@
 
 #include "node/archive/copy_listing.h"
 #include "node/archive/store_continuity.h"
-#include "node/control/control.h"
+#include "node/services/control.h"
 
 namespace tickwire {
 namespace {

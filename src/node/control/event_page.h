@@ -1,7 +1,7 @@
 #pragma once
 
 #include "match/frame.h"
-#include "node/control/control.h"
+#include "node/services/control.h"
 
 namespace tickwire {
 

@@ -7,7 +7,7 @@
 
 #include "match/frame.h"
 #include "match/seat_table.h"
-#include "node/control/control.h"
+#include "node/services/control.h"
 #include "node/services/rpc.h"
 
 namespace tickwire {

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "match/frame.h"
-#include "node/archive/archive_dispatcher.h"
 #include "node/capacity/peer_delay.h"
+#include "node/services/archive_dispatcher.h"
 #include "node/services/background_dispatcher.h"
 #include "node/services/commit_pacer.h"
 #include "node/services/rpc.h"
 #include "node/services/store_dispatcher.h"
-#include "node/worker/worker.h"
+#include "node/services/worker_options.h"
+#include "tickwire/game.h"
 
 namespace tickwire {
 

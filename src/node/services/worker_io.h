@@ -4,7 +4,7 @@
 #include "common/datagram_sink.h"
 #include "common/entropy.h"
 #include "journal/archive_store.h"
-#include "node/control/control.h"
+#include "node/services/control.h"
 #include "node/services/node_event.h"
 #include "replication/config_store.h"
 
@@ -26,6 +26,16 @@ enum class BackgroundWork : std::uint8_t { kGameLoad, kCheckpoint, kDestruction 
 
 // A primary reports how long after a tick's scheduled time it reaches each of these.
 enum class TickStage : std::uint8_t { kStarted, kReplicated, kReleased };
+
+struct JournalProgress {
+  // The first `durable_record_count` records that this worker appended are fsynced, without a gap.
+  std::uint64_t durable_record_count = 0;
+  // False while writes fail or the disk is short of space. Failed writes are retried, in order.
+  bool is_healthy = true;
+  bool needs_trim = false;  // JournalWriter::needs_trim.
+
+  bool operator==(const JournalProgress&) const = default;
+};
 
 // No function blocks or calls back into the Worker.
 class WorkerIo {

@@ -2,9 +2,9 @@
 
 #include "node/archive/copy_service.h"
 #include "node/control/key_monitor.h"
-#include "node/control/primary_service.h"
-#include "node/control/request_router.h"
 #include "node/control/worker_health.h"
+#include "node/worker/primary_service.h"
+#include "node/worker/request_router.h"
 
 namespace tickwire {
 namespace {

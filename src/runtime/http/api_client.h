@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "node/control/control.h"
+#include "node/services/control.h"
 #include "runtime/disk/key_directory.h"
 #include "runtime/http/http_client.h"
 

@@ -1,7 +1,7 @@
 // The JSON fields of the HTTP API's messages. The path carries a request's `match_id`.
 #pragma once
 
-#include "node/control/control.h"
+#include "node/services/control.h"
 #include "runtime/http/json_mapping.h"
 
 namespace tickwire {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/error.h"
-#include "node/control/control.h"
+#include "node/services/control.h"
 #include "runtime/process/node_conditions.h"
 #include "scenario/bots/player_messages.h"
 #include "scenario/scenario.h"

@@ -1,4 +1,4 @@
-#include "node/control/primary_service.h"
+#include "node/worker/primary_service.h"
 
 #include <set>
 

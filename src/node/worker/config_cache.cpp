@@ -1,4 +1,4 @@
-#include "node/control/config_cache.h"
+#include "node/worker/config_cache.h"
 
 #include <algorithm>
 

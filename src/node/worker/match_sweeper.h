@@ -5,10 +5,10 @@
 #include <set>
 
 #include "node/archive/store_continuity.h"
-#include "node/control/config_cache.h"
 #include "node/control/key_monitor.h"
-#include "node/control/record_verifier.h"
+#include "node/worker/config_cache.h"
 #include "node/worker/match_table.h"
+#include "node/worker/record_verifier.h"
 
 namespace tickwire {
 

@@ -1,4 +1,4 @@
-#include "node/control/match_sweeper.h"
+#include "node/worker/match_sweeper.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "node/control/control.h"
+#include "node/services/control.h"
 
 #include "common/error.h"
 #include "common/overloaded.h"

@@ -1,4 +1,4 @@
-#include "node/control/record_verifier.h"
+#include "node/worker/record_verifier.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "node/control/request_router.h"
+#include "node/worker/request_router.h"
 
 #include <xxhash.h>
 
@@ -6,7 +6,7 @@
 #include "node/control/listing.h"
 #include "node/control/match_scan.h"
 #include "node/control/placement.h"
-#include "node/control/primary_service.h"
+#include "node/worker/primary_service.h"
 
 namespace tickwire {
 namespace {

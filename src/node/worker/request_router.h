@@ -4,9 +4,9 @@
 
 #include <memory>
 
-#include "node/control/config_cache.h"
-#include "node/control/match_sweeper.h"
 #include "node/control/worker_directory.h"
+#include "node/worker/config_cache.h"
+#include "node/worker/match_sweeper.h"
 
 namespace tickwire {
 

@@ -10,7 +10,7 @@
 #include "common/serialization.h"
 #include "common/time.h"
 #include "match/match_spec.h"
-#include "node/worker/worker_stats.h"
+#include "node/services/worker_stats.h"
 #include "replication/match_config.h"
 #include "tickwire/event.h"
 

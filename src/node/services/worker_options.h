@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/endpoints.h"
+#include "match/fault_injection.h"
+#include "node/services/store_dispatcher.h"
+
+namespace tickwire {
+
+class Keyring;
+
+struct WorkerOptions {
+  // `id` is random. The addresses are the advertised ones.
+  WorkerEndpoint endpoint;
+  std::size_t worker_index = 0;  // With the node's name, it identifies the worker across restarts.
+  std::shared_ptr<const Keyring> keyring;
+  StoreOptions store;
+  Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
+  bool is_standalone = false;        // Matches get no standby.
+  // A record outlives its acknowledgement by this time, so that a late create request cannot start
+  // the match again.
+  Duration record_retention = 24h;
+  // A replica keeps at least this much of its newest events in memory, and its seeds hold as much.
+  std::size_t min_resident_event_bytes = std::size_t{256} << 10;
+  bool allows_fault_injection = false;
+  CrashHook crash_hook = raise_segmentation_fault;  // What an injected game crash does.
+  // Optional. Returns why the node takes no new matches, or "". Must not wait for I/O.
+  std::function<std::string()> get_unready_reason;
+};
+
+}  // namespace tickwire
