@@ -58,7 +58,16 @@ TEST_F(PeerDelayTest, SlowPeerIsNoQueueWithOrWithoutOtherPeers) {
   send_frames(1s, {2ms});
   send_frames(1s, {40ms});
   EXPECT_EQ(delay.get_queue_count(), 0U);
-  EXPECT_FALSE(delay.needs_probes());
+  EXPECT_FALSE(delay.was_slow_recently(now));
+}
+
+TEST_F(PeerDelayTest, SilentPeerIsNotBlamedWhileTheOthersAreLate) {
+  send_frames(1s, {2ms, 2ms});
+  send_frames(100ms, {2ms});
+  EXPECT_FALSE(delay.has_queue(now));
+  send_frames(100ms, {40ms});
+  EXPECT_TRUE(delay.has_queue(now));
+  EXPECT_FALSE(delay.has_queue(now + 100ms));
 }
 
 TEST_F(PeerDelayTest, LongTasksOfTheWorkerAreNoQueue) {

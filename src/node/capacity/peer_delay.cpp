@@ -102,7 +102,23 @@ Duration PeerDelay::get_queue_delay(TimePoint now) const {
                       std::exp(to_seconds(queue_time_ - now) / to_seconds(kMemoryDuration)));
 }
 
-bool PeerDelay::has_queue(TimePoint now) const { return get_queue_delay(now) >= kMinQueueDelay; }
+bool PeerDelay::has_queue(TimePoint now) const {
+  const TimePoint start_time = now - kMinWindowSampleCount * kMinWindowDuration;
+  bool has_recent_sample = false;
+  bool has_undelayed_sample = false;
+  for (const auto& [machine, peer] : peers_) {
+    has_recent_sample |= peer.sample_time > start_time;
+    has_undelayed_sample |= peer.last_undelayed_time > start_time;
+  }
+  return (has_recent_sample && !has_undelayed_sample) || get_queue_delay(now) >= kMinQueueDelay;
+}
+
+// A full queue drops probes. Any other silence is for the failure detection to judge.
+void PeerDelay::add_probe_timeout(Duration timeout, TimePoint now) {
+  if (has_queue(now) && probe_sample_count_ > 0) {
+    add_evidence(timeout, now);
+  }
+}
 
 void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePoint now) {
   probe_sample_count_ = std::min(probe_sample_count_ + 1, kPeerMeanSampleCount);

@@ -26,6 +26,8 @@ class PeerDelay {
   // Takes the time until the first answer to a round of probes, and the answering peer's latest
   // such time.
   void add_probe_sample(Duration latency, Duration peer_latency, TimePoint now);
+  // Reports a round of probes without an answer within `timeout`.
+  void add_probe_timeout(Duration timeout, TimePoint now);
   // After a handover, the slowness must show again before the next one.
   void record_handover();
   // Call about ten times a second.
@@ -34,6 +36,8 @@ class PeerDelay {
   // The delay in this machine's own network. It decays after a queue has drained, so that whatever
   // has drained it is withdrawn gradually.
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const;
+  // True during a local queue, and before one is confirmed: while all frames that are acknowledged
+  // are late. Messages that are lost then say nothing about a peer.
   [[nodiscard]] bool has_queue(TimePoint now) const;
   // True during a local queue and for a time that grows with the frequency of queues.
   [[nodiscard]] bool is_congested(TimePoint now) const {
@@ -45,7 +49,7 @@ class PeerDelay {
   // the same load again.
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.
-  [[nodiscard]] bool needs_probes() const { return evidence_ > 0; }
+  [[nodiscard]] bool needs_probes(TimePoint now) const { return evidence_ > 0 || has_queue(now); }
 
  private:
   // The minimum of a window of samples, as in CoDel, so that a stall or a loss is no queue.

@@ -81,6 +81,8 @@ void PeerProber::send_probe(const WorkerEndpoint& peer) {
                       }
                       if (response.is_ok()) {
                         record_sample(response->last_latency);
+                      } else {
+                        context_.peer_delay.add_probe_timeout(kProbeTimeout, context_.get_now());
                       }
                       schedule_round();
                     });
@@ -108,8 +110,9 @@ void PeerProber::record_sample(std::optional<Duration> peer_latency) {
 void PeerProber::schedule_round() {
   is_probing_ = false;
   simulation_time_ = {};
-  const Duration interval =
-      context_.peer_delay.needs_probes() ? kRoundIntervalWithEvidence : kRoundInterval;
+  const Duration interval = context_.peer_delay.needs_probes(context_.get_now())
+                                ? kRoundIntervalWithEvidence
+                                : kRoundInterval;
   round_time_ =
       context_.get_now() + from_seconds(to_seconds(interval) * random_.draw_real(0.5, 1.5));
 }
