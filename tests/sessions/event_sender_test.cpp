@@ -48,7 +48,7 @@ TEST(EventSenderTest, TailLeavesOutOldEventsOnlyOnceTheyHaveBeenSent) {
   const auto write_recent_tail = [&] {
     Bytes block;
     path.sender->write_tail(path.log.get_next_sequence(), EventSender::TailMode::kAllAlways, 300,
-                            block, /*first_repeated_tick=*/2);
+                            block, {.first_tick = 2});
     return block;
   };
   append_events(path.log, 3, 10);
@@ -59,6 +59,24 @@ TEST(EventSenderTest, TailLeavesOutOldEventsOnlyOnceTheyHaveBeenSent) {
   EXPECT_EQ(path.lane.get_next_sequence(), 1);
   path.lane.handle_block(first_block);
   EXPECT_EQ(path.lane.get_next_sequence(), 5);
+}
+
+TEST(EventSenderTest, TailLeavesOutRepeatsOnlyIfThatMakesItFit) {
+  EventPath path;
+  const auto count_tail_events = [&](std::size_t max_tail_size) {
+    Bytes block;
+    path.sender->write_tail(path.log.get_next_sequence(), EventSender::TailMode::kAllAlways, 300,
+                            block, {.max_tail_size = max_tail_size});
+    return block.size() / 40;
+  };
+  append_events(path.log, 2, 40);
+  EXPECT_EQ(count_tail_events(70), 2);
+  EXPECT_EQ(count_tail_events(70), 0);
+  append_events(path.log, 1, 40);
+  EXPECT_EQ(count_tail_events(70), 1);
+  append_events(path.log, 1, 40);
+  EXPECT_EQ(count_tail_events(30), 4);
+  EXPECT_EQ(count_tail_events(200), 4);
 }
 
 TEST(EventSenderTest, NeverSkipsADroppedEventOfItsAudience) {

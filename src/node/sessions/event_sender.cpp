@@ -122,7 +122,7 @@ std::pair<EventSequence, bool> EventSender::write_events(EventRange range, std::
 }
 
 void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_size, Bytes& output,
-                             Tick first_repeated_tick) {
+                             const RepeatLimits& limits) {
   output.clear();
   if (lacks_dropped_event()) {
     return;
@@ -135,11 +135,15 @@ void EventSender::write_tail(EventSequence end, TailMode mode, std::size_t max_s
   }
   EventSequence start = mode == TailMode::kNewEvents ? new_start : get_tail_start();
   for (EventSequence next = find_event(start, end);
-       next < std::min(new_start, end) && log_.get_event(next).tick < first_repeated_tick;
+       next < std::min(new_start, end) && log_.get_event(next).tick < limits.first_tick;
        next = find_event(start, end)) {
     start = next + 1;
   }
   const auto [written_end, is_complete] = write_events({start, end}, max_size, output);
+  if (is_complete && output.size() > limits.max_tail_size &&
+      !write_events({new_start, end}, limits.max_tail_size, output).second) {
+    write_events({start, end}, max_size, output);
+  }
   if (is_complete) {
     sent_end_ = std::max(sent_end_, written_end);
   } else {

@@ -15,6 +15,13 @@ namespace tickwire {
 // A client that has not acknowledged an event of this age is disconnected.
 inline constexpr Duration kMaxEventBacklogAge = std::chrono::seconds(30);
 
+// Which of the events that have been sent before a tail leaves out.
+struct RepeatLimits {
+  Tick first_tick = 0;  // Those of earlier ticks.
+  // All of them, if the tail has at most this size only without them.
+  std::size_t max_tail_size = SIZE_MAX;
+};
+
 // The unacknowledged events are a series of blocks, followed by a tail. Usually there is only the
 // tail, which is small and is repeated as a whole. A tail that outgrows its size limit is cut into
 // blocks of one datagram each, which are acknowledged and retransmitted one by one.
@@ -46,10 +53,9 @@ class EventSender {
   std::optional<Tick> find_oldest_tick(EventSequence end);
 
   // Replaces `output` with the tail. Leaves it empty if `mode` selects no event, or if the events
-  // take more than `max_size` bytes, which makes them a backlog. Events from before
-  // `first_repeated_tick` are left out if they have been sent.
+  // take more than `max_size` bytes, which makes them a backlog.
   void write_tail(EventSequence end, TailMode mode, std::size_t max_size, Bytes& output,
-                  Tick first_repeated_tick = 0);
+                  const RepeatLimits& limits = {});
 
   // True if a block is lost, or if a new one is waiting and the client has room for it.
   [[nodiscard]] bool has_backlog() const { return lost_count_ > 0 || can_add_block(); }

@@ -37,7 +37,8 @@ enum class BlockMode : std::uint8_t {
 struct EventPlan {
   std::optional<EventSender::TailMode> tail_mode;  // Nullopt if no event is sent.
   BlockMode block_mode = BlockMode::kNone;
-  Tick first_repeated_tick = 0;  // The tail leaves out older events that have been sent.
+  // If set, the tail may leave out repeats: of older events, and those that would split a snapshot.
+  std::optional<Tick> first_repeated_tick;
 };
 
 struct SendPlan {

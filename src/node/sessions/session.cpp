@@ -15,6 +15,8 @@ constexpr Duration kReplicaListInterval = 50ms;
 // budget, but to no less than the second constant.
 constexpr double kEventTailShare = 0.2;
 constexpr double kMinEventTailBytes = 300;
+// The size of a message apart from its events, in the first hours of a match.
+constexpr std::size_t kUsualMessageBytes = 10;
 // Bounds the worker's time for one client's events. It fills a link of 10 Mbit/s.
 constexpr int kMaxEventDatagramsPerSecond = 1200;
 // A standby leaves a client's last events to another replica until that is idle for this long.
@@ -284,7 +286,7 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
   const bool must_send = has_snapshot || plan.is_probe_due ||
                          (is_list_due && events_.has_blocks()) ||
                          is_link_status_due(update, kMaxLinkStatusInterval);
-  const ByteSpan tail = write_event_tail(plan.events);
+  const ByteSpan tail = write_event_tail(plan.events, has_snapshot ? update.snapshot : ByteSpan());
   const bool is_tail_inline =
       must_send && fits_first_shard(tail, has_snapshot ? update.snapshot.size() : 0, is_list_due,
                                     link_.get_datagram_size());
@@ -361,7 +363,7 @@ Tick Session::measure_event_backlog() {
   return tick - events_.find_oldest_tick(get_event_end()).value_or(tick);
 }
 
-ByteSpan Session::write_event_tail(const EventPlan& plan) {
+ByteSpan Session::write_event_tail(const EventPlan& plan, ByteSpan snapshot) {
   if (!plan.tail_mode) {
     return {};
   }
@@ -370,8 +372,15 @@ ByteSpan Session::write_event_tail(const EventPlan& plan) {
       std::clamp(rate * kEventTailShare / context_.tick_rate, kMinEventTailBytes,
                  static_cast<double>(get_max_event_block_size(link_.get_datagram_size())));
   Bytes& tail = context_.gateway.scratch.event_block;
+  RepeatLimits limits;
+  if (plan.first_repeated_tick) {
+    // A further datagram costs more than a repeat gains, and lets loss split the snapshot.
+    const std::size_t size = snapshot.size() + kUsualMessageBytes;
+    const std::size_t unsplit_size = get_max_unsplit_size(link_.get_datagram_size());
+    limits = {*plan.first_repeated_tick, size <= unsplit_size ? unsplit_size - size : SIZE_MAX};
+  }
   events_.write_tail(get_event_end(), *plan.tail_mode, static_cast<std::size_t>(max_size), tail,
-                     plan.first_repeated_tick);
+                     limits);
   return tail;
 }
 

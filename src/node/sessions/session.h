@@ -108,7 +108,8 @@ class Session {
   void send_tick_message(ServerMessage& message, const TickUpdate& update, bool has_snapshot,
                          TimePoint now);
   // The result is valid until the next call of this function or of `send_event_blocks`.
-  ByteSpan write_event_tail(const EventPlan& plan);
+  // The tail is to share the datagrams of `snapshot`, unless that is empty.
+  ByteSpan write_event_tail(const EventPlan& plan, ByteSpan snapshot = {});
   // Returns the bytes sent.
   std::size_t send_events(ByteSpan event_block, TimePoint now);
   // Sends what the budget allows until the next call, which is due after `interval`. If `plan`
