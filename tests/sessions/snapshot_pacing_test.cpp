@@ -108,7 +108,9 @@ TEST(SnapshotPacingTest, CapHoldsInEverySecondAndAcrossAFailoverAtTheFullRate) {
     const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 1s);
     const auto kbit_count =
         static_cast<double>(traffic.byte_count + 28 * traffic.datagram_count) * 8 / 1000;
-    EXPECT_NEAR(kbit_count / spec.max_downlink_kbit_s, 0.97, 0.04) << second;
+    EXPECT_THAT(kbit_count / spec.max_downlink_kbit_s,
+                testing::AllOf(testing::Ge(0.9), testing::Le(1.01)))
+        << second;
     EXPECT_GE(traffic.snapshot_count, 59) << second;
   }
   expect_complete_history(cluster, client);

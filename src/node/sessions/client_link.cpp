@@ -169,14 +169,16 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
   }
 }
 
-void ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
+std::size_t ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
   const bool has_room =
       is_search_allowed && !has_unsent_shards() && budget_.has_credit(now + SendBudget::kBurstTime);
+  std::size_t byte_count = 0;
   const auto send_probe = [&](std::size_t size) {
     const std::span<std::byte> datagram = get_sink().add_datagram(*address_, size);
     std::ranges::fill(datagram, std::byte{});
     cipher_.seal(PacketType::kPathProbe, datagram);
     charge_datagram(size, now);
+    byte_count += size + get_ip_overhead();
   };
   const std::size_t probe_size = path_mtu_.get_due_probe_size(has_room, now);
   if (probe_size > 0) {
@@ -186,6 +188,7 @@ void ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
   if (probe_size > 0 || path_mtu_.take_small_probe(estimator_.get_round_trip_time(), now)) {
     send_probe(kServerOverheadBytes);
   }
+  return byte_count;
 }
 
 void ClientLink::record_send(std::size_t size, TimePoint now) {

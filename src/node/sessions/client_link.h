@@ -43,7 +43,8 @@ class ClientLink {
   // Requires `has_unsent_shards()`.
   void send_unsent_shards(bool ignores_budget, TimePoint now);
   // Sends a probe of the path's MTU, if one is due. Call after the other datagrams of a tick.
-  void send_path_probe(bool is_search_allowed, TimePoint now);
+  // Returns the bytes sent.
+  std::size_t send_path_probe(bool is_search_allowed, TimePoint now);
 
   // Returns true if an event block may be sent, given that the next chance comes after `interval`.
   // Only a block of a backlog makes the budget grow; any other is a repeat.

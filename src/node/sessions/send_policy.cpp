@@ -176,7 +176,10 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     const bool is_chain_due = is_due && can_chain && pattern.chain_interval != 0 &&
                               tick - in_flight.back().tick >= pattern.chain_interval &&
                               !has_queue && debt_ <= get_max_debt();
-    snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_recovery);
+    // A chained snapshot is small, but first flushes the rest of a recovery snapshot.
+    const bool is_costly =
+        can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
+    snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_costly);
     if (!is_chain_due && !snapshot.is_required) {
       return;
     }
@@ -277,6 +280,10 @@ bool SendPolicy::is_recovery_early(const LinkState& link, const SnapshotPlan& pl
   return context_.match.get_tick() - *recovery_tick_ < context_.count_ticks(interval);
 }
 
+bool SendPolicy::is_recovery_slow(double rate) const {
+  return is_recovering() && recovery_bytes_ > rate * to_seconds(kMaxRecoveryDuration);
+}
+
 bool SendPolicy::is_below_min_rate(const LinkState& link, bool is_recovery) {
   if (link.was_interrupted || !can_carry_min_rate(link, is_recovery)) {
     // The minimum does not apply, and what is skipped now is not made up later. A join under the
@@ -291,8 +298,6 @@ bool SendPolicy::is_below_min_rate(const LinkState& link, bool is_recovery) {
 }
 
 bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) const {
-  // The minimum would flush the rest of a recovery snapshot into a queue that cannot hold it.
-  is_recovery = is_recovery || (is_recovering() && link.has_unsent_shards);
   const double min_rate =
       (is_recovery && is_recovering() ? recovery_bytes_ : mean_snapshot_bytes_) * kMinSnapshotRate /
       (link.has_event_backlog ? 1 - SendBudget::kMessageShare : 1);
@@ -325,11 +330,9 @@ void SendPolicy::record_message(std::size_t byte_count) {
 }
 
 LinkStatus SendPolicy::get_link_status(const LinkState& link) const {
-  const double snapshot_bytes = is_recovering() ? recovery_bytes_ : mean_snapshot_bytes_;
   return {.round_trip_ms = static_cast<std::uint16_t>(link.round_trip_time / 1ms),
           .loss_rate = static_cast<std::uint8_t>(link.loss_rate * 255),
-          .is_too_slow = !can_carry_min_rate(link, false) ||
-                         snapshot_bytes > link.rate * to_seconds(kMaxRecoveryDuration)};
+          .is_too_slow = !can_carry_min_rate(link, false) || is_recovery_slow(link.rate)};
 }
 
 }  // namespace tickwire

@@ -35,8 +35,8 @@ class SendPolicy {
   // Plans the remaining events of a session that has ended.
   [[nodiscard]] static EventPlan plan_final_events(const LinkState& link);
 
-  // Call for each snapshot that the link has started to send, and each other datagram that carries
-  // the tail of the events.
+  // Call for each snapshot that the link has started to send, and for all else that it sends
+  // apart from event blocks.
   void record_snapshot(Tick tick, const SnapshotPlan& plan, const SentSnapshot& sent);
   void record_message(std::size_t byte_count);
 
@@ -57,6 +57,8 @@ class SendPolicy {
   // Returns false if the worker's rate limit, or the link's flow, leaves no room for this tick.
   [[nodiscard]] bool is_snapshot_due(const LinkState& link) const;
   [[nodiscard]] bool is_recovery_early(const LinkState& link, const SnapshotPlan& plan) const;
+  // True if a recovery snapshot is in flight that takes long at `rate`.
+  [[nodiscard]] bool is_recovery_slow(double rate) const;
   // Returns true if skipping this tick would leave the last second with too few snapshots.
   bool is_below_min_rate(const LinkState& link, bool is_recovery);
   [[nodiscard]] bool can_carry_min_rate(const LinkState& link, bool is_recovery) const;

@@ -306,7 +306,7 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
     send_tick_message(message, update, has_snapshot, now);
   }
   send_event_blocks(plan.events, get_tick_offset(1, context_.tick_rate), now);
-  link_.send_path_probe(plan.allows_path_search, now);
+  policy_.record_message(link_.send_path_probe(plan.allows_path_search, now));
   if (link_.get_path_mtu().is_below_minimum()) {
     end(DisconnectReason::kPathMtuTooSmall, true, now);
   }
