@@ -63,6 +63,11 @@ TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndNoticesAFullDisk)
        find_all(*read_file(kAlertFile), R"((tickwire_\w+(\{[^}]*\})?))")) {
     ASSERT_TRUE(wait_until([&] { return has_samples(selector); })) << selector;
   }
+  for (const std::string stage : {"start", "replication", "release"}) {
+    EXPECT_TRUE(wait_until([&] {
+      return has_samples("tickwire_tick_" + stage + "_delay_seconds_count > 0");
+    })) << stage;
+  }
 
   const std::string metrics = http.call({.url = get_url(0) + "/metrics"}).body;
   EXPECT_THAT(metrics, testing::Not(HasSubstr("secret")));

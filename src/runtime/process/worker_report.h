@@ -26,7 +26,6 @@ struct WorkerReport {
   // Since this worker's previous report.
   std::vector<NodeEvent> events;
   std::vector<Duration> tick_start_delays;
-  // These two are only for the metrics, and not in the report file.
   std::vector<Duration> tick_replication_delays;
   std::vector<Duration> tick_release_delays;
   // Since this worker's start.
@@ -36,9 +35,10 @@ struct WorkerReport {
   Duration busy_time{};
   std::uint64_t wakeup_count = 0;
 
-  TICKWIRE_FIELDS(worker_id, time, events, tick_start_delays, stats, stats.archive_copy_count,
-                  stats.peer_latency, stats.is_slow, stats.network_queue_count, client_traffic,
-                  peer_traffic, busy_time, wakeup_count)
+  TICKWIRE_FIELDS(worker_id, time, events, tick_start_delays, tick_replication_delays,
+                  tick_release_delays, stats, stats.archive_copy_count, stats.peer_latency,
+                  stats.is_slow, stats.network_queue_count, client_traffic, peer_traffic, busy_time,
+                  wakeup_count)
 };
 
 }  // namespace tickwire
