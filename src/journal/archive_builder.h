@@ -17,6 +17,8 @@ class ArchiveBuilder {
   // Writes the next part. After the last, it commits the file as the match's copy, or as an
   // orphaned one, removes the spool, and returns the file's path. After an error it starts over.
   Result<std::optional<std::string>> write_part(ArchiveStore& store, bool is_orphaned);
+  // For a file that will not be written.
+  void remove_spool() { spool_->remove_files(); }
 
  private:
   Result<std::optional<std::string>> continue_file(ArchiveStore& store, bool is_orphaned);

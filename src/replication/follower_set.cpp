@@ -13,6 +13,7 @@ constexpr Duration kMaxUrgentSearchBackoff = 100ms;
 constexpr Duration kExclusionTime = 500ms;
 // A missing file is not repaired sooner, and each attempt logs an error on that node.
 constexpr Duration kLoadFailureExclusionTime = 30s;
+constexpr Duration kUrgentLoadFailureExclusionTime = 1s;
 
 }  // namespace
 
@@ -58,8 +59,10 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
   for (const Exclusion& exclusion : exclusions_) {
     request.excluded_workers.push_back(exclusion.worker);
   }
-  std::erase_if(load_failures_,
-                [&](const LoadFailure& failure) { return now >= failure.exclusion_end_time; });
+  std::erase_if(load_failures_, [&](const LoadFailure& failure) {
+    return now - failure.time >=
+           (is_urgent ? kUrgentLoadFailureExclusionTime : kLoadFailureExclusionTime);
+  });
   for (const LoadFailure& failure : load_failures_) {
     request.excluded_nodes.push_back(failure.node);
   }
@@ -114,8 +117,8 @@ void FollowerSet::dismiss_spares(const std::function<bool(const Follower&)>& pre
     }
     state_.send(follower.get_endpoint(), ConfigNotice{.is_dismissal = true}, 0);
     if (!follower.get_load_status().is_ok()) {
-      load_failures_.push_back({follower.get_endpoint().worker.node, follower.get_load_status(),
-                                now + kLoadFailureExclusionTime});
+      load_failures_.push_back(
+          {follower.get_endpoint().worker.node, follower.get_load_status(), now});
     } else if (!follower.is_fit()) {
       exclude_worker(follower.get_endpoint().worker.id, now);
     }

@@ -55,7 +55,7 @@ class FollowerSet {
   struct LoadFailure {
     std::string node;
     Status status;
-    TimePoint exclusion_end_time;
+    TimePoint time;
   };
 
   void handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now);

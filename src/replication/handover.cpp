@@ -106,7 +106,7 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
   const bool is_known_to_clients = follower.get_listing_time() <= now - kClientHandshakeTime;
   return followers_.is_listed(follower) && follower.is_responsive(now) &&
          !follower.get_progress().seal_time && health.diverged_tick == 0 &&
-         !health.is_game_outdated &&
+         !health.is_game_outdated && !health.lacks_history &&
          (state_.is_diverged ? follower.is_promotable() : follower.is_fit() && is_known_to_clients);
 }
 

@@ -44,15 +44,17 @@ struct StandbyHealth {
   bool is_diverged = false;  // Permanently.
   Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
   bool is_game_outdated = false;
-  bool lacks_history = false;  // Only a spare does: see Replica::set_history_missing.
+  // See Replica::set_history_missing. The second means that it has been missing for long.
+  bool lacks_history = false;
+  bool is_history_late = false;
   bool is_leaving = false;
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
   StandbyRank rank;
 
-  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, lacks_history, is_leaving,
-                  is_lagging, is_probed_by_clients, is_missing_clients, rank)
+  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, lacks_history, is_history_late,
+                  is_leaving, is_lagging, is_probed_by_clients, is_missing_clients, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
@@ -123,7 +125,7 @@ struct TakeoverReply {
   bool has_lost_primary = false;
   bool is_sealed = false;  // The fields below are final for this term only if this is set.
   bool is_diverged = false;
-  bool is_game_outdated = false;
+  bool is_unready = false;
   LogOffset start_offset = 0;
   LogPosition last_position;
   LogOffset offset = 0;
@@ -131,8 +133,8 @@ struct TakeoverReply {
   std::optional<ByteSpan> crash_notice;
   TakeoverBid bid;
 
-  TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, is_game_outdated, start_offset,
-                  last_position, offset, slice, crash_notice, bid)
+  TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, is_unready, start_offset, last_position,
+                  offset, slice, crash_notice, bid)
 };
 
 // Carries the envelope's configuration, and is never answered.

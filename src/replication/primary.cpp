@@ -148,8 +148,16 @@ void Primary::check_for_successor(TimePoint now) {
 
 bool Primary::has_promotable_standby() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return followers_.is_listed(follower) && follower.is_promotable();
+    return followers_.is_listed(follower) && follower.is_promotable() &&
+           !follower.get_progress().health.lacks_history;
   });
+}
+
+bool Primary::has_durable_standby() const {
+  return state_.config.standby_count == 0 ||
+         std::ranges::any_of(followers_, [&](const Follower& follower) {
+           return followers_.is_listed(follower) && follower.get_progress().durable_tick > 0;
+         });
 }
 
 Tick Primary::get_diverged_tick() const {
@@ -164,7 +172,7 @@ void Primary::report_protection() {
   const bool is_protected = state_.config.standby_count == 0 || has_promotable_standby();
   if (was_protected_ && !is_protected) {
     state_.host.report_event(ReplicaEventKind::kNoPromotableStandby,
-                             "every listed standby is lost or has diverged");
+                             "every listed standby is lost, has diverged or lacks older events");
   }
   was_protected_ = is_protected;
 }

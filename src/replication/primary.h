@@ -26,6 +26,7 @@ class Primary {
     const Follower* const follower = followers_.find(standby_id);
     return follower == nullptr ? 0 : follower->get_progress().acknowledged_tick;
   }
+  [[nodiscard]] bool has_durable_standby() const;
   [[nodiscard]] Tick get_diverged_tick() const;
 
  private:

@@ -117,7 +117,6 @@ bool Reconfiguration::is_ready_spare(const Follower& follower, TimePoint now) co
            other.get_progress().held_tick < follower.get_seed_tick();
   };
   return !followers_.is_listed(follower) && follower.is_fit() && follower.is_responsive(now) &&
-         !follower.get_progress().health.lacks_history &&
          follower.get_progress().held_tick + state_.count_ticks(kMaxSpareLag) >=
              state_.replicated_tick &&
          std::ranges::none_of(followers_, precedes_seed);
@@ -149,13 +148,24 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
   });
   // A standby that is leaving waits for its replacement, unless no worker takes one.
   const bool awaits_replacement = followers_.get_search_status().is_ok();
+  const auto lacks_history = [&](const ReplicaEndpoint& standby) {
+    return followers_.find(standby.id)->get_progress().health.lacks_history;
+  };
   select([&](const Follower& follower) {
     return is_promotable_standby(follower) &&
-           (!follower.get_progress().health.is_leaving || awaits_replacement || selection.empty());
+           (!follower.get_progress().health.is_leaving || awaits_replacement ||
+            std::ranges::all_of(selection, lacks_history));
   });
-  select([&](const Follower& follower) { return is_ready_spare(follower, now); });
+  select([&](const Follower& follower) {
+    return is_ready_spare(follower, now) && !lacks_history(follower.get_endpoint());
+  });
   select([&](const Follower& follower) {
     return selection.empty() && followers_.is_listed(follower) && !follower.is_lost();
+  });
+  // It can neither lead nor save an event yet, but it lets the match play.
+  select([&](const Follower& follower) {
+    return selection.empty() && is_ready_spare(follower, now) &&
+           follower.get_progress().health.is_history_late;
   });
 
   // Listed standbys keep their order, and spares follow.

@@ -153,7 +153,8 @@ Tick Replica::get_diverged_tick() const {
 void Replica::set_history_missing(bool is_missing, TimePoint now) {
   ReplicaState& state = implementation_->get_state();
   state.unsynced_events = {};
-  if (std::exchange(state.lacks_history, is_missing) != is_missing) {
+  if (state.history_start_time.has_value() != is_missing) {
+    state.history_start_time = is_missing ? std::optional(now) : std::nullopt;
     implementation_->report_and_update(now);
   }
 }
@@ -252,6 +253,11 @@ const MatchConfig& Replica::get_config() const { return implementation_->get_sta
 Revision Replica::get_revision() const { return implementation_->get_state().revision; }
 
 const Status& Replica::get_discard_reason() const { return implementation_->get_discard_reason(); }
+
+bool Replica::has_durable_standby() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary != nullptr && primary->has_durable_standby();
+}
 
 bool Replica::has_promotable_standby() const {
   const Primary* const primary = implementation_->get_primary();

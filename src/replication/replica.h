@@ -124,8 +124,9 @@ class Replica {
   // Reports that the host must load the game again before it can run a tick. Meanwhile a handover
   // avoids this replica, and a takeover prefers the other standby.
   void set_game_outdated(bool is_outdated);
-  // Reports whether a spare still lacks events that precede its seed. It is not listed until it has
-  // them. Call it again after each part, because a spare that makes no progress is replaced.
+  // Reports whether the host still lacks events that precede its seed. Meanwhile it reports no
+  // durable tick, and the replica cannot lead and is listed only if the match has no other standby.
+  // Call it again after each part, because a replica that makes no progress is replaced.
   void set_history_missing(bool is_missing, TimePoint now);
 
   // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
@@ -195,6 +196,8 @@ class Replica {
   [[nodiscard]] const Status& get_discard_reason() const;
   // True on a primary with a listed standby that answers and has not diverged.
   [[nodiscard]] bool has_promotable_standby() const;
+  // True on a primary with a listed standby whose disk has its seed and its history.
+  [[nodiscard]] bool has_durable_standby() const;
 
  private:
   class Implementation;

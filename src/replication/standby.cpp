@@ -9,6 +9,8 @@ namespace {
 // they are more, and is removed as silent.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kMaxLogTime = 4s;
+// A match without another standby stalls this long for a spare that would protect it at once.
+constexpr Duration kMaxHistoryWait = 500ms;
 constexpr Duration kSparePollInterval = 200ms;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
 
@@ -114,20 +116,22 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
   const Tick known_tick = std::max(last_tick, heard_replicated_tick_);
   const bool is_lagging = known_tick - state_.simulated_tick > state_.count_ticks(kMaxLag) ||
                           state_.unsynced_events.is_overdue(now);
-  return {.term = term,
-          .end_offset = state_.log.get_end_offset(),
-          .last_tick = last_tick,
-          .simulated_tick = state_.simulated_tick,
-          .durable_tick = state_.durable_tick,
-          .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
-                     .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
-                     .is_game_outdated = state_.is_game_outdated,
-                     .lacks_history = state_.lacks_history,
-                     .is_leaving = state_.is_leaving,
-                     .is_lagging = is_lagging,
-                     .is_probed_by_clients = state_.is_probed_by_clients,
-                     .is_missing_clients = state_.is_missing_clients,
-                     .rank = state_.rank}};
+  return {
+      .term = term,
+      .end_offset = state_.log.get_end_offset(),
+      .last_tick = last_tick,
+      .simulated_tick = state_.simulated_tick,
+      .durable_tick = state_.durable_tick,
+      .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
+                 .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
+                 .is_game_outdated = state_.is_game_outdated,
+                 .lacks_history = state_.history_start_time.has_value(),
+                 .is_history_late = now - state_.history_start_time.value_or(now) > kMaxHistoryWait,
+                 .is_leaving = state_.is_leaving,
+                 .is_lagging = is_lagging,
+                 .is_probed_by_clients = state_.is_probed_by_clients,
+                 .is_missing_clients = state_.is_missing_clients,
+                 .rank = state_.rank}};
 }
 
 // A report acknowledges frames, so it is sent only in a term whose primary this standby has heard.
@@ -149,7 +153,7 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
   TakeoverReply reply{.has_lost_primary = has_lost_primary(now),
                       .is_sealed = state_.is_sealed(),
                       .is_diverged = state_.is_diverged,
-                      .is_game_outdated = state_.is_game_outdated,
+                      .is_unready = state_.is_unready(),
                       .start_offset = log.get_start().offset,
                       .last_position = log.get_last_position(),
                       .offset = query.offset,

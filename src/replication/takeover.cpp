@@ -94,7 +94,7 @@ void Takeover::start_sealing(TimePoint now) {
 
 void Takeover::update_selection(TimePoint now) {
   if (peer_ && has_sealed_all() && peer_->log->last_position.tick == state_.log.get_last_tick() &&
-      can_lead() && !state_.is_game_outdated &&
+      can_lead() && !state_.is_unready() &&
       selection_.update_decision(state_.host.get_takeover_rank()) &&
       selection_.get_decision() == TakeoverBid::Decision::kDeclined) {
     query_time_ = now;
@@ -133,7 +133,7 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
     return;
   }
   peer_->has_lost_primary = reply.has_lost_primary;
-  peer_->is_game_outdated = reply.is_game_outdated;
+  peer_->is_unready = reply.is_unready;
   selection_.handle_peer_bid(reply.bid);
   if (!reply.is_sealed || !fetched_frames_) {
     return;
@@ -197,7 +197,7 @@ bool Takeover::can_peer_lead() const {
 
 // If the shorter log wins, the standby that it lists already holds every frame.
 bool Takeover::is_peer_preferred() const {
-  if (!can_peer_lead() || peer_->is_game_outdated) {
+  if (!can_peer_lead() || peer_->is_unready) {
     return false;
   }
   const Tick own_tick = state_.log.get_last_tick();
@@ -212,7 +212,7 @@ void Takeover::propose_if_ready(TimePoint now) {
       is_peer_answering(now) ? kAnsweringPeerPreferenceDelay : kPreferenceDelay;
   const Tick longest_tick = get_longest_tick();
   // Simulating its whole log first shows that this replica has not diverged.
-  if (!can_lead() || state_.is_game_outdated || fetched_frames_->get_last_tick() < longest_tick ||
+  if (!can_lead() || state_.is_unready() || fetched_frames_->get_last_tick() < longest_tick ||
       state_.simulated_tick < state_.log.get_last_tick() ||
       (is_peer_preferred() && now - *sealed_all_time_ < preference_delay)) {
     return;
@@ -248,7 +248,9 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
     return nullptr;
   }
   const Follower& spare = *spares_.begin();
-  return spare.is_responsive(now) && !spare.get_progress().health.lacks_history ? &spare : nullptr;
+  const StandbyHealth& health = spare.get_progress().health;
+  const bool is_usable = !health.lacks_history || (health.is_history_late && !peer_);
+  return spare.is_responsive(now) && is_usable ? &spare : nullptr;
 }
 
 void Takeover::append_fetched_frames() {
@@ -268,6 +270,9 @@ std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary, Time
   const bool is_peer_lost = peer_ && (peer_->is_gone || is_unreachable(peer_->message_time));
   if (!has_sealed_all()) {
     return is_peer_lost ? "the primary and a standby are both gone" : "";
+  }
+  if (state_.history_start_time && (!peer_ || is_peer_lost)) {
+    return "the primary is gone, and no standby has all of the match's events yet";
   }
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {

@@ -48,7 +48,7 @@ class Takeover {
     TimePoint message_time;
     bool has_lost_primary = false;
     bool is_gone = false;
-    bool is_game_outdated = false;
+    bool is_unready = false;
     std::optional<SealedLog> log;
   };
 

@@ -63,12 +63,10 @@ class EventHistoryTest : public ArchiveTest {
     cluster->run_for(5s);
   }
 
-  // Makes a copy of the history take longer than 500 ms.
-  void slow_down_other_nodes() {
+  // Makes a copy of the history take seconds.
+  void throttle_nodes(double kbit_s = 5000) {
     for (int index = 1; index < cluster->get_node_count(); ++index) {
-      if (&cluster->get_node(index) != &find_node(match.primary)) {
-        cluster->get_node(index).set_conditions({.peer_delay = 40ms});
-      }
+      cluster->get_node(index).set_conditions({.egress_kbit_s = kbit_s});
     }
   }
 
@@ -127,7 +125,7 @@ TEST_F(EventHistoryTest, DiskOfAReplacementAloneHasEveryEvent) {
 
 TEST_F(EventHistoryTest, DrainingStandbyStaysUntilItsReplacementHasTheHistory) {
   play_long_match();
-  slow_down_other_nodes();
+  throttle_nodes();
   find_node(match.standbys[0]).start_drain();
   ASSERT_TRUE(wait_for_replacement(match.standbys[0], 60s));
   EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 3);
@@ -142,17 +140,55 @@ TEST_F(EventHistoryTest, MatchWithOneStandbyResumesOnceTheReplacementHasTheHisto
   expect_complete_archive();
 }
 
-// The lost standby stays listed, so its node keeps its copy after the restart.
-TEST_F(EventHistoryTest, SpareWithoutTheHistoryNeverReplacesAStandby) {
+TEST_F(EventHistoryTest, MatchPlaysButSavesNothingWhileItsOnlyStandbyFetches) {
+  for (const bool kills_primary : {false, true}) {
+    play_long_match(/*standby_count=*/1);
+    throttle_nodes();
+    const auto get_progress = [&] { return *call<MatchStatus>(GetMatchRequest{"m"}).progress; };
+    const Tick failure_tick = get_progress().replicated_tick;
+    const ReplicaEndpoint lost = kills_primary ? match.primary : match.standbys[0];
+    find_node(lost).kill();
+    ASSERT_TRUE(wait_for_replacement(lost, 1500ms));
+    cluster->run_for(200ms);
+    EXPECT_GT(get_progress().replicated_tick, failure_tick + 30);
+    EXPECT_LT(get_progress().saved_tick, failure_tick + 10);
+    cluster->run_for(30s);
+    EXPECT_GT(get_progress().saved_tick, failure_tick + 1800);
+  }
+}
+
+// The disk of the other original replica is destroyed while the new standby is still fetching.
+TEST_F(EventHistoryTest, ReplacedReplicaKeepsItsEventsUntilItsReplacementHasThem) {
+  for (const int variant : {0, 1, 2, 3}) {
+    SCOPED_TRACE(variant);
+    play_long_match(/*standby_count=*/1);
+    throttle_nodes();
+    const auto [replaced, destroyed] = variant % 2 == 0
+                                           ? std::pair(match.standbys[0], match.primary)
+                                           : std::pair(match.primary, match.standbys[0]);
+    SimulatedNode& node = find_node(replaced);
+    variant < 2 ? node.kill() : node.set_conditions({.is_paused = true});
+    ASSERT_TRUE(wait_for_replacement(replaced, 3s));
+    variant < 2 ? node.restart() : node.set_conditions({});
+    cluster->run_for(500ms);
+    find_node(destroyed).wipe_disk();
+    throttle_nodes(0);
+    wait_for_abort();
+    expect_complete_archive();
+  }
+}
+
+TEST_F(EventHistoryTest, ReplacedReplicaDeletesItsCopyOnceItsReplacementHasTheEvents) {
   play_long_match(/*standby_count=*/1);
-  slow_down_other_nodes();
-  find_node(match.standbys[0]).kill();
-  find_node(match.standbys[0]).restart();
-  ASSERT_FALSE(wait_for_replacement(match.standbys[0], 500ms));
-  ASSERT_EQ(count_events(NodeEventKind::kStandbySeeded), 2);
-  find_node(match.primary).wipe_disk();
-  wait_for_abort();
-  expect_complete_archive();
+  throttle_nodes();
+  SimulatedNode& node = find_node(match.standbys[0]);
+  node.set_conditions({.is_paused = true});
+  ASSERT_TRUE(wait_for_replacement(match.standbys[0], 1500ms));
+  node.set_conditions({});
+  ASSERT_TRUE(cluster->run_until([&] { return !find_holders().empty(); }, 1s));
+  cluster->run_for(30s);
+  EXPECT_THAT(find_holders(), testing::IsEmpty());
+  EXPECT_THAT(list_scratch_files(node), testing::IsEmpty());
 }
 
 TEST_F(EventHistoryTest, LaggingClientGetsEveryEventFromAReplacement) {

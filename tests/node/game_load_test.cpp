@@ -168,6 +168,18 @@ TEST_F(GameLoadTest, MatchGetsItsSecondStandbyOnceTheNodeIsRepaired) {
   EXPECT_EQ(get_summary("m").standbys.size(), 2U);
 }
 
+TEST_F(GameLoadTest, StalledMatchResumesSoonAfterItsLastNodeIsRepaired) {
+  start_cluster({.cluster = {.node_count = 3}});
+  cluster->get_node(2).set_conditions({.fails_game_load = true});
+  const MatchSummary match = create_match("m");
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(3s);
+  ASSERT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+  cluster->get_node(2).set_conditions({});
+  cluster->run_for(1500ms);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+}
+
 TEST_F(GameLoadTest, ErrorOnEveryNodeReachesTheBackend) {
   start_cluster({.cluster = {.node_count = 8}});
   EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("no-such-map")}),

@@ -44,6 +44,15 @@ struct IsListingCopiesRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
+// Answered with true if the replica is a primary whose events are on a standby's disk too. Only
+// then may a former member delete its own.
+struct HasDurableStandbyRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kHasDurableStandby;
+  using Response = bool;
+  ReplicaId replica_id = 0;
+  TICKWIRE_FIELDS(replica_id)
+};
+
 // Asks a worker to fetch the copy of `source`. It answers true once its own copy is durable.
 struct FetchCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kFetchCopy;

@@ -105,7 +105,8 @@ void ArchiveManager::close_log(ReplicaId replica_id, const ReplicaCloseRecord& c
 void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
                                      std::shared_ptr<EventSpool> spool,
                                      std::span<const Bytes> later_frames, Tick saved_tick,
-                                     Duration age, const StoredConfig& record) {
+                                     Duration age, const StoredConfig& record,
+                                     std::optional<std::string> discard_reason) {
   const ArchiveSummary summary{.match_id = match.get_spec().match_id,
                                .build = match.get_spec().build,
                                .replica_id = replica_id,
@@ -121,13 +122,38 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
   ++pending_write_count_;
   extend_evacuation();
   const MatchConfig& config = record.config;
-  write_replica_copy(std::make_shared<ReplicaCopy>(ReplicaCopy{
+  const auto copy = std::make_shared<ReplicaCopy>(ReplicaCopy{
       .builder = {std::move(output.summary), std::move(spool), std::move(output.events)},
       .match_id = summary.match_id,
       .replica_id = replica_id,
       .record = record,
       .has_unseen_events = config.phase == MatchPhase::kAborted &&
-                           context_.io.get_wall_time() - config.end_time > kMaxAbortNoticeDelay}));
+                           context_.io.get_wall_time() - config.end_time > kMaxAbortNoticeDelay,
+      .discard_reason = std::move(discard_reason)});
+  copy->discard_reason ? write_copy_unless_replaced(copy) : write_replica_copy(copy);
+}
+
+void ArchiveManager::write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy) {
+  const auto handle_answer = [this, copy](const Result<bool>& is_replaced) {
+    if (!is_replaced.is_ok() || !*is_replaced) {
+      write_replica_copy(copy);
+      return;
+    }
+    close_log(copy->replica_id, {CloseKind::kDiscarded, *copy->discard_reason});
+    context_.archive.submit(
+        [copy](ArchiveStore& /*store*/) {
+          copy->builder.remove_spool();
+          return true;
+        },
+        [](bool /*is_removed*/) {});
+  };
+  const MatchConfig& config = copy->record.config;
+  if (config.phase == MatchPhase::kEnded) {
+    handle_answer(true);  // The last frame is saved.
+  } else {
+    context_.rpc.call(config.primary.worker, HasDurableStandbyRequest{config.primary.id},
+                      {kCopyProbeTimeout}, handle_answer);
+  }
 }
 
 // A cordoned node can get another replica after its evacuation has started.
@@ -136,7 +162,8 @@ void ArchiveManager::extend_evacuation() {
 }
 
 void ArchiveManager::write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy) {
-  const bool is_orphaned = copy->record.config.end_reason == kReplacedEndReason;
+  const bool is_orphaned =
+      !copy->discard_reason && copy->record.config.end_reason == kReplacedEndReason;
   context_.archive.submit(
       [=](ArchiveStore& store) { return copy->builder.write_part(store, is_orphaned); },
       [=, this](const Result<std::optional<std::string>>& path) {
@@ -162,6 +189,11 @@ void ArchiveManager::write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy
 void ArchiveManager::handle_replica_copy(const ReplicaCopy& copy) {
   const std::string& match_id = copy.match_id;
   const MatchConfig& config = copy.record.config;
+  if (copy.discard_reason) {
+    close_log(copy.replica_id, {CloseKind::kDiscarded, *copy.discard_reason});
+    add_copy(match_id, {});
+    return;
+  }
   close_log(copy.replica_id,
             {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
              config.end_reason});

@@ -28,9 +28,11 @@ class ArchiveManager {
   // `age` is the time since the match's creation, and `record` the one that says that the match is
   // over. `later_frames` are those that the replica has journaled, but `match` has failed to run.
   // `spool` has the events that `match` has dropped, and is removed afterwards.
+  // With `discard_reason`, `record` omits the replica. It then writes and keeps a copy only until
+  // the primary has a standby with all events on its disk.
   void archive_replica(ReplicaId replica_id, const Match& match, std::shared_ptr<EventSpool> spool,
                        std::span<const Bytes> later_frames, Tick saved_tick, Duration age,
-                       const StoredConfig& record);
+                       const StoredConfig& record, std::optional<std::string> discard_reason = {});
   // Manages a copy that another node has sent, or reports the error of its write.
   void add_copy(const std::string& match_id, const Status& write_status);
   // If this worker manages a copy of the match, compares it with `record`, or with the store's.
@@ -72,6 +74,7 @@ class ArchiveManager {
     ReplicaId replica_id = 0;
     StoredConfig record;
     bool has_unseen_events = false;
+    std::optional<std::string> discard_reason;
     bool has_failed = false;
   };
   struct Check {
@@ -83,6 +86,7 @@ class ArchiveManager {
   void attach_to_store(const StoreAttachment& attachment);
   void extend_evacuation();
   void close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
+  void write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy);
   // Writes the next part, and continues until the file is complete.
   void write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy);
   void handle_replica_copy(const ReplicaCopy& copy);

@@ -4,7 +4,6 @@
 
 #include "node/archive/archive_calls.h"
 #include "node/archive/record_expiry.h"
-#include "node/control/replica_probe.h"
 
 namespace tickwire {
 namespace {
@@ -145,13 +144,13 @@ void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary
   });
 }
 
-// A record can be from a backup, so only a primary that answers proves that the copy's events are
-// still held elsewhere.
+// A record can be from a backup, and its standby may still be fetching the older events. So only
+// the primary's answer proves that the copy's events are held twice elsewhere.
 void confirm_continuation(WorkerContext& context, const ReplicaEndpoint& primary,
                           const Callback<ListingOutcome>& callback) {
-  context.rpc.call(primary.worker, FindReplicaRequest{primary.id}, {kCopyProbeTimeout},
-                   [callback](const Result<bool>& is_found) {
-                     callback(is_found.is_ok() && *is_found
+  context.rpc.call(primary.worker, HasDurableStandbyRequest{primary.id}, {kCopyProbeTimeout},
+                   [callback](const Result<bool>& is_confirmed) {
+                     callback(is_confirmed.is_ok() && *is_confirmed
                                   ? make_obsolete_outcome("the match continues on other replicas")
                                   : ListingOutcome{.retry_delay = kReadRetryDelay});
                    });

@@ -13,10 +13,24 @@ void GameLoader::run_task(BackgroundWork kind, Task task, Callback<Result<Value>
     callback(std::move(result));
   };
   handle_ = context_.background.submit(kind, std::move(task), finish);
-  context_.scheduler.run_after(kMaxGameLoadTime, [finish, handle = std::weak_ptr(handle_)] {
-    if (!handle.expired()) {
-      finish(make_error(StatusCode::kInternal, "the game did not return within {} s",
-                        kMaxGameLoadTime / 1s));
+  schedule_timeout(context_.get_now(), kMaxGameLoadTime, finish);
+}
+
+// A load runs at the lowest priority. If its wait for a core counted, a busy machine would give up
+// loads that are making progress, and start them again.
+void GameLoader::schedule_timeout(TimePoint start_time, Duration delay,
+                                  const Callback<Status>& fail) {
+  context_.scheduler.run_after(delay, [=, this, handle = std::weak_ptr(handle_)] {
+    if (handle.expired()) {
+      return;
+    }
+    const Duration elapsed =
+        context_.get_now() - start_time - context_.io.read_background_cpu_wait(*handle_);
+    if (elapsed < kMaxGameLoadTime) {
+      schedule_timeout(start_time, std::max<Duration>(kMaxGameLoadTime - elapsed, 1s), fail);
+    } else {
+      fail(make_error(StatusCode::kInternal, "the game did not return within {} s",
+                      kMaxGameLoadTime / 1s));
     }
   });
 }

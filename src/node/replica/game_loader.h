@@ -34,6 +34,7 @@ class GameLoader {
  private:
   template <class Value, class Task>
   void run_task(BackgroundWork kind, Task task, Callback<Result<Value>> callback);
+  void schedule_timeout(TimePoint start_time, Duration delay, const Callback<Status>& fail);
   template <class Value>
   Callback<Result<Value>> add_failure_report(Callback<Result<Value>> callback);
 

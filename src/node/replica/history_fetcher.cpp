@@ -8,8 +8,8 @@ namespace {
 // While the match plays, at most 16 MB/s, which takes about a tenth of each of the two workers.
 constexpr std::size_t kMaxPacedBatchBytes = 32768;
 constexpr Duration kRequestInterval = 2ms;
-// A match whose replicated tick stands still for this long is waiting for this replica.
-constexpr Duration kStallTime = 100ms;
+// A match whose saved tick stands still for this long is waiting for this replica.
+constexpr Duration kStallTime = 250ms;
 constexpr std::size_t kMaxBatchBytes = 131072;
 // The loss of one datagram loses a whole response, so a timeout shrinks the next.
 constexpr std::size_t kMinBatchBytes = 1024;
@@ -67,8 +67,8 @@ void HistoryFetcher::send_request() {
     schedule_request(now + kRequestInterval);
     return;
   }
-  if (const Tick tick = handlers_.get_replicated_tick(); tick != replicated_tick_) {
-    replicated_tick_ = tick;
+  if (const Tick tick = handlers_.get_saved_tick(); tick != saved_tick_) {
+    saved_tick_ = tick;
     stall_time_ = now + kStallTime;
   }
   batch_bytes_ = std::min(batch_bytes_, now < stall_time_ ? kMaxPacedBatchBytes : kMaxBatchBytes);

@@ -28,7 +28,7 @@ class HistoryFetcher {
   struct Handlers {
     // Returns the replicas that may have the history, the preferred one first.
     std::function<std::vector<ReplicaEndpoint>()> list_sources;
-    std::function<Tick()> get_replicated_tick;
+    std::function<Tick()> get_saved_tick;
     // Called after each batch. It may destroy the fetcher.
     std::function<void()> handle_progress;
   };
@@ -50,7 +50,7 @@ class HistoryFetcher {
   int failure_count_ = 0;  // Since the last batch.
   std::size_t batch_bytes_;
   Duration timeout_;
-  Tick replicated_tick_ = 0;
+  Tick saved_tick_ = 0;
   TimePoint stall_time_ = TimePoint::min();  // From then on the requests are not paced.
   // Callbacks hold a weak reference, because they may outlive this object.
   std::shared_ptr<HistoryFetcher*> self_ = std::make_shared<HistoryFetcher*>(this);

@@ -233,7 +233,7 @@ void HostedMatch::start_history_fetch() {
   replica_.set_history_missing(true, context_.get_now());
   history_fetcher_.emplace(
       context_, runner_->get_events(), runner_->get_journal(),
-      HistoryFetcher::Handlers{list_sources, [this] { return replica_.get_replicated_tick(); },
+      HistoryFetcher::Handlers{list_sources, [this] { return replica_.get_saved_tick(); },
                                handle_progress});
 }
 
@@ -333,6 +333,20 @@ void HostedMatch::update_replica_list() {
   }
 }
 
+// If a seed of this match lacks events, the standby that replaces this one may not have them yet.
+void HostedMatch::close_discarded_log() {
+  ReplicaEvents& events = runner_->get_events();
+  const std::string& reason = replica_.get_discard_reason().get_message();
+  if (events.has_history() && events.exceeds_seed() && replica_.get_saved_tick() > 0) {
+    archives_.archive_replica(id_, runner_->get_match(), events.get_spool(),
+                              follower_->copy_unapplied_frames(), replica_.get_saved_tick(),
+                              get_age(), {replica_.get_config(), replica_.get_revision()}, reason);
+  } else {
+    events.remove_spool();
+    runner_->get_journal().append_close(CloseKind::kDiscarded, reason);
+  }
+}
+
 void HostedMatch::close() {
   is_closed_ = true;
   loader_.cancel();
@@ -346,11 +360,10 @@ void HostedMatch::close() {
   pipeline_->cancel();
   history_fetcher_.reset();
   trimmer_.reset();
-  if (replica_.get_role() == ReplicaRole::kDiscarded) {
-    runner_->get_events().remove_spool();
+  // A replica without its history has saved no event, and has no copy to offer.
+  if (replica_.get_role() == ReplicaRole::kDiscarded || !runner_->get_events().has_history()) {
     runner_->get_backend_queue().cancel_requests();
-    runner_->get_journal().append_close(CloseKind::kDiscarded,
-                                        replica_.get_discard_reason().get_message());
+    close_discarded_log();
     follower_.reset();
     pipeline_.reset();
     runner_.reset();

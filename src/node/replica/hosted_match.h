@@ -129,6 +129,7 @@ class HostedMatch final : private ReplicaHost {
   void update_replica_list();
   void handle_crash_notice(ByteSpan notice, bool is_late);
   void close();
+  void close_discarded_log();
   void select_next_task();
   [[nodiscard]] bool has_unsimulated_frame() const;
 

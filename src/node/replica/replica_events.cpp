@@ -35,10 +35,13 @@ EventSequence ReplicaEvents::find_seed_start(Tick saved_tick) const {
                                     log.count_events_through(saved_tick) + 1);
 }
 
+bool ReplicaEvents::exceeds_seed() const {
+  return history_ ||
+         match_.get_event_log().get_total_bytes() > context_.options.min_resident_event_bytes;
+}
+
 bool ReplicaEvents::is_move_due() const {
-  return context_.get_now() >= next_move_time_ &&
-         (history_ ||
-          match_.get_event_log().get_total_bytes() > context_.options.min_resident_event_bytes);
+  return context_.get_now() >= next_move_time_ && exceeds_seed();
 }
 
 void ReplicaEvents::move_to_spool(Tick saved_tick, EventSequence acknowledged_end) {

@@ -16,6 +16,8 @@ class ReplicaEvents {
   // `match` must outlive this object.
   ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match);
 
+  // True once a seed may leave out events.
+  [[nodiscard]] bool exceeds_seed() const;
   // True if `move_to_spool` has work. Cheap.
   [[nodiscard]] bool is_move_due() const;
   // Spools the older saved events, and frees those that no client needs. All clients have

@@ -9,8 +9,9 @@
 
 namespace tickwire {
 
-// Its destruction cancels the continuation of a task. The task itself runs to its end.
-using BackgroundHandle = std::shared_ptr<const void>;
+// Holds the id of a task. Its destruction cancels the continuation of a task. The task itself runs
+// to its end.
+using BackgroundHandle = std::shared_ptr<const std::uint64_t>;
 
 // Tasks run concurrently, and complete in any order.
 class BackgroundDispatcher {
@@ -27,9 +28,9 @@ class BackgroundDispatcher {
       std::optional<std::invoke_result_t<Task&>> result;
     };
     const auto state = std::make_shared<State>(std::move(task));
-    BackgroundHandle handle = std::make_shared<char>();
-    continuations_.emplace(++last_task_id_, [this, state, owner = std::weak_ptr(handle),
-                                             continuation = std::move(continuation)] {
+    BackgroundHandle handle = std::make_shared<std::uint64_t>(++last_task_id_);
+    continuations_.emplace(last_task_id_, [this, state, owner = std::weak_ptr(handle),
+                                           continuation = std::move(continuation)] {
       if (owner.expired()) {
         destroy(std::move(*state->result));
       } else {

@@ -45,6 +45,7 @@ enum class RpcMethod : std::uint8_t {
   kGetUnreadyReason,
   kReadHistory,
   kFindPrimary,
+  kHasDurableStandby,
 };
 
 struct RpcRequestMessage {

@@ -61,6 +61,8 @@ class WorkerIo {
   // Worker::handle_background_completion.
   virtual void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                       std::function<void()> task) = 0;
+  // Returns the time for which that task has been runnable without a core.
+  virtual Duration read_background_cpu_wait(std::uint64_t /*task_id*/) { return {}; }
   virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
 
   virtual void report_event(const NodeEvent& event) = 0;

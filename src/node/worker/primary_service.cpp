@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/overloaded.h"
+#include "node/archive/archive_calls.h"
 #include "node/control/event_page.h"
 #include "transport/connect_token.h"
 
@@ -133,6 +134,11 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
                  const Callback<ReadHistoryRequest::Response>& respond) {
         HostedMatch* const match = matches.find_replica(request.replica_id);
         answer_history_request(match == nullptr ? nullptr : match->find_events(), request, respond);
+      });
+  context.rpc.serve<HasDurableStandbyRequest>(
+      [&matches](const HasDurableStandbyRequest& request, const Callback<bool>& respond) {
+        const HostedMatch* const match = matches.find_replica(request.replica_id);
+        respond(match != nullptr && match->get_replica().has_durable_standby());
       });
   context.rpc.serve<ServeRequest>(
       [&context, &directory, &matches](const ServeRequest& call,

@@ -59,6 +59,9 @@ class WorkerThread final : private WorkerIo {
   void submit_archive_task(std::uint64_t task_id, ArchiveTask task) override;
   void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                               std::function<void()> task) override;
+  Duration read_background_cpu_wait(std::uint64_t task_id) override {
+    return background_.read_cpu_wait(task_id);
+  }
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
   void report_event(const NodeEvent& event) override { report_.events.push_back(event); }
   void record_tick_delay(TickStage stage, Duration delay) override;

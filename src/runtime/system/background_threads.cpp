@@ -1,10 +1,13 @@
 #include "runtime/system/background_threads.h"
 
+#include <fmt/core.h>
 #include <pthread.h>
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -24,7 +27,8 @@ struct BackgroundThreads::Notifier {
 struct BackgroundThreads::Task {
   std::uint64_t id = 0;
   clockid_t cpu_clock{};             // Valid once `thread_id` is set.
-  std::atomic<pid_t> thread_id = 0;  // 0 before the start, and once the priority is lowered.
+  std::atomic<pid_t> thread_id = 0;  // 0 before the start.
+  bool has_idle_priority = false;
   std::atomic<bool> is_complete = false;
 };
 
@@ -62,15 +66,26 @@ std::vector<std::uint64_t> BackgroundThreads::poll_tasks() {
       completed_ids.push_back(task->id);
       return true;
     }
-    if (timespec cpu_time{}; task->thread_id != 0 &&
+    if (timespec cpu_time{}; !task->has_idle_priority && task->thread_id != 0 &&
                              clock_gettime(task->cpu_clock, &cpu_time) == 0 &&
                              from_timespec(cpu_time) > kNormalPriorityCpuTime) {
       const sched_param parameters{};
-      sched_setscheduler(task->thread_id.exchange(0), SCHED_IDLE, &parameters);
+      sched_setscheduler(task->thread_id, SCHED_IDLE, &parameters);
+      task->has_idle_priority = true;
     }
     return false;
   });
   return completed_ids;
+}
+
+Duration BackgroundThreads::read_cpu_wait(std::uint64_t task_id) const {
+  std::int64_t run_ns = 0;
+  std::int64_t wait_ns = 0;
+  if (const auto task = std::ranges::find(tasks_, task_id, &Task::id); task != tasks_.end()) {
+    std::ifstream(fmt::format("/proc/self/task/{}/schedstat", (*task)->thread_id.load())) >>
+        run_ns >> wait_ns;
+  }
+  return std::chrono::nanoseconds(wait_ns);
 }
 
 bool BackgroundThreads::wait_for_all_tasks(Duration timeout) {

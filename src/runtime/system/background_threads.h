@@ -27,6 +27,9 @@ class BackgroundThreads {
   // of those that have used their CPU time.
   std::vector<std::uint64_t> poll_tasks();
 
+  // Returns the time for which a running task has waited for a core. Reads a file of /proc.
+  [[nodiscard]] Duration read_cpu_wait(std::uint64_t task_id) const;
+
   // Returns false if a task of any instance is still running after `timeout`.
   static bool wait_for_all_tasks(Duration timeout);
 
