@@ -57,6 +57,17 @@ TEST_F(CostModelTest, MeasuresEachUnitApart) {
   EXPECT_NEAR(model.get_measured_load(), kCosts.project_load(demand, 60), 0.01);
 }
 
+TEST_F(CostModelTest, ColdStartAndFirstJoinsDoNotSetTheSteadyCosts) {
+  match_count = 1;
+  run_matches(200ms, 100);
+  EXPECT_LT(get_factor(model.get_recent_costs()), 1);
+  run_matches(100ms);
+  for (int update = 0; update < 6; ++update) {
+    run_matches(100ms, 100);
+    EXPECT_LE(model.get_steady_costs().snapshot, kCosts.snapshot);
+  }
+}
+
 TEST_F(CostModelTest, StallChangesNoCost) {
   run_matches(3s);
   run_matches(300ms, 20);

@@ -11,7 +11,8 @@ namespace {
 // that many.
 constexpr std::size_t kRecentSampleCount = 7;
 constexpr std::size_t kSteadySampleCount = 20;
-constexpr std::size_t kCalibrationSampleCount = 2;
+// The first samples of any cost are mostly one-time work on cold memory.
+constexpr std::size_t kCalibrationSampleCount = 3;
 // Work that takes a smaller share of the time consists mostly of fixed costs, such as wake-ups and
 // cold caches, which more of it would not multiply. Its samples tend to the default cost.
 constexpr double kMinRepresentativeLoad = 0.1;
@@ -58,7 +59,7 @@ void CostModel::update(const Demand& demand, TimePoint now) {
     }
     meter.seconds = meter.unit_count = 0;
   }
-  if (meters_.front().samples.empty()) {
+  if (!is_calibrated()) {
     // A primary's tick costs at least as much as a standby's.
     recent_costs_.primary_tick = steady_costs_.primary_tick =
         std::max(UnitCosts().primary_tick, steady_costs_.standby_tick);
@@ -75,9 +76,17 @@ void CostModel::take_sample(Meter& meter, double elapsed_seconds) {
       meter.cost == &UnitCosts::primary_tick || meter.cost == &UnitCosts::standby_tick;
   const double weight =
       is_tick ? 1 : std::min(meter.seconds / elapsed_seconds / kMinRepresentativeLoad, 1.0);
+  // Ticks are cold only briefly, and new matches wait for their cost. The first joins last longer,
+  // so the other costs start with default samples, which the steady cost follows for a second.
+  if (meter.samples.empty() && !is_tick) {
+    meter.samples.assign(kCalibrationSampleCount, UnitCosts().*meter.cost);
+  }
   meter.samples.push_front(
       std::lerp(UnitCosts().*meter.cost, meter.seconds / meter.unit_count, weight));
   meter.samples.resize(std::min(meter.samples.size(), kSteadySampleCount));
+  if (meter.samples.size() < kCalibrationSampleCount) {
+    return;
+  }
   recent_costs_.*meter.cost = get_quantile(meter.samples, kRecentSampleCount, 0.5);
   steady_costs_.*meter.cost =
       std::min(recent_costs_.*meter.cost, get_quantile(meter.samples, kSteadySampleCount, 0.25));
