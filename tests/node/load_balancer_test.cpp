@@ -155,6 +155,25 @@ TEST_F(LoadBalancerTest, OneTimeWorkRefusesNoCreation) {
   EXPECT_EQ(count_events(NodeEventKind::kMatchRefused), 0);
 }
 
+TEST_F(LoadBalancerTest, BurstOfCreationsThatFillsAWorkerIsAnsweredGradually) {
+  start_matches({.node_count = 3}, 3, 1, 2ms);
+  cluster->run_for(1s);
+  std::vector<TimePoint> response_times;
+  for (int index = 0; index < 12; ++index) {
+    MatchSpec spec = make_test_spec("burst-" + std::to_string(index));
+    spec.player_capacity = 64;
+    cluster->submit_request(index % 3, CreateMatchRequest{spec},
+                            [&](const ControlResponse& response) {
+                              EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+                              response_times.push_back(cluster->get_time());
+                            });
+  }
+  const TimePoint start_time = cluster->get_time();
+  ASSERT_TRUE(cluster->run_until([&] { return response_times.size() == 12; }, 2s));
+  EXPECT_LT(response_times.front() - start_time, 100ms);
+  EXPECT_GT(response_times.back() - start_time, 250ms);
+}
+
 TEST_F(LoadBalancerTest, RateReturnsWithinASecondOfARefusal) {
   start_matches({.node_count = 3}, 9, 4);
   add_players({0, 1, 2}, 4);

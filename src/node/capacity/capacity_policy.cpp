@@ -6,10 +6,12 @@
 namespace tickwire {
 namespace {
 
-// The committed load is the promised load at the minimum rate, plus a reserve for takeovers. As it
-// rises from the first value to the second, the rate falls to the minimum, and new work stops.
-constexpr double kRampStartLoad = 0.76;
+// The committed load is the promised load at the minimum rate, plus a reserve for takeovers. At
+// this value the rate reaches the minimum, and new work stops.
 constexpr double kFullLoad = 0.88;
+// The rate falls over at least this range of the committed load, however cheap snapshots are.
+constexpr double kMinRampWidth = 0.12;
+constexpr double kRampStartLoad = kFullLoad - kMinRampWidth;
 // The last match may take it this far, and players are admitted further still.
 constexpr double kMaxNewWorkLoad = 0.93;
 constexpr double kMaxSeatLoad = 0.95;
@@ -54,7 +56,14 @@ int interpolate_rate(int low_rate, int full_rate, double share) {
 
 void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& plan) {
   const int full_rate = input.promised.hosted.get_max_tick_rate();
-  const double ramp_share = (kFullLoad - committed_load) / (kFullLoad - kRampStartLoad);
+  // The load may be kMaxLoad at the full rate, and less in proportion down to the minimum rate.
+  const UnitCosts& costs = input.steady_costs;
+  const double max_saving = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) -
+                            costs.project_load(input.current.hosted, kMinSnapshotRate);
+  const double reserve =
+      committed_load - costs.project_load(input.promised.hosted, kMinSnapshotRate);
+  const double ramp_width = std::max(max_saving - (kMaxLoad - kFullLoad) - reserve, kMinRampWidth);
+  const double ramp_share = (kFullLoad - committed_load) / ramp_width;
   plan.load_rate_limit =
       std::min({find_fitting_rate(input), interpolate_rate(kMinSnapshotRate, full_rate, ramp_share),
                 input.max_rate_limit});
@@ -68,9 +77,13 @@ void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& 
 Headroom get_headroom(const CapacityInput& input, double committed_load) {
   const UnitCosts& costs = input.steady_costs;
   const double current_load = costs.project_load(input.current.hosted, kMinSnapshotRate);
+  // A match that was admitted keeps its seats, unless the worker cannot fill them all anyway.
+  const bool is_overbooked =
+      costs.project_load(input.promised.hosted, kMinSnapshotRate) > kMaxSeatLoad;
   return {.new_work = committed_load < kFullLoad ? kMaxNewWorkLoad - committed_load : 0,
           .new_standby = kMaxNewWorkLoad - committed_load,
-          .seat = kMaxSeatLoad - get_committed_load(costs, input.current),
+          .seat = kMaxSeatLoad -
+                  (is_overbooked ? get_committed_load(costs, input.current) : current_load),
           .replacement_standby = kMaxSeatLoad - current_load,
           .only_standby = 1 - current_load};
 }

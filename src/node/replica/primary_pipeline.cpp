@@ -63,8 +63,8 @@ Status PrimaryPipeline::run_tick() {
   replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
   const bool is_snapshot_required =
       tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
-  is_encode_pending_ = !is_catching_up || is_snapshot_required || flags.is_last ||
-                       now - last_encode_time_ >= kMaxEncodeInterval;
+  is_encode_pending_ = !(is_catching_up || context_.has_tick_backlog) || is_snapshot_required ||
+                       flags.is_last || now - last_encode_time_ >= kMaxEncodeInterval;
   last_encode_time_ = is_encode_pending_ ? now : last_encode_time_;
   return {};
 }

@@ -58,6 +58,7 @@ struct WorkerContext {
   Rpc rpc;
   CommitPacer commit_pacer;
   PeerDelay peer_delay;
+  bool has_tick_backlog = false;  // The running tick should skip its snapshots.
   Duration last_task_duration{};  // For which datagrams may have waited to be read.
   // The frame of the running task. All replicas share it, so that it stays in the cache.
   struct {

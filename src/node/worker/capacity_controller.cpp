@@ -7,6 +7,10 @@ namespace {
 
 // The time from a fall of the rate to its next rise, in which the costs at that rate are measured.
 constexpr Duration kRaiseDelay = 500ms;
+// A join costs as much as many snapshots, so a worker without spare capacity spreads a burst of new
+// matches. The delay stays well below the timeout of a creation.
+constexpr Duration kJoinInterval = 4ms;
+constexpr Duration kMaxJoinDelay = 1500ms;
 // A smaller change of the rate limit is an event only if it is to or from an end of the range.
 constexpr int kMinReportedRateChange = 10;
 
@@ -52,8 +56,15 @@ void CapacityController::update_demand() {
   update_plan();
 }
 
-void CapacityController::update_for_queue() {
-  if (context_.peer_delay.is_congested(context_.get_now())) {
+// The measured costs follow a slower core only after several updates. Until then, a backlog would
+// grow to a whole tick and delay every snapshot, and as many would be skipped in the end.
+void CapacityController::prepare_tick(TimePoint scheduled_time, int tick_rate) {
+  const TimePoint now = context_.get_now();
+  const Duration period = get_tick_offset(1, tick_rate);
+  const bool is_late = plan_.is_busy && now - scheduled_time > period / 4;
+  backlog_start_time_ = is_late ? std::min(backlog_start_time_, now) : kNever;
+  context_.has_tick_backlog = backlog_start_time_ <= now - period;
+  if (context_.peer_delay.is_congested(now)) {
     update_plan();
   }
 }
@@ -122,6 +133,10 @@ bool CapacityController::can_fit(const Demand& demand, double headroom) const {
   return input_.steady_costs.project_load(demand, kMinSnapshotRate) <= std::max(headroom, 0.0);
 }
 
+double CapacityController::project_load(const ReplicaDescription& replica) const {
+  return input_.recent_costs.project_load(get_demand(replica), kMaxSnapshotRateLimit);
+}
+
 bool CapacityController::has_capacity(const ReplicaDescription& replica) const {
   return can_fit(get_demand(replica), get_headroom(plan_.headroom, replica));
 }
@@ -146,6 +161,14 @@ bool CapacityController::admit_join(bool is_spectator) {
   input_.promised.hosted.add_demand(session, is_spectator ? 1 : 0);
   update_plan();
   return true;
+}
+
+TimePoint CapacityController::schedule_joins(const MatchSpec& spec) {
+  const TimePoint now = context_.get_now();
+  const TimePoint start_time =
+      plan_.spare_capacity > 0 ? now : std::clamp(join_end_time_, now, now + kMaxJoinDelay);
+  join_end_time_ = start_time + kJoinInterval * static_cast<int>(spec.player_capacity);
+  return start_time;
 }
 
 // The rate is at its minimum already, unless `demand` alone is larger than the rest of the worker.

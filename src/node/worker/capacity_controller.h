@@ -16,13 +16,18 @@ class CapacityController {
   void update();
   // Call when a replica has been added, so that a burst of requests cannot overshoot.
   void update_demand();
-  // Call before each tick, because a queue in the network cannot wait for the next update.
-  void update_for_queue();
+  // Call before each tick, because a queue of ticks or of datagrams cannot wait for the next
+  // update.
+  void prepare_tick(TimePoint scheduled_time, int tick_rate);
 
+  // Returns the load that `replica` would add at the full rate.
+  [[nodiscard]] double project_load(const ReplicaDescription& replica) const;
   [[nodiscard]] bool has_capacity(const ReplicaDescription& replica) const;
   // After either returns false, the snapshot rate is at its minimum.
   bool admit_replica(const ReplicaDescription& replica);
   bool admit_join(bool is_spectator);
+  // Returns when the backend should hear of a match that is created now. Its players then join.
+  TimePoint schedule_joins(const MatchSpec& spec);
 
   // Unlike the rank of the last update, this includes the takeovers that have just been claimed.
   [[nodiscard]] StandbyRank get_takeover_rank() const;
@@ -52,6 +57,8 @@ class CapacityController {
   PeerProber prober_;
   LoadBalancer balancer_;
   TimePoint earliest_raise_time_ = TimePoint::min();
+  TimePoint backlog_start_time_ = kNever;       // Every tick since then has started late.
+  TimePoint join_end_time_ = TimePoint::min();  // Of the joins that have been scheduled.
   int reported_rate_limit_ = kMaxSnapshotRateLimit;
 };
 

@@ -13,6 +13,9 @@ constexpr Duration kHandoverTimeout = 3s;
 // After a handover, a worker measures its costs for this long before it takes another primary. One
 // that has declined is asked again after about as long.
 constexpr Duration kMeasurementTime = 1s;
+// The speed of a shared core varies for seconds at a time, which must not move a primary to and
+// fro.
+constexpr Duration kAcceptCooldown = 10s;
 
 // Returns the load that `match` has as primary and not as standby.
 double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
@@ -50,7 +53,7 @@ void LoadBalancer::update() {
     reason_start_time_ = now;
   }
   if (has_open_transfer()) {
-    earliest_accept_time_ = now + kMeasurementTime;
+    earliest_accept_time_ = std::max(earliest_accept_time_, now + kMeasurementTime);
   } else if (reason && (*reason == HandoverReason::kSlowMachine ||
                         now - reason_start_time_ >= kHighLoadDelay)) {
     if (const auto candidate = select_candidate(reason == HandoverReason::kOverload)) {
@@ -62,7 +65,7 @@ void LoadBalancer::update() {
 // Returns the handover after which the higher of the two loads is lowest. A rank does not tell the
 // load at the minimum rate, so for that only the receiver can decline.
 std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at_min_rate) const {
-  const UnitCosts& costs = costs_.get_steady_costs();
+  const UnitCosts& costs = costs_.get_recent_costs();
   std::optional<Candidate> best;
   std::pair<double, double> best_rank;
   for (const auto& match : matches_) {
@@ -97,6 +100,7 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
         const TimePoint now = context_.get_now();
         HostedMatch* const match = find_replica(matches_, candidate.primary_id);
         if (match != nullptr && is_accepted.is_ok() && *is_accepted) {
+          earliest_accept_time_ = now + kAcceptCooldown;
           context_.peer_delay.record_handover();
           match->request_handover({candidate.standby.id, reason, now + kHandoverTimeout});
           return;

@@ -74,7 +74,7 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
     }
   }
   const TimePoint now = context_.get_now();
-  const double load = capacity_.get_plan().promised_load +
+  const double load = capacity_.get_plan().promised_load + capacity_.project_load(replica) +
                       capacity_.get_cost_model().get_recent_costs().project_load(
                           promotions, kMaxSnapshotRateLimit) /
                           kMaxStandbyCount;
@@ -159,12 +159,20 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
   if (replica.is_primary) {
     match.create_match(replica.spec_hash,
                        [this, &match] { return choose_match_start_time(match); });
-    await_creation(match, respond);
+    capacity_.update_demand();
+    await_creation(match, [this, respond, time = capacity_.schedule_joins(replica.spec)](
+                              const HostReplicaResponse& response) {
+      if (time <= context_.get_now()) {
+        respond(response);
+      } else {
+        context_.scheduler.run_at(time, [=] { respond(response); });
+      }
+    });
   } else {
     match.load_game();
+    capacity_.update_demand();
     respond({.outcome = Outcome::kHosted, .replica_id = match.get_id()});
   }
-  capacity_.update_demand();
   update_traffic();
 }
 
@@ -273,7 +281,7 @@ bool MatchTable::run_next_task() {
   }
   if (next->get_next_task().kind == MatchTask::Kind::kTick) {
     ++primary_tick_count_;
-    capacity_.update_for_queue();
+    capacity_.prepare_tick(next->get_next_task().due_time, next->get_spec().tick_rate);
   }
   task_start_time_ = now;
   task_match_ = next;
