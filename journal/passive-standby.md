@@ -1,5 +1,7 @@
 # Does the second standby need to simulate?
 
+Superseded by [state frames](state-frames.md).
+
 ## Problem
 
 With three simulating replicas, a game that costs 2 ms per tick costs 6 ms. The second standby exists
