@@ -151,6 +151,29 @@ TEST_F(AbortTest, AcknowledgementDoesNotDeleteEventsThatTheBackendCouldNotRead) 
   EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), 0);
 }
 
+TEST_F(AbortTest, NodesThatWereCutOffThemselvesAbortNothingWhenTheyReturn) {
+  start_playing({.cluster = {.node_count = 5}});
+  const auto set_other_conditions = [&](const NodeConditions& conditions) {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      if (SimulatedNode& node = cluster->get_node(index);
+          node.get_worker_stats().primary_count + node.get_worker_stats().standby_count == 0) {
+        node.set_conditions(conditions);
+      }
+    }
+  };
+  for (const Duration duration : {11s, 12s, 13s, 14s}) {
+    // They have read the record, and are probing its members.
+    set_member_conditions({.is_paused = true});
+    call<MatchStatus>(GetMatchRequest{"m"}, find_uninvolved_node(match));
+    set_other_conditions({.is_partitioned = true});
+    set_member_conditions({});
+    cluster->run_for(duration);
+    set_other_conditions({});
+    cluster->run_for(15s);
+    ASSERT_EQ(read_record().phase, MatchPhase::kRunning);
+  }
+}
+
 TEST_F(AbortTest, EndRequestForAnAbortedMatchFails) {
   start_playing();
   std::ignore = get_error(SendCommandRequest{"m", "throw"});

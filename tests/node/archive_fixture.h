@@ -57,6 +57,7 @@ class ArchiveTest : public ClusterTest {
     for (EventPage page; !page.is_last_page && !HasFailure();) {
       page = read_page(archived.size() + 1, node_index);
       append_events(page, archived);
+      EXPECT_TRUE(page.is_last_page || !page.events.empty()) << "the match is still running";
     }
     EXPECT_GE(archived.size(), live_events.size());
     archived.resize(live_events.size());

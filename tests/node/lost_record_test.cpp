@@ -54,6 +54,14 @@ TEST_F(LostRecordTest, NoNodeDeniesThatTheMatchExists) {
   EXPECT_THAT(get_error(GetMatchRequest{"other"}), is_error(StatusCode::kNotFound, "not exist"));
 }
 
+TEST_F(LostRecordTest, RequestWaitsForAPrimaryThatIsPaused) {
+  delete_record();
+  get_primary().set_conditions({.is_paused = true});
+  cluster->get_queue().post(cluster->get_time() + 1s, [&] { get_primary().set_conditions({}); });
+  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+}
+
 TEST_F(LostRecordTest, PrimaryRestoresTheRecordAndCanFailOverAgain) {
   delete_record();
   ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 4s));

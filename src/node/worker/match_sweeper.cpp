@@ -17,6 +17,7 @@ constexpr Duration kMinPageInterval = 2s;
 // The fleet as a whole reads about one page in this time.
 constexpr Duration kFleetPageInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
+constexpr Duration kMaxStoreSilence = 4s;
 // Rounds, and not a duration, so that a pause of this process does not count as silence.
 constexpr int kSilentRoundCount = 9;
 // Longer than the RecordVerifier of a large fleet takes to read every record.
@@ -172,7 +173,12 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
       abort_match(match_id, stored, "the nodes of all its replicas have restarted");
     } else {
       context_.scheduler.run_after(start_time + kProbeTimeout - context_.get_now(), [=, this] {
-        if (round < kSilentRoundCount) {
+        // Two workers that are cut off together confirm each other, and their write would commit
+        // when they return. So silence counts only while the store answers.
+        context_.store.poll_availability(kProbeTimeout);  // For the next rounds.
+        if (!context_.store.poll_availability(kMaxStoreSilence)) {
+          run_probe_round(match_id, stored, 1);
+        } else if (round < kSilentRoundCount) {
           run_probe_round(match_id, stored, round + 1);
         } else {
           confirm_silence(match_id, stored);

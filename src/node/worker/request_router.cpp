@@ -24,6 +24,14 @@ constexpr Duration kProgressTimeout = 500ms;
 constexpr std::size_t kAttemptsPerRead = 16;
 constexpr std::size_t kMaxOperationCount = 4096;
 
+// Asks a worker for the primary of a running match of which it hosts a member.
+struct FindPrimaryRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kFindPrimary;
+  using Response = std::optional<WorkerEndpoint>;
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
 // The build is left out, because a request that names none gets that of the node that receives it.
 std::uint64_t hash_spec(MatchSpec spec) {
   spec.build.clear();
@@ -48,7 +56,18 @@ struct RequestRouter::Operation {
 
 RequestRouter::RequestRouter(WorkerContext& context, WorkerDirectory& directory,
                              const MatchTable& matches, MatchSweeper& sweeper)
-    : context_(context), directory_(directory), sweeper_(sweeper), configs_(context, matches) {}
+    : context_(context), directory_(directory), sweeper_(sweeper), configs_(context, matches) {
+  context_.rpc.serve<FindPrimaryRequest>(
+      [&matches](const FindPrimaryRequest& request,
+                 const Callback<FindPrimaryRequest::Response>& respond) {
+        const HostedMatch* const match = matches.find_match(request.match_id);
+        if (match == nullptr || match->get_replica().get_revision() == 0) {
+          respond(std::nullopt);
+        } else {
+          respond(match->get_replica().get_config().primary.worker);
+        }
+      });
+}
 
 void RequestRouter::handle_request(std::uint64_t request_id, ControlRequest request) {
   Status status = validate_control_request(request);
@@ -307,14 +326,14 @@ void RequestRouter::search_primary(const OperationPointer& operation, const Stat
   }
   const auto pending_count = std::make_shared<std::size_t>(workers.size());
   for (const WorkerEndpoint& worker : workers) {
-    context_.rpc.call(worker, ServeRequest{GetMatchRequest{get_match_id(operation->request)}},
-                      {kQueryTimeout}, [=, this](const Result<ServeRequest::Response>& response) {
+    context_.rpc.call(worker, FindPrimaryRequest{get_match_id(operation->request)}, {kQueryTimeout},
+                      [=, this](const Result<FindPrimaryRequest::Response>& primary) {
                         if (*pending_count == 0) {
                           return;
                         }
-                        if (response.is_ok() && response->has_value()) {
+                        if (primary.is_ok() && primary->has_value()) {
                           *pending_count = 0;
-                          call_replica(operation, worker);
+                          call_replica(operation, **primary);
                         } else if (--*pending_count == 0) {
                           finish(operation, {not_found});
                         }
