@@ -82,7 +82,7 @@ Later seeds found three more.
 
 - A read error of the existing file counted as "no file", so an older copy replaced it. It now fails the write, which is repeated.
 - A standby journals a frame before it simulates it. After a divergence it archived its simulated events, which lacked up to
-  a batch of frames whose fsync had made events saved (real: the result ended at tick 56, and tick 60 was saved). It now appends the events of those frames. Reading them back from
+  a batch of frames whose fsync had made events saved (real: the result ended at tick 56, and tick 60 was saved). It now appends the events of those frames (real: the result and the journal both end at tick 135). Reading them back from
   the journal would scan the node's whole log.
 - `replay` exited 0 when the first ticks had been deleted for space. Keeping the logs of discarded replicas until the match
   ends would pin a disk that the replica has just left for being full, so retention is unchanged and `replay` names the
