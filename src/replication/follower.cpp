@@ -90,6 +90,8 @@ void Follower::send_probe(TimePoint now) {
 
 void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, bool is_last,
                                    TimePoint now) {
+  // A standby that took the game's tick for a delay of the path would start its schedule late.
+  const Duration send_delay = state_->host.measure_send_delay();
   const StreamMessage message{
       .term = term_,
       .sequence = is_last ? ++sequence_ : 0,
@@ -100,12 +102,13 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .replicated_tick = state_->replicated_tick,
       .saved_tick = state_->saved_tick,
       .trim_tick = state_->trim_tick,
-      .match_time = now - state_->start_time + min_round_trip_.value_or(0s) / 2,
+      .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
     timed_sequence_ = sequence_;
     timed_send_time_ = now;
+    timed_send_delay_ = send_delay;
   }
   record_send(now);
 }
@@ -274,7 +277,8 @@ void Follower::record_round_trip(std::uint64_t sequence, TimePoint now) {
   if (sequence == timed_sequence_) {
     const Duration sample = std::min(now - timed_send_time_, state_->options.failure_timeout);
     smoothed_round_trip_ = min_round_trip_ ? (7 * smoothed_round_trip_ + sample) / 8 : sample;
-    min_round_trip_ = std::min(min_round_trip_.value_or(sample), sample);
+    const Duration path_sample = std::max(sample - timed_send_delay_, Duration::zero());
+    min_round_trip_ = std::min(min_round_trip_.value_or(path_sample), path_sample);
   }
   timed_sequence_ = 0;
 }

@@ -116,8 +116,9 @@ class Follower {
 
   std::uint64_t timed_sequence_ = 0;  // The message whose round trip is being measured, or 0.
   TimePoint timed_send_time_;
+  Duration timed_send_delay_{};
   Duration smoothed_round_trip_{};
-  std::optional<Duration> min_round_trip_;
+  std::optional<Duration> min_round_trip_;  // Without the send delay.
 
   TimePoint send_time_;
   std::optional<TimePoint> unanswered_since_;

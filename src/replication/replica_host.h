@@ -86,6 +86,9 @@ class ReplicaHost {
   }
   virtual EntropySource& get_entropy() = 0;
   virtual WallTime get_wall_time() = 0;
+  // Returns the time that has passed since the `now` of the running call. For a frame, it includes
+  // the game's tick.
+  virtual Duration measure_send_delay() { return {}; }
 };
 
 }  // namespace tickwire

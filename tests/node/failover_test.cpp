@@ -387,6 +387,34 @@ TEST_F(FailoverTest, MatchThatCatchesUpDoesNotStallTheOthersOfItsWorkers) {
   EXPECT_EQ(count_events(kPrimaryChanged), 1);
 }
 
+TEST_F(FailoverTest, ScheduleOfAHeavyGameDoesNotDriftWithFailovers) {
+  const Client& client = start_playing().get_client();
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.extra_tick_cost = 6ms});
+  }
+  // Returns the earliest time of tick 0 that the arrivals of 60 views imply.
+  const auto measure_start_time = [&] {
+    cluster->run_for(3s);
+    TimePoint start_time = kNever;
+    for (int count = 0; count < 60; ++count) {
+      const Tick tick = client.get_view().get_tick() + 1;
+      EXPECT_TRUE(cluster->run_until([&] { return client.get_view().get_tick() >= tick; }, 1s));
+      start_time = std::min(start_time, cluster->get_time() - get_tick_offset(tick, 60));
+    }
+    return start_time;
+  };
+  const TimePoint first_start_time = measure_start_time();
+  for (int count = 0; count < 6; ++count) {
+    match = get_summary();
+    get_node(match.primary).kill();
+    cluster->run_for(1s);
+    get_node(match.primary).restart();
+    cluster->run_for(3s);
+  }
+  EXPECT_EQ(count_events(kPrimaryChanged), 6);
+  EXPECT_NEAR(to_milliseconds(measure_start_time() - first_start_time), 0, 2);
+}
+
 TEST_F(FailoverTest, CatchUpLeadIncludesTheDurationOfALongTick) {
   start_cluster({.cluster = {.node_count = 3}});
   const auto create_slow_match = [&](const char* match_id) {

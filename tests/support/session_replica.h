@@ -16,6 +16,7 @@ class SessionIo : public WorkerIo {
   DatagramSink& get_client_sink() override { return sink; }
   EntropySource& get_entropy() override { return entropy_; }
   WallTime get_wall_time() override { return wall_time; }
+  TimePoint read_clock() override { return {}; }
   void report_event(const NodeEvent& event) override { events.push_back(event); }
 
   DatagramSink& get_peer_sink() override { refuse_call(); }

@@ -116,6 +116,7 @@ class HostedMatch final : private ReplicaHost {
   StandbyRank get_takeover_rank() override { return get_worker_rank_(); }
   bool has_local_queue() override { return context_.peer_delay.has_queue(context_.get_now()); }
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
+  Duration measure_send_delay() override { return context_.io.read_clock() - context_.get_now(); }
 
   void start_runner(LoadedMatch loaded);
   void start_history_fetch();

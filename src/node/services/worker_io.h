@@ -46,6 +46,8 @@ class WorkerIo {
   virtual DatagramSink& get_peer_sink() = 0;
   virtual EntropySource& get_entropy() = 0;
   virtual WallTime get_wall_time() = 0;
+  // The clock that the `now` of each call into the Worker is from.
+  virtual TimePoint read_clock() = 0;
 
   // Answered through Worker::handle_store_response.
   virtual void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) = 0;

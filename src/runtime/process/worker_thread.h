@@ -53,6 +53,7 @@ class WorkerThread final : private WorkerIo {
   DatagramSink& get_peer_sink() override { return network_.get_peer_sink(); }
   EntropySource& get_entropy() override { return entropy_; }
   WallTime get_wall_time() override { return read_wall_clock() + faults_.wall_clock_offset; }
+  TimePoint read_clock() override { return read_monotonic_clock(); }
   void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) override;
   void append_journal_record(ByteSpan record, bool is_urgent) override;
   void start_journal_commit() override { needs_journal_commit_ = true; }

@@ -64,6 +64,7 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
   DatagramSink& get_peer_sink() override { return peer_sink_; }
   EntropySource& get_entropy() override { return entropy_; }
   WallTime get_wall_time() override;
+  TimePoint read_clock() override { return get_local_time(); }
   void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) override;
   void append_journal_record(ByteSpan record, bool is_urgent) override;
   void start_journal_commit() override;
