@@ -50,7 +50,7 @@ set(development_packages libfmt-dev libhwy-dev libisal-dev libssl-dev libxxhash-
 if(TICKWIRE_BUILD_SERVER)
   list(APPEND development_packages libcivetweb-dev libcli11-dev libcurl4-openssl-dev
     libmicrohttpd-dev libspdlog-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
-    pkg-config prometheus-cpp-dev zlib1g-dev)
+    libbpf-dev libmnl-dev libxdp-dev pkg-config prometheus-cpp-dev zlib1g-dev)
   # `scenario run` and `cluster up` start their own etcd. A node needs none on its machine.
   set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
 endif()

@@ -9,13 +9,14 @@ BUILD_PACKAGES=(
   libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev robin-map-dev zlib1g-dev
   libmbedtls-dev
+  clang-19 libbpf-dev libmnl-dev libxdp-dev
   libbenchmark-dev libbox2d-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
 )
 [[ $(uname -m) != x86_64 ]] || BUILD_PACKAGES+=(libipsec-mb-dev)
 
 # shellcheck disable=SC2034
 TEST_PACKAGES=(
-  clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
+  clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
   git
   ethtool iproute2 tayga
   openssl prometheus python3-jsonschema

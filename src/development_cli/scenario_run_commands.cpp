@@ -13,6 +13,7 @@ struct RunArguments {
   std::filesystem::path history_directory;
   std::vector<std::string> node_arguments;
   bool uses_veth = false;
+  bool uses_af_xdp = false;
   bool is_quiet = false;
 };
 
@@ -24,6 +25,9 @@ Result<int> run_scenario(const RunArguments& arguments, const Application& appli
   ProcessRunOptions options{.node_arguments = arguments.node_arguments,
                             .observer = create_terminal_observer(arguments.is_quiet)};
   options.client_network = arguments.uses_veth ? ClientNetwork::kVeth : ClientNetwork::kLoopback;
+  if (arguments.uses_af_xdp) {
+    options.client_network = ClientNetwork::kVethWithAfXdp;
+  }
   options.observer.signals = &signals;
   const std::filesystem::path& directory = arguments.history_directory;
   if (!directory.empty()) {
@@ -63,6 +67,7 @@ void add_scenario_run_commands(CommandLine& command_line) {
       ->allow_extra_args(false);
   command.add_flag("--veth", arguments->uses_veth,
                    "Players reach each node over a veth link with an MTU of 1,500; requires root");
+  command.add_flag("--af-xdp", arguments->uses_af_xdp, "As --veth, and the nodes use AF_XDP");
   command.add_flag("--quiet", arguments->is_quiet, "Prints no progress");
 }
 

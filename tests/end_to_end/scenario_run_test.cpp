@@ -107,6 +107,17 @@ TEST_F(ScenarioRunTest, PlayContinuesOverVethLinksAfterThePrimaryIsKilled) {
   expect_safe_failover(run.record, run.check_result);
 }
 
+TEST_F(ScenarioRunTest, PlayContinuesOverAfXdpAfterThePrimaryIsKilledAndRestarts) {
+  if (const Status status = test::check_af_xdp_support(); !status.is_ok()) {
+    GTEST_SKIP() << status.get_message();
+  }
+  const CheckedRun run =
+      run_on_processes(parse_small_scenario(kStormsAndKill, {"fault.1.duration_s=1"}),
+                       ClientNetwork::kVethWithAfXdp);
+
+  expect_safe_failover(run.record, run.check_result);
+}
+
 TEST_F(ScenarioRunTest, PrimaryThatReturnsWithAnOldDiskChangesNoAnswer) {
   const CheckedRun run = run_on_processes(
       parse_small_scenario(kStormsAndKill, {"fault.1.action=kill_stale", "fault.1.duration_s=1"}));

@@ -14,8 +14,8 @@ class WorkerNetworkTest : public testing::Test {
     UdpSocket peer_socket = *UdpSocket::open(make_loopback_address(0));
     client_address = client_socket.get_local_address();
     peer_address = peer_socket.get_local_address();
-    network.emplace(std::move(client_socket), std::move(peer_socket),
-                    std::make_unique<FaultyPeerLink>(1));
+    network.emplace(std::make_unique<SocketChannel>(std::move(client_socket)),
+                    std::move(peer_socket), std::make_unique<FaultyPeerLink>(1));
   }
 
   void send_datagrams(const Address& destination, int count) {

@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "runtime/local/veth_network.h"
+#include "runtime/network/xdp/xdp_program.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -49,14 +50,24 @@ inline void run_script(const std::string& script) {
 
 // Fails without root, and in a container, which hides the kernel's threads.
 inline Status check_veth_support() {
-  const CommandResult trial = run_command(
-      {"unshare", "--mount", "--net", "sh", "-ec",
-       "PATH=$PATH:/usr/sbin:/sbin; grep kthreadd /proc/2/comm; mount -t sysfs sysfs /sys; "
-       "ip link add near type veth peer name far; ethtool -K near gro on; "
-       "tc qdisc add dev near root pfifo; chrt -f 1 true"});
+  const std::string script =
+      "PATH=$PATH:/usr/sbin:/sbin; grep kthreadd /proc/2/comm; mount -t sysfs sysfs /sys; "
+      "ip link add near type veth peer name far; ethtool -K near gro on; "
+      "tc qdisc add dev near root pfifo; chrt -f 1 true";
+  const CommandResult trial = run_command({"unshare", "--mount", "--net", "sh", "-ec", script});
   return trial.exit_status == 0
              ? Status()
              : Status(StatusCode::kUnavailable, "veth links are not available: " + trial.output);
+}
+
+inline Status check_af_xdp_support() {
+  TICKWIRE_RETURN_IF_ERROR(check_veth_support());
+  if (!FileDescriptor(socket(AF_XDP, SOCK_RAW | SOCK_CLOEXEC, 0)).is_open()) {
+    return make_system_error("AF_XDP is not available");
+  }
+  // The verifier's rejection of the program is EACCES or EINVAL, and must fail the test.
+  const Status status = XdpProgram::load("lo").get_status();
+  return status.get_message().ends_with("Operation not permitted") ? status : Status();
 }
 
 }  // namespace tickwire::test

@@ -180,6 +180,9 @@ Status LocalCluster::State::start_new_node(const std::filesystem::path& executab
       fmt::format("--client-bind={}:{}", link->ip, *port + 1),
       fmt::format("--peer-bind=127.0.0.1:{}", *port + 1 + options.threads_per_node),
       fmt::format("--etcd-endpoints={}", fmt::join(etcd->get_endpoints(), ","))};
+  if (options.client_network == ClientNetwork::kVethWithAfXdp) {
+    arguments.push_back("--client-xdp-device=" + link->device);
+  }
   if (options.uses_etcd_tls) {
     arguments.insert(arguments.end(),
                      {"--etcd-ca-file=" + etcd_client_tls.ca_file,

@@ -19,6 +19,7 @@ enum class ClientNetwork : std::uint8_t {
   // A VethNetwork. The thread that starts the cluster is in the servers' namespace until it
   // destroys the cluster.
   kVeth,
+  kVethWithAfXdp,
 };
 
 struct LocalClusterOptions {

@@ -4,27 +4,26 @@
 
 namespace tickwire {
 
-WorkerNetwork::WorkerNetwork(UdpSocket client_socket, UdpSocket peer_socket,
+WorkerNetwork::WorkerNetwork(std::unique_ptr<DatagramChannel> client_channel, UdpSocket peer_socket,
                              std::unique_ptr<PeerInputFilter> peer_filter)
-    : client_{std::move(client_socket)},
-      peer_{std::move(peer_socket)},
+    : client_(std::move(client_channel)),
+      // With GRO, because a frame takes two datagrams, and a seed hundreds.
+      peer_(std::move(peer_socket), kPeerBatchCapacity),
       peer_filter_(std::move(peer_filter)) {
-  // A frame takes two datagrams, and a seed hundreds.
-  peer_.socket.enable_gro();
   // Crash notices leave from a signal handler: five to each standby of a worker's primaries.
   constexpr std::size_t kMaxNoticeCount = 2048;
-  peer_.output.reserve(kMaxNoticeCount);
+  peer_.get_sink().reserve(kMaxNoticeCount);
 }
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_peers(TimePoint now) {
-  const std::span<const ReceivedDatagram> datagrams = peer_input_.receive(peer_.socket);
-  peer_.received_count += datagrams.size();
+  const std::span<const ReceivedDatagram> datagrams = peer_.receive();
+  peer_datagram_count_ += datagrams.size();
   return peer_filter_ ? peer_filter_->filter_datagrams(datagrams, faults_, now) : datagrams;
 }
 
 std::span<const ReceivedDatagram> WorkerNetwork::receive_from_clients(TimePoint now) {
-  const std::span<const ReceivedDatagram> datagrams = client_input_.receive(client_.socket);
-  client_.received_count += datagrams.size();
+  const std::span<const ReceivedDatagram> datagrams = client_->receive();
+  client_datagram_count_ += datagrams.size();
   last_client_poll_time_ = now;
   if (!datagrams.empty()) {
     last_client_input_time_ = now;
@@ -34,10 +33,20 @@ std::span<const ReceivedDatagram> WorkerNetwork::receive_from_clients(TimePoint 
 
 void WorkerNetwork::flush_output() {
   flush_peer_output();
-  client_.flush(faults_.blocks_client_output);
+  faults_.blocks_client_output ? client_->discard_output() : client_->flush();
 }
 
-void WorkerNetwork::flush_peer_output() { peer_.flush(faults_.blocks_cluster_output); }
+void WorkerNetwork::flush_peer_output() {
+  faults_.blocks_cluster_output ? peer_.discard_output() : peer_.flush();
+}
+
+TrafficCounters WorkerNetwork::get_client_traffic() const {
+  return {client_datagram_count_, client_->get_send_counters(), client_->is_gso_enabled()};
+}
+
+TrafficCounters WorkerNetwork::get_peer_traffic() const {
+  return {peer_datagram_count_, peer_.get_send_counters(), peer_.is_gso_enabled()};
+}
 
 WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint deadline,
                                                        const WakeupEvent& wakeup) {
@@ -45,17 +54,21 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
   const TimePoint client_poll_time =
       is_polling_clients ? last_client_poll_time_ + kClientPollInterval : kNever;
   const TimePoint release_time = peer_filter_ ? peer_filter_->get_release_time() : kNever;
-  std::array<pollfd, 3> entries{{{peer_.socket.get_descriptor(), POLLIN},
+  const std::array<int, 2> client_descriptors = client_->get_descriptors();
+  std::array<pollfd, 4> entries{{{peer_.get_descriptors()[0], POLLIN},
                                  {wakeup.get_descriptor(), POLLIN},
-                                 {client_.socket.get_descriptor(), POLLIN}}};
+                                 {client_descriptors[0], POLLIN},
+                                 {client_descriptors[1], POLLIN}}};
   const timespec timeout = to_timespec(std::min({deadline, client_poll_time, release_time}) - now);
-  ppoll(entries.data(), entries.size() - (is_polling_clients ? 1 : 0), &timeout, nullptr);
+  ppoll(entries.data(), entries.size() - (is_polling_clients ? client_descriptors.size() : 0),
+        &timeout, nullptr);
   if (entries[1].revents != 0) {
     wakeup.reset();
   }
   const TimePoint wakeup_time = read_monotonic_clock();
   return {.has_peer_input = entries[0].revents != 0 || wakeup_time >= release_time,
-          .has_client_input = entries[2].revents != 0 || wakeup_time >= client_poll_time};
+          .has_client_input = entries[2].revents != 0 || entries[3].revents != 0 ||
+                              wakeup_time >= client_poll_time};
 }
 
 }  // namespace tickwire

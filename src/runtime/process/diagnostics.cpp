@@ -12,6 +12,7 @@
 #include "runtime/etcd/etcd_gateway.h"
 #include "runtime/local/port_reservation.h"
 #include "runtime/network/udp_socket.h"
+#include "runtime/network/xdp/xdp_channel.h"
 #include "runtime/system/child_process.h"
 #include "transport/gcm_cipher.h"
 
@@ -88,6 +89,16 @@ Finding check_gso(const UdpSocket& socket) {
             "the kernel supports it; the metric tickwire_gso_enabled covers the network device"};
   }
   return {Severity::kWarning, "udp_gso", "the kernel refuses it, so sending costs more CPU time"};
+}
+
+Finding check_af_xdp(const NodeConfig& config) {
+  const Status status = check_xdp_support(config.client_xdp_device, config.thread_count);
+  return status.is_ok()
+             ? Finding{Severity::kOk, "af_xdp",
+                       fmt::format(
+                           "{} has a queue for each worker, and this process may use AF_XDP",
+                           config.client_xdp_device)}
+             : make_finding("af_xdp", status);
 }
 
 Finding check_cores(std::size_t thread_count) {
@@ -174,6 +185,9 @@ std::vector<Finding> diagnose_node(const NodeConfig& config) {
     findings.push_back(check_gso(*socket));
   } else {
     findings.push_back(make_finding("socket_buffers", socket.get_status()));
+  }
+  if (!config.client_xdp_device.empty()) {
+    findings.push_back(check_af_xdp(config));
   }
   const std::filesystem::path directory = find_existing_ancestor(config.data_directory);
   findings.insert(findings.end(), {check_cores(config.thread_count), check_sync_latency(directory),

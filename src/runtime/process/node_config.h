@@ -33,6 +33,9 @@ struct NodeConfig {
   Duration drain_timeout{};
   Duration record_retention{};
   UdpListenerConfig client;
+  // Empty for UDP sockets. AF_XDP is off by default because it needs privileges and bypasses the
+  // firewall; journal/af-xdp.md has what it gains.
+  std::string client_xdp_device;
   UdpListenerConfig peer;
   Address api_address;
   std::string api_certificate_file;

@@ -9,6 +9,7 @@
 #include "runtime/http/api_fields.h"
 #include "runtime/http/api_router.h"
 #include "runtime/http/pending_responses.h"
+#include "runtime/network/xdp/xdp_channel.h"
 #include "runtime/process/node_monitor.h"
 #include "runtime/process/worker_thread.h"
 #include "runtime/system/signals.h"
@@ -61,6 +62,23 @@ Result<BoundListener> bind_listener(const UdpListenerConfig& config, std::size_t
   return BoundListener{
       std::move(*socket), first,
       addresses.size() > 1 ? std::optional(add_index(addresses[1])) : std::nullopt};
+}
+
+// Returns null if the node uses UDP sockets.
+Result<std::shared_ptr<XdpProgram>> attach_xdp_program(const NodeConfig& config) {
+  if (config.client_xdp_device.empty()) {
+    return std::shared_ptr<XdpProgram>();
+  }
+  TICKWIRE_RETURN_IF_ERROR(check_xdp_support(config.client_xdp_device, config.thread_count));
+  return XdpProgram::attach(config.client_xdp_device);
+}
+
+Result<std::unique_ptr<DatagramChannel>> open_client_channel(
+    const std::shared_ptr<XdpProgram>& program, std::size_t worker_index, UdpSocket socket) {
+  if (program) {
+    return open_xdp_channel(program, worker_index, std::move(socket));
+  }
+  return {std::make_unique<SocketChannel>(std::move(socket))};
 }
 
 Result<HttpServerOptions> load_server_options(const NodeConfig& config) {
@@ -250,7 +268,9 @@ void NodeProcess::start_store() {
 }
 
 Status NodeProcess::start_workers() {
-  std::vector<std::pair<UdpSocket, UdpSocket>> sockets;
+  const Result<std::shared_ptr<XdpProgram>> xdp_program = attach_xdp_program(config_);
+  TICKWIRE_RETURN_IF_ERROR(xdp_program);
+  std::vector<std::pair<std::unique_ptr<DatagramChannel>, UdpSocket>> sockets;
   for (std::size_t index = 0; index < config_.thread_count; ++index) {
     Result<BoundListener> client = bind_listener(config_.client, index);
     TICKWIRE_RETURN_IF_ERROR(client);
@@ -259,7 +279,10 @@ Status NodeProcess::start_workers() {
     endpoints_.push_back({SystemEntropy().draw_id(), peer->advertised_address,
                           client->advertised_address, config_.name, config_.machine, config_.zone,
                           client->alternate_address});
-    sockets.emplace_back(std::move(client->socket), std::move(peer->socket));
+    Result<std::unique_ptr<DatagramChannel>> channel =
+        open_client_channel(*xdp_program, index, std::move(client->socket));
+    TICKWIRE_RETURN_IF_ERROR(channel);
+    sockets.emplace_back(std::move(*channel), std::move(peer->socket));
   }
   for (std::size_t index = 0; index < config_.thread_count; ++index) {
     WorkerOptions options{.endpoint = endpoints_[index],

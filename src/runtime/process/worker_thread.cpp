@@ -23,10 +23,10 @@ void consume_cpu_time(Duration duration) {
 
 }  // namespace
 
-WorkerThread::WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
-                           const WorkerServices& services)
+WorkerThread::WorkerThread(WorkerOptions options, std::unique_ptr<DatagramChannel> client_channel,
+                           UdpSocket peer_socket, const WorkerServices& services)
     : services_(services),
-      network_(std::move(client_socket), std::move(peer_socket),
+      network_(std::move(client_channel), std::move(peer_socket),
                services.faults == nullptr
                    ? nullptr
                    : services.faults->create_peer_input_filter(options.endpoint.id)),

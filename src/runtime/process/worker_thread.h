@@ -34,8 +34,8 @@ class WorkerThread final : private WorkerIo {
   // Runs on the worker's thread, and must return quickly.
   using ControlCallback = std::function<void(ControlResponse)>;
 
-  WorkerThread(WorkerOptions options, UdpSocket client_socket, UdpSocket peer_socket,
-               const WorkerServices& services);
+  WorkerThread(WorkerOptions options, std::unique_ptr<DatagramChannel> client_channel,
+               UdpSocket peer_socket, const WorkerServices& services);
   // Requires that the StoreService and the ArchiveThread hold no callback of this worker.
   ~WorkerThread() override;
 
