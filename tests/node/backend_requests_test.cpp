@@ -157,7 +157,7 @@ TEST_F(BackendRequestsTest, StandbyIssuesNoTokenAfterTheLastTick) {
   const int node_index = find_uninvolved_node(match);
   call<MatchStatus>(GetMatchRequest{"m"}, node_index);
   cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
-  call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+  submit_end_request(node_index);
   cluster->find_node(match.primary.worker.node).kill();
   EXPECT_FALSE(get_error(IssueTokenRequest{"m", "late"}, node_index).is_ok());
 }
@@ -208,6 +208,29 @@ TEST_F(BackendRequestsTest, KickAndEndDisconnectWithTheirReasons) {
   EXPECT_EQ(call<AppliedTick>(EndMatchRequest{"m"}, 2).tick, last_tick);
   EXPECT_THAT(get_error(IssueTokenRequest{"m", "late"}),
               is_error(StatusCode::kFailedPrecondition, "ended"));
+}
+
+TEST_F(BackendRequestsTest, EndIsNotConfirmedForAMatchThatIsThenAborted) {
+  const MatchSummary match = create_match("m");
+  const auto set_member_conditions = [&](const NodeConditions& conditions) {
+    for (const ReplicaEndpoint& member : {match.primary, match.standbys[0], match.standbys[1]}) {
+      cluster->find_node(member.worker.node).set_conditions(conditions);
+    }
+  };
+  int primary_index = 0;
+  while (SimulatedNode::make_name(primary_index) != match.primary.worker.node) {
+    ++primary_index;
+  }
+  set_member_conditions({.is_partitioned = true});
+  EXPECT_THAT(get_error(EndMatchRequest{"m"}, primary_index),
+              is_error(StatusCode::kUnavailable, "not recorded"));
+
+  call<MatchStatus>(GetMatchRequest{"m"}, find_uninvolved_node(match));
+  cluster->run_for(20s);
+  set_member_conditions({});
+  cluster->run_for(2s);
+  EXPECT_THAT(get_error(EndMatchRequest{"m"}, primary_index),
+              is_error(StatusCode::kFailedPrecondition, "aborted"));
 }
 
 TEST_F(BackendRequestsTest, ExceptionEndsOnlyItsMatch) {

@@ -32,6 +32,12 @@ class ClusterTest : public testing::Test {
     return cluster->call_node(node_index, std::move(request)).status;
   }
 
+  // Runs the last tick of "m". The response waits for the store, so it is not awaited.
+  void submit_end_request(int node_index) {
+    cluster->submit_request(node_index, EndMatchRequest{"m"}, [](const ControlResponse&) {});
+    cluster->run_for(150ms);
+  }
+
   MatchSummary create_match(const std::string& match_id) {
     return call<MatchStatus>(CreateMatchRequest{make_test_spec(match_id)}).summary;
   }

@@ -38,7 +38,7 @@ TEST_F(LostRecordTest, MatchEndsWhileTheRemovalOfAStandbyIsPending) {
       [&] { return !events.empty() && events.back().detail.starts_with("proposing"); }, 1s));
   cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
   delete_record();
-  call<AppliedTick>(EndMatchRequest{"m"}, get_primary_index());
+  submit_end_request(get_primary_index());
   cluster->get_store().set_member_state(0, StoreMemberState::kRunning);
   cluster->run_for(5s);
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);

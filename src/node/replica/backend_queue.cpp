@@ -35,6 +35,11 @@ Status add_to_frame(const BackendQueue::Request& request, const SeatTable& seats
 
 }  // namespace
 
+Status make_unrecorded_end_error(std::string_view match_id) {
+  return make_error(StatusCode::kUnavailable, R"(the end of match "{}" is not recorded yet)",
+                    match_id);
+}
+
 void BackendQueue::add_request(Request request, Responder respond) {
   if (waiting_.size() >= kMaxWaitingRequestCount) {
     respond(ControlResponse{
@@ -60,8 +65,12 @@ void BackendQueue::fill_frame(const SeatTable& seats, Frame& frame) {
 void BackendQueue::confirm_requests(Tick replicated_tick) {
   for (; !applied_.empty() && applied_.front().tick <= replicated_tick; applied_.pop_front()) {
     const Entry& entry = applied_.front();
-    entry.respond(entry.status.is_ok() ? ControlResponse{.body = AppliedTick{entry.tick}}
-                                       : ControlResponse{entry.status});
+    if (const auto* const end = std::get_if<EndMatchRequest>(&entry.request)) {
+      entry.respond(ControlResponse{make_unrecorded_end_error(end->match_id)});
+    } else {
+      entry.respond(entry.status.is_ok() ? ControlResponse{.body = AppliedTick{entry.tick}}
+                                         : ControlResponse{entry.status});
+    }
   }
 }
 

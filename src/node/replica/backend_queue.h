@@ -12,6 +12,9 @@
 
 namespace tickwire {
 
+// The answer from a match's last frame until its record says that it has ended.
+[[nodiscard]] Status make_unrecorded_end_error(std::string_view match_id);
+
 class BackendQueue {
  public:
   using Request = std::variant<SendCommandRequest, KickPlayerRequest, EndMatchRequest>;
@@ -21,6 +24,8 @@ class BackendQueue {
   void add_request(Request request, Responder respond);
   // Moves waiting requests into `frame`, in order, up to a limit per tick.
   void fill_frame(const SeatTable& seats, Frame& frame);
+  // An end request gets kUnavailable, so that its router waits for the record: until that is
+  // written, another node may still abort the match.
   void confirm_requests(Tick replicated_tick);
   // Answers every request, because this replica no longer leads.
   void cancel_requests();
