@@ -28,12 +28,15 @@ class Replica::Implementation : public RoleMachine {
     update(now);
   }
 
-  void record_divergence(std::string_view detail, bool awaits_full_state, TimePoint now) {
+  void record_divergence(std::string_view detail, bool awaits_full_state, TimePoint now,
+                         bool reports_event = true) {
     ReplicaState& state = get_state();
     state.awaits_full_state = awaits_full_state;
     if (!std::exchange(state.is_diverged, true)) {
       state.divergence_detail = detail;
-      state.host.report_event(ReplicaEventKind::kStandbyDiverged, detail);
+      if (reports_event) {
+        state.host.report_event(ReplicaEventKind::kStandbyDiverged, detail);
+      }
     }
     report_and_update(now);
   }
@@ -139,6 +142,11 @@ void Replica::set_durable_tick(Tick tick, TimePoint now) {
 
 void Replica::set_diverged(std::string_view detail, TimePoint now) {
   implementation_->record_divergence(detail, /*awaits_full_state=*/false, now);
+}
+
+void Replica::set_game_failed(std::string_view detail, TimePoint now) {
+  implementation_->record_divergence(detail, /*awaits_full_state=*/false, now,
+                                     /*reports_event=*/false);
 }
 
 void Replica::request_full_state(std::string_view detail, TimePoint now) {

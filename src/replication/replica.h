@@ -116,8 +116,10 @@ class Replica {
   // Reports that a frame could not be reproduced. The host stops simulating and reading frames; the
   // replica is replaced and never runs a tick.
   void set_diverged(std::string_view detail, TimePoint now);
-  // The same on a standby, but it keeps its frames and asks the primary for one with the full
-  // state. It can lead again after a `set_simulated_tick` with a later tick.
+  // The same for a game that failed to load again, which the host has reported already.
+  void set_game_failed(std::string_view detail, TimePoint now);
+  // As `set_diverged` on a standby, but it keeps its frames and asks the primary for one with the
+  // full state. It can lead again after a `set_simulated_tick` with a later tick.
   void request_full_state(std::string_view detail, TimePoint now);
   // Returns the latest tick at which a follower of this primary has done that, or 0 if none waits.
   [[nodiscard]] Tick get_diverged_tick() const;

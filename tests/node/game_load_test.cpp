@@ -180,6 +180,16 @@ TEST_F(GameLoadTest, StalledMatchResumesSoonAfterItsLastNodeIsRepaired) {
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
 }
 
+TEST_F(GameLoadTest, FailedReloadOfAFormerPrimaryIsNotADivergence) {
+  start_cluster({.cluster = {.node_count = 4}});
+  SimulatedNode& primary = cluster->find_node(create_match("m").primary.worker.node);
+  primary.set_conditions({.fails_game_load = true});
+  primary.start_drain();
+  ASSERT_TRUE(cluster->run_until([&] { return !primary.is_running(); }, 10s));
+  EXPECT_EQ(count_events(NodeEventKind::kGameLoadFailed), 1);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
+}
+
 TEST_F(GameLoadTest, ErrorOnEveryNodeReachesTheBackend) {
   start_cluster({.cluster = {.node_count = 8}});
   EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("no-such-map")}),

@@ -47,7 +47,8 @@ void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
                                           : *std::move(setup));
     report_progress();
   } else if (is_needed) {
-    report_failure(setup.get_status());
+    stop_following();
+    replica_.set_game_failed(setup.get_status().get_message(), context_.get_now());
   }
 }
 
@@ -66,7 +67,8 @@ void FrameFollower::apply_next_frame() {
                             : runner_.apply_frame(replica_.get_frame(runner_.get_tick() + 1));
   if (!status.is_ok()) {
     if (is_recovery || replica_.get_role() != ReplicaRole::kStandby) {
-      report_failure(status);
+      stop_following();
+      replica_.set_diverged(status.get_message(), context_.get_now());
     } else {
       search_tick_ = runner_.get_tick() + 1;
       replica_.request_full_state(status.get_message(), context_.get_now());
@@ -107,10 +109,9 @@ std::vector<Bytes> FrameFollower::copy_unapplied_frames() const {
   return frames;
 }
 
-void FrameFollower::report_failure(const Status& status) {
+void FrameFollower::stop_following() {
   frames_at_failure_ = copy_unapplied_frames();
   has_failed_ = true;
-  replica_.set_diverged(status.get_message(), context_.get_now());
 }
 
 }  // namespace tickwire

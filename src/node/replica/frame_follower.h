@@ -39,7 +39,7 @@ class FrameFollower {
   void handle_loaded_game(Result<MatchSetup> setup);
   Status recover_state();
   void report_progress();
-  void report_failure(const Status& status);
+  void stop_following();
 
   WorkerContext& context_;
   Replica& replica_;

@@ -149,9 +149,7 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
         // that. After kUnavailable it asks this worker again, and spares the store.
         const bool is_over = runner != nullptr && runner->get_match().is_over();
         if (is_over && !is_command(call.request)) {
-          respond(ControlResponse{make_error(StatusCode::kUnavailable,
-                                             R"(the end of match "{}" is not recorded yet)",
-                                             get_match_id(call.request))});
+          respond(ControlResponse{make_unrecorded_end_error(get_match_id(call.request))});
         } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
           respond(ControlResponse{std::move(status)});
         } else if (const auto* const token = std::get_if<IssueTokenRequest>(&call.request);
