@@ -94,8 +94,9 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
     growth_ = kMinGrowth;
   }
   update_capacity(sample);
-  if (event_load_ == EventLoad::kTail && is_near_capacity(sample)) {
-    // Shards that are paced at a higher rate would overflow a short queue.
+  if (event_load_ == EventLoad::kTail && capacity_ < kInitialRate && is_near_capacity(sample)) {
+    // Shards that are paced at a higher rate would overflow a short queue. The gaps of a faster
+    // link are mostly jitter, and would hold back its bursts of events.
     rate_ = std::min(rate_, capacity_);
   }
   estimator.set_capacity(capacity_);

@@ -55,14 +55,14 @@ Duration get_min_interval(const LinkState& link) {
   return link.kind == LinkKind::kStalling ? kStallingLinkInterval : 0s;
 }
 
-double get_parity_loss_rate(const LinkState& link, SnapshotKind kind, bool has_parity) {
+double get_parity_loss_rate(const LinkState& link, SnapshotKind kind) {
   if (link.kind != LinkKind::kSteady && link.flow != LinkFlow::kClear) {
     return std::max(link.shard_loss_rate, kMinBacklogLossRate);
   }
   if (kind == SnapshotKind::kRecovery) {
     return std::max(link.shard_loss_rate, kMinRecoveryLossRate);
   }
-  return has_parity ? link.shard_loss_rate : 0;
+  return link.shard_loss_rate;
 }
 
 TailMode get_first_tail_mode(const LinkState& link) {
@@ -160,7 +160,7 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     }
   }
 
-  const SnapshotPattern pattern = choose_snapshot_pattern(
+  const Tick chain_interval = choose_chain_interval(
       sizes_, link, allowance, static_cast<Tick>(context_.tick_rate / context_.snapshot_rate_limit),
       context_.count_ticks(kMinRateInterval));
   const auto in_flight = chain_.get_entries();
@@ -173,9 +173,9 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
       is_due && !is_early && !link.has_event_backlog &&
       (has_queue || (debt_ > 0 && link.usable_rate == link.rate && link.rate < context_.max_rate));
   if (!is_due || has_queue || debt_ > 0 || is_early) {
-    const bool is_chain_due = is_due && can_chain && pattern.chain_interval != 0 &&
-                              tick - in_flight.back().tick >= pattern.chain_interval &&
-                              !has_queue && debt_ <= get_max_debt();
+    const bool is_chain_due = is_due && can_chain && chain_interval != 0 &&
+                              tick - in_flight.back().tick >= chain_interval && !has_queue &&
+                              debt_ <= get_max_debt();
     // A chained snapshot is small, but first flushes the rest of a recovery snapshot.
     const bool is_costly =
         can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
@@ -188,7 +188,7 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
       snapshot.baseline = in_flight.back().tick;
     }
   }
-  snapshot.parity_loss_rate = get_parity_loss_rate(link, snapshot.kind, pattern.has_parity);
+  snapshot.parity_loss_rate = get_parity_loss_rate(link, snapshot.kind);
   // A full snapshot is large enough to overflow a queue that has held every delta.
   snapshot.is_paced = link.is_budgeted() || !snapshot.baseline;
   snapshot.acknowledged = baseline_;

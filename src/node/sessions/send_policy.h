@@ -4,10 +4,10 @@
 
 #include <bitset>
 
+#include "node/sessions/chain_interval.h"
 #include "node/sessions/send_plan.h"
 #include "node/sessions/session_context.h"
 #include "node/sessions/snapshot_chain.h"
-#include "node/sessions/snapshot_pattern.h"
 #include "snapshot/history/tick_history.h"
 #include "transport/server_message.h"
 

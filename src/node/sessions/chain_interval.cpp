@@ -1,4 +1,4 @@
-#include "node/sessions/snapshot_pattern.h"
+#include "node/sessions/chain_interval.h"
 
 #include <algorithm>
 #include <cmath>
@@ -22,6 +22,7 @@ constexpr double kMinFailureRate = 0.01;
 constexpr double kMaxFailureRate = 0.9;
 // Below the minimum snapshot rate, intervals are tried up to this multiple of its interval.
 constexpr Tick kMaxIntervalFactor = 4;
+constexpr double kInfeasibleLag = std::numeric_limits<double>::infinity();
 
 // A delta grows more slowly than its baseline's age, because later changes replace earlier ones.
 double get_growth_factor(Tick age) {
@@ -37,11 +38,10 @@ double count_data_shards(double payload_size, const LinkState& link) {
   return std::max(std::ceil(payload_size / static_cast<double>(link.max_shard_size)), 1.0);
 }
 
-WireCost compute_wire_cost(double payload_size, bool has_parity, const LinkState& link) {
+WireCost compute_wire_cost(double payload_size, const LinkState& link) {
   const double data_count = count_data_shards(payload_size, link);
   const auto count = static_cast<std::size_t>(data_count);
-  const std::size_t parity_count =
-      has_parity ? choose_parity_count(count, link.shard_loss_rate) : 0;
+  const std::size_t parity_count = choose_parity_count(count, link.shard_loss_rate);
   const double outage_rate = std::max(link.loss_rate - link.shard_loss_rate, 0.0);
   const double split_rate = compute_failure_rate(count, parity_count, link.shard_loss_rate);
   return {
@@ -73,51 +73,42 @@ double SnapshotSizes::predict_chained(Tick age) const {
   return acknowledged_ * chained_share_ * get_growth_factor(age);
 }
 
-SnapshotPattern choose_snapshot_pattern(const SnapshotSizes& sizes, const LinkState& link,
-                                        double bytes_per_tick, Tick min_interval,
-                                        Tick max_interval) {
+Tick choose_chain_interval(const SnapshotSizes& sizes, const LinkState& link, double bytes_per_tick,
+                           Tick min_interval, Tick max_interval) {
   // Parity never doubles a snapshot.
   if (2 * sizes.get_acknowledged() <= bytes_per_tick * static_cast<double>(min_interval)) {
-    return {.chain_interval = min_interval};
+    return min_interval;
   }
-  SnapshotPattern best;
-  double best_lag = std::numeric_limits<double>::infinity();  // In ticks.
-  double previous_byte_count = 0;
-  for (const bool has_parity : {false, true}) {
-    const WireCost cost = compute_wire_cost(sizes.get_acknowledged(), has_parity, link);
-    if (std::exchange(previous_byte_count, cost.byte_count) == cost.byte_count) {
-      best.has_parity = true;  // It costs nothing at the mean size, and protects larger snapshots.
-      break;
+  const WireCost cost = compute_wire_cost(sizes.get_acknowledged(), link);
+  const double missed_count = count_missed_periods(cost.failure_rate);
+  // All three are in ticks. `period` is the distance between acknowledged deltas.
+  const auto estimate_lag = [&](double interval, double period) {
+    return kIntervalWeight * interval + period * missed_count;
+  };
+  const double unchained_period =
+      std::max(cost.byte_count / bytes_per_tick, static_cast<double>(min_interval));
+  Tick best_interval = 0;
+  double best_lag = unchained_period <= static_cast<double>(max_interval)
+                        ? estimate_lag(std::ceil(unchained_period), unchained_period)
+                        : kInfeasibleLag;
+  for (Tick age = min_interval;
+       static_cast<double>(age) <= unchained_period &&
+       age <= (best_lag == kInfeasibleLag ? kMaxIntervalFactor * max_interval : max_interval);
+       ++age) {
+    const double size = sizes.predict_chained(age);
+    const double byte_count = size + count_data_shards(size, link) * kShardOverheadBytes;
+    const auto interval = static_cast<double>(age);
+    const double spare_count = bytes_per_tick * interval - byte_count;
+    if (spare_count <= 0) {
+      continue;
     }
-    const double missed_count = count_missed_periods(cost.failure_rate);
-    const auto consider = [&](Tick chain_interval, double interval, double period) {
-      const double lag = kIntervalWeight * interval + period * missed_count;
-      if (lag < best_lag) {
-        best_lag = lag;
-        best = {has_parity, chain_interval};
-      }
-    };
-    const double period =
-        std::max(cost.byte_count / bytes_per_tick, static_cast<double>(min_interval));
-    bool is_feasible = period <= static_cast<double>(max_interval);
-    for (Tick age = min_interval;
-         static_cast<double>(age) <= period &&
-         age <= (is_feasible ? max_interval : kMaxIntervalFactor * max_interval);
-         ++age) {
-      const double size = sizes.predict_chained(age);
-      const double byte_count = size + count_data_shards(size, link) * kShardOverheadBytes;
-      const auto interval = static_cast<double>(age);
-      if (const double spare_count = bytes_per_tick * interval - byte_count; spare_count > 0) {
-        is_feasible = true;
-        consider(age, interval,
-                 interval * std::max((cost.byte_count - byte_count) / spare_count, 1.0));
-      }
-    }
-    if (period <= static_cast<double>(max_interval) || !is_feasible) {
-      consider(0, std::ceil(period), period);
+    const double period = interval * std::max((cost.byte_count - byte_count) / spare_count, 1.0);
+    if (const double lag = estimate_lag(interval, period); lag < best_lag) {
+      best_lag = lag;
+      best_interval = age;
     }
   }
-  return best;
+  return best_interval;
 }
 
 }  // namespace tickwire
