@@ -89,8 +89,9 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
 }
 
 std::optional<ReceivedSnapshot> ClientSession::poll_held_snapshot() {
-  std::optional<ReceivedSnapshot> snapshot;
-  if (newest_tick_ && (snapshot = early_snapshots_.find_successor(*newest_tick_))) {
+  std::optional<ReceivedSnapshot> snapshot =
+      newest_tick_ ? early_snapshots_.find_successor(*newest_tick_) : std::nullopt;
+  if (snapshot) {
     newest_tick_ = snapshot->tick;
   }
   return snapshot;

@@ -1,6 +1,6 @@
-// Tracks the snapshots in flight that the client will decode unless a datagram is lost. While they
-// wait in a link's queue, a delta against one of them is much smaller than one against the
-// acknowledged view. journal/cellular-links.md has the measurements.
+// Tracks the snapshots in flight that the client will decode unless a datagram is lost. A delta
+// against one of them is much smaller than one against the acknowledged view.
+// journal/send-policy.md and journal/cellular-links.md have the measurements.
 #pragma once
 
 #include <span>

@@ -45,6 +45,7 @@ class ScenarioGenerator {
     draw_record_fault();
     draw_game_variant();
     draw_seed_costs();
+    draw_downlink_cap();
     return std::move(scenario_);
   }
 
@@ -180,6 +181,13 @@ class ScenarioGenerator {
       return;
     }
     scenario_.faults.push_back(fault);
+  }
+
+  // Even the small worlds of a sweep exceed these caps at times, and then get chained deltas.
+  void draw_downlink_cap() {
+    if (random_.draw_bool(0.25)) {
+      scenario_.match.max_downlink_kbit_s = random_.draw_int(64, 96);
+    }
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.
