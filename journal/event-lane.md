@@ -1,5 +1,7 @@
 # When to send events
 
+[event-timing.md](event-timing.md) has since replaced the wait of 1.5 ms and the late repeat.
+
 ## The problem
 
 An event may leave only once it is saved, which is about a millisecond after its tick is replicated, so it

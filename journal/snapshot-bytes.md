@@ -121,3 +121,20 @@ fitted to the youngest 16 ticks, which avoids the dilution measured above. Mean 
 | Anchors, and fits every 1,024 ticks instead of 512 | 1,295 | 2,426 | 4,995 | 3,177 |
 | Anchors, and three scales searched instead of four | 1,290 | 2,413 | 4,978 | 3,182 |
 | Anchors, and a minimum gain of 16 bits instead of 6 | 1,288 | 2,402 | 4,943 | 3,180 |
+
+## The last 2%
+
+`peak` took 666 kbit/s (simulated), and the goal was 600. It now takes 652. A snapshot of 1,206 bytes has 1,080 of records, which are
+within about 6% of their entropy, 103 of indices, 11 of code tables and 12 of checksum and flags.
+
+| Idea | Gain | Built |
+| --- | --- | --- |
+| A table carries only the codes that changed | Tables take 6.3 instead of 15.2 bytes at ages 2 to 20: 0.7% | Yes |
+| A first shard has no offset or index, and a whole payload no size | 3 bytes per snapshot, and 7 more fit in one datagram | Yes |
+| [Fewer repeats of old events](event-timing.md#repeats) | About 1% | Yes |
+| One header for all shards | At most 3 of the 4 bytes of a later shard's header, 0.1% (estimated). Parity needs each shard to name its payload's size | No |
+| Acknowledging each snapshot at once | 3% (estimated), for twice the datagrams that a server receives | No |
+| Objects that enter the view, relative to the edge of the view | About 4 bits on 15 records, 0.6% (estimated). The client would need the relevance rule | No |
+
+No lossless change that was found reaches 600 with acknowledged baselines. A [cap](send-policy.md) does: at 560 kbit/s the same link takes a
+mean of 483, and view lag p99.9 rises from 99 to 131 ms.
