@@ -58,6 +58,22 @@ TEST_F(JournalToolsTest, FixtureOfVersion020IsExportedAndReplayed) {
   EXPECT_EQ(read_json({"replay", "fixture", fixture})["verified_tick_count"], 95);
 }
 
+// The first version with state frames wrote it. Never replace it either.
+TEST_F(JournalToolsTest, FixtureWithBothKindsOfFrameIsReplayedAndMeasured) {
+  const std::string fixture = TICKWIRE_SOURCE_DIRECTORY "/tests/journal/fixture-state-frames";
+  EXPECT_EQ(read_json({"replay", "match-0", fixture})["verified_tick_count"], 81);
+  EXPECT_THAT(read_json({"match", "export", "match-0", fixture})["result"].get<std::string>(),
+              HasSubstr("joins=2"));
+  const Json frames = read_json({"bandwidth", "match-0", fixture})["frames"];
+  ASSERT_EQ(frames.size(), 2U);
+  EXPECT_EQ(frames[0]["frame_count"], 21);
+  EXPECT_EQ(frames[0]["world_bytes"], 0);
+  EXPECT_EQ(frames[1]["kind"], "state");
+  EXPECT_EQ(frames[1]["frame_count"], 60);
+  EXPECT_NEAR(frames[1]["world_bytes"].get<double>(), 12, 0.5);
+  EXPECT_NEAR(frames[1]["kbit_s"].get<double>(), 32, 0.5);
+}
+
 TEST_F(JournalToolsTest, FixtureReplaysAndShowsATick) {
   EXPECT_EQ(read_json({"replay", "fixture", kFixture})["verified_tick_count"], 120);
   const Json tick = read_json({"replay", "fixture", kFixture, "--tick=60", "--type=avatar"});
