@@ -111,6 +111,9 @@ Each row removes one rule. Where the state hash would have noticed, it was blind
 | The primary sends the full state | 0 of 2,000 | None: the standby lags and is replaced. `node_test` has the case without a free machine. |
 | A takeover avoids an outdated standby | 0 of 2,000 | None: the sweep had no slow loads then. `node_test` has the case. |
 
+With every rule in place, seeds 200,000 to 219,999 at d166b0c had no violation, and the game reported nothing. In one, a match
+aborted because its second machine failed while the new standby was still fetching older events.
+
 The self-checking game's first finding was in the simulator: after an injected crash, the tick went on with that player's
 next input.
 

@@ -12,7 +12,7 @@ struct CpuCosts {
   Duration match_tick = 57us;
   // To encode a state frame on the primary, and to apply it on a standby.
   Duration state_frame = 30us;
-  Duration state_delta_byte = 3ns;
+  Duration state_delta_byte = 6ns;
   Duration snapshot_encode = 5200ns;
   Duration checkpoint = 1ms;
   Duration game_load{};            // Added to the background task of a create_match.
