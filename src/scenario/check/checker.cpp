@@ -133,7 +133,7 @@ struct Checker::State {
                         *recovery_tick));
       }
     }
-    if (const Status status = recovery_tick.get_status(); !status.is_ok()) {
+    if (const Status& status = recovery_tick.get_status(); !status.is_ok()) {
       result.add_violation(ViolationKind::kHistoryForked,
                            fmt::format("the replay failed: {}", status.get_message()));
       return;
