@@ -165,6 +165,13 @@ void WorkerThread::run_loop(WorkerOptions options) {
   watchdog_.reset();
 }
 
+// A backlog is read whole, so that no timeout overtakes a message. A socket that is still not empty
+// then is flooded, and until it has been emptied, it gets only one batch before each due task.
+bool WorkerThread::can_read_batch(int batch_count, bool is_flooded) const {
+  return batch_count < kMaxBatchesPerDelivery &&
+         (!is_flooded || worker_->get_next_deadline() > read_monotonic_clock());
+}
+
 void WorkerThread::deliver_peer_input() {
   int batch_count = 0;
   do {
@@ -173,7 +180,9 @@ void WorkerThread::deliver_peer_input() {
     for (const ReceivedDatagram& datagram : datagrams) {
       worker_->handle_peer_datagram(datagram.source, datagram.bytes, now);
     }
-  } while (network_.has_more_peer_input() && ++batch_count < kMaxBatchesPerDelivery);
+  } while (network_.has_more_peer_input() &&
+           can_read_batch(++batch_count, is_peer_socket_flooded_));
+  is_peer_socket_flooded_ = network_.has_more_peer_input();
 }
 
 void WorkerThread::deliver_client_input() {
@@ -182,7 +191,9 @@ void WorkerThread::deliver_client_input() {
   do {
     const auto datagrams = network_.receive_from_clients(read_monotonic_clock());
     worker_->handle_client_datagrams(datagrams, read_monotonic_clock());
-  } while (network_.has_more_client_input() && ++batch_count < kMaxBatchesPerDelivery);
+  } while (network_.has_more_client_input() &&
+           can_read_batch(++batch_count, is_client_socket_flooded_));
+  is_client_socket_flooded_ = network_.has_more_client_input();
   client_input_time_ += read_monotonic_clock() - start_time;
 }
 

@@ -69,6 +69,7 @@ class WorkerThread final : private WorkerIo {
   void record_work(WorkKind kind, std::size_t count) override;
 
   void run_loop(WorkerOptions options);
+  [[nodiscard]] bool can_read_batch(int batch_count, bool is_flooded) const;
   void deliver_peer_input();
   void deliver_client_input();
   void deliver_notifications();
@@ -94,6 +95,8 @@ class WorkerThread final : private WorkerIo {
   std::optional<GameWatchdog> watchdog_;
   JournalProgress journal_progress_;
   bool needs_journal_commit_ = false;
+  bool is_peer_socket_flooded_ = false;
+  bool is_client_socket_flooded_ = false;
   std::map<std::uint64_t, ControlCallback> control_callbacks_;
   std::uint64_t last_control_request_id_ = 0;
   WorkerReport report_;
