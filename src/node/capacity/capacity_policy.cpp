@@ -56,13 +56,11 @@ int interpolate_rate(int low_rate, int full_rate, double share) {
 
 void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& plan) {
   const int full_rate = input.promised.hosted.get_max_tick_rate();
-  // The load may be kMaxLoad at the full rate, and less in proportion down to the minimum rate.
+  // The ramp is steeper than the rate that fits, so it leaves time unused only near the minimum.
   const UnitCosts& costs = input.steady_costs;
   const double max_saving = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) -
                             costs.project_load(input.current.hosted, kMinSnapshotRate);
-  const double reserve =
-      committed_load - costs.project_load(input.promised.hosted, kMinSnapshotRate);
-  const double ramp_width = std::max(max_saving - (kMaxLoad - kFullLoad) - reserve, kMinRampWidth);
+  const double ramp_width = std::max(max_saving / 2, kMinRampWidth);
   const double ramp_share = (kFullLoad - committed_load) / ramp_width;
   plan.load_rate_limit =
       std::min({find_fitting_rate(input), interpolate_rate(kMinSnapshotRate, full_rate, ramp_share),
