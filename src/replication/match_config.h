@@ -19,6 +19,8 @@ inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is st
 inline constexpr std::string_view kMatchKeyPrefix = "matches/";
 inline constexpr std::string_view kMatchKeyRangeEnd = "matches0";
 
+inline constexpr const char* kMissingHistoryEndReason =
+    "the primary is gone, and no standby has all of the match's events yet";
 // The end reasons of a record that was written from an archive file, and so lacks the other
 // members; and of a replica that has found the record of another match under its match's id.
 inline constexpr const char* kRestoredEndReason =

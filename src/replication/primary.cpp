@@ -169,6 +169,14 @@ Tick Primary::get_diverged_tick() const {
 }
 
 void Primary::report_protection() {
+  const auto is_complete = [&](const Follower& follower) {
+    return followers_.is_listed(follower) && !follower.get_progress().health.lacks_history;
+  };
+  if (is_completion_unreported_ &&
+      std::ranges::count_if(followers_, is_complete) == state_.config.standby_count) {
+    is_completion_unreported_ = false;
+    state_.host.report_event(ReplicaEventKind::kStandbySetComplete, {});
+  }
   const bool is_protected = state_.config.standby_count == 0 || has_promotable_standby();
   if (was_protected_ && !is_protected) {
     state_.host.report_event(ReplicaEventKind::kNoPromotableStandby,

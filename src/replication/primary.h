@@ -26,6 +26,8 @@ class Primary {
     const Follower* const follower = followers_.find(standby_id);
     return follower == nullptr ? 0 : follower->get_progress().acknowledged_tick;
   }
+  // Makes `update` report kStandbySetComplete once no standby is missing or lacks its history.
+  void record_standby_change() { is_completion_unreported_ = true; }
   [[nodiscard]] bool has_durable_standby() const;
   [[nodiscard]] Tick get_diverged_tick() const;
 
@@ -43,6 +45,7 @@ class Primary {
   Reconfiguration reconfiguration_;
   Handover handover_;
   std::optional<std::string> abort_reason_;
+  bool is_completion_unreported_ = false;
   bool was_protected_ = true;
   TimePoint update_time_;
 };

@@ -391,8 +391,8 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
     role_.emplace<Primary>(state_, followers_, previous, now);
     return;
   }
-  if (config.standbys != previous.standbys && std::ssize(config.standbys) == config.standby_count) {
-    state_.host.report_event(ReplicaEventKind::kStandbySetComplete, {});
+  if (config.standbys != previous.standbys) {
+    get_primary()->record_standby_change();
   }
 }
 

@@ -272,7 +272,7 @@ std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary, Time
     return is_peer_lost ? "the primary and a standby are both gone" : "";
   }
   if (state_.history_start_time && (!peer_ || is_peer_lost)) {
-    return "the primary is gone, and no standby has all of the match's events yet";
+    return kMissingHistoryEndReason;
   }
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {

@@ -152,7 +152,9 @@ TEST_F(EventHistoryTest, MatchPlaysButSavesNothingWhileItsOnlyStandbyFetches) {
     cluster->run_for(200ms);
     EXPECT_GT(get_progress().replicated_tick, failure_tick + 30);
     EXPECT_LT(get_progress().saved_tick, failure_tick + 10);
+    events.clear();
     cluster->run_for(30s);
+    EXPECT_EQ(count_events(NodeEventKind::kStandbySetComplete), 1);
     EXPECT_GT(get_progress().saved_tick, failure_tick + 1800);
   }
 }

@@ -324,7 +324,11 @@ std::string_view describe_check(Incident::Kind kind) {
 bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
   const TimeInterval cause_interval =
       extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay);
-  return state.options.allows_aborts || match.has_crashed_game ||
+  // The replacement of a lost replica was listed but not complete, so the primary was the second.
+  const bool was_replacing = match.abort_reason == kMissingHistoryEndReason &&
+                             match.replica_loss_time &&
+                             was_primary_hit(state, match, cause_interval);
+  return state.options.allows_aborts || match.has_crashed_game || was_replacing ||
          has_lost_two_replicas(state, match, cause_interval) ||
          was_hit_without_record(state, match, cause_interval);
 }
