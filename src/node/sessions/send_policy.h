@@ -25,6 +25,7 @@ class SendPolicy {
   [[nodiscard]] std::optional<Tick> get_baseline() const { return baseline_; }
   [[nodiscard]] bool has_had_baseline() const { return has_had_baseline_; }
   void forget_sent_tick();
+  void prefetch_chain() const { chain_.prefetch_entries(); }
 
   // Plans the match's newest tick. `oldest_event_tick` is that of the client's oldest
   // unacknowledged event.

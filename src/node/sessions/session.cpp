@@ -89,6 +89,7 @@ void Session::prefetch_for_receive(std::size_t datagram_size) const {
 
 void Session::prefetch_for_send() const {
   link_.get_cipher().prefetch_for_seal();
+  policy_.prefetch_chain();
   link_.get_estimator().prefetch_sent_log();
 }
 

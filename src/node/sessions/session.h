@@ -28,6 +28,7 @@ class Session {
   void prefetch() const;
   void prefetch_for_receive(std::size_t datagram_size) const;
   void prefetch_inputs() const { inputs_.prefetch_entries(); }
+  void prefetch_for_plan() const { policy_.prefetch_chain(); }
   void prefetch_for_send() const;
 
   DatagramFault handle_datagram(const Address& source, std::span<std::byte> datagram,

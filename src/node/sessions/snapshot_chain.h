@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "transport/packet_cipher.h"
 
 namespace tickwire {
@@ -24,6 +25,11 @@ class SnapshotChain {
   // Any of them but the acknowledged one may have been lost, so their dependents are removed too.
   void remove_resolved(Tick acknowledged_tick, PacketNumber reported_packet);
   void clear() { entries_.clear(); }
+  // Prefetches the entries, and the position of the next one.
+  void prefetch_entries() const {
+    prefetch_elements(entries_);
+    prefetch_end(entries_);
+  }
 
   // Oldest first.
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }

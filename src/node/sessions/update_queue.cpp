@@ -35,6 +35,7 @@ Result<std::size_t> UpdateQueue::encode_tick(TimePoint now) {
   batch.payloads.clear();
   requests_.clear();
   for (std::size_t index = 0; index < sessions.size(); ++index) {
+    prefetch_ahead(sessions, index, [&](std::size_t next) { sessions[next]->prefetch_for_plan(); });
     if (!sessions[index]) {
       continue;
     }
