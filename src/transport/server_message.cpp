@@ -8,7 +8,8 @@ namespace {
 // The low bits of a shard header's first number. The others are the shard's index.
 constexpr std::uint64_t kContinuesBurst = 1;
 constexpr std::uint64_t kHasPayloadSize = 2;
-constexpr unsigned kShardFlagBitCount = 2;
+constexpr std::uint64_t kHasPacketOffset = 4;
+constexpr unsigned kShardFlagBitCount = 3;
 
 }  // namespace
 
@@ -91,10 +92,12 @@ ServerMessage read_server_message(ByteReader& reader) {
 
 void write_shard_header(const ShardHeader& header, Bytes& output) {
   ByteWriter writer(output);
+  const bool has_packet_offset = header.packet_offset != header.index;
   writer.write_varint(std::uint64_t{header.index} << kShardFlagBitCount |
                       (header.continues_burst ? kContinuesBurst : 0) |
-                      (header.payload_size ? kHasPayloadSize : 0));
-  if (header.index != 0) {
+                      (header.payload_size ? kHasPayloadSize : 0) |
+                      (has_packet_offset ? kHasPacketOffset : 0));
+  if (has_packet_offset) {
     write_values(writer, header.packet_offset);
   }
   if (header.payload_size) {
@@ -107,7 +110,8 @@ ShardHeader read_shard_header(ByteReader& reader) {
   read_values(reader, prefix);
   ShardHeader header{.index = static_cast<std::uint16_t>(prefix >> kShardFlagBitCount),
                      .continues_burst = (prefix & kContinuesBurst) != 0};
-  if (header.index != 0) {
+  header.packet_offset = header.index;
+  if (header.index != 0 && (prefix & kHasPacketOffset) != 0) {
     read_values(reader, header.packet_offset);
   }
   if ((prefix & kHasPayloadSize) != 0) {

@@ -64,6 +64,8 @@ struct ShardHeader {
   std::optional<std::uint32_t> payload_size;  // Nullopt if it is the size of the shard.
 };
 
+// The headers of a payload's first 16 shards have equal sizes if those shards leave in one burst.
+// UDP GSO requires that: a datagram that is longer than the previous one costs another message.
 void write_shard_header(const ShardHeader& header, Bytes& output);
 // Fails `reader` if the header is malformed.
 [[nodiscard]] ShardHeader read_shard_header(ByteReader& reader);

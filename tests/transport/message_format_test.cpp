@@ -186,6 +186,8 @@ TEST(MessageFormatTest, ShardHeaderRoundTripsAndIsOneByteForAWholePayload) {
   for (const auto& [header, expected_size] :
        {std::pair{ShardHeader{}, 1},
         {{.continues_burst = true, .payload_size = 2000}, 3},
+        {{.packet_offset = 1, .index = 1, .payload_size = 2000}, 3},
+        {{.packet_offset = 2, .index = 1, .payload_size = 2000}, 4},
         {{.packet_offset = 2000, .index = 1151, .payload_size = 1'400'000}, 7}}) {
     Bytes bytes;
     write_shard_header(header, bytes);
@@ -197,6 +199,21 @@ TEST(MessageFormatTest, ShardHeaderRoundTripsAndIsOneByteForAWholePayload) {
         std::tie(copy.packet_offset, copy.index, copy.continues_burst, copy.payload_size),
         std::tie(header.packet_offset, header.index, header.continues_burst, header.payload_size));
   }
+}
+
+TEST(MessageFormatTest, ShardHeadersOfOneBurstHaveEqualSizesForGso) {
+  constexpr std::uint16_t kShardCount = 16;
+  std::vector<std::size_t> header_sizes;
+  for (std::uint16_t index = 0; index < kShardCount; ++index) {
+    Bytes bytes;
+    write_shard_header({.packet_offset = index,
+                        .index = index,
+                        .continues_burst = index + 1 < kShardCount,
+                        .payload_size = 18'000},
+                       bytes);
+    header_sizes.push_back(bytes.size());
+  }
+  EXPECT_EQ(header_sizes, std::vector(kShardCount, header_sizes.front()));
 }
 
 TEST(PacketCipherTest, TruncatedNumbersExpandAcrossTheWrap) {
