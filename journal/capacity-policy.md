@@ -73,7 +73,7 @@ socket, and from 58 to 7 ms for the peer socket. No run had a takeover.
 31 on the main threads for logs and reports, 25 for etcd, 14 for seeds on background threads, and 10 for HTTP. No function of the worker
 had more than 6 ms, and table fitting did not appear. A wrong guess was that this work sets the p99.9 tick start delay. A promoted primary
 runs about seven missed ticks, up to 115 ms late, and eight such matches are 0.09% of the ticks of `peak_failover`. So the bound of 8 ms allows
-fewer than ten other late ticks in the whole run, and one run had about 110.
+fewer than ten other late ticks in the whole run, and one run had about 120.
 
 ## Left open
 

@@ -46,6 +46,8 @@ class ScenarioGenerator {
     draw_game_variant();
     draw_seed_costs();
     draw_downlink_cap();
+    draw_overload();
+    draw_slow_machine();
     return std::move(scenario_);
   }
 
@@ -188,6 +190,55 @@ class ScenarioGenerator {
     if (random_.draw_bool(0.25)) {
       scenario_.match.max_downlink_kbit_s = random_.draw_int(64, 96);
     }
+  }
+
+  // Replaces the faults by load: each worker gets several matches, whose snapshots take 50 to 160%
+  // of its time at the full rate. A burst of creations may follow.
+  void draw_overload() {
+    const ClusterSection& cluster = scenario_.cluster;
+    const int worker_count = cluster.node_count * cluster.threads_per_node;
+    if (random_.draw_bool(0.985) || scenario_.match.extra_tick_cost_us > 0 ||
+        scenario_.warmup_s > 1 || worker_count > 6) {
+      return;
+    }
+    scenario_.faults.clear();
+    scenario_.warmup_s = 6;
+    scenario_.duration_s = 3;
+    scenario_.simulation.private_state_kib = 0;
+    MatchSection& match = scenario_.match;
+    const int matches_per_worker = random_.draw_int(3, 4);
+    match.count = matches_per_worker * worker_count;
+    match.player_count = 2;
+    match.tick_rate = std::max(match.tick_rate, 60);
+    match.start_spread_s = 4;
+    scenario_.simulation.extra_snapshot_cost_us = std::round(
+        1e6 * draw_number(0.5, 1.6) / (matches_per_worker * match.player_count * match.tick_rate));
+    if (random_.draw_bool(0.5)) {
+      scenario_.faults.push_back({.at_s = draw_number(0, 1),
+                                  .action = kJoinStorm,
+                                  .count = random_.draw_int(2, 2 * match.count)});
+    }
+  }
+
+  // After the other faults, one machine stays slow for long enough to hand its primaries over, or a
+  // standby's is throttled. It takes two standbys to tell which side of a link is at fault.
+  void draw_slow_machine() {
+    if (random_.draw_bool(0.95) || scenario_.cluster.standby_count < 2 ||
+        scenario_.simulation.extra_snapshot_cost_us > 0 ||
+        scenario_.simulation.private_state_kib > 0) {
+      return;
+    }
+    Fault fault{.at_s = round_number(scenario_.duration_s + 1),
+                .action = kSlowNetwork,
+                .targets = {choose<FaultTarget>({{kPrimary, 1}, {kStandby, 1}})},
+                .duration_s = draw_number(1, 3)};
+    if (fault.targets.front() == kPrimary || scenario_.match.count > 1 || random_.draw_bool(0.3)) {
+      fault.delay_ms = draw_number(5, 60);
+    } else {
+      fault.egress_kbit_s = std::round(draw_number(0.3, 3) * scenario_.match.tick_rate);
+    }
+    scenario_.duration_s = round_number(fault.at_s + 2.5);
+    scenario_.faults.push_back(fault);
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.
