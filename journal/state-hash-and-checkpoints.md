@@ -41,7 +41,7 @@ more than the whole 2 ms that a tick may be late.
    the kernel after each call, as when this benchmark runs alone, it still takes 1.8 ms.
 
 The cost stays linear in the match's events. For matches of several hours, sending the events apart from the
-state would be the next step.
+state would be the next step. [That has been built since](event-history.md).
 
 ## Replay and export
 

@@ -3,6 +3,7 @@
 # when it loses a standby and when it ends.
 #
 #   scripts/measure_old_match.sh TICKWIRE [STORM_COUNT]    # 3,000 events per storm
+# Requires curl, jq and GNU time.
 set -euo pipefail
 tickwire=$1
 storm_count=${2:-1200}
