@@ -38,6 +38,9 @@ Status Creation::seed_standbys(TimePoint now) {
   if (!state_.has_loaded_game || std::ranges::any_of(spares_, &Follower::is_loading_game)) {
     timeout_time_ = now + kSeedingTimeout;
   }
+  if (state_.is_first_load && !state_.has_loaded_game) {
+    return {};
+  }
   if (now >= timeout_time_) {
     return make_error(StatusCode::kUnavailable, "the standbys were not seeded within {} ms",
                       to_milliseconds(kSeedingTimeout));

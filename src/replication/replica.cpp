@@ -52,6 +52,10 @@ void Replica::create_match(const MatchConfig& config, TimePoint now) {
   implementation_->update(now);
 }
 
+void Replica::set_first_load(bool is_first_load) {
+  implementation_->get_state().is_first_load = is_first_load;
+}
+
 void Replica::finish_game_load(Status status, TimePoint now) {
   implementation_->finish_game_load(std::move(status), now);
   implementation_->update(now);

@@ -73,6 +73,8 @@ class Replica {
   // at least one, if machines are missing; it is refused if they are only busy. Once the key's
   // creation is submitted, the role stays kCreating for as long as the store is unavailable.
   void create_match(const MatchConfig& config, TimePoint now);
+  // If true, `create_match` places no standby before `finish_game_load`.
+  void set_first_load(bool is_first_load);
 
   // Reports that the host has an instance of the game, which in kCreating is at tick 0. No seed is
   // cut before both of its replicas have one. After an error the replica ends in kDiscarded.

@@ -27,6 +27,17 @@ class GameLoadTest : public ClusterTest {
     }
   }
 
+  // Afterwards the replicas of a match load at the same time.
+  void load_level_on_every_node() {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      create_match(fmt::format("first-load-{}", index));
+    }
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      call<AppliedTick>(EndMatchRequest{fmt::format("first-load-{}", index)});
+    }
+    load_count = 0;
+  }
+
   void submit_creation(const std::string& match_id, int node_index = 0) {
     ++request_count;
     cluster->submit_request(
@@ -64,8 +75,20 @@ TEST_F(GameLoadTest, ThreeReplicasLoadConcurrentlyWhileAnotherMatchPlays) {
   EXPECT_TRUE(join_match({"slow", "bob"}).get_client().has_view());
 }
 
+TEST_F(GameLoadTest, NewLevelIsLoadedOnOneNodeFirst) {
+  start_cluster({.cluster = {.node_count = 3}});
+  set_all_conditions({.extra_load_cost = kLoadTime});
+  submit_creation("slow");
+  cluster->run_for(kLoadTime);
+  EXPECT_EQ(load_count, 1);
+  ASSERT_TRUE(wait_for_responses(kLoadTime + 200ms));
+  EXPECT_TRUE(responses[0].status.is_ok()) << responses[0].status.get_message();
+  EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
+}
+
 TEST_F(GameLoadTest, RepeatedRequestsWaitForOneLoad) {
   start_cluster({.cluster = {.node_count = 5}});
+  load_level_on_every_node();
   set_all_conditions({.extra_load_cost = kLoadTime});
   for (int node_index = 0; node_index < 5; ++node_index) {
     submit_creation("slow", node_index);
@@ -84,7 +107,8 @@ TEST_F(GameLoadTest, BurstOnAFreshClusterWaitsForTheFirstLoads) {
   for (int index = 0; index < 12; ++index) {
     submit_creation(fmt::format("m{}", index), index % 3);
   }
-  ASSERT_TRUE(wait_for_responses(2 * kLoadTime + 2s));
+  // The first primaries load, then their standbys, and then all other replicas.
+  ASSERT_TRUE(wait_for_responses(3 * kLoadTime + 2s));
   for (const ControlResponse& response : responses) {
     EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
   }
@@ -93,6 +117,7 @@ TEST_F(GameLoadTest, BurstOnAFreshClusterWaitsForTheFirstLoads) {
 TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {
   for (int victim = 1; victim < 5; ++victim) {
     start_cluster({.cluster = {.node_count = 5}});
+    load_level_on_every_node();
     set_all_conditions({.extra_load_cost = kLoadTime});
     submit_creation("slow");
     cluster->run_for(kLoadTime / 2);

@@ -56,11 +56,13 @@ void HostedMatch::load_game() {
   });
 }
 
-// The standbys are placed at once, so that all replicas load at the same time.
+// A level that crashes the game must not end three processes at once. So the standbys load at the
+// same time as this replica only if the worker has loaded that level before.
 void HostedMatch::create_match(std::uint64_t spec_hash,
                                std::function<TimePoint()> choose_start_time) {
   created_spec_hash_ = spec_hash;
   choose_start_time_ = std::move(choose_start_time);
+  replica_.set_first_load(!loader_.has_loaded_level());
   loader_.start_match([this](Result<LoadedMatch> loaded) {
     has_load_failed_ = !loaded.is_ok();
     if (loaded.is_ok()) {
@@ -80,6 +82,20 @@ void HostedMatch::await_creation(Callback<HostReplicaResponse> callback) {
     creation_callbacks_.push_back(std::move(callback));
   } else {
     callback({.outcome = HostReplicaResponse::Outcome::kHosted, .replica_id = id_});
+  }
+}
+
+void HostedMatch::handle_background_crash(std::uint64_t task_id) {
+  if (!loader_.is_running_task(task_id)) {
+    return;
+  }
+  const Status error =
+      make_error(StatusCode::kInternal, R"(the game crashed node "{}" in create_match or start)",
+                 context_.options.endpoint.node);
+  report_node_event(NodeEventKind::kGameCrashed, error.get_message());
+  // Unlike kLoadFailed, this ends the placement, which would crash the next node.
+  for (const auto& callback : std::exchange(creation_callbacks_, {})) {
+    callback({.outcome = HostReplicaResponse::Outcome::kFailed, .status = error});
   }
 }
 

@@ -70,6 +70,7 @@ class HostedMatch final : private ReplicaHost {
   void set_rank(StandbyRank rank) { replica_.set_rank(rank); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }
+  void handle_background_crash(std::uint64_t task_id);
   // These three may run in a signal handler.
   void send_crash_notice();
   void send_stall_notice();

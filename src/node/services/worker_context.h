@@ -1,6 +1,8 @@
 // The services that all parts of one worker share.
 #pragma once
 
+#include <set>
+
 #include "match/frame.h"
 #include "node/capacity/peer_delay.h"
 #include "node/services/archive_dispatcher.h"
@@ -71,6 +73,7 @@ struct WorkerContext {
   TimePoint next_trim_time = TimePoint::min();  // Of the checkpoint of any LogTrimmer.
   // Until then placement prefers other workers, because a game took long to fail its load here.
   TimePoint load_failure_end_time = TimePoint::min();
+  std::set<std::uint64_t> loaded_levels;  // See GameLoader::has_loaded_level.
 };
 
 }  // namespace tickwire

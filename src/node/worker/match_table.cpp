@@ -162,7 +162,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     capacity_.update_demand();
     await_creation(match, [this, respond, time = capacity_.schedule_joins(replica.spec)](
                               const HostReplicaResponse& response) {
-      if (time <= context_.get_now()) {
+      if (time <= context_.get_now() || !response.status.is_ok()) {
         respond(response);
       } else {
         context_.scheduler.run_at(time, [=] { respond(response); });

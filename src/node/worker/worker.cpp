@@ -307,6 +307,13 @@ void Worker::send_exit_notice() {
   implementation_->send_notices(&HostedMatch::send_exit_notice, kFinalNoticeCopyCount);
 }
 
+void Worker::handle_background_crash(std::uint64_t task_id) {
+  for (const auto& match : implementation_->matches.get_matches()) {
+    match->handle_background_crash(task_id);
+  }
+  implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
+}
+
 WorkerStats Worker::get_stats() const {
   WorkerStats stats = implementation_->matches.get_stats();
   stats.archive_copy_count = implementation_->archives.get_copy_count();

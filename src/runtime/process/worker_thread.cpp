@@ -12,6 +12,8 @@ constexpr int kMaxBatchesPerDelivery = 32;
 constexpr Duration kMaxPlausibleBusyTime = 50ms;
 // After a crash, the time that the other threads get to write the last report and its log lines.
 constexpr Duration kCrashFlushTime = 30ms;
+// After a crash in a level load, the time that its worker gets to wake up and fail the creation.
+constexpr Duration kLoadCrashReportTime = 300ms;
 
 std::atomic<bool> is_process_crashing = false;
 
@@ -85,9 +87,18 @@ void WorkerThread::submit_archive_task(std::uint64_t task_id, ArchiveTask task) 
 
 void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                           std::function<void()> task) {
-  const Duration extra_cost =
-      kind == BackgroundWork::kGameLoad ? faults_.extra_load_cost : Duration();
-  background_.start_task(task_id, [extra_cost, task = std::move(task)] {
+  if (kind != BackgroundWork::kGameLoad) {
+    background_.start_task(task_id, std::move(task));
+    return;
+  }
+  background_.start_task(task_id, [task_id, extra_cost = faults_.extra_load_cost,
+                                   crashed_task_id = crashed_task_id_, task = std::move(task)] {
+    const ThreadCrashHandler crash_handler([&] {
+      *crashed_task_id = task_id;
+      std::this_thread::sleep_for(kLoadCrashReportTime);
+      is_process_crashing = true;
+      std::this_thread::sleep_for(kCrashFlushTime);
+    });
     consume_cpu_time(extra_cost);
     task();
   });
@@ -128,6 +139,9 @@ void WorkerThread::run_loop(WorkerOptions options) {
     if (is_process_crashing) {
       send_notice(&Worker::send_exit_notice);
       std::this_thread::sleep_until(kNever);
+    }
+    if (*crashed_task_id_ != 0) {
+      worker_->handle_background_crash(crashed_task_id_->exchange(0));
     }
     faults_ = load_faults(services_.faults);
     network_.set_faults(faults_);

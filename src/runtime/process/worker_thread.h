@@ -85,6 +85,9 @@ class WorkerThread final : private WorkerIo {
   DoubleBuffer<Bytes> reports_;
   std::atomic<WorkerState> state_ = WorkerState::kNotReady;
   std::atomic<bool> is_stopping_ = false;
+  // Set by a level load that has crashed, whose thread may outlive this object.
+  std::shared_ptr<std::atomic<std::uint64_t>> crashed_task_id_ =
+      std::make_shared<std::atomic<std::uint64_t>>();
 
   // Used only on the worker's thread.
   SystemEntropy entropy_;

@@ -46,8 +46,9 @@ void ControlCaller::start_attempt(const std::shared_ptr<Call>& call,
   ++call->attempt_count;
   attempts_.emplace(call->last_request_id, Attempt{call, timers_.get_now()});
   host_.submit_control_request(call->last_request_id, choose_node(preferred_node), call->request);
-  retry_after(kAttemptTimeout, call,
-              std::holds_alternative<CreateMatchRequest>(call->request) ? load_time_ : Duration());
+  retry_after(
+      kAttemptTimeout, call,
+      std::holds_alternative<CreateMatchRequest>(call->request) ? 2 * load_time_ : Duration());
 }
 
 void ControlCaller::retry_after(Duration delay, const std::shared_ptr<Call>& call,

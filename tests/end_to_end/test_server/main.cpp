@@ -86,6 +86,9 @@ int main(int argc, char** argv) {
     if (info.match_id == "missing-map") {
       return tickwire::Status(tickwire::StatusCode::kNotFound, "cannot open dust.map");
     }
+    if (info.match_id == "crashes-in-load") {
+      tickwire::raise_segmentation_fault();
+    }
     if (info.match_id == "slow-load") {
       std::this_thread::sleep_for(std::chrono::seconds(7));  // Longer than any request's timeout.
     }
