@@ -68,5 +68,5 @@ progressing, and start them again.
 ## Sweep
 
 15% of the sweep's scenarios have a load of up to 10 s. The check excuses a stall of that length only for a match that was down to one replica.
-In 20,000 seeds from 100,000 there was no violation, and one liveness miss that is still open: in seed 112673 a match was
-created during the run's drain and ended at once, and its player neither joined nor was refused.
+In 20,000 seeds from 100,000 there was no violation, and one liveness miss. In seed 112673 a drain and a 7 s load delayed a
+creation until 170 ms before the run's last deadline, which left its player no time to join.
