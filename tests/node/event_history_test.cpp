@@ -123,6 +123,20 @@ TEST_F(EventHistoryTest, DiskOfAReplacementAloneHasEveryEvent) {
   EXPECT_THAT(list_scratch_files(replacement), testing::IsEmpty());
 }
 
+TEST_F(EventHistoryTest, PrimaryWhoseSpoolAndJournalAreCorruptIsReplaced) {
+  play_long_match();
+  auto& disk = find_node(match.primary).get_disk();
+  for (const std::vector<FileInfo> files = *disk.list_files(); const FileInfo& file : files) {
+    if (file.size > 100'000) {
+      disk.corrupt_byte(file.name, 100'000);
+    }
+  }
+  std::vector<Event> saved = read_saved_events();
+  saved.resize(live_events.size());
+  EXPECT_TRUE(saved == live_events);
+  EXPECT_TRUE(wait_for_replacement(match.primary));
+}
+
 TEST_F(EventHistoryTest, DrainingStandbyStaysUntilItsReplacementHasTheHistory) {
   play_long_match();
   throttle_nodes();

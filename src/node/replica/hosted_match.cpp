@@ -292,6 +292,9 @@ void HostedMatch::poll_replica() {
       events.move_to_spool(replica_.get_saved_tick(),
                            runner_->get_sessions().find_acknowledged_end());
     }
+    if (runner_->get_events().is_damaged()) {
+      replica_.set_leaving(true, context_.get_now());  // Its replacement copies another member.
+    }
     follower_->poll();
     const bool may_lead = pipeline_->is_leading() || !runner_->get_match().is_game_outdated();
     const bool is_new_term = is_active() && may_lead && pipeline_->update_leadership();

@@ -97,7 +97,14 @@ void ReplicaEvents::read_events(EventSequence first, EventSequence end, std::siz
           return events->slice(
               first, events->find_batch_end(first, events->get_next_sequence(), byte_count));
         },
-        std::move(callback));
+        [progress = progress_, has_other_copies = match_.get_spec().standby_count > 0,
+         callback = std::move(callback)](Result<EventLog> events) {
+          if (has_other_copies && events.get_status().get_code() == StatusCode::kDataLoss) {
+            progress->is_damaged = true;
+            events = Status(StatusCode::kUnavailable, events.get_status().get_message());
+          }
+          callback(std::move(events));
+        });
   }
 }
 

@@ -32,6 +32,9 @@ class ReplicaEvents {
   void read_events(EventSequence first, EventSequence end, std::size_t byte_count,
                    Callback<Result<EventLog>> callback);
 
+  // True once a read has found events that are corrupt in both the spool and the journal.
+  [[nodiscard]] bool is_damaged() const { return progress_->is_damaged; }
+
   [[nodiscard]] bool has_history() const { return !history_; }
   // These three require `!has_history()`. The range is the part that is missing.
   [[nodiscard]] std::pair<EventSequence, EventSequence> get_missing_range() const;
@@ -48,6 +51,7 @@ class ReplicaEvents {
   struct SpoolProgress {
     EventSequence end = 1;
     bool is_writing = false;
+    bool is_damaged = false;
     TimePoint retry_time = TimePoint::min();
   };
 
