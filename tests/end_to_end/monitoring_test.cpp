@@ -57,7 +57,7 @@ TEST_F(MonitoringTest, EveryAlertFiresInItsTestAndHasARunbookEntry) {
 TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndNoticesAFullDisk) {
   start_cluster({.node_count = 3, .enable_fault_injection = true});
   start_prometheus();
-  create_match(0, "secret-match-id");
+  const std::size_t primary = get_node_index(create_match(0, "secret-match-id").primary);
   http.call({.url = get_url(0) + "/secret-path"});
   for (const std::string& selector :
        find_all(*read_file(kAlertFile), R"((tickwire_\w+(\{[^}]*\})?))")) {
@@ -65,7 +65,9 @@ TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndNoticesAFullDisk)
   }
   for (const std::string stage : {"start", "replication", "release"}) {
     EXPECT_TRUE(wait_until([&] {
-      return has_samples("tickwire_tick_" + stage + "_delay_seconds_count > 0");
+      return !find_all(http.call({.url = get_url(primary) + "/metrics"}).body,
+                       "tickwire_tick_" + stage + "_delay_seconds_count ([1-9])")
+                  .empty();
     })) << stage;
   }
 

@@ -155,12 +155,14 @@ TEST_F(NodeHealthTest, StalledNodeExitsAsTheFirstProcessOfAContainer) {
       "launcher",
       fmt::format("#!/bin/sh\nexec unshare -rp --kill-child '{}' \"$@\"\n", kTestServer));
   std::filesystem::permissions(launcher, std::filesystem::perms::owner_all);
-  ASSERT_TRUE(cluster->add_node(launcher).is_ok());
-  create_match(0, "m");
-  cluster->set_node_conditions(1, {.extra_tick_cost = 1h});
+  // Only a primary is sure to run the game, so every candidate is such a process.
+  cluster->signal_node(0, SIGKILL);
+  ASSERT_TRUE(cluster->add_node(launcher).is_ok() && cluster->add_node(launcher).is_ok());
+  const std::size_t primary = get_node_index(create_match(1, "m").primary);
+  cluster->set_node_conditions(primary, {.extra_tick_cost = 1h});
 
-  ASSERT_TRUE(wait_for_log_text(1, "worker_stalled"));
-  EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(1); }));
+  ASSERT_TRUE(wait_for_log_text(primary, "worker_stalled"));
+  EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(primary); }));
 }
 
 }  // namespace

@@ -56,20 +56,20 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) 
   start_cluster({.node_count = 3,
                  .enable_fault_injection = true,
                  .node_arguments = {"--drain-timeout-s=3600"}});
-  create_match(0, "m");
-  EXPECT_EQ(http.call({.url = get_url(0) + "/healthz"}).status_code, 200);
+  const std::size_t primary = get_node_index(create_match(0, "m").primary);
+  EXPECT_EQ(http.call({.url = get_url(primary) + "/healthz"}).status_code, 200);
 
-  cluster->set_node_conditions(0, {.extra_tick_cost = 1h});
+  cluster->set_node_conditions(primary, {.extra_tick_cost = 1h});
   Status status;
   EXPECT_TRUE(wait_until([&] {
-    status = api->call(get_url(0), GetMatchRequest{"m"}).status;
+    status = api->call(get_url(primary), GetMatchRequest{"m"}).status;
     return !status.is_ok();
   }));
   EXPECT_THAT(status.get_message(), testing::HasSubstr("is stalled"));
-  EXPECT_TRUE(
-      wait_until([&] { return http.call({.url = get_url(0) + "/healthz"}).status_code == 503; }));
-  EXPECT_TRUE(wait_for_log_text(0, "worker_stalled"));
-  EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(0); }));
+  EXPECT_TRUE(wait_until(
+      [&] { return http.call({.url = get_url(primary) + "/healthz"}).status_code == 503; }));
+  EXPECT_TRUE(wait_for_log_text(primary, "worker_stalled"));
+  EXPECT_TRUE(wait_until([&] { return !cluster->is_node_running(primary); }));
 }
 
 TEST_F(OperationsTest, InputThatBlocksForeverEvictsItsPlayerAndStallsOneWorker) {

@@ -5,7 +5,6 @@
 #include <ctime>
 #include <thread>
 
-#include "match/fault_injection.h"
 #include "support/test_game.h"
 #include "tickwire/server.h"
 
@@ -57,14 +56,12 @@ class LoopingGame : public tickwire::test::TestGame {
   }
 };
 
+// A sanitizer would report a segmentation fault in the log, which the tests require to be JSON.
 class UnrestorableGame : public tickwire::test::TestGame {
  public:
   using TestGame::TestGame;
 
-  tickwire::Status load(tickwire::ByteSpan /*saved*/) override {
-    tickwire::raise_segmentation_fault();
-    return {};
-  }
+  tickwire::Status load(tickwire::ByteSpan /*saved*/) override { std::abort(); }
 };
 
 }  // namespace
@@ -87,7 +84,7 @@ int main(int argc, char** argv) {
       return tickwire::Status(tickwire::StatusCode::kNotFound, "cannot open dust.map");
     }
     if (info.match_id == "crashes-in-load") {
-      tickwire::raise_segmentation_fault();
+      std::abort();
     }
     if (info.match_id == "slow-load") {
       std::this_thread::sleep_for(std::chrono::seconds(7));  // Longer than any request's timeout.
