@@ -68,8 +68,7 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
   const TimePoint wakeup_time = read_monotonic_clock();
   return {.has_peer_input = entries[0].revents != 0 || wakeup_time >= release_time,
           .has_client_input = entries[2].revents != 0 || entries[3].revents != 0 ||
-                              (is_polling_clients &&
-                               wakeup_time >= last_client_poll_time_ + kMinClientPollInterval)};
+                              wakeup_time >= client_poll_time};
 }
 
 }  // namespace tickwire

@@ -9,9 +9,7 @@ namespace tickwire {
 
 // While client datagrams arrive, they do not wake the worker, and it reads them at least this
 // often.
-inline constexpr Duration kClientPollInterval = 10ms;
-// A worker that wakes for another reason reads them after this interval.
-inline constexpr Duration kMinClientPollInterval = 3ms;
+inline constexpr Duration kClientPollInterval = 4ms;
 
 class WorkerNetwork {
  public:
