@@ -44,3 +44,17 @@ they alone would push the snapshot into a second datagram.
 | No repeats that split a snapshot (eight matches) | 649 to 648 | 84.9 to 83.9 | 64.8 to 65.3 |
 
 Long bursts pay for it: with 10% Gilbert loss, event lag p99 rose from 111 to 116 ms at a 120 ms round trip, and from 115 to 129 ms at 200 ms.
+
+## On real processes
+
+`peak` with an MTU of 1,500, on one machine with 32 cores. "Before" is 1a54c7b, which has path MTU discovery. The idle rows are
+alternating runs with seeds 21, 22 and 23, and the busy rows one run each at a load average of 36.
+
+| Machine | Build | Datagrams/s (limit 85) | Event lag p50, ms | p99 (limit 68) | View lag p99.9 (limit 100) | kbit/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Idle | Before | 85.4 / 85.6 / 86.7 | 11.5 / 11.5 / 11.3 | 65.5 / 65.1 / 64.9 | 97.6 / 97.5 / 98.1 | 657 / 662 / 674 |
+| Idle | 3f5e099 | 83.8 / 83.9 / 84.6 | 11.6 / 11.4 / 11.4 | 66.1 / 65.8 / 66.3 | 96.9 / 96.5 / 96.7 | 649 / 652 / 664 |
+| Busy | Before | 104.5 | 14.6 | 67.3 | 98.5 | 676 |
+| Busy | After | 84.3 | 13.4 | **68.6** | 99.0 | 650 |
+
+So where saves take about 3 ms, the rule saves a fifth of the datagrams and misses the bound on event lag by 0.6 ms. It was not measured across machines.

@@ -101,3 +101,16 @@ Under that limit, clients now also send only as often as they receive, and event
 | `peak`: render age p50 and input lag p50, ms (`sim`) | no rise | 136.3, 22.7 | 135.1, 22.8 |
 | `peak`: kbit/s (`sim`) | goal 600 | 666 | 652, a [miss](snapshot-bytes.md#the-last-2) |
 | `peak` with an MTU of 1,500: datagrams/s (`sim`) | 85 | | 83.9 |
+
+On real processes, with seeds 73, 74 and 75, on a busy machine:
+
+| Bound | Limit | Measured |
+| --- | --- | --- |
+| `near_capacity`: `dsl`, view lag p99.9, ms | 100 | 65 / 66 / 68 |
+| `narrow` | 100 | 79 / 77 / 76 |
+| `far_bursty`, above the floor | 45 | 29 / 33 / 31 |
+| `byte_cap`: kbit/s, mean | 540 | 482 / 481 / 479 |
+| `byte_cap`: kbit/s, p99 | 580 | 554 / 554 / 549 |
+| `byte_cap`: view lag p99.9, ms | 100 | 74 / 75 / 73 |
+
+[event-timing.md](event-timing.md#on-real-processes) has the real runs of `peak`.

@@ -136,5 +136,9 @@ within about 6% of their entropy, 103 of indices, 11 of code tables and 12 of ch
 | Acknowledging each snapshot at once | 3% (estimated), for twice the datagrams that a server receives | No |
 | Objects that enter the view, relative to the edge of the view | About 4 bits on 15 records, 0.6% (estimated). The client would need the relevance rule | No |
 
+The first form of the shorter header made a first shard one byte smaller than the later ones. Segmentation offload needs equal sizes, so
+a match tick took 97 messages instead of 69. The simulator does not model that, and only a profile showed it. Later shards now omit
+their offset too (3f5e099).
+
 No lossless change that was found reaches 600 with acknowledged baselines. A [cap](send-policy.md) does: at 560 kbit/s the same link takes a
 mean of 483, and view lag p99.9 rises from 99 to 131 ms.
