@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "common/histogram.h"
-#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/json_mapping.h"
 #include "runtime/local/local_cluster.h"
 #include "runtime/system/system.h"
@@ -128,10 +128,8 @@ Json measure_end_wave(const LocalCluster& cluster, int match_count) {
   }
   Duration max_read_time{};
   HttpClient http;
-  HttpCall read = encode_etcd_request({.key = "probe"}, "/");
-  read.url = cluster.get_etcd_endpoints().front() + read.url;
   for (TimePoint now; (now = read_monotonic_clock()) < start_time + kEndWaveTime;) {
-    http.call(read);
+    static_cast<void>(fetch_etcd_key(http, cluster.get_etcd_endpoints().front(), "/probe", 5s));
     max_read_time = std::max(max_read_time, read_monotonic_clock() - now);
     std::this_thread::sleep_until(now + 20ms);
   }

@@ -49,6 +49,8 @@ if(TICKWIRE_BUILD_SERVER)
   target_include_directories(tickwire_node SYSTEM PRIVATE ${ROBIN_MAP_INCLUDE_DIRECTORY})
   tickwire_add_module(runtime tickwire_node CURL::libcurl PkgConfig::microhttpd
     prometheus-cpp::core spdlog::spdlog Threads::Threads tomlplusplus::tomlplusplus PkgConfig::xdp)
+  find_path(PROTOZERO_INCLUDE_DIRECTORY protozero/pbf_reader.hpp REQUIRED)
+  target_include_directories(tickwire_runtime SYSTEM PRIVATE ${PROTOZERO_INCLUDE_DIRECTORY})
   include(${PROJECT_SOURCE_DIR}/cmake/xdp_program.cmake)
   tickwire_add_module(cli tickwire_runtime tickwire_client CLI11::CLI11)
   target_compile_definitions(tickwire_cli PRIVATE TICKWIRE_VERSION="${PROJECT_VERSION}")

@@ -2,6 +2,7 @@
 
 #include "replication/memory_store.h"
 #include "runtime/etcd/etcd_client.h"
+#include "runtime/local/local_certificates.h"
 #include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
 
@@ -10,11 +11,17 @@ namespace {
 
 using Kind = StoreRequest::Kind;
 
-class EtcdTest : public DirectoryTest {
+// The parameter enables TLS, and so selects gRPC instead of the JSON gateway.
+class EtcdTest : public DirectoryTest, public testing::WithParamInterface<bool> {
  protected:
   void start_etcd(std::size_t member_count, Duration timeout) {
-    etcd = *LocalEtcd::start({get_path(), member_count});
-    client.emplace(EtcdOptions{.endpoints = etcd->get_endpoints()});
+    if (GetParam()) {
+      ASSERT_TRUE(create_local_certificate(get_path(), "ca", "").is_ok());
+      ASSERT_TRUE(create_local_certificate(get_path(), "etcd", "ca").is_ok());
+      tls = get_local_tls_files(get_path(), "ca", "etcd");
+    }
+    etcd = *LocalEtcd::start({.directory = get_path(), .member_count = member_count, .tls = tls});
+    client.emplace(EtcdOptions{.endpoints = etcd->get_endpoints(), .tls = tls});
     attempt_timeout = timeout;
   }
 
@@ -33,6 +40,7 @@ class EtcdTest : public DirectoryTest {
     return response.entries;
   }
 
+  TlsClientOptions tls;
   std::unique_ptr<LocalEtcd> etcd;
   std::optional<EtcdClient> client;
   Duration attempt_timeout{};
@@ -40,7 +48,7 @@ class EtcdTest : public DirectoryTest {
 };
 
 // The simulator's results hold for production only if the two stores agree.
-TEST_F(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
+TEST_P(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
   start_etcd(1, kTestTimeout);
   MemoryStore model;
   std::vector<Revision> etcd_revisions{0};  // By the model's revision.
@@ -70,7 +78,7 @@ TEST_F(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
   }
 }
 
-TEST_F(EtcdTest, ExactlyOneOfManyConcurrentWritersWins) {
+TEST_P(EtcdTest, ExactlyOneOfManyConcurrentWritersWins) {
   start_etcd(1, kTestTimeout);
   std::vector<std::future<StoreResponse>> responses;
   responses.reserve(300);
@@ -84,7 +92,7 @@ TEST_F(EtcdTest, ExactlyOneOfManyConcurrentWritersWins) {
   EXPECT_EQ(seen_values.size(), 1);
 }
 
-TEST_F(EtcdTest, WritesGoOnAfterTheLeaderIsPausedOrKilled) {
+TEST_P(EtcdTest, WritesGoOnAfterTheLeaderIsPausedOrKilled) {
   start_etcd(3, 200ms);
   Revision revision = 0;
   for (const int signal_number : {SIGSTOP, SIGKILL}) {
@@ -99,6 +107,36 @@ TEST_F(EtcdTest, WritesGoOnAfterTheLeaderIsPausedOrKilled) {
     etcd->get_members()[*leader].send_signal(SIGCONT);
   }
 }
+
+TEST_P(EtcdTest, AlarmAppearsInTheStatusAndAfterARefusedWrite) {
+  start_etcd(1, kTestTimeout);
+  HttpClient http(tls, ConnectionPolicy::kLowLatency);
+  const std::string& endpoint = etcd->get_endpoints()[0];
+  ASSERT_EQ(http.call({"POST",
+                       endpoint + "/v3/maintenance/alarm",
+                       R"({"action":"ACTIVATE","alarm":"NOSPACE","memberID":"1"})",
+                       {},
+                       kTestTimeout})
+                .status_code,
+            200);
+
+  const EtcdMemberStatus status = *fetch_etcd_status(http, endpoint, kTestTimeout);
+  EXPECT_THAT(status, testing::FieldsAre(testing::StartsWith("3."), testing::Ne(0), testing::Ne(0),
+                                         true, true, 1, testing::ElementsAre("NOSPACE")));
+  EXPECT_FALSE(submit({Kind::kCompareAndSwap, "key", "value", 0}).get().is_answered);
+  EXPECT_THAT(client->get_health().alarm, is_error(StatusCode::kUnavailable, "NOSPACE"));
+}
+
+// Larger than the flow-control window of a new HTTP/2 stream.
+TEST_P(EtcdTest, LargeValueIsReadBack) {
+  start_etcd(1, kTestTimeout);
+  const std::string value(500'000, 'v');
+
+  EXPECT_TRUE(execute({Kind::kCompareAndSwap, "key", value, 0}).at(0).value == value);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, EtcdTest, testing::Bool(),
+                         [](const auto& test) { return test.param ? "Grpc" : "Gateway"; });
 
 }  // namespace
 }  // namespace tickwire::test

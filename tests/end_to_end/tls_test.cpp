@@ -1,5 +1,5 @@
 // A node between an https backend and an etcd that requires client certificates.
-#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/local/local_certificates.h"
 #include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
@@ -61,7 +61,7 @@ class TlsTest : public DirectoryTest {
 TEST_F(TlsTest, EtcdAndItsClientVerifyEachOther) {
   create_certificate("stranger", "other-ca");
   const auto can_read_status = [&](TlsClientOptions tls) {
-    HttpClient client(std::move(tls));
+    HttpClient client(std::move(tls), ConnectionPolicy::kLowLatency);
     return fetch_etcd_status(client, etcd->get_endpoints()[0], kTestTimeout).is_ok();
   };
 

@@ -1,7 +1,7 @@
 // Decodes HTTP API requests and etcd replies. The input mutates a valid request of any route.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/api_codec.h"
 
 namespace tickwire {
@@ -44,8 +44,19 @@ void fuzz_etcd_reply(FuzzedDataProvider& input) {
                   .body = R"({"header":{},"message":"m","responses":[{"response_range":{"kvs":)"
                           R"([{"key":"L2E=","value":"Yg==","mod_revision":"7"}]}}]})"};
   mutate_text(input, reply.body);
-  check(!decode_etcd_reply(reply, "/").is_ok() || reply.status_code == 200,
+  check(!get_gateway_protocol().decode_reply(reply, StoreRequest::Kind::kGet, "/").is_ok() ||
+            reply.status_code == 200,
         "an error counts as an answer");
+
+  const std::string message = input.ConsumeRandomLengthString(127);
+  reply.body = std::string(4, '\0') + static_cast<char>(message.size()) + message;
+  reply.headers["grpc-status"] = input.ConsumeBool() ? "0" : "14";
+  const auto kind =
+      input.PickValueInArray({StoreRequest::Kind::kGet, StoreRequest::Kind::kCompareAndSwap});
+  const bool is_answer = get_grpc_protocol().decode_reply(reply, kind, "/").is_ok() ||
+                         get_grpc_protocol().decode_status(reply).is_ok();
+  check(!is_answer || (reply.status_code == 200 && reply.headers["grpc-status"] == "0"),
+        "a gRPC error counts as an answer");
 }
 
 }  // namespace

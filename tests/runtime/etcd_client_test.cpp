@@ -3,7 +3,7 @@
 
 #include <future>
 
-#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/http_server.h"
 #include "runtime/local/port_reservation.h"
 #include "runtime/process/fault_file.h"
@@ -92,16 +92,43 @@ TEST_F(EtcdClientTest, DestructorAnswersPendingRequests) {
 }
 
 TEST(EtcdGatewayTest, UnexpectedReplyIsAnErrorAndNeverAMissingKey) {
+  const auto decode_reply = [](const HttpReply& reply) {
+    return get_gateway_protocol().decode_reply(reply, StoreRequest::Kind::kGet, "/");
+  };
   for (const char* body :
        {"", "OK", "{}", "[]", R"({"error":"e","code":14})", R"({"header":{},"responses":[]})",
         R"({"header":{},"kvs":[{"key":"?"}]})",
         R"({"header":{},"kvs":[{"key":"L2E=","mod_revision":"x"}]})"}) {
-    EXPECT_FALSE(decode_etcd_reply({.status_code = 200, .body = body}, "/").is_ok()) << body;
+    EXPECT_FALSE(decode_reply({.status_code = 200, .body = body}).is_ok()) << body;
   }
-  EXPECT_THAT(decode_etcd_reply(
-                  {.status_code = 429, .body = R"({"message":"database space exceeded"})"}, "/")
+  EXPECT_THAT(decode_reply({.status_code = 429, .body = R"({"message":"database space exceeded"})"})
                   .get_status(),
               is_error(StatusCode::kUnavailable, "database space exceeded"));
+}
+
+TEST(EtcdGrpcTest, UnexpectedReplyIsAnErrorAndNeverAMissingKey) {
+  using namespace std::string_literals;
+  using enum StoreRequest::Kind;
+  const auto decode_reply = [](std::map<std::string, std::string> headers, std::string body,
+                               StoreRequest::Kind kind = kGet) {
+    return get_grpc_protocol()
+        .decode_reply({.status_code = 200, .headers = std::move(headers), .body = std::move(body)},
+                      kind, "/")
+        .get_status();
+  };
+  const std::string missing_key = "\0\0\0\0\2\x0a\0"s;  // A response with only a header.
+  ASSERT_TRUE(decode_reply({{"grpc-status", "0"}}, missing_key).is_ok());
+
+  for (const std::string& body : {""s, "\0\0\0\0\0"s, "\0\0\0\0\4\x0a\0"s, "\1\0\0\0\2\x0a\0"s,
+                                  "\0\0\0\0\4\x0a\0\x12\7"s, "\0\0\0\0\4\x0a\0\x12\0"s}) {
+    EXPECT_THAT(decode_reply({{"grpc-status", "0"}}, body),
+                is_error(StatusCode::kDataLoss, "malformed"))
+        << testing::PrintToString(body);
+  }
+  EXPECT_FALSE(decode_reply({{"grpc-status", "0"}}, missing_key, kCompareAndSwap).is_ok());
+  EXPECT_THAT(decode_reply({}, missing_key), is_error(StatusCode::kUnavailable, "no gRPC status"));
+  EXPECT_THAT(decode_reply({{"grpc-status", "14"}, {"grpc-message", "no leader"}}, missing_key),
+              is_error(StatusCode::kUnavailable, "no leader"));
 }
 
 }  // namespace

@@ -40,20 +40,24 @@ void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
   }
   // A worker submits between two ticks, so the client's thread does the encoding.
   http_client_.schedule_task(TimePoint(), [=, this] {
-    HttpCall call = encode_etcd_request(attempt.request, options_.key_prefix);
-    call.url = options_.endpoints.at(attempt.member_index) + call.url;
+    const std::string& endpoint = options_.endpoints.at(attempt.member_index);
+    const EtcdProtocol* const protocol = &select_etcd_protocol(endpoint);
+    HttpCall call = protocol->encode_request(attempt.request, options_.key_prefix);
+    call.url = endpoint + call.url;
     call.timeout = std::max<Duration>(attempt.timeout, 1ms);
     http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
       if (load_faults(faults_).blocks_cluster_input) {
         time_out();
         return;
       }
+      Result<std::vector<StoreEntry>> entries =
+          protocol->decode_reply(reply, attempt.request.kind, options_.key_prefix);
       // The next probe may be seconds away.
-      if (is_out_of_space(reply)) {
+      if (is_out_of_space(entries.get_status())) {
         record_status(attempt.member_index,
                       EtcdMemberStatus{.has_leader = true, .alarms = {"NOSPACE"}});
       }
-      finish(decode_etcd_reply(reply, options_.key_prefix));
+      finish(std::move(entries));
     });
   });
 }
@@ -73,11 +77,12 @@ void EtcdClient::schedule_probe(std::size_t member_index, TimePoint time) {
     if (load_faults(faults_).blocks_cluster_output) {
       return;
     }
-    HttpCall call = encode_etcd_status_request();
+    const EtcdProtocol* const protocol = &select_etcd_protocol(options_.endpoints[member_index]);
+    HttpCall call = protocol->encode_status_request();
     call.url = options_.endpoints[member_index] + call.url;
     call.timeout = kProbeTimeout;
     http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
-      record_status(member_index, decode_etcd_status(reply));
+      record_status(member_index, protocol->decode_status(reply));
     });
   });
 }

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "replication/config_store.h"
-#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/process/fault_injector.h"
 
 namespace tickwire {

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <map>
 
-#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/json_mapping.h"
 #include "runtime/process/diagnostics.h"
 #include "runtime/system/text_encoding.h"
@@ -115,7 +115,7 @@ std::vector<Finding> diagnose_member(HttpClient& client, const std::string& endp
 }  // namespace
 
 std::vector<Finding> diagnose_etcd(const EtcdOptions& options) {
-  HttpClient client(options.tls);
+  HttpClient client(options.tls, ConnectionPolicy::kLowLatency);
   std::vector<Finding> findings;
   std::map<std::string, EtcdMemberStatus> members;
   for (const std::string& endpoint : options.endpoints) {

@@ -1,8 +1,8 @@
-#include "runtime/etcd/etcd_gateway.h"
-
+// The JSON messages of etcd's v3 HTTP gateway.
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/system/text_encoding.h"
 
 namespace tickwire {
@@ -43,37 +43,18 @@ std::string read_bytes(const json& object, const char* name) {
   return decode_standard_base64(object.value(name, "")).value();
 }
 
-// An alarm appears among the errors as "memberID:1234 alarm:NOSPACE ".
-std::vector<std::string> read_alarms(const json& status) {
-  const std::string label = "alarm:";
-  std::vector<std::string> alarms;
-  for (const std::string& error : status.value("errors", std::vector<std::string>())) {
-    if (const std::size_t offset = error.find(label); offset != std::string::npos) {
-      alarms.push_back(
-          error.substr(offset + label.size(), error.find(' ', offset) - offset - label.size()));
-    }
-  }
-  return alarms;
-}
-
 // Returns the remedy for an etcd that is set up in a way that Tickwire cannot use, or "".
 std::string_view find_setup_hint(const HttpReply& reply) {
   if (reply.status_code == 404) {
     return "; its JSON gateway is off, which is the default of etcd 3.4 with --config-file: add "
            "`enable-grpc-gateway: true` to that file";
   }
-  // The second is the answer to a client certificate with a common name.
-  if (reply.body.find("user name is empty") != std::string::npos ||
-      reply.body.find("CommonName of client") != std::string::npos) {
-    return "; Tickwire does not use etcd's users: run `etcdctl auth disable`, and restrict access "
-           "with --client-cert-auth";
-  }
-  return "";
+  return find_etcd_user_hint(reply.body);
 }
 
 // Calls `read(body)` for a successful reply, and turns a malformed body into an error.
 template <class Function>
-auto decode_reply(const HttpReply& reply, const Function& read) -> Result<decltype(read(json()))> {
+auto decode_body(const HttpReply& reply, const Function& read) -> Result<decltype(read(json()))> {
   TICKWIRE_RETURN_IF_ERROR(reply.transport_status);
   try {
     const json body = json::parse(reply.body, nullptr, false);
@@ -89,71 +70,67 @@ auto decode_reply(const HttpReply& reply, const Function& read) -> Result<declty
   }
 }
 
+class GatewayProtocol final : public EtcdProtocol {
+ public:
+  [[nodiscard]] HttpCall encode_request(const StoreRequest& request,
+                                        const std::string& key_prefix) const override {
+    const std::string key = encode_standard_base64(key_prefix + request.key);
+    // With this header, a member without a leader refuses at once instead of hanging.
+    HttpCall call{
+        .method = "POST", .url = "/v3/kv/range", .headers = {"Grpc-Metadata-hasleader: true"}};
+    if (request.kind == Kind::kGet) {
+      call.body = json{{"key", key}}.dump();
+    } else if (request.kind == Kind::kList) {
+      call.body = encode_list(request, key_prefix).dump();
+    } else {
+      call.url = "/v3/kv/txn";
+      call.body = encode_write(request, key).dump();
+    }
+    return call;
+  }
+
+  [[nodiscard]] Result<std::vector<StoreEntry>> decode_reply(
+      const HttpReply& reply, Kind /*kind*/, const std::string& key_prefix) const override {
+    return decode_body(reply, [&](const json& body) {
+      const json* range = &body;
+      if (const auto responses = body.find("responses"); responses != body.end()) {
+        range = &responses->at(responses->size() - 1).at("response_range");
+      }
+      std::vector<StoreEntry> entries;
+      for (const json& entry : range->value("kvs", json::array())) {
+        entries.push_back({read_bytes(entry, "key").substr(key_prefix.size()),
+                           read_bytes(entry, "value"), read_integer(entry, "mod_revision")});
+      }
+      return entries;
+    });
+  }
+
+  [[nodiscard]] HttpCall encode_status_request() const override {
+    return {.method = "POST", .url = "/v3/maintenance/status", .body = "{}"};
+  }
+
+  [[nodiscard]] Result<EtcdMemberStatus> decode_status(const HttpReply& reply) const override {
+    return decode_body(reply, [](const json& body) {
+      const std::uint64_t leader_id = read_integer(body, "leader");
+      const json& header = body.at("header");
+      const std::uint64_t member_id = read_integer(header, "member_id");
+      return EtcdMemberStatus{
+          .version = body.value("version", ""),
+          .cluster_id = read_integer(header, "cluster_id"),
+          .member_id = member_id,
+          .has_leader = leader_id != 0,
+          .is_leader = leader_id == member_id,
+          .revision = read_integer(header, "revision"),
+          .alarms = parse_etcd_alarms(body.value("errors", std::vector<std::string>()))};
+    });
+  }
+};
+
 }  // namespace
 
-HttpCall encode_etcd_request(const StoreRequest& request, const std::string& key_prefix) {
-  const std::string key = encode_standard_base64(key_prefix + request.key);
-  // With this header, a member without a leader refuses at once instead of hanging.
-  HttpCall call{
-      .method = "POST", .url = "/v3/kv/range", .headers = {"Grpc-Metadata-hasleader: true"}};
-  if (request.kind == Kind::kGet) {
-    call.body = json{{"key", key}}.dump();
-  } else if (request.kind == Kind::kList) {
-    call.body = encode_list(request, key_prefix).dump();
-  } else {
-    call.url = "/v3/kv/txn";
-    call.body = encode_write(request, key).dump();
-  }
-  return call;
-}
-
-Result<std::vector<StoreEntry>> decode_etcd_reply(const HttpReply& reply,
-                                                  const std::string& key_prefix) {
-  return decode_reply(reply, [&](const json& body) {
-    const json* range = &body;
-    if (const auto responses = body.find("responses"); responses != body.end()) {
-      range = &responses->at(responses->size() - 1).at("response_range");
-    }
-    std::vector<StoreEntry> entries;
-    for (const json& entry : range->value("kvs", json::array())) {
-      entries.push_back({read_bytes(entry, "key").substr(key_prefix.size()),
-                         read_bytes(entry, "value"), read_integer(entry, "mod_revision")});
-    }
-    return entries;
-  });
-}
-
-// An oversized request gets the same status code.
-bool is_out_of_space(const HttpReply& reply) {
-  return reply.status_code != 200 &&
-         reply.body.find("database space exceeded") != std::string::npos;
-}
-
-HttpCall encode_etcd_status_request() {
-  return {.method = "POST", .url = "/v3/maintenance/status", .body = "{}"};
-}
-
-Result<EtcdMemberStatus> decode_etcd_status(const HttpReply& reply) {
-  return decode_reply(reply, [](const json& body) {
-    const std::uint64_t leader_id = read_integer(body, "leader");
-    const json& header = body.at("header");
-    const std::uint64_t member_id = read_integer(header, "member_id");
-    return EtcdMemberStatus{.version = body.value("version", ""),
-                            .cluster_id = read_integer(header, "cluster_id"),
-                            .member_id = member_id,
-                            .has_leader = leader_id != 0,
-                            .is_leader = leader_id == member_id,
-                            .revision = read_integer(header, "revision"),
-                            .alarms = read_alarms(body)};
-  });
-}
-
-Result<EtcdMemberStatus> fetch_etcd_status(HttpClient& client, const std::string& endpoint,
-                                           Duration timeout) {
-  HttpCall call = encode_etcd_status_request();
-  call.url = endpoint + call.url;
-  call.timeout = timeout;
-  return decode_etcd_status(client.call(std::move(call)));
+const EtcdProtocol& get_gateway_protocol() {
+  static const GatewayProtocol kProtocol;
+  return kProtocol;
 }
 
 }  // namespace tickwire

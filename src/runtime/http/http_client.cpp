@@ -56,7 +56,8 @@ std::size_t append_to_body(char* data, std::size_t /*item_size*/, std::size_t si
 std::map<std::string, std::string> read_headers(CURL* handle) {
   std::map<std::string, std::string> headers;
   for (curl_header* header = nullptr;
-       (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;) {
+       (header = curl_easy_nextheader(handle, CURLH_HEADER | CURLH_TRAILER, -1, header)) !=
+       nullptr;) {
     std::string name = header->name;
     std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
     headers[name] = header->value;
@@ -114,6 +115,8 @@ HttpClient::~HttpClient() {
 }
 
 void HttpClient::submit(HttpCall call, Callback callback) {
+  check(!call.is_grpc || policy_ == ConnectionPolicy::kLowLatency,
+        "HttpCall::is_grpc needs the HTTP/2 of ConnectionPolicy::kLowLatency");
   schedule_task(TimePoint(),
                 [this, call = std::move(call), callback = std::move(callback)]() mutable {
                   const TimePoint deadline = read_monotonic_clock() + call.timeout;
@@ -196,7 +199,10 @@ void HttpClient::start_transfer(HttpCall call, Callback callback,
     curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
-    request.headers.insert(request.headers.end(), {"Content-Type: application/json", "Expect:"});
+    request.headers.insert(
+        request.headers.end(),
+        {request.is_grpc ? "Content-Type: application/grpc" : "Content-Type: application/json",
+         "Expect:"});
   }
   for (const std::string& header : request.headers) {
     transfer->headers.reset(curl_slist_append(transfer->headers.release(), header.c_str()));

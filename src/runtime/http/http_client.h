@@ -26,16 +26,17 @@ struct TlsClientOptions {
 struct HttpCall {
   std::string method = "GET";
   std::string url;
-  std::string body;  // JSON.
+  std::string body;
   std::vector<std::string> headers;
   Duration timeout = 5s;
+  bool is_grpc = false;  // Needs https and kLowLatency. If false, `body` is JSON.
 };
 
 struct HttpReply {
   Status transport_status;  // kUnavailable if no complete reply arrived.
   bool was_sent = true;     // False only if the server cannot have received the request.
   int status_code = 0;
-  std::map<std::string, std::string> headers;  // The names are in lower case.
+  std::map<std::string, std::string> headers;  // And trailers. The names are in lower case.
   std::string body;
 };
 

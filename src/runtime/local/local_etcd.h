@@ -27,7 +27,8 @@ class LocalEtcd {
   Result<std::size_t> find_leader();
 
  private:
-  explicit LocalEtcd(const TlsClientOptions& tls) : http_client_(tls) {}
+  explicit LocalEtcd(const TlsClientOptions& tls)
+      : http_client_(tls, ConnectionPolicy::kLowLatency) {}
   Status start_members(const LocalEtcdOptions& options);
 
   PortReservation ports_;

@@ -9,7 +9,7 @@
 #include "common/histogram.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/disk/key_directory.h"
-#include "runtime/etcd/etcd_gateway.h"
+#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/local/port_reservation.h"
 #include "runtime/network/udp_socket.h"
 #include "runtime/network/xdp/xdp_channel.h"
@@ -29,14 +29,11 @@ Finding make_finding(std::string check, const Status& error) {
 }
 
 Finding check_etcd_read(const EtcdOptions& options) {
-  HttpClient client(options.tls);
+  HttpClient client(options.tls, ConnectionPolicy::kLowLatency);
   Status status;
   for (const std::string& endpoint : options.endpoints) {
-    HttpCall call = encode_etcd_request({.key = "doctor"}, options.key_prefix);
-    call.url = endpoint + call.url;
-    call.timeout = 1s;
     const TimePoint start_time = read_monotonic_clock();
-    status = decode_etcd_reply(client.call(call), options.key_prefix).get_status();
+    status = fetch_etcd_key(client, endpoint, options.key_prefix + "doctor", 1s).get_status();
     const Duration latency = read_monotonic_clock() - start_time;
     if (status.is_ok()) {
       return {
