@@ -19,7 +19,7 @@ compare only within a column. Differences under about 40 us are noise.
 ## The regression: snapshots had stopped using GSO
 
 The new version cost 11 to 14% more than 44952ff at light load. The first profiles blamed the sessions and state frames, and
-showed `sendmmsg` only 0 to 190 us higher, which looked like noise. Counting the messages in each `sendmmsg` call showed the cause:
+showed `sendmmsg` from 30 us lower to 190 higher, which looked like noise. Counting the messages in each `sendmmsg` call showed the cause:
 
 | Per match tick, to clients | Messages | With GSO | To the same client as the previous message |
 | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ byte in later shards too. A test holds the sizes equal.
 | Before the fix | 2,424 | 2,281 | 2,422 | 2,241 |
 | After it | 2,310 | 2,165 | 2,210 | 2,075 |
 
-In three more runs, at a load that cost all builds snapshots, it gained 60, 68 and 208 us. CPU figures of the socket path from
+The build after the fix also has the other commits of those minutes. In three more runs, at a load that cost all builds snapshots, it gained 60, 68 and 208 us. CPU figures of the socket path from
 commits between 6902ea7 and 3f5e099 are too high.
 
 **About 5% remain at light load.** By the profile below, sessions take 25 us more, frames 15, the journal thread 15, and receiving,
@@ -58,7 +58,7 @@ copies and scheduling the rest. On a full worker no difference could be resolved
 | The second standby does not sync for events | 2,918 / 2,541 / 2,333 | 2,823 / 2,519 / 2,323 | Not on main. The journal threads fall from 325 / 278 / 244 to 237 / 205 / 177 us, but one slow disk would delay every event of a match. It needs a fallback timer, for 3% at most |
 
 On a lightly loaded worker the arena stays on state frames, although [they cost it slightly more](state-frames.md). The policy
-compares the primary's whole tick with about 210 us, and cold caches probably put it above that. The game and the frames then take 153 us instead of 128,
+compares the primary's whole tick with about 210 us, and cold caches probably put it above that. The game and the frames then take 152 us instead of 128,
 and nodes exchange 5.0 KB per tick instead of the 2.8 of 44952ff. A higher threshold would cost a game with 0.1 ms more simulation about
 200 us, so it stays. The better fix is to time only the game's step.
 
