@@ -167,10 +167,18 @@ TEST_F(PeerDelayTest, EqualLossOfAllMachinesIsIgnored) {
 
 TEST_F(PeerDelayTest, RecoveryIsQuickAndIsRemembered) {
   add_probes(1000, 40ms, 1ms);
-  add_probes(13, 1ms, 1ms);
+  add_probes(6, 1ms, 1ms);
   EXPECT_FALSE(delay.is_slow());
   EXPECT_TRUE(delay.was_slow_recently(now + 14s));
   EXPECT_FALSE(delay.was_slow_recently(now + 16s));
+}
+
+TEST_F(PeerDelayTest, EvidenceExpiresWithoutSamples) {
+  add_probes(100, 40ms, 1ms);
+  delay.update(now += 2s);
+  EXPECT_FALSE(delay.is_slow());
+  add_probes(1, 40ms, 1ms);
+  EXPECT_FALSE(delay.is_slow());
 }
 
 TEST_F(PeerDelayTest, SlownessMustShowAgainAfterAHandover) {

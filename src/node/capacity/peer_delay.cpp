@@ -26,6 +26,9 @@ constexpr int kPeerMeanSampleCount = 32;
 // samples.
 constexpr double kMaxSampleEvidence = 3;
 constexpr double kSlowEvidence = 20;
+constexpr double kRecoveredEvidence = 16;
+// A worker without replicas has no peer to probe, so no sample would refute its evidence.
+constexpr Duration kEvidenceLifetime = 1s;
 constexpr Duration kSlownessMemory = 15s;
 
 }  // namespace
@@ -88,6 +91,10 @@ void PeerDelay::record_queue(Duration delay, TimePoint now) {
 void PeerDelay::update(TimePoint now) {
   std::erase_if(
       peers_, [&](const auto& entry) { return entry.second.sample_time < now - kMemoryDuration; });
+  if (evidence_time_ < now - kEvidenceLifetime) {
+    evidence_ = 0;
+    is_slow_ = false;
+  }
   // A full queue delays and drops the probes, so the frames in it are samples too.
   if (const Peer* const witness = find_queue_witness()) {
     add_evidence(witness->base_round_trip + witness->standing_delay, now);
@@ -135,8 +142,9 @@ void PeerDelay::add_evidence(Duration latency, TimePoint now) {
   const double min_excess = has_queue(now) ? 0 : -1;
   const double excess =
       std::clamp(to_seconds(latency) / to_seconds(limit) - 1, min_excess, kMaxSampleEvidence);
+  evidence_time_ = now;
   evidence_ = std::clamp(evidence_ + excess, 0.0, kSlowEvidence);
-  is_slow_ = evidence_ >= (is_slow_ ? kSlowEvidence / 2 : kSlowEvidence);
+  is_slow_ = evidence_ >= (is_slow_ ? kRecoveredEvidence : kSlowEvidence);
   if (is_slow_) {
     slow_time_ = now;
   }

@@ -76,7 +76,8 @@ class PeerDelay {
   Duration congestion_hold_{};
   std::uint64_t queue_count_ = 0;
 
-  double evidence_ = 0;  // Of slowness, in units of the latency limit.
+  double evidence_ = 0;                         // Of slowness, in units of the latency limit.
+  TimePoint evidence_time_ = TimePoint::min();  // Of the last sample.
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
   int probe_sample_count_ = 0;  // Up to the length of the mean.
