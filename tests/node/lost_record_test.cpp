@@ -120,10 +120,31 @@ TEST_F(LostRecordTest, RecordThatARestartedStandbyRestoresDoesNotDiscardTheOther
   standby.kill();
   cluster->run_for(1s);
   append_events(read_page(live_events.size() + 1, get_primary_index()), live_events);
+  // The live members must not restore the record first.
+  const MatchConfig config = read_record();
+  for (const ReplicaEndpoint& member : get_members(config)) {
+    cluster->find_node(member.worker.node).set_conditions({.is_partitioned = true});
+  }
   delete_record();
   standby.restart();
+  ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 7s));
+  EXPECT_EQ(read_record().end_reason, kRestoredEndReason);
+  for (const ReplicaEndpoint& member : get_members(config)) {
+    cluster->find_node(member.worker.node).set_conditions({});
+  }
   cluster->run_for(5s);
   expect_complete_archive();
+}
+
+TEST_F(LostRecordTest, RestartedStandbyDoesNotAbortAMatchWhosePrimaryRestoresTheRecord) {
+  SimulatedNode& standby = cluster->find_node(match.standbys.at(0).worker.node);
+  standby.kill();
+  cluster->run_for(1s);
+  delete_record();
+  standby.restart();
+  cluster->run_for(10s);
+  EXPECT_EQ(read_record().phase, MatchPhase::kRunning);
+  EXPECT_THAT(find_holders(), IsEmpty());
 }
 
 TEST_F(LostRecordTest, EventsSurviveAStoreThatIsEmptiedOrRestoredUnderRunningNodes) {

@@ -12,6 +12,9 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
+// An unfinished copy may be of a match that plays on elsewhere, and restoring the record from it
+// aborts that match. So the primary gets this long to restore the record first.
+constexpr Duration kUnfinishedRestorationDelay = 5s;
 
 ListingOutcome make_obsolete_outcome(std::string_view proof) {
   return {.kind = Kind::kObsolete, .proof = proof};
@@ -126,7 +129,12 @@ void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary
     return;
   }
   if (is_own_store && !may_have_expired(context, summary)) {
-    restore_record(context, summary, callback);
+    if (summary.is_over || context.options.is_standalone) {
+      restore_record(context, summary, callback);
+    } else {
+      context.scheduler.run_after(kUnfinishedRestorationDelay,
+                                  [=, &context] { restore_record(context, summary, callback); });
+    }
     return;
   }
   find_deletion_evidence(context, summary, [=, &context](const Result<DeletionEvidence>& evidence) {
