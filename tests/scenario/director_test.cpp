@@ -27,6 +27,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   void start_run(std::string_view text, std::vector<std::string> overrides = {}) {
     overrides.insert(overrides.begin(), {"warmup_s=0", "duration_s=10", "match.player_count=4"});
     scenario = *parse_scenario(text, "test.toml", {}, overrides);
+    replies_.clear();
     director.emplace(scenario, *this, kStartTime);
   }
 
@@ -303,6 +304,35 @@ TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExcusesItsClients) {
   send_notice({.kind = Kind::kDisconnected, .reason = "match_aborted"});
 
   EXPECT_THAT(finish_run().failures, IsEmpty());
+}
+
+TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsUnlessThePrimaryWasLostDuringADivergence) {
+  for (const auto& [divergence_time, is_excused] : {std::pair(1000ms, false), {1900ms, true}}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {"simulation.game_variant=misdeclared"});
+    run_until(divergence_time);
+    report_event(1, NodeEventKind::kStandbyDiverged);
+    run_until(3s);
+    report_event(1, NodeEventKind::kMatchAborted, "lost");
+
+    EXPECT_EQ(finish_run().failures.empty(), is_excused) << is_excused;
+  }
+}
+
+TEST_F(DirectorTest, LevelLoadExcusesOnlyAStallOfItsOwnDuration) {
+  for (const auto& [load_time, deadline, failure_count] :
+       {std::tuple(100ms, 2s, 1), {3000ms, 2s, 0}, {3000ms, 5s, 1}}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {"cluster.standby_count=1",
+                             fmt::format("match.extra_load_cost_ms={}", load_time.count())});
+    run_until(2s + deadline);
+    EXPECT_EQ(list_commands<ExpectResume>().back().interval.get_duration(), 2s + load_time);
+    send_notice({.kind = Kind::kResumeMissed, .interval = {now - deadline, now}});
+
+    EXPECT_EQ(finish_run().failures.size(), failure_count) << load_time.count();
+  }
 }
 
 TEST_F(DirectorTest, DisconnectFailsUnlessTheLinkWasDown) {

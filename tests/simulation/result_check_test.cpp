@@ -37,7 +37,8 @@ TEST(ResultCheckTest, ResultThatLacksADeliveredEventFails) {
   PlayerRecord players;
   players.matches["m"].history = {.match_id = "m",
                                   .clients = {{.player_id = "p", .events = {{.sequence = 99}}}}};
-  EXPECT_THAT(check_results(cluster, {}, players, /*allows_data_loss=*/false),
+  EXPECT_THAT(check_results(cluster, {}, players,
+                            /*allows_data_loss=*/[](const std::string&) { return false; }),
               Contains(HasSubstr("lack event 99, which p received")));
 }
 

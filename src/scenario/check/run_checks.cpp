@@ -19,6 +19,8 @@ constexpr Duration kSessionTimeout = 10s;
 // A machine or store that has come back may need this long until it serves again.
 constexpr Duration kRecoveryTime = 3s;
 
+// A shorter level load leaves enough of kPrimaryFaultTimeout for the rest of a failover.
+constexpr Duration kMinExcusedLoadTime = 500ms;
 // A primary of a small cluster restores its deleted record within this time.
 constexpr Duration kRecordRestorationTime = 5s;
 
@@ -28,6 +30,8 @@ using Members = std::span<const PlacedReplica>;  // From the primary on.
 bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
   return takes_replicas(fault.action);
 }
+
+bool is_any_fault(const Fault& /*fault*/, const Scenario& /*scenario*/) { return true; }
 
 // A killed replica stays lost when its node restarts.
 std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& replica,
@@ -118,42 +122,47 @@ bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
 }
 
 // Any fault of a primary can start a takeover or a handover.
-bool was_primary_hit(const RunState& state, const TrackedMatch& match,
-                     const TimeInterval& interval) {
+bool was_primary_hit(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
+                     FaultFilter filter = is_any_fault) {
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
-    return !replicas.empty() &&
-           part.overlaps_any(list_hits(state, replicas.front(),
-                                       [](const Fault&, const Scenario&) { return true; }));
+    return !replicas.empty() && part.overlaps_any(list_hits(state, replicas.front(), filter));
   };
   return holds_in_any_configuration(match, interval, is_hit);
 }
 
-// Calls `predicate` for each part of `interval` in which the match may have had no record.
-bool holds_without_record(const TrackedMatch& match, const TimeInterval& interval,
-                          const auto& predicate) {
+// Without its record a match can neither change its primary nor replace its only standby.
+bool was_hit_without_record(const RunState& state, const TrackedMatch& match,
+                            const TimeInterval& interval) {
   return std::ranges::any_of(match.record_deletion_times, [&](TimePoint time) {
     const TimeInterval missing{time, time + kRecordRestorationTime};
-    return missing.overlaps(interval) && predicate(missing);
+    const TimeInterval extended = extend_start(missing, kPrimaryFaultTimeout);
+    return missing.overlaps(interval) && (was_primary_hit(state, match, extended) ||
+                                          was_only_standby_hit(state, match, extended));
   });
 }
 
-// A match cannot take over without its record. And a node that restarts may restore the record, as
-// aborted, from the log that it has recovered.
-bool was_hit_without_record(const RunState& state, const TrackedMatch& match,
-                            const TimeInterval& interval) {
-  return holds_without_record(match, interval, [&](const TimeInterval& missing) {
-    const TimeInterval extended = extend_start(missing, kPrimaryFaultTimeout);
-    const auto was_restarted = [&](int node_index) {
-      return std::ranges::any_of(
-          state.faults.get_faults(node_index), [&](const AppliedFault& applied) {
-            return is_kill(applied.fault.action) && extended.contains(applied.interval.end);
-          });
-    };
-    return std::ranges::any_of(std::views::iota(0, state.scenario.cluster.node_count),
-                               was_restarted) ||
-           state.faults.had_store_fault(extended) || was_primary_hit(state, match, extended) ||
-           was_only_standby_hit(state, match, extended);
+// A standby that has diverged cannot lead until the primary has sent it the full state.
+bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatch& match,
+                                        const TimeInterval& interval) {
+  return std::ranges::any_of(state.incidents, [&](const Incident& incident) {
+    const TimePoint time = incident.interval.start;
+    const TimeInterval recovery{time - kObservationDelay, time + kObservationDelay};
+    return incident.kind == Incident::Kind::kStandbyDiverged && incident.match == &match &&
+           was_primary_hit(state, match, recovery.intersect(interval), is_replica_loss);
   });
+}
+
+// True if faults during `interval` explain the match's abort.
+bool has_abort_cause(const RunState& state, const TrackedMatch& match,
+                     const TimeInterval& interval) {
+  // The replacement of a lost replica was listed but not complete, so the primary was the second.
+  const bool was_replacing = match.abort_reason == kMissingHistoryEndReason &&
+                             match.replica_loss_time &&
+                             was_primary_hit(state, match, interval, is_replica_loss);
+  return state.options.allows_aborts || match.has_crashed_game || was_replacing ||
+         has_lost_two_replicas(state, match, interval) ||
+         was_hit_without_record(state, match, interval) ||
+         was_primary_lost_during_divergence(state, match, interval);
 }
 
 // True if the match aborted, and the cause of the abort may precede `time`.
@@ -162,22 +171,20 @@ bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoi
     return false;
   }
   const TimeInterval cause_interval{match.end_time - kMaxAbortDelay, time};
-  return !cause_interval.is_empty() && (state.options.allows_aborts || match.has_crashed_game ||
-                                        has_lost_two_replicas(state, match, cause_interval) ||
-                                        was_hit_without_record(state, match, cause_interval));
+  return !cause_interval.is_empty() && has_abort_cause(state, match, cause_interval);
 }
 
 // A match that is down to one replica stalls until a new standby has loaded the game.
 bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
                                const TimeInterval& interval) {
   const Duration load_time = from_milliseconds(state.scenario.match.extra_load_cost_ms);
-  const TimeInterval extended = extend_start(interval, load_time);
+  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout + load_time);
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
     return replicas.size() == 2 && std::ranges::any_of(replicas, [&](const PlacedReplica& replica) {
              return part.overlaps_any(list_hits(state, replica, disables_replicas));
            });
   };
-  return load_time > Duration::zero() &&
+  return load_time >= kMinExcusedLoadTime &&
          (holds_in_any_configuration_or_proposal(match, extended, is_hit) ||
           has_two_hits(state, match, extended, disables_replicas));
 }
@@ -189,7 +196,6 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
   const int machine_count = state.scenario.cluster.get_machine_count();
   return was_abort_pending(state, match, interval.end) ||
-         was_waiting_for_game_load(state, match, extended) ||
          has_two_hits(state, match, extended, disables_replicas) ||
          was_hit_without_record(state, match, extended) ||
          state.faults.count_healthy_machines(extended) < std::min(machine_count, 2) ||
@@ -285,7 +291,7 @@ bool is_excused(const RunState& state, const Incident& incident) {
     case Incident::Kind::kUnanswered:
       return match.state == TrackedMatch::State::kAborted || match.has_ended_early ||
              was_token_refused_for_clock_jump(state, incident) ||
-             holds_without_record(match, interval, [](const TimeInterval&) { return true; }) ||
+             was_waiting_for_game_load(state, match, interval) ||
              !was_cluster_up(state, interval, replica_count) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
@@ -297,10 +303,14 @@ bool is_excused(const RunState& state, const Incident& incident) {
     case Incident::Kind::kResumeMissed:
       // The end is requested only once the clients have resumed and their inputs are acknowledged.
       return match.end_request_time < interval.end || has_later_fault(incident) ||
+             // The client has a second deadline, which is later by the load time.
+             (interval.get_duration() <= kPrimaryFaultTimeout &&
+              was_waiting_for_game_load(state, match, interval)) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
       return was_only_standby_hit(state, match, interval) ||
              was_handover_hit_by_election(state, match, interval) ||
+             was_waiting_for_game_load(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kStandbyDiverged:
       return state.scenario.simulation.game_variant == GameVariant::kMisdeclared;
@@ -322,15 +332,8 @@ std::string_view describe_check(Incident::Kind kind) {
 }
 
 bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
-  const TimeInterval cause_interval =
-      extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay);
-  // The replacement of a lost replica was listed but not complete, so the primary was the second.
-  const bool was_replacing = match.abort_reason == kMissingHistoryEndReason &&
-                             match.replica_loss_time &&
-                             was_primary_hit(state, match, cause_interval);
-  return state.options.allows_aborts || match.has_crashed_game || was_replacing ||
-         has_lost_two_replicas(state, match, cause_interval) ||
-         was_hit_without_record(state, match, cause_interval);
+  return has_abort_cause(state, match,
+                         extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
 }
 
 }  // namespace

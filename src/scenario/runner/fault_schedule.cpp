@@ -335,11 +335,19 @@ void FaultSchedule::handle_primary_fault(TrackedMatch& match, const Fault& fault
 }
 
 void FaultSchedule::expect_resume(const TrackedMatch& match) {
-  const TimeInterval resume_window{state_.get_now(), state_.get_now() + kPrimaryFaultTimeout};
   for (const ClientIndex client : match.clients) {
     if (state_.clients[client].state == TrackedClient::State::kPlaying) {
-      roster_.send_command(client, ExpectResume{resume_window});
+      set_resume_deadlines(client);
     }
+  }
+}
+
+// A match that has to wait for a level load is excused from the first deadline only.
+void FaultSchedule::set_resume_deadlines(ClientIndex client) {
+  const TimeInterval window{state_.get_now(), state_.get_now() + kPrimaryFaultTimeout};
+  roster_.send_command(client, ExpectResume{window});
+  if (const double load_ms = state_.scenario.match.extra_load_cost_ms; load_ms > 0) {
+    roster_.send_command(client, ExpectResume{window.extend_end(from_milliseconds(load_ms))});
   }
 }
 
@@ -351,7 +359,7 @@ void FaultSchedule::handle_only_standby_fault(TrackedMatch& match) {
   for (const ClientIndex index : match.clients) {
     const TrackedClient& client = state_.clients[index];
     if (client.state == TrackedClient::State::kPlaying || now < client.resume_deadline) {
-      roster_.send_command(index, ExpectResume{{now, now + kPrimaryFaultTimeout}});
+      set_resume_deadlines(index);
     }
   }
 }

@@ -41,6 +41,7 @@ class FaultSchedule {
   [[nodiscard]] std::vector<int> list_standby_nodes() const;
   void handle_promotion(TrackedMatch& match, int node_index);
   void expect_resume(const TrackedMatch& match);
+  void set_resume_deadlines(ClientIndex client);
   void handle_only_standby_fault(TrackedMatch& match);
   void handle_primary_fault(TrackedMatch& match, const Fault& fault, TimePoint end_time);
   [[nodiscard]] TimePoint get_end_time(const Fault& fault) const;

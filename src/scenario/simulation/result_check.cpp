@@ -90,8 +90,9 @@ Status compare_events(SimulatedCluster& cluster, int node_index, const MatchHist
 
 }  // namespace
 
-std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterSection& section,
-                                       const PlayerRecord& players, bool allows_data_loss) {
+std::vector<std::string> check_results(
+    SimulatedCluster& cluster, const ClusterSection& section, const PlayerRecord& players,
+    const std::function<bool(const std::string&)>& allows_data_loss) {
   undo_faults(cluster, section);
   const Status agreement = poll_until_ok(cluster, [&](int node_index) {
     TICKWIRE_RETURN_IF_ERROR(end_running_matches(cluster, node_index));
@@ -105,7 +106,8 @@ std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterS
     const auto compare = [&, &history = match.history](int node_index) {
       return compare_events(cluster, node_index, history);
     };
-    if (const Status status = allows_data_loss ? Status() : poll_until_ok(cluster, compare);
+    if (const Status status =
+            allows_data_loss(match_id) ? Status() : poll_until_ok(cluster, compare);
         !status.is_ok()) {
       failures.push_back(fmt::format("the result of {}: {}", match_id, status.get_message()));
     }

@@ -60,7 +60,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
         director_timer_(cluster_.get_queue(), [this] { run_director(); }),
         player_timer_(cluster_.get_queue(), [this] { run_players(); }),
         players_(scenario, application, *this, start_time_),
-        director_(scenario, *this, start_time_, {.allows_aborts = is_misdeclared()}) {
+        director_(scenario, *this, start_time_) {
     cluster_.set_observer(
         {.handle_event = [this](int node, const NodeEvent& event) { forward_event(node, event); },
          .handle_crash = [this](int node) { forward_crash(node); },
@@ -82,9 +82,15 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     const bool allows_data_loss = count_machines_with_lost_disks() > 1;
     if (scenario_.cluster.node_count <= kMaxResultCheckNodeCount) {
       stop_scenario();
-      std::ranges::move(check_results(cluster_, scenario_.cluster, result.record.players,
-                                      allows_data_loss || may_have_one_listed_copy()),
-                        std::back_inserter(result.record.director.failures));
+      const auto may_lack_events =
+          [&, may_have_one_copy = may_have_one_listed_copy()](const std::string& match_id) {
+            return allows_data_loss ||
+                   (may_have_one_copy &&
+                    std::ranges::count(result.record.director.aborted_match_ids, match_id) > 0);
+          };
+      std::ranges::move(
+          check_results(cluster_, scenario_.cluster, result.record.players, may_lack_events),
+          std::back_inserter(result.record.director.failures));
     }
     std::vector<JournalSource> sources = cluster_.shut_down();
     if (options.handle_disks) {
@@ -100,7 +106,6 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   }
 
  private:
-  // A diverged standby cannot lead until it has recovered, so one fault can end such a match.
   [[nodiscard]] bool is_misdeclared() const {
     return scenario_.simulation.game_variant == GameVariant::kMisdeclared;
   }
@@ -113,7 +118,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   }
 
   // A standby that is removed may hold the second copy of an event that a slow or full disk lacks.
-  // After two further failures, only its closed log has that event, as the Checker verifies.
+  // After two further failures, which abort the match, only its closed log has that event, as the
+  // Checker verifies.
   bool may_have_one_listed_copy() {
     return count_machines_with_lost_disks() > 0 &&
            std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
