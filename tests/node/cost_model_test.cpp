@@ -74,6 +74,18 @@ TEST_F(CostModelTest, StallChangesNoCost) {
   EXPECT_NEAR(get_factor(model.get_recent_costs()), 1, 0.01);
 }
 
+TEST_F(CostModelTest, PauseOfTheProcessChangesNoCost) {
+  run_matches(3s);
+  model.record_activity(Activity::kPrimaryTick, 2s, 1);
+  model.record_busy_time(2s);
+  now += 2s;
+  for (int update = 0; update < 30; ++update) {
+    run_matches(100ms);
+    EXPECT_NEAR(get_factor(model.get_recent_costs()), 1, 0.01);
+    EXPECT_NEAR(get_factor(model.get_steady_costs()), 1, 0.01);
+  }
+}
+
 TEST_F(CostModelTest, WaveOfOneTimeWorkChangesOnlyTheRecentCosts) {
   run_matches(3s);
   run_matches(1400ms, 2);

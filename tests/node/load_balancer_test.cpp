@@ -135,6 +135,15 @@ TEST_F(LoadBalancerTest, CordonedWorkerTakesNoPrimary) {
   EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
 }
 
+TEST_F(LoadBalancerTest, HeavyGameIsBalancedWithoutReplacingAStandby) {
+  start_matches({.node_count = 4}, 12, 5, 600us);
+  add_players({0}, 5);
+  cluster->run_for(5s);
+  expect_full_rate_everywhere();
+  EXPECT_GE(count_events(NodeEventKind::kPrimaryChanged), 1);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyRemoved), 0);
+}
+
 TEST_F(LoadBalancerTest, TwoMachinesKeepNoSlackForATakeover) {
   start_matches({.node_count = 2, .standby_count = 1}, 4, 20);
   for (int round = 0; round < 20; ++round) {
@@ -151,6 +160,17 @@ TEST_F(LoadBalancerTest, OneTimeWorkRefusesNoCreation) {
   cluster->run_for(3s);
   set_tick_cost({0, 1, 2}, 2200us);
   cluster->run_for(1s);
+  create_match("new");
+  EXPECT_EQ(count_events(NodeEventKind::kMatchRefused), 0);
+}
+
+TEST_F(LoadBalancerTest, LoadThatHasJustEndedRefusesNoCreation) {
+  start_matches({.node_count = 3}, 6, 2);
+  set_tick_cost({0, 1, 2}, 2200us);
+  cluster->run_for(3s);
+  add_players({0, 1, 2}, 1);
+  cluster->run_for(150ms);
+  set_tick_cost({0, 1, 2}, {});
   create_match("new");
   EXPECT_EQ(count_events(NodeEventKind::kMatchRefused), 0);
 }

@@ -93,6 +93,28 @@ TEST_F(StateFramesTest, HeavyDeterministicGameIsSimulatedOnce) {
   EXPECT_TRUE(wait_for_play(250ms));
 }
 
+TEST_F(StateFramesTest, HeavyGameResumesAfterTheLossOfAStandbyAndThenThePrimary) {
+  start_match({.cluster = {.node_count = 5}, .extra_tick_cost = 2ms});
+  get_node(match.standbys[0]).kill();
+  cluster->run_for(2s);
+  get_node(match.primary).kill();
+  EXPECT_TRUE(wait_for_play(250ms));
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
+}
+
+TEST_F(StateFramesTest, StandbyOfAHeavyGameLeadsWithTheShorterLog) {
+  start_match({.cluster = {.node_count = 5}, .extra_tick_cost = 2ms});
+  SimulatedNode& standby = get_node(match.standbys[1]);
+  standby.set_conditions({.blocks_cluster_input = true});
+  cluster->run_for(20ms);
+  get_node(match.primary).kill();
+  cluster->run_for(5ms);
+  standby.set_conditions({});
+  EXPECT_TRUE(wait_for_play(300ms));
+  EXPECT_EQ(standby.get_worker_stats().primary_count, 1U);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
+}
+
 TEST_F(StateFramesTest, StandbysStayAbleToLeadWhileAGameThatBecameHeavyLoadsAgain) {
   start_match({.simulation = {.game_variant = GameVariant::kSelfChecking}});
   set_all_conditions({.extra_tick_cost = kHeavyTickCost, .extra_load_cost = 5s});

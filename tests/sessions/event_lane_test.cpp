@@ -56,6 +56,20 @@ TEST(EventLaneTest, BusyWorkerSendsAnEventWithTheNextTick) {
   EXPECT_LE(busy_delay, idle_delay + get_tick_offset(1, 60));
 }
 
+TEST(EventLaneTest, EventLostInAnOutageArrivesWithTheFirstTickAfterIt) {
+  SessionCluster cluster(make_spec(20, 0));
+  SessionClient& client = cluster.join_client("alice");
+  client.submits_inputs = false;
+  cluster.run_for(1s);
+  client.link.add_blackout(cluster.now, cluster.now + 150ms);
+  cluster.run_for(400ms);
+  const TimePoint tick_time = cluster.get_tick_time(cluster.get_match().get_tick() + 1);
+  client.link.add_blackout(tick_time, tick_time + 55ms);
+  cluster.backend_commands = {"emit"};
+  cluster.run_for(200ms);
+  EXPECT_LE(measure_max_event_delay(cluster, client, 0), 20ms + get_tick_offset(4, 60) + 2ms);
+}
+
 TEST(EventLaneTest, EventsAreReadableFromTheFirstShardAlone) {
   SessionCluster cluster(make_spec(20000));
   SessionClient& client = cluster.join_client("alice", make_clean_link(100));

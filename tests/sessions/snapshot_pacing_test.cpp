@@ -182,7 +182,7 @@ TEST(SnapshotPacingTest, LinkTooSlowForTwentySnapshotsIsReportedAndStillGetsView
   cluster.run_for(5s);
   EXPECT_TRUE(
       cluster.run_until([&] { return client.connection.get_stats().is_link_too_slow; }, 5s));
-  EXPECT_LE(measure_view_ages(cluster, client, 10s).get_max(), 5000);
+  EXPECT_LE(measure_view_ages(cluster, client, 10s).get_max(), 1500);
 }
 
 // A client retains only six views of this world.
