@@ -79,6 +79,41 @@ TEST_F(StoreDispatcherTest, FailoverPassesASilentMemberAndLaterRequestsAvoidIt) 
   EXPECT_EQ(request_until_answered(kBackground, 1s), 5ms);
 }
 
+TEST_F(StoreDispatcherTest, BurstOfFailoversPassesASilentMemberAfterOneMoreRoundTrip) {
+  latencies.fill(5ms);
+  request_until_answered(kFailover, 1s);
+  latencies.at(sent.back().attempt.member_index).reset();
+  outcomes.clear();
+  for (int index = 0; index < 10; ++index) {
+    submit(kFailover);
+  }
+  run_for(35ms);
+  EXPECT_EQ(outcomes, std::vector<bool>(10, true));
+}
+
+// A single request is repeated at most three times in 700 ms too.
+TEST_F(StoreDispatcherTest, BurstOfFailoversSharesItsRepeatsWhileTheStoreHasAQueue) {
+  latencies.fill(700ms);
+  for (int index = 0; index < 30; ++index) {
+    submit(kFailover);
+  }
+  run_for(700ms);
+  EXPECT_EQ(outcomes, std::vector<bool>(30, true));
+  EXPECT_LE(sent.size(), 30U + 6);
+}
+
+TEST_F(StoreDispatcherTest, RepeatIsPostponedByALatencyMeasuredAfterTheFirstAttempt) {
+  latencies.fill(5ms);
+  request_until_answered(kMembership, 1s);
+  sent.clear();
+  latencies.fill(440ms);
+  submit(kMembership);
+  latencies.fill(650ms);
+  submit(kMembership);
+  run_for(1s);
+  EXPECT_THAT(sent, SizeIs(2));
+}
+
 TEST_F(StoreDispatcherTest, SlowAnswerIsAcceptedAndStopsFurtherRepeats) {
   latencies.fill(700ms);
   EXPECT_EQ(request_until_answered(kFailover, 1s), 700ms);

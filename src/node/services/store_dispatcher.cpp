@@ -24,7 +24,7 @@ struct Policy {
 
 // By StorePriority.
 constexpr std::array<Policy, kStorePriorityCount> kPolicies{{{32, 10s, 0s, 2s, 1, 2s, 8s, 0s},
-                                                             {16, 500ms, 1s, 10s, 3, 2s, 8s, 8s},
+                                                             {4, 500ms, 1s, 10s, 3, 2s, 8s, 8s},
                                                              {8, 250ms, 3s, 1s, 2, 1s, 2s, 100ms},
                                                              {4, 150ms, 2s, 10s, 5, 2s, 8s, 8s},
                                                              {4, 100ms, 8s, 10s, 8, 2s, 8s, 8s}}};
@@ -155,26 +155,66 @@ void StoreDispatcher::send_attempt(const CallPointer& call, std::size_t member_i
   io_.submit_store_attempt(
       last_attempt_id_, {call->request, member_index,
                          call->attempt_count == 1 ? kFirstAttemptTimeout : call->deadline - now});
+  call->member_index = member_index;
+  call->send_time = now;
+  plan_repeat(call);
+}
 
-  const Duration delay = get_resend_delay(*call);
-  resend_after(call, draw_duration(delay * 3 / 4, delay),
-               (member_index + 1) % options_.member_count);
+void StoreDispatcher::plan_repeat(const CallPointer& call) {
+  const Duration max_delay = get_resend_delay(*call);
+  const Duration delay = draw_duration(max_delay * 3 / 4, max_delay);
+  if (call->request.is_handover) {
+    resend_after(call, delay, (call->member_index + 1) % options_.member_count);
+  } else {
+    repeat_after(call, delay);
+  }
   // The end of an election fails the reads that wait for it, but leaves a write without an answer.
   if (call->attempt_count > 1 && is_failover_write(call->request)) {
     poll_availability(kHedgeDelay);
   }
 }
 
+// Repeats `call` at the next member if it stays unanswered, and if no queue explains that. One
+// repeat tells a dead member from a queue for all calls, so the others wait for its answer.
 // Replaces an earlier plan.
+void StoreDispatcher::repeat_after(const CallPointer& call, Duration delay) {
+  const TimePoint plan_time = scheduler_.get_now();
+  scheduler_.run_after(delay, [this, call, plan_time, resend_id = ++call->resend_id] {
+    if (!can_resend(*call, resend_id)) {
+      return;
+    }
+    const TimePoint now = scheduler_.get_now();
+    const TimePoint due_time = call->send_time + get_latency() * 3 / 2;
+    if (now < due_time) {
+      repeat_after(call, due_time - now);
+    } else if (repeat_time_ > std::max(plan_time, answer_time_) &&
+               repeat_member_index_ != call->member_index) {
+      ++call->attempt_count;
+      plan_repeat(call);
+      std::erase_if(deferred_calls_,
+                    [this](const auto& entry) { return !can_resend(*entry.first, entry.second); });
+      deferred_calls_.emplace_back(call, call->resend_id);
+    } else {
+      repeat_time_ = now;
+      repeat_member_index_ = (call->member_index + 1) % options_.member_count;
+      send_attempt(call, repeat_member_index_);
+    }
+  });
+}
+
+// Unlike `repeat_after`, it sends whatever the latency is. Replaces an earlier plan.
 void StoreDispatcher::resend_after(const CallPointer& call, Duration delay,
                                    std::size_t member_index) {
   scheduler_.run_after(delay, [this, call, member_index, resend_id = ++call->resend_id] {
-    if (call->callback && call->resend_id == resend_id &&
-        call->error_count < options_.member_count &&
-        scheduler_.get_now() + kHedgeDelay < call->deadline) {
+    if (can_resend(*call, resend_id)) {
       send_attempt(call, member_index);
     }
   });
+}
+
+bool StoreDispatcher::can_resend(const Call& call, std::size_t resend_id) const {
+  return call.callback && call.resend_id == resend_id && call.error_count < options_.member_count &&
+         scheduler_.get_now() + kHedgeDelay < call.deadline;
 }
 
 Duration StoreDispatcher::get_resend_delay(const Call& call) const {
@@ -198,6 +238,11 @@ void StoreDispatcher::handle_response(std::uint64_t attempt_id, const StoreRespo
   if (response.is_answered) {
     record_answer(entry.mapped());
     finish_call(entry.mapped().call, response);
+    for (const auto& [call, resend_id] : std::exchange(deferred_calls_, {})) {
+      if (can_resend(*call, resend_id)) {
+        repeat_after(call, {});
+      }
+    }
     for (std::size_t index = 0; index < queues_.size(); ++index) {
       start_waiting_calls(static_cast<StorePriority>(index));
     }

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "node/services/scheduler.h"
 #include "node/services/worker_io.h"
@@ -44,6 +45,8 @@ class StoreDispatcher final : public StoreClient {
     std::size_t resend_id = 0;  // Of the one repeat that is planned.
     std::size_t attempt_count = 0;
     std::size_t error_count = 0;
+    std::size_t member_index = 0;  // Of the last attempt, which was sent at `send_time`.
+    TimePoint send_time;
   };
   using CallPointer = std::shared_ptr<Call>;
   struct Attempt {
@@ -59,12 +62,15 @@ class StoreDispatcher final : public StoreClient {
   void start_waiting_calls(StorePriority priority);
   void start_call(const CallPointer& call);
   void send_attempt(const CallPointer& call, std::size_t member_index);
+  void plan_repeat(const CallPointer& call);
+  void repeat_after(const CallPointer& call, Duration delay);
   void resend_after(const CallPointer& call, Duration delay, std::size_t member_index);
   void handle_error(const Attempt& attempt);
   void resend_failover_writes(std::size_t member_index);
   void record_answer(const Attempt& attempt);
   void finish_call(const CallPointer& call, const StoreResponse& response);
   void fail_call_at(const CallPointer& call, TimePoint time);
+  [[nodiscard]] bool can_resend(const Call& call, std::size_t resend_id) const;
   [[nodiscard]] std::size_t select_next_member(const Call& call, std::size_t failed_index) const;
   [[nodiscard]] Duration get_resend_delay(const Call& call) const;
   [[nodiscard]] std::size_t get_call_limit(StorePriority priority) const;
@@ -80,6 +86,11 @@ class StoreDispatcher final : public StoreClient {
   std::map<std::uint64_t, Attempt> attempts_;
   std::uint64_t last_attempt_id_ = 0;
   std::size_t preferred_member_index_;
+  // Of the last repeat that a silence has caused.
+  TimePoint repeat_time_ = TimePoint::min();
+  std::size_t repeat_member_index_ = 0;
+  // The calls whose repeat waits for the next answer, each with its `resend_id`.
+  std::vector<std::pair<CallPointer, std::size_t>> deferred_calls_;
 
   // Of the answered attempt that was sent last, at `sample_send_time_`.
   std::optional<Duration> latency_;
