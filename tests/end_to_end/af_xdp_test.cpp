@@ -131,6 +131,12 @@ TEST_F(AfXdpTest, EachChannelHasAQueueAndStillReceivesFromTheOthers) {
   expect_echo(*first, player, "10.88.0.1:7000", 100);
 }
 
+TEST_F(AfXdpTest, QueueCanBeTakenAgainImmediately) {
+  open_channel("10.88.0.1:7000");
+  expect_echoes_without_kernel(*open_channel("10.88.0.1:7000"), open_player("10.88.0.2:0"),
+                               "10.88.0.1:7000");
+}
+
 TEST_F(AfXdpTest, OtherPortsAndAddressesStayWithTheKernel) {
   const auto channel = open_channel("10.88.0.1:7000");
   for (const char* address : {"10.88.0.1:7001", "203.0.113.10:7000"}) {

@@ -33,8 +33,9 @@ struct NodeConfig {
   Duration drain_timeout{};
   Duration record_retention{};
   UdpListenerConfig client;
-  // Empty for UDP sockets. AF_XDP is off by default because it needs privileges and bypasses the
-  // firewall; journal/af-xdp.md has what it gains.
+  // Empty for UDP sockets. AF_XDP saves about 15% of a match tick's CPU time, so set it where cores
+  // limit the number of matches. It is off by default because it needs privileges and bypasses the
+  // firewall. See journal/af-xdp.md.
   std::string client_xdp_device;
   UdpListenerConfig peer;
   Address api_address;
