@@ -1,6 +1,7 @@
 # Keeping DNS and TLS out of a failover
 
 All figures are real, on a 32-core VM with a load average of about 30, against etcd 3.4.23. No later etcd was run.
+They were measured through the JSON gateway; https endpoints have [since moved to gRPC](zone-loss.md).
 
 ## TLS handshakes
 
