@@ -75,8 +75,27 @@ had more than 6 ms, and table fitting did not appear. A wrong guess was that thi
 runs about seven missed ticks, up to 115 ms late, and eight such matches are 0.09% of the ticks of `peak_failover`. So the bound of 8 ms allows
 fewer than ten other late ticks in the whole run, and one run had about 120.
 
+## The bounds
+
+Real, on an idle 32-core VM, with the final policy. The CPU times in the section above include a fault of that day's send path, which did not use GSO for split snapshots.
+
+| Scenario | Bound | Runs |
+| --- | --- | --- |
+| `peak_failover` | Mean rate of 59, and no refusal | 59.9, 59.4, 59.0; none |
+| | View lag p99.9 of 100 ms | 98.0, **100.8**, **102.4** |
+| | Tick start delay p99.9 of 8 ms | **10.5**, **12.1**, **23.3** |
+| `density` | Mean rate of 45, and no refusal | 53.2; none |
+| `overload` | No second with fewer than 20 snapshots | **1**, **4**, **7** |
+| | Half of the seconds at 30 snapshots/s or fewer | **0.43**, held, **0.43** |
+| | View lag p99 of 150 ms | 138, **153**, 107 |
+| | No primary change | **2**, 0, 0 |
+| | Every refusal at the minimum rate | **2 were not**, held, held |
+
 ## Left open
 
+- **`overload` fails in three runs of three.** It passed its one run at e357729, with the wider ramp and the slower send path. Two causes are likely, and neither is
+  confirmed. The storm's joins still saturate a worker for a second, because they are spread only once no capacity is spare. And when the costs
+  fall after the storm, the reserve shrinks with the shed load, so the narrower ramp lets the rate rise above 30. Next: the wider ramp, and spreading every burst.
 - A burst on three machines is admitted before its standbys arrive, so it fills the reserve too. `overload` ends at a load of 0.77, and a
   kill would then take its clients below 20 snapshots/s.
 - A burst of 700 two-player matches, real, changed no primary. But a snapshot of so small a match costs three times what the idle workers
