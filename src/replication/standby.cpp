@@ -12,6 +12,9 @@ constexpr Duration kMaxLogTime = 4s;
 // A match without another standby stalls this long for a spare that would protect it at once.
 constexpr Duration kMaxHistoryWait = 500ms;
 constexpr Duration kSparePollInterval = 200ms;
+// A creation's write may wait this long in the store's queue, and nobody plays yet. Urgent reads by
+// its spares would only lengthen that queue.
+constexpr Duration kCreationStallTimeout = 2s;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
 
 }  // namespace
@@ -262,8 +265,9 @@ void Standby::update(TimePoint now) {
 TimePoint Standby::get_next_deadline() const {
   if (seeder_) {
     // A seeder that hears nothing keeps sending, and cannot tell this spare that it is listed.
-    const TimePoint stall_time =
-        replication_time_ + kStallTimeoutFactor * state_.options.failure_timeout;
+    const TimePoint stall_time = replication_time_ +
+                                 kStallTimeoutFactor * state_.options.failure_timeout +
+                                 (seeder_->revision == 0 ? kCreationStallTimeout : 0s);
     return std::max(std::min(get_suspicion_time(), stall_time), spare_poll_time_);
   }
   if (takeover_) {
