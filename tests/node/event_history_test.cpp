@@ -154,6 +154,17 @@ TEST_F(EventHistoryTest, MatchWithOneStandbyResumesOnceTheReplacementHasTheHisto
   expect_complete_archive();
 }
 
+TEST_F(EventHistoryTest, RepeatedHistoryRequestsLeaveNoBacklogOnASlowDisk) {
+  play_long_match(/*standby_count=*/1);
+  find_node(match.primary).set_conditions({.fsync_delay = 1s});
+  find_node(match.standbys[0]).kill();
+  cluster->run_for(15s);
+  find_node(match.primary).set_conditions({});
+  events.clear();
+  EXPECT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kStandbySetComplete) > 0; }, 8s));
+}
+
 TEST_F(EventHistoryTest, MatchPlaysButSavesNothingWhileItsOnlyStandbyFetches) {
   for (const bool kills_primary : {false, true}) {
     play_long_match(/*standby_count=*/1);

@@ -27,17 +27,17 @@ void answer_history_request(ReplicaEvents* events, const ReadHistoryRequest& req
     respond(std::nullopt);
     return;
   }
-  events->read_events(request.first_sequence, request.end_sequence,
-                      std::clamp(request.byte_count, kMinBatchBytes, kMaxBatchBytes),
-                      [respond](const Result<EventLog>& batch) {
-                        ReadHistoryRequest::Response response;
-                        if (batch.is_ok()) {
-                          ByteWriter writer(response.emplace());
-                          batch->save(writer, batch->get_first_sequence(),
-                                      batch->get_next_sequence());
-                        }
-                        respond(std::move(response));
-                      });
+  events->read_history(request.first_sequence, request.end_sequence,
+                       std::clamp(request.byte_count, kMinBatchBytes, kMaxBatchBytes),
+                       [respond](const Result<EventLog>& batch) {
+                         ReadHistoryRequest::Response response;
+                         if (batch.is_ok()) {
+                           ByteWriter writer(response.emplace());
+                           batch->save(writer, batch->get_first_sequence(),
+                                       batch->get_next_sequence());
+                         }
+                         respond(std::move(response));
+                       });
 }
 
 HistoryFetcher::HistoryFetcher(WorkerContext& context, ReplicaEvents& events,

@@ -16,6 +16,9 @@ constexpr std::size_t kMaxUnspooledHistoryBytes = std::size_t{4} << 20;
 constexpr Duration kMinRetention = 2s;
 // A client that lacks an older event is disconnected before it could receive it.
 constexpr Duration kMaxRetention = kMaxEventBacklogAge + 5s;
+// A fetcher repeats its request after a timeout. On a disk that is slower than that timeout, the
+// queue of the archive thread would grow without bound.
+constexpr int kMaxPendingHistoryReadCount = 4;
 
 }  // namespace
 
@@ -106,6 +109,21 @@ void ReplicaEvents::read_events(EventSequence first, EventSequence end, std::siz
           callback(std::move(events));
         });
   }
+}
+
+void ReplicaEvents::read_history(EventSequence first, EventSequence end, std::size_t byte_count,
+                                 Callback<Result<EventLog>> callback) {
+  if (progress_->pending_history_read_count >= kMaxPendingHistoryReadCount) {
+    callback(make_error(StatusCode::kUnavailable, "{} reads of the history are pending",
+                        progress_->pending_history_read_count));
+    return;
+  }
+  ++progress_->pending_history_read_count;
+  read_events(first, end, byte_count,
+              [progress = progress_, callback = std::move(callback)](Result<EventLog> events) {
+                --progress->pending_history_read_count;
+                callback(std::move(events));
+              });
 }
 
 std::pair<EventSequence, EventSequence> ReplicaEvents::get_missing_range() const {

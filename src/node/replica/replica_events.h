@@ -31,6 +31,10 @@ class ReplicaEvents {
   // `callback` may run before the call returns, or after this object is destroyed.
   void read_events(EventSequence first, EventSequence end, std::size_t byte_count,
                    Callback<Result<EventLog>> callback);
+  // Like `read_events`, for a replica that fetches its history. The error is also kUnavailable
+  // while too many such reads are pending.
+  void read_history(EventSequence first, EventSequence end, std::size_t byte_count,
+                    Callback<Result<EventLog>> callback);
 
   // True once a read has found events that are corrupt in both the spool and the journal.
   [[nodiscard]] bool is_damaged() const { return progress_->is_damaged; }
@@ -52,6 +56,7 @@ class ReplicaEvents {
     EventSequence end = 1;
     bool is_writing = false;
     bool is_damaged = false;
+    int pending_history_read_count = 0;
     TimePoint retry_time = TimePoint::min();
   };
 
