@@ -81,6 +81,7 @@ Duration PathMtu::get_log_entry_age(std::size_t offset, TimePoint now) const {
 }
 
 void PathMtu::record_arrival(std::size_t size) {
+  has_large_arrival_ = has_large_arrival_ || size > kDatagramSizes[kBaseIndex - 1];
   std::ranges::replace_if(lost_sizes_, [&](std::size_t lost_size) { return lost_size <= size; }, 0);
   if (!has_black_hole()) {
     confirmation_failure_count_ = 0;
@@ -175,6 +176,7 @@ bool PathMtu::take_small_probe(Duration round_trip_time, TimePoint now) {
 void PathMtu::assume_size_index(std::size_t size_index) {
   *this = {};
   size_index_ = static_cast<std::uint8_t>(size_index);
+  has_large_arrival_ = true;
 }
 
 }  // namespace tickwire

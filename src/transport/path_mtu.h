@@ -22,6 +22,10 @@ class PathMtu {
  public:
   // Returns the size limit of the next datagram.
   [[nodiscard]] std::size_t get_datagram_size() const {
+    // A joining client would otherwise have no view until the probes of the base size have failed.
+    if (has_black_hole() && !has_large_arrival_) {
+      return kMinDatagramBytes;
+    }
     const std::size_t size = kDatagramSizes[size_index_];
     return is_overdue_ || has_black_hole() ? std::min(size, kBaseDatagramBytes) : size;
   }
@@ -84,6 +88,8 @@ class PathMtu {
   bool probes_maximum_ = true;  // Most paths have the largest size, so a search starts there.
   // A datagram since the last probe may have been part of a larger payload.
   bool has_large_payloads_ = false;
+  // A datagram that requires the base size has arrived, or the size was assumed.
+  bool has_large_arrival_ = false;
   std::uint8_t search_failure_count_ = 0;        // Of probes above the size, since it changed.
   std::uint8_t confirmation_failure_count_ = 0;  // Of probes of the size, in this black hole.
   std::uint8_t log_start_ = 0;

@@ -135,6 +135,18 @@ TEST(PathMtuTest, PlaysOnAPathBelow1200Bytes) {
   }
 }
 
+TEST(PathMtuTest, RejoinKeepsASizeBelow1200BytesUntilAProbeRaisesIt) {
+  SessionCluster cluster(make_spec(kBallCount), 1);
+  const SessionClient& first_client = cluster.add_client("alice", make_link(796));
+  cluster.run_for(3s);
+  ASSERT_EQ(get_datagram_size(cluster, first_client), 768);
+  const SessionClient& second_client = cluster.add_client("alice", make_link(796));
+  EXPECT_TRUE(cluster.run_until([&] { return !second_client.views.empty(); }, 500ms));
+  const SessionClient& third_client = cluster.add_client("alice", make_link(1500));
+  cluster.run_for(3s);
+  EXPECT_EQ(get_datagram_size(cluster, third_client), 1452);
+}
+
 TEST(PathMtuTest, EventBlocksAreSplitWhenThePathShrinks) {
   SessionCluster cluster(make_spec(10), 1);
   SessionClient& client = cluster.join_client("alice", make_link(1500));

@@ -354,13 +354,23 @@ void SessionTable::create_sessions(TimePoint now) {
     if (is_occupied && join_ticks_[player] == seat.session_tick) {
       continue;
     }
+    std::optional<std::size_t> small_size_index;
     if (player < sessions_.size() && sessions_[player]) {
+      // A restarted client usually has the same path. A size below the base takes a second to
+      // discover, and is safe on any other path.
+      if (const std::size_t size_index = sessions_[player]->get_datagram_size_index();
+          kDatagramSizes[size_index] < kBaseDatagramBytes) {
+        small_size_index = size_index;
+      }
       sessions_[player]->end(get_end_reason(seat), false, now);
       retire_session(player);
     }
     if (is_occupied) {
       sessions_.resize(std::max(sessions_.size(), index + 1));
       sessions_[player] = std::make_unique<Session>(context_, player, now);
+      if (small_size_index) {
+        sessions_[player]->assume_datagram_size_index(*small_size_index);
+      }
       join_ticks_[player] = seat.session_tick;
       // An earlier token of this player must not replace the new session after a takeover.
       std::erase_if(waiting_joins_, [&](const WaitingJoin& join) {
