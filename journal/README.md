@@ -71,6 +71,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Fault testing](fault-testing.md)
 - [The last liveness misses of the sweep](last-liveness-misses.md)
 - [What the sweep never drew](old-matches-and-long-faults.md)
+- [The sweep of version 0.3](sweep-0.3.md)
 - [Faults on real machines](real-machine-faults.md)
 - [A second check of the promises](promise-check.md)
 - [Packaging and the C API](packaging.md)
