@@ -1,0 +1,119 @@
+# The independent check of the promises for 0.3
+
+## Problem
+
+This release added state frames, background level loads, event spools, log trimming, a cap on the downlink, and new
+rules for aborts, lost records and deleted journals. Their tests share one recorder and one checker with the server's
+authors. So, as in [the earlier checks](promise-check.md), a reviewer who wrote none of it checked the documents' promises
+with new programs, written from the public headers and the HTTP API. They share no code with `src/scenario`, and are not
+in the repository. All figures are from real processes on an AMD EPYC VM with 32 cores, which other work kept at a
+load average of 35 to 95. Timings are therefore noisy.
+
+## Method
+
+The game folds each input and command into a count and a hash chain per seat, and each tick into a history hash that it
+also emits as events. It computes with its own code a digest of what each player must see, over 200 to 2,000 objects that
+spawn, move and despawn, with owner, group and server fields. The client hashes all that it received. `restore` compares
+its private state with a digest in the `World`.
+
+| variant | frames |
+| --- | --- |
+| Mixes the clock into every tick, and saves 3 KiB, 64 KiB, 0 to 48 KiB at random, or up to 1,015 KiB of changing state | State frames |
+| Declares determinism, and saves 16 KiB or 2,000 KiB | Input frames, and both kinds in turn while its tick cost changes |
+| Declares determinism wrongly, from the start or from a command on | Input frames, then state frames |
+
+Each scenario has a cluster of its own: three etcd members, three to six nodes and the players, each in a network namespace
+behind a router that drops packets by rule. Each node has its own tmpfs, or an ext4 file system that can be frozen or shut
+down without a flush. Three quarters of the clients have 10% burst loss and round trips of 40 to 200 ms. A backend reads
+events and sends numbered commands at random nodes throughout. One pass has 59 scenarios, 13 at a time.
+
+| promise | source | check |
+| --- | --- | --- |
+| 1. Inputs apply once, in order | [Promises](../docs/promises.md) | Each chain in a view, an event or the result equals that of the sent inputs. The result covers every acknowledgement, also across kicks and rejoins. |
+| 2. Saved events arrive once, in order, and survive | The same | A client's events equal the final ones for its audience. The live cursor, the final cursor and the export agree, without a gap, also after restarts and destroyed disks. |
+| 3. A view is one real tick, and none is undone | The same | Ticks increase, the digest matches, and the history hash is that of the final events. |
+| 4. View lag of 100 ms; play resumes in 2 s | The same | The p99.9 lag without faults. No 2 s without a view or an acknowledgement, outside the [failure model's](../docs/failure-model.md) waits. No unexplained abort, disconnect or exit. |
+| 5. Overload degrades in order | The same | A lossless client gets 20 snapshots/s, and no join is refused above that rate. |
+| Any node gives one answer, in 5 s | [HTTP API](../docs/http-api.md) | Every response. A confirmed command applies once, at its tick. Concurrent creations make one match. A confirmed end is the result's phase and tick. |
+| Results survive until they are acknowledged; `replay` names missing ticks | [Journals](../docs/journals.md) | Equal answers before and after faults. A replay verifies every tick, or exits with 1 and lists the ranges. |
+| `restore` gets the exact state, once; a game's failure costs one match and at most one node | [Game interface](../docs/game-interface.md), [frames](../docs/frames.md) | The game's own check, the nodes that exit, and the other matches |
+| Loads and long matches disturb no other match | [Seeding](../docs/seeding.md) | All checks above, on a match beside them |
+| The cap holds | [Latency](../docs/latency.md) | Each client's mean rate with headers, through failovers and event storms |
+
+| area | faults |
+| --- | --- |
+| Processes | Kills, destroyed disks, SIGINT, drains, short and long pauses; with one standby; at 20 to 128 ticks/s; with 64 players; 0 to 40 ms after an end request; around rejoins; three random streams of faults at once |
+| Partitions | 14 shapes, in one direction or both; with etcd's leader; links of 100 and 200 Mbit/s |
+| Disks | One or all full, also at the end and at a restart; smaller than the match's log; frozen; failing; corrupt; power loss during trimming and during the archive write |
+| Loads | 0.2 to 12 s under kills, pauses and rolling drains; a map that is missing on one node or on all; an exception, a crash or a hang in `create_match`, `start`, `restore` and `save`; a slow `restore` |
+| Long matches | Up to 2 million events; every original disk destroyed in turn; a second failure, an end or a drain during the history fetch; clients offline for 8 s |
+| Aborts | All replicas paused, or cut off together, until the abort; an end request behind the partition |
+| etcd | A deleted record, all keys deleted, an emptied store, an older backup, two other clusters' prefixes, NOSPACE, TLS, a foreign CA, a DNS server that is silent for over a minute |
+| The node | Deleted journals and data directories, a shared journal, 3,000 slow connections, a stall as PID 1 |
+
+The checker detects each of 13 corruptions of a record in every pass. Not checked: spectators, prediction, the C API, IPv6,
+AF_XDP, random loss between nodes, clock jumps, key rotation, cordons, a crash in a `Game`'s destructor, and data of 0.2.0.
+
+## Results
+
+| | ecdbd70, the first scenarios | 76951a8, after the fixes | 6a457ff, the last pass |
+| --- | --- | --- | --- |
+| Scenarios that passed | 19 of 26 | 59 of 59 | 57 of 59 |
+| Duration | 171 s | 290 s | 295 s |
+| Faults | 280 | 600 | 628 |
+| Primary changes | 229 | 404 | 440 |
+| Acknowledged inputs and commands | 1,208,417 | 2,039,770 | 2,022,790 |
+| Saved events | 6,359,461 | 14,609,259 | 14,628,944 |
+| Events received by clients | 146,900 | 333,150 | 333,060 |
+| Views | 1,010,065 | 1,735,073 | 1,759,357 |
+| HTTP requests | 27,178 | 59,827 | 61,232 |
+| Lost, repeated or wrong inputs, saved events or views | 0 | 0 | 0 |
+| View lag p99.9, state frames of 56 KB | 99.5 ms | 93.3 ms | 103.5 ms |
+| View lag p99.9, input frames | 96.7 ms | 94.0 ms | 105.5 ms |
+
+The last pass's two failures are the view lag and the overload order; see the last miss below. Its longest gap between views was
+0.35 s in the scenario of process faults, 0.48 s with 64 players, 0.73 s in a long match with one standby, and 1.04 s in that of
+partitions. Clients with caps of 200, 300 and 500 kbit/s received at most 174, 255 and 424.
+
+### Faults that it found
+
+| fault | cause | after | commit |
+| --- | --- | --- | --- |
+| One creation whose level crashed `create_match` ended three nodes at once, and aborted their other matches. A crash in `start` ended four of five nodes in turn. | The three replicas loaded together, and the router took the crash for a lost machine. | One node exits, no other match is lost, and the backend gets 500. | e7f3725 |
+| `POST /end` answered 200, and the match's phase then became `aborted`. | A primary that was cut off from etcd confirmed the replicated frame, and another node aborted the record. | 503 until the record says `ended` | c051e37 |
+| Play resumed after 2.0 to 2.5 s in a match with 1.5 to 2 million events and no other standby. | The match waited for the new standby to fetch the whole history. | 0.7 s | 1d03b49 |
+| A match stood still for 30.5 s, although its map was back after 3 s. | A takeover avoided for 30 s every node on which a load had failed. | Resumes within 2 s of the repair | 1d03b49 |
+| A running match's events were unreadable (500) after damage to the primary's disk alone. | Only the primary served them, and it stayed. | It is replaced, and the read succeeds. | f915c98 |
+| A failed reload raised `standby_diverged` for a game that declares nothing. | Both failures took one path. | Only `game_load_failed` | 437c438 |
+
+The first had three possible fixes:
+
+| option | verdict |
+| --- | --- |
+| Stop the crashed thread, and keep the process | No node exits, but three would go on with a heap that may be corrupt. Not built. |
+| Always load on the primary first | Doubles the time of every creation. |
+| Do that only for settings that the worker has not loaded yet | Chosen. The first creation takes two load times, and a burst on a fresh cluster three instead of two. |
+
+### Misses that remain
+
+- **A backend that varies its parameters per match** always gets the doubled creation time. A map file that is replaced
+  by a crashing one under running nodes can still end three at once.
+- **A second failure during a history fetch aborts the match,** if the fetching standby is the only one. Every saved event was in the
+  result in all such runs. `GET M` lists that standby like any other; only the worker's `unprotected_match_count` tells.
+- **After etcd is emptied under running nodes,** creations still failed 44 s later, because a worker
+  verifies its registration only every 30 to 90 s.
+- **After the restore of an older etcd backup,** a match that had ended since can be listed as `aborted`, with its whole result.
+- **Restores add up.** With 400 ms each, eight times the documented limit, the matches of one machine resumed after up to 2.1 s.
+- **The two timing bounds were not confirmed on the last commit.** In four runs at 6a457ff, at load averages of 60 to 78 and with
+  0 to 5% of the CPU idle where that was measured, the p99.9 view lag was 101 to 107 ms with state frames and 95 to 106 ms with input frames.
+  In two of the four, an overloaded worker's clients fell to 18 or 18.5 snapshots/s for 2 s. Earlier runs had up to 183 ms and as few
+  as 15 snapshots/s. The view lag met its bound in all three runs at a load average of 40 or less. No run was on an idle machine.
+
+### Where the checker was wrong
+
+- It expected a creation with a 10 s load to answer in 5 s, and a 4xx for a `save` beyond the limit. The API documents both.
+- It expected a takeover while the primary was paused and every standby had just diverged, which the failure model excludes.
+- It took a listed standby for a complete one, and so injected second failures too early.
+- It destroyed three disks under a finished match within 4 s, and expected the result. A lost copy takes 8 s to replace.
+- Its overload was too light for a quiet machine, so at 76951a8 no join was refused. It is heavier now, and requires a refusal.
+- It expected replays of logs that the quota or destroyed disks had removed, and filled a disk once, although the node frees space.
