@@ -142,6 +142,7 @@ TEST(PathMtuTest, RejoinKeepsASizeBelow1200BytesUntilAProbeRaisesIt) {
   ASSERT_EQ(get_datagram_size(cluster, first_client), 768);
   const SessionClient& second_client = cluster.add_client("alice", make_link(796));
   EXPECT_TRUE(cluster.run_until([&] { return !second_client.views.empty(); }, 500ms));
+  EXPECT_EQ(get_datagram_size(cluster, second_client), 768);
   const SessionClient& third_client = cluster.add_client("alice", make_link(1500));
   cluster.run_for(3s);
   EXPECT_EQ(get_datagram_size(cluster, third_client), 1452);
