@@ -56,7 +56,7 @@ AF_XDP, random loss between nodes, clock jumps, key rotation, cordons, a crash i
 
 ## Results
 
-| | ecdbd70, the first scenarios | 76951a8, after the fixes | 6a457ff, the last pass |
+| | ecdbd70, the first scenarios | 76951a8, after the fixes | 6a457ff, a later pass |
 | --- | --- | --- | --- |
 | Scenarios that passed | 19 of 26 | 59 of 59 | 57 of 59 |
 | Duration | 171 s | 290 s | 295 s |
@@ -71,9 +71,12 @@ AF_XDP, random loss between nodes, clock jumps, key rotation, cordons, a crash i
 | View lag p99.9, state frames of 56 KB | 99.5 ms | 93.3 ms | 103.5 ms |
 | View lag p99.9, input frames | 96.7 ms | 94.0 ms | 105.5 ms |
 
-The last pass's two failures are the view lag and the overload order; see the last miss below. Its longest gap between views was
+That pass's two failures are the view lag and the overload order; see the last two misses below. Its longest gap between views was
 0.35 s in the scenario of process faults, 0.48 s with 64 players, 0.73 s in a long match with one standby, and 1.04 s in that of
 partitions. Clients with caps of 200, 300 and 500 kbit/s received at most 174, 255 and 424.
+
+A last pass at 9e6cfc3 had 594 faults, 2,011,736 acknowledged inputs, 14,741,114 saved events and 1,760,430 views, again with nothing lost,
+repeated or wrong. Of its 59 scenarios, only that of the view lag failed, with 104.3 ms.
 
 ### Faults that it found
 
@@ -104,10 +107,12 @@ The first had three possible fixes:
   verifies its registration only every 30 to 90 s.
 - **After the restore of an older etcd backup,** a match that had ended since can be listed as `aborted`, with its whole result.
 - **Restores add up.** With 400 ms each, eight times the documented limit, the matches of one machine resumed after up to 2.1 s.
-- **The two timing bounds were not confirmed on the last commit.** In four runs at 6a457ff, at load averages of 60 to 78 and with
-  0 to 5% of the CPU idle where that was measured, the p99.9 view lag was 101 to 107 ms with state frames and 95 to 106 ms with input frames.
-  In two of the four, an overloaded worker's clients fell to 18 or 18.5 snapshots/s for 2 s. Earlier runs had up to 183 ms and as few
-  as 15 snapshots/s. The view lag met its bound in all three runs at a load average of 40 or less. No run was on an idle machine.
+- **The view lag's 100 ms is not confirmed.** Six runs at 9e6cfc3, at a load average of about 10, had a p99.9 of 93 to 114 ms with
+  state frames of 56 KB (median 101), and 94 to 104 ms with input frames (median 100). So load alone does not explain it. A run has only 16
+  clients for 20 s, so a few outages decide its p99.9, and the client reads its socket only every 2 ms. The check cannot tell these from a
+  delay in the server. At load averages of 60 to 95, runs had 95 to 183 ms.
+- **Workers that are short of CPU fall below 20 snapshots/s.** At load averages of 40 to 95, four of ten overload runs had 2 s at 15 to 18.5.
+  The run at a load average of 11 stayed at 20.0, and refused joins only at that rate.
 
 ### Where the checker was wrong
 
