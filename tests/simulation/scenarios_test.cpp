@@ -133,6 +133,66 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, FaultScenarioTest,
                                          "event_backlog"),
                          [](const auto& test) { return std::string(test.param); });
 
+// The clients still receive an event storm from the primary when a standby that was isolated before
+// the last frames learns that the match has ended.
+TEST(MatchEndScenarioTest, StandbyWithoutTheLastFrameDoesNotEndSessions) {
+  constexpr const char* kScenario = R"(
+name = "sweep-2008832"
+seed = 2008832
+warmup_s = 0.5
+duration_s = 1.504
+[cluster]
+node_count = 12
+nodes_per_machine = 2
+[match]
+player_count = 2
+max_downlink_kbit_s = 78
+"relevance_radius_m" = 24
+[world]
+"bouncing_count" = 4
+"pickup_count" = 6
+"projectile_count" = 12
+"size_m" = 64
+"steered_count" = 2
+[simulation]
+link_jitter_ms = 0.981
+game_variant = "self_checking"
+resident_event_kib = 0
+[[link]]
+rtt_ms = [2, 10]
+loss_percent = 0
+loss_model = "gilbert"
+mtu = 1100
+[[fault]]
+at_s = 0.142
+action = "join_storm"
+[[fault]]
+at_s = 0.114
+duration_s = 0.095
+[[fault]]
+at_s = 0.114
+action = "isolate_outbound"
+duration_s = 0.066
+on = "takeover"
+[[fault]]
+at_s = 0.5
+action = "event_storm"
+count = 101
+[[fault]]
+at_s = 0.693
+action = "isolate_inbound"
+target = ["standby", "etcd_all"]
+duration_s = 1.408
+[[fault]]
+at_s = 0.937
+action = "isolate_inbound"
+target = ["standby"]
+duration_s = 0.189
+)";
+  expect_scenario_to_pass(parse_scenario(kScenario, "match_end.toml", get_arena().game.parameters),
+                          /*checks_bounds=*/false);
+}
+
 TEST(QuickSweepTest, EverySeedKeepsThePromises) {
   const std::uint64_t seed_count = kIsOptimized ? 2000 : 50;
   const SweepSummary summary = run_sweep(

@@ -395,6 +395,11 @@ void HostedMatch::close() {
   archives_.archive_replica(id_, runner_->get_match(), runner_->get_events().get_spool(),
                             follower_->copy_unapplied_frames(), replica_.get_saved_tick(),
                             get_age(), {config, replica_.get_revision()});
+  if (has_ended && !runner_->get_match().is_over()) {
+    // kMatchEnded tells a client that it has every event, and this replica lacks the last frames.
+    runner_->get_sessions().close_without_notice();
+    return;
+  }
   runner_->get_sessions().close(
       has_ended ? DisconnectReason::kMatchEnded : DisconnectReason::kMatchAborted,
       context_.get_now());

@@ -182,6 +182,12 @@ void MatchSessions::close(DisconnectReason reason, TimePoint now) {
   }
 }
 
+void MatchSessions::close_without_notice() {
+  implementation_->closing_reason = DisconnectReason::kMatchEnded;
+  implementation_->closing_time = kNever;
+  implementation_->table.refuse_joins(DisconnectReason::kMatchEnded);
+}
+
 bool MatchSessions::is_closed() const {
   return implementation_->closing_reason != DisconnectReason::kNone &&
          implementation_->closing_time == kNever;
