@@ -1,7 +1,7 @@
 # The sweep of version 0.3
 
 `tickwire scenario sweep --first-seed 1000000 --seed-count 100000` at commit 186eb7f found no violation. Nine seeds
-missed a liveness check. All figures here are simulated. After the fixes, only the nine seeds and a few thousand new ones were run,
+missed a liveness check. All figures here are simulated. After the fixes, only the nine seeds and 14,000 new ones were run,
 not the 100,000 again.
 
 | Seed | Failure | Cause | Outcome |
@@ -31,3 +31,18 @@ The table has the join time in ms, as p50 / p99, from
 | 800 | 1,220 / 1,914 | 657 / 944 | 657 / 944 |
 | 1,000 | 1,186 / 1,889 | 743 / 1,695 | 622 / 926 |
 | 1,100 | 712 / 1,714 | 534 / 1,695 | 482 / 1,474 |
+
+## A violation in the next 14,000 seeds
+
+Seeds 2,000,000 to 2,013,999 were run to check these fixes, and two failed. Both faults are also in 186eb7f.
+
+- **2008832, `event_lost`.** A standby was isolated before the last frames, and then learned that the match had ended. It sent `match_ended`
+  to a client that was still receiving events from the primary, so the client never got the last ones. Fixed: a replica without the last frame
+  closes without a notice. A client that reaches no other replica then times out.
+- **2008655.** A node refused two joins as overloaded before it had lowered its snapshot rate to 20/s. Open, and not analysed.
+
+The last 10,000 of them were run again with that fix and with 4bce6c8. 2008655 still fails, and so does one other:
+
+- **2007622, `history_forked`.** The match has a level load of 4.6 s, and 12% of the writes to etcd time out. 1.5 s after `delete_record`, and before
+  the primary has noticed it, a second match with the same id starts on other nodes, apparently from a repeated attempt of the original creation. The first match
+  is aborted, and its events stay in orphaned files. No match has ended by then, so the fix above is not involved. Open.
