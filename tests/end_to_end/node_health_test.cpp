@@ -150,6 +150,7 @@ TEST_F(NodeHealthTest, StalledNodeExitsAsTheFirstProcessOfAContainer) {
   if (!can_create_namespaces("-rpf")) {
     GTEST_SKIP() << "user and PID namespaces are not available";
   }
+  allow_abrupt_exit();
   start_cluster({.node_count = 1, .enable_fault_injection = true});
   const std::string launcher = write_file(
       "launcher",

@@ -53,6 +53,7 @@ TEST_F(OperationsTest, SigtermMovesTheMatchAndThenExits) {
 }
 
 TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) {
+  allow_abrupt_exit();
   start_cluster({.node_count = 3,
                  .enable_fault_injection = true,
                  .node_arguments = {"--drain-timeout-s=3600"}});

@@ -7,6 +7,7 @@ namespace {
 using RestoreTest = ClusterTest;
 
 TEST_F(RestoreTest, CrashAbortsOnlyItsMatchAndTakesOneNode) {
+  allow_abrupt_exit();
   start_cluster({.node_count = 4});
   const std::size_t primary = get_node_index(create_match(0, "crashes-in-restore").primary);
   create_match(0, "other");

@@ -27,6 +27,7 @@ TEST_F(SeedingTest, CreationWaitsForASlowLoadWhileAnotherMatchPlays) {
 }
 
 TEST_F(SeedingTest, CrashInALevelLoadEndsOneNodeAndReachesTheBackend) {
+  allow_abrupt_exit();
   start_cluster({.node_count = 3});
   create_match(0, "other");
   const TestPlayer player(issue_token(0, "other", "alice"));
