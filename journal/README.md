@@ -29,6 +29,10 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Prediction and interpolation](prediction-and-interpolation.md)
 - [The cost of a client, and of a bot](client-cpu.md)
 - [Cipher and keys](cipher-and-keys.md)
+- [One send policy: a capacity estimate, chained deltas and a cap](send-policy.md)
+- [One rule for when events leave](event-timing.md)
+- [Path MTU discovery](path-mtu.md)
+- [Addresses, the client's socket and slow clients](player-networks.md)
 
 ## Replication and storage
 
@@ -41,6 +45,14 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The journal's format](journal-format.md)
 - [The CPU time of an fsync](journal-sync.md)
 - [Keeping finished matches](archive.md)
+- [How does a standby follow a game that is not deterministic?](state-frames.md)
+- [How does the frame stream carry 64 KiB per tick?](large-frames.md)
+- [What a game learns about its match: id, round trips, log, primary](game-context.md)
+- [Level loads off the tick path](level-loads.md)
+- [Nothing grows with a match's age](event-history.md)
+- [When the record and the replicas disagree](aborts-and-lost-records.md)
+- [Whose store is it?](store-identity.md)
+- [A journal that is deleted under a running node](deleted-journals.md)
 
 ## Nodes and the fleet
 
@@ -62,6 +74,15 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Queues in a server's own network](machine-congestion.md)
 - [A node with other cluster keys](key-mismatch.md)
 - [A soak with match turnover and faults](soak.md)
+- [One capacity policy](capacity-policy.md)
+- [Which side of a link is slow](peer-delay.md)
+- [The cost of a match tick after the new send policy](tick-cost-0.3.md)
+- [AF_XDP for the players' datagrams](af-xdp.md)
+- [Keeping DNS and TLS out of a failover](etcd-connections.md)
+- [The loss of a zone made etcd collapse](zone-loss.md)
+- [Creations that lengthen their own queue](creation-queue.md)
+- [Naming the cause, and staying reachable](unready-nodes.md)
+- [Version 0.3 on real machines](real-machines-0.3.md)
 
 ## Testing and packaging
 
@@ -77,3 +98,10 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Packaging and the C API](packaging.md)
 - [A third game, from the installed package](new-user-trial.md)
 - [The release review](release-review.md)
+- [Judging by what clients get](stricter-scenario-checks.md)
+- [The independent check of the promises for 0.3](promise-check-0.3.md)
+- [Review of the tests that changed for 0.3](test-review-0.3.md)
+- [A game on stock Box2D](box2d-example.md)
+- [A target for production servers](production-target.md)
+- [A client that is one file](self-contained-client.md)
+- [The bounds of version 0.3, and what is left](bounds-0.3.md)

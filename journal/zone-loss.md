@@ -81,6 +81,11 @@ Real, `GOMAXPROCS=8 store_bench --tls` on one 32-core VM with a load average of 
 **A failure on the way.** The first change at first applied to handovers too, and one through a store with 150 ms of delay
 left a second with 17 snapshots. A handover keeps its fixed repeats.
 
+## On 400 machines
+
+With all of these changes (4bce6c8), the run that had collapsed passed: 1,400 takeovers in the second of the kill, a longest gap of 851 ms,
+and nearly all standbys back a second later. An etcd member ended at 203 MB. [The runs](real-machines-0.3.md) have the rest.
+
 ## Left open
 
 - The simulator's store still does not slow down as its queue grows. Only `store_bench` would show such a collapse.
