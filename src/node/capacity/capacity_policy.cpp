@@ -61,7 +61,9 @@ void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& 
   const double max_saving = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) -
                             costs.project_load(input.current.hosted, kMinSnapshotRate);
   const double ramp_width = std::max(max_saving / 2, kMinRampWidth);
-  const double ramp_share = (kFullLoad - committed_load) / ramp_width;
+  // It is quadratic, so that noise in the costs of a full worker keeps the rate near the minimum.
+  const double free_share = std::max(kFullLoad - committed_load, 0.0) / ramp_width;
+  const double ramp_share = free_share * free_share;
   plan.load_rate_limit =
       std::min({find_fitting_rate(input), interpolate_rate(kMinSnapshotRate, full_rate, ramp_share),
                 input.max_rate_limit});
