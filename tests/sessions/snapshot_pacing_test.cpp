@@ -77,6 +77,19 @@ TEST(SnapshotPacingTest, SnapshotsThatALatePrimarySkipsAtTheMinimumRateAreMadeUp
   EXPECT_GE(measure_downlink(cluster, client.address, 830ms).snapshot_count, 20);
 }
 
+TEST(SnapshotPacingTest, SurplusFromAHigherRateLimitDoesNotDeferCompensation) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice");
+  cluster.run_for(2s);
+  cluster.get_primary().sessions.set_snapshot_rate_limit(20);
+  cluster.run_for(100ms);
+  cluster.get_primary().is_running = false;
+  cluster.run_for(200ms);
+  cluster.get_primary().is_running = true;
+  // 20 snapshots/s over the 200 ms stall and the 500 ms measurement, minus one for rounding.
+  EXPECT_GE(measure_downlink(cluster, client.address, 500ms).snapshot_count, 13);
+}
+
 TEST(SnapshotPacingTest, ThinLinkGetsChainedSnapshotsAndNoQueueUntilItWidens) {
   LinkOptions link{
       .rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 1000, .nat = false};

@@ -153,8 +153,13 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   const Tick elapsed = tick - std::exchange(planned_tick_, tick);
   debt_ = std::max(debt_ - allowance * static_cast<double>(elapsed), -allowance);
   window_ <<= elapsed;
-  if (!sent_tick_) {
-    // A new session, or one that another replica has served, starts without a deficit.
+  const bool is_limit_minimal = context_.snapshot_rate_limit == kMinSnapshotRate;
+  const bool has_stale_surplus =
+      !std::exchange(was_limit_minimal_, is_limit_minimal) && is_limit_minimal &&
+      (window_ << (kMaxTickRate - context_.tick_rate)).count() > kMinSnapshotRate;
+  if (!sent_tick_ || has_stale_surplus) {
+    // A new session, or one that another replica has served, starts without a deficit. A surplus
+    // from a higher rate limit would defer the compensation of skipped snapshots for a second.
     for (int age = 0; age < context_.tick_rate; ++age) {
       window_[age] = age * kMinSnapshotRate % context_.tick_rate < kMinSnapshotRate;
     }

@@ -73,6 +73,7 @@ class SendPolicy {
   PacketNumber recovery_end_ = 0;      // The number of its last shard.
   // Bit N is set if tick `planned_tick_ - N` counts towards the minimum rate.
   std::bitset<kMaxTickRate> window_;
+  bool was_limit_minimal_ = false;  // The rate limit was kMinSnapshotRate at `planned_tick_`.
   Tick planned_tick_ = 0;
   Tick full_tail_tick_ = 0;  // When the old events were last repeated.
   // In bytes, as sent.
