@@ -15,8 +15,8 @@ The scenario files were not all run again on the final code.
 | `peak_failover`, p99.9 view lag of 103 ms, loopback | 98.0, 100.8, 102.4 ms | Yes | [Capacity policy](capacity-policy.md) |
 | `peak_failover` whole, on veth | 0 of 3 runs with sockets, 2 of 3 with AF_XDP | **No** | [AF_XDP](af-xdp.md) |
 | `peak_failover`, tick start delay p99.9, 8 ms | 10.5 to 23.3 ms | **No** | [Capacity policy](capacity-policy.md) |
-| `overload`, three runs of three | See the entry | **No** | [Capacity policy](capacity-policy.md) |
-| `density`: no refusal and 45 snapshots/s | None; 53.2 (one run) | Yes | [Capacity policy](capacity-policy.md) |
+| `overload`, three runs of three | Three of three, in one series | Yes | [Capacity policy](capacity-policy.md) |
+| `density`: no refusal and 45 snapshots/s | None; 53.2 (one run, before the quadratic ramp) | Yes | [Capacity policy](capacity-policy.md) |
 | `density`, 1,000 us | 1,374 with sockets, 1,278 with AF_XDP, on veth | **No** | [Tick cost](tick-cost-0.3.md) |
 | A tick at 20 snapshots/s costs 65% of one at 60 | 60% | Yes | [Capacity policy](capacity-policy.md) |
 | `near_capacity` and `byte_cap`, three seeds | Pass | Yes | [Send policy](send-policy.md) |

@@ -40,7 +40,8 @@ The rate is the lower of what fits now, and of a ramp that reaches 20 where new 
 | A load target that falls from 0.97 to 0.85, and no other rule | Not built. If snapshots are cheap, as in a heavy game, the rate jumps from 60 to 20. |
 | A fixed width of 0.12 of load | Real `density` had a mean of 55.1. At 14 and 16 matches per core the workers stayed at loads of 0.94 to 0.99. |
 | A falling target over the whole range, at least 0.12 wide (e357729) | 44.9, on a slower host. By the logged costs, about five snapshots/s were unused. |
-| **Half of that width** | Leaves time unused only near the minimum. |
+| Half of that width | Leaves time unused only near the minimum. In `overload`, noise in the costs raised the rate of full workers above 30. |
+| **The same width, quadratic** | Reaches the full rate at the same load, and stays at 30 or less over half of the ramp instead of a quarter. |
 
 A fixed reserve cannot protect three or four machines: `FullClusterTest` needs the takeovers of the worst machine. So they are still
 computed, with two changes. A match that the worker has taken over is subtracted, so a failure uses the reserve up instead of asking
@@ -77,7 +78,7 @@ fewer than ten other late ticks in the whole run, and one run had about 120.
 
 ## The bounds
 
-Real, on an idle 32-core VM, with the final policy. The CPU times in the section above include a fault of that day's send path, which did not use GSO for split snapshots.
+Real, on an idle 32-core VM, with the linear ramp and before the changes of the next section. The CPU times in the section above include a fault of that day's send path, which did not use GSO for split snapshots.
 
 | Scenario | Bound | Runs |
 | --- | --- | --- |
@@ -91,11 +92,40 @@ Real, on an idle 32-core VM, with the final policy. The CPU times in the section
 | | No primary change | **2**, 0, 0 |
 | | Every refusal at the minimum rate | **2 were not**, held, held |
 
+## Making `overload` pass
+
+Real, `tickwire scenario run scenarios/overload.toml` on an idle 32-core VM. A and B alternated on one VM, both based on 4bce6c8 and with `--history`.
+C and D alternated on another. Bold values fail.
+
+| Variant | Client-seconds below 20 | Degraded share | View lag p99, ms | Primary changes | Refusals above the minimum rate | Mean rate | Tick start delay p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A: the wider ramp of e357729 | **2** | 0.76 | 119 | 0 | 0 | 26.5 | 33 |
+| | **135** | 0.83 | **178** | 0 | 0 | 24.9 | 134 |
+| | **2** | 0.64 | 111 | 0 | 0 | 29.3 | 11 |
+| B: quadratic ramp, and every burst of creations spread over up to 2 s | **1,294** | 0.95 | **574** | **1** | 0 | 22.3 | 533 |
+| | **1** | 0.65 | 122 | **2** | 0 | 29.8 | 51 |
+| | **1** | 0.79 | 124 | 0 | 0 | 26.9 | 29 |
+| C: e81759a, unchanged | **8** | 0.94 | **155** | 0 | 0 | 22.4 | 101 |
+| | **3** | 0.56 | 122 | **1** | **13** | 32.4 | 55 |
+| | **3** | **0.47** | 111 | 0 | **6** | 33.2 | 33 |
+| D, kept: C with the quadratic ramp and without the surplus | 0 | 0.59 | 109 | 0 | 0 | 32.5 | 22 |
+| | 0 | 0.78 | 116 | 0 | 0 | 25.8 | 18 |
+| | 0 | 0.95 | 123 | 0 | 0 | 22.2 | 7 |
+
+Neither the narrower ramp nor the condition for spreading explains the seconds below 20: A and B have them too, and B was no better in any other respect.
+In seven of the nine failed runs, the first such second began exactly with the storm, in a match that was already running.
+
+**The surplus.** A session compensates skipped snapshots once its last second has fewer than 20. After the limit fell from 60 to 20, that window
+still held snapshots of the higher rate. So compensation was deferred to the last ticks of the second, which is when the storm's spectators join.
+The session now discards the surplus when the limit reaches the minimum. A unit test shows the deferral, and fails without the change.
+D's two changes were not measured separately on real processes.
+
 ## Left open
 
-- **`overload` fails in three runs of three.** It passed its one run at e357729, with the wider ramp and the slower send path. Two causes are likely, and neither is
-  confirmed. The storm's joins still saturate a worker for a second, because they are spread only once no capacity is spare. And when the costs
-  fall after the storm, the reserve shrinks with the shed load, so the narrower ramp lets the rate rise above 30. Next: the wider ramp, and spreading every burst.
+- `overload` passed three runs of three, which does not show that it always does. The stalls of 100 ms and more in A, B and C have no known cause, and
+  neither change addresses them directly. The same holds for C's refusals above the minimum rate.
+- `density` and `peak_failover` were not repeated on an idle VM with the quadratic ramp, which lowers the rate inside the ramp by up to 10 snapshots/s.
+  One `density` run on a busy machine, with bots up to 71 ms late, had a mean of 51.2 and no refusal. It missed the bounds on lag, failover gap, CPU and median rate, and had three client-seconds below 20.
 - A burst on three machines is admitted before its standbys arrive, so it fills the reserve too. `overload` ends at a load of 0.77, and a
   kill would then take its clients below 20 snapshots/s.
 - A burst of 700 two-player matches, real, changed no primary. But a snapshot of so small a match costs three times what the idle workers
