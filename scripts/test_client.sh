@@ -33,8 +33,9 @@ build_example() {
 
 # GCC's -Wpedantic accepts builtins, attributes and pragmas, so this searches for them.
 check_standard_cpp() {
-  ninja -C build/client/linux-x86_64.build -t deps | sed -n "s|^ *\($root/src/.*\)|\1|p" |
-    sort -u >"$work_directory/sources"
+  # With ccache's base_dir, the paths are relative to the build directory.
+  (cd build/client/linux-x86_64.build && ninja -t deps | sed -n 's/^    //p' | sort -u |
+    xargs -d '\n' realpath --relative-base="$root") | sed -n '\|^src/|p' >"$work_directory/sources"
   [[ -s $work_directory/sources ]] || fail "cannot list the client's sources"
   mapfile -t sources <"$work_directory/sources"
   ! grep -n -E '\basm\b|__builtin|__attribute__|__int128|__restrict|\[\[gnu::|pragma GCC' \
