@@ -30,6 +30,17 @@ The scenario files were not all run again on the final code.
 | 400 servers, every client resumes in 2 s | 977 ms at most | Yes | [Real machines](real-machines-0.3.md) |
 | The client library, 3 MB | 1.2 to 2.4 MB | Yes | [Client](self-contained-client.md) |
 
+## On the last commit
+
+One run of each with `tickwire scenario run`, at d0c8b30 on an otherwise idle 32-core VM. The link scenarios ran three at a time. None had a violation.
+
+| Scenario | Outcome |
+| --- | --- |
+| `near_capacity`, `byte_cap`, `peak`, `on_screen`, `full_world`, `hard_motion`, `stale_baselines`, `event_storm`, `lte` | Pass. `peak` has a p99.9 view lag of 98.6 ms, at 654 kbit/s. |
+| `heavy_peak` | **Fails:** 4,159 us against 4,000, at 60 snapshots/s. |
+| `peak_failover` | **Fails:** 100.9 ms against 100, at 59.4 snapshots/s. The tick start delay is 17 ms at p99.9. |
+| `overload` | **Fails:** ticks started up to 0.4 s late, 1,020 client seconds had fewer than 20 snapshots, and p99 view lag was 347 ms against 150. So its three passes on another VM did not show that the stalls are gone. Their cause is unknown. |
+
 The [test review](test-review-0.3.md#open-faults) lists the open faults, with a scenario for each.
 
 ## Not done
