@@ -1,7 +1,7 @@
 # The bounds of version 0.3, and what is left
 
 Figures are from real processes unless marked. Most were taken at commits shortly before the last one; each linked entry names its own.
-The scenario files were not all run again on the final code.
+Twelve scenario files were run again on the final code (below).
 
 | Bound | Measured | Holds | Entry |
 | --- | --- | --- | --- |
@@ -15,7 +15,7 @@ The scenario files were not all run again on the final code.
 | `peak_failover`, p99.9 view lag of 103 ms, loopback | 98.0, 100.8, 102.4 ms | Yes | [Capacity policy](capacity-policy.md) |
 | `peak_failover` whole, on veth | 0 of 3 runs with sockets, 2 of 3 with AF_XDP | **No** | [AF_XDP](af-xdp.md) |
 | `peak_failover`, tick start delay p99.9, 8 ms | 10.5 to 23.3 ms | **No** | [Capacity policy](capacity-policy.md) |
-| `overload`, three runs of three | Three of three, in one series | Yes | [Capacity policy](capacity-policy.md) |
+| `overload`, three runs of three | Three of three in one series, then a failure on the last commit (below) | **No** | [Capacity policy](capacity-policy.md) |
 | `density`: no refusal and 45 snapshots/s | None; 53.2 (one run, before the quadratic ramp) | Yes | [Capacity policy](capacity-policy.md) |
 | `density`, 1,000 us | 1,374 with sockets, 1,278 with AF_XDP, on veth | **No** | [Tick cost](tick-cost-0.3.md) |
 | A tick at 20 snapshots/s costs 65% of one at 60 | 60% | Yes | [Capacity policy](capacity-policy.md) |
@@ -28,7 +28,7 @@ The scenario files were not all run again on the final code.
 | AF_XDP saves 15% | 15.7% at the median, within noise of the rule | Narrowly | [AF_XDP](af-xdp.md) |
 | Real machines, p99.9 view lag of 100 ms | 105 to 106 ms on the median bot machine | **No** | [Real machines](real-machines-0.3.md) |
 | 400 servers, every client resumes in 2 s | 977 ms at most | Yes | [Real machines](real-machines-0.3.md) |
-| The client library, 3 MB | 1.2 to 2.4 MB | Yes | [Client](self-contained-client.md) |
+| The client library, 3 MB | 1.1 to 2.4 MB | Yes | [Client](self-contained-client.md) |
 
 ## On the last commit
 
