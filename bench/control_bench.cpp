@@ -24,7 +24,7 @@ constexpr int kCreationsPerSecond = 200;
 constexpr Duration kIdleTime = 3s;
 constexpr std::size_t kZoneCount = 3;
 constexpr Duration kZoneLossTime = 8s;
-constexpr Duration kEndWaveTime = 8s;
+constexpr Duration kEndBurstDuration = 8s;
 
 Json measure_idle_cost(const LocalCluster& cluster) {
   const ProcessUsage nodes = cluster.get_node_usage();
@@ -115,7 +115,7 @@ Json measure_zone_loss(LocalCluster& cluster) {
 }
 
 // A read of etcd every 20 ms shows how long a takeover would have waited.
-Json measure_end_wave(const LocalCluster& cluster, int match_count) {
+Json measure_end_burst(const LocalCluster& cluster, int match_count) {
   const Duration etcd_cpu_time = cluster.get_etcd_usage().cpu_time;
   const TimePoint start_time = read_monotonic_clock();
   ApiClient api(cluster.get_api_client_options());
@@ -128,7 +128,7 @@ Json measure_end_wave(const LocalCluster& cluster, int match_count) {
   }
   Duration max_read_time{};
   HttpClient http;
-  for (TimePoint now; (now = read_monotonic_clock()) < start_time + kEndWaveTime;) {
+  for (TimePoint now; (now = read_monotonic_clock()) < start_time + kEndBurstDuration;) {
     static_cast<void>(fetch_etcd_key(http, cluster.get_etcd_endpoints().front(), "/probe", 5s));
     max_read_time = std::max(max_read_time, read_monotonic_clock() - now);
     std::this_thread::sleep_until(now + 20ms);
@@ -140,19 +140,19 @@ Json measure_end_wave(const LocalCluster& cluster, int match_count) {
 
 void run_benchmark(const std::string& executable, std::size_t node_count, int match_count,
                    std::string_view option) {
-  const bool has_waves = option == "--waves";
+  const bool has_request_bursts = option == "--waves";
   const TimePoint start_time = read_monotonic_clock();
   const auto cluster = *LocalCluster::start({.executable = executable,
                                              .node_count = node_count,
                                              .zone_count = kZoneCount,
-                                             .etcd_member_count = has_waves ? 3U : 1U});
+                                             .etcd_member_count = has_request_bursts ? 3U : 1U});
   Json result{{"node_count", node_count},
               {"start_s", to_seconds(read_monotonic_clock() - start_time)}};
   result["idle"] = measure_idle_cost(*cluster);
   result["create"] = measure_creations(*cluster, match_count, option == "--end-matches");
-  if (has_waves) {
+  if (has_request_bursts) {
     result["zone_loss"] = measure_zone_loss(*cluster);
-    result["end_wave"] = measure_end_wave(*cluster, match_count);
+    result["end_wave"] = measure_end_burst(*cluster, match_count);
   }
   fmt::print("{}\n", format_json(result));
 }

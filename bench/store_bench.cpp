@@ -112,7 +112,8 @@ class Fleet {
     }
     for (std::size_t index = 0; index < kWorkerRecordCount; ++index) {
       clients_[index % clients_.size()]->execute_request(
-          make_write(fmt::format("worker/{}", index), StorePriority::kUpkeep, kWorkerRecordBytes),
+          make_write(fmt::format("worker/{}", index), StorePriority::kMaintenance,
+                     kWorkerRecordBytes),
           [] {});
     }
     run_until(ready_time);
@@ -155,7 +156,7 @@ class Fleet {
 
   void lose_zone(Client& client) {
     const auto add_standby = [this, &client] {
-      client.execute_request(make_write(make_key(), StorePriority::kUpkeep),
+      client.execute_request(make_write(make_key(), StorePriority::kMaintenance),
                              [this] { record_time(repair_times_ms_); });
     };
     const auto take_over = [=, this, &client] {

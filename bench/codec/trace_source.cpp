@@ -80,7 +80,7 @@ std::optional<Row> parse_row(std::string_view line) {
 }
 
 // Returns what is wrong with `row`, or an empty string.
-std::string find_problem(const Row& row, const Row* previous, std::size_t kind_count) {
+std::string find_row_error(const Row& row, const Row* previous, std::size_t kind_count) {
   const auto is_within = [](std::int32_t value, std::int64_t max) {
     return value >= 0 && value <= max;
   };
@@ -117,7 +117,7 @@ Result<std::vector<Row>> read_rows(const std::filesystem::path& path, std::size_
     if (!std::exchange(has_header, true)) {
       problem = line == kHeader ? "" : fmt::format("expected the header {}", kHeader);
     } else if (const std::optional row = parse_row(line)) {
-      problem = find_problem(*row, rows.empty() ? nullptr : &rows.back(), kind_count);
+      problem = find_row_error(*row, rows.empty() ? nullptr : &rows.back(), kind_count);
       rows.push_back(*row);
     } else {
       problem = "expected 13 integers, separated by commas";

@@ -2,7 +2,7 @@
 #include <cmath>
 
 #include "c_api/client_handle.h"
-#include "client/field_blender.h"
+#include "client/view/field_blender.h"
 
 using namespace tickwire;
 using namespace tickwire::c_api;

@@ -4,8 +4,8 @@
 
 #include "client/client_workspace.h"
 #include "client/datagram_queue.h"
-#include "client/field_math.h"
-#include "client/replicated_state.h"
+#include "client/view/field_math.h"
+#include "client/view/replicated_state.h"
 #include "common/error.h"
 #include "common/prefetch.h"
 

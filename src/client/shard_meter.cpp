@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "transport/link_estimator.h"
+#include "transport/estimation/link_estimator.h"
 
 namespace tickwire {
 namespace {

@@ -12,18 +12,19 @@ class RateLimiter {
  public:
   // Returns false, and changes nothing, if the operation would exceed the limit.
   bool try_acquire(TimePoint now) {
-    const TimePoint paid_time = std::max(paid_time_, now) + kInterval;
-    if (paid_time - now > kInterval * BurstCount) {
+    const TimePoint theoretical_arrival_time = std::max(theoretical_arrival_time_, now) + kInterval;
+    if (theoretical_arrival_time - now > kInterval * BurstCount) {
       return false;
     }
-    paid_time_ = paid_time;
+    theoretical_arrival_time_ = theoretical_arrival_time;
     return true;
   }
 
  private:
   static constexpr Duration kInterval = Duration(std::chrono::seconds(1)) / RatePerSecond;
 
-  TimePoint paid_time_ = TimePoint::min();  // When the operations so far are paid for.
+  TimePoint theoretical_arrival_time_ =
+      TimePoint::min();  // When the operations so far are paid for.
 };
 
 }  // namespace tickwire

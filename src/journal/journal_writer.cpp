@@ -69,7 +69,7 @@ Status JournalWriter::commit() {
   }
   const Status space = delete_expired_segments();
   health_ = status.is_ok() ? space : status;
-  needs_trim_ = status.is_ok() && is_short_of_space();
+  needs_trim_ = status.is_ok() && is_free_space_low();
   return status;
 }
 
@@ -197,7 +197,7 @@ Status JournalWriter::check_free_space() const {
 }
 
 // The margin lets a trim complete before the journal becomes unhealthy.
-bool JournalWriter::is_short_of_space() const {
+bool JournalWriter::is_free_space_low() const {
   if (segments_.size() <= 1 || segments_.front().index < find_oldest_open_index()) {
     return false;
   }

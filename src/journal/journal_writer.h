@@ -69,7 +69,7 @@ class JournalWriter {
   void abandon_segment();
   void track_replica(ByteSpan record);
   [[nodiscard]] Status check_free_space() const;
-  [[nodiscard]] bool is_short_of_space() const;
+  [[nodiscard]] bool is_free_space_low() const;
   // Returns an error if the disk is still short of space, or a deletion failed.
   Status delete_expired_segments();
 

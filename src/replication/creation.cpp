@@ -45,7 +45,7 @@ Status Creation::seed_standbys(TimePoint now) {
     return make_error(StatusCode::kUnavailable, "the standbys were not seeded within {} ms",
                       to_milliseconds(kSeedingTimeout));
   }
-  spares_.dismiss_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
+  spares_.remove_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
   if (std::ssize(spares_) < proposal_.standby_count) {
     const Status& status = spares_.get_search_status();
     if (status.is_ok()) {

@@ -87,7 +87,7 @@ void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, Ti
     }
     search_backoff_ = std::clamp(2 * search_backoff_, kMinSearchBackoff, kMaxSearchBackoff);
   } else if (is_cancelled || state_.is_diverged) {
-    state_.send(*result, ConfigNotice{.is_dismissal = true}, kAnyRevision);
+    state_.send(*result, ConfigNotice{.is_removal = true}, kAnyRevision);
   } else {
     search_backoff_ = {};
     Follower& spare = followers_.emplace_back(state_, *result);
@@ -107,15 +107,15 @@ void FollowerSet::exclude_worker(WorkerId worker, TimePoint now) {
   exclusions_.push_back({.worker = worker, .end_time = now + kExclusionTime});
 }
 
-void FollowerSet::dismiss_spares(const std::function<bool(const Follower&)>& predicate,
-                                 TimePoint now) {
+void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& predicate,
+                                TimePoint now) {
   const MatchConfig* const proposal = state_.store.get_proposal();
   std::erase_if(followers_, [&](const Follower& follower) {
     if (state_.config.has_member(follower.get_id()) ||
         (proposal != nullptr && proposal->has_member(follower.get_id())) || !predicate(follower)) {
       return false;
     }
-    state_.send(follower.get_endpoint(), ConfigNotice{.is_dismissal = true}, 0);
+    state_.send(follower.get_endpoint(), ConfigNotice{.is_removal = true}, 0);
     if (!follower.get_load_status().is_ok()) {
       load_failures_.push_back(
           {follower.get_endpoint().worker.node, follower.get_load_status(), now});
@@ -127,7 +127,7 @@ void FollowerSet::dismiss_spares(const std::function<bool(const Follower&)>& pre
 }
 
 void FollowerSet::clear(TimePoint now) {
-  dismiss_spares([](const Follower& /*spare*/) { return true; }, now);
+  remove_spares([](const Follower& /*spare*/) { return true; }, now);
   followers_.clear();
   term_ = 0;
   if (search_state_ == SearchState::kRunning) {

@@ -26,7 +26,7 @@ class FollowerSet {
   void exclude_worker(WorkerId worker, TimePoint now);
   // Dismisses the followers that match `predicate`, except members of the configuration and of the
   // pending proposal.
-  void dismiss_spares(const std::function<bool(const Follower&)>& predicate, TimePoint now);
+  void remove_spares(const std::function<bool(const Follower&)>& predicate, TimePoint now);
   // Dismisses the spares, cancels the search, and stops streaming.
   void clear(TimePoint now);
 

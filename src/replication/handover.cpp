@@ -52,7 +52,7 @@ void Handover::update(TimePoint now) {
 }
 
 bool Handover::is_deferrable(HandoverReason reason, TimePoint now) const {
-  const bool is_urgent = state_.is_diverged || reason == HandoverReason::kUnheardByClients;
+  const bool is_urgent = state_.is_diverged || reason == HandoverReason::kClientsUnreachable;
   return is_optional() || (!is_urgent && now - kMaxDeferral < reason_since_);
 }
 
@@ -86,7 +86,7 @@ std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
     return HandoverReason::kSlowDisk;
   }
   if (probed_since_ && now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime)) {
-    return HandoverReason::kUnheardByClients;
+    return HandoverReason::kClientsUnreachable;
   }
   return now < request_.deadline ? std::optional(request_.reason) : std::nullopt;
 }
@@ -118,12 +118,15 @@ Follower* Handover::select_successor(TimePoint now) {
   for (Follower& follower : followers_) {
     const StandbyHealth& health = follower.get_progress().health;
     // The full link of a slow machine may not reach the successor that was named.
-    const bool is_substitute = is_requested_ && follower.get_id() != request_.successor_id;
-    if (!is_eligible(follower, now) || (is_substitute && (is_optional() || health.rank.is_slow))) {
+    const bool is_alternative_successor =
+        is_requested_ && follower.get_id() != request_.successor_id;
+    if (!is_eligible(follower, now) ||
+        (is_alternative_successor && (is_optional() || health.rank.is_slow))) {
       continue;
     }
     const std::tuple rank(
-        is_substitute, !is_probed(follower), health.rank.is_slow, health.is_missing_clients,
+        is_alternative_successor, !is_probed(follower), health.rank.is_slow,
+        health.is_missing_clients,
         health.rank.load_permille + state_.host.get_entropy().draw_id() % kLoadSpreadPermille);
     if (successor == nullptr || rank < lowest_rank) {
       successor = &follower;
@@ -170,7 +173,7 @@ void Handover::start(HandoverReason reason, TimePoint now) {
       !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_store(now))) {
     return;
   }
-  if (reason == HandoverReason::kUnheardByClients) {
+  if (reason == HandoverReason::kClientsUnreachable) {
     state_.probe_backoff.record_handover();
   }
   successor_id_ = successor->get_id();

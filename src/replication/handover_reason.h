@@ -10,7 +10,7 @@ enum class HandoverReason : std::uint8_t {
   kDiverged,
   kLeaving,
   kSlowDisk,
-  kUnheardByClients,
+  kClientsUnreachable,
   // Its worker requests these, and names the successor.
   kSlowMachine,
   kOverload,
@@ -26,7 +26,7 @@ enum class HandoverReason : std::uint8_t {
       return "the primary is leaving";
     case HandoverReason::kSlowDisk:
       return "the primary's disk keeps events from being saved";
-    case HandoverReason::kUnheardByClients:
+    case HandoverReason::kClientsUnreachable:
       return "most clients do not hear the primary";
     case HandoverReason::kSlowMachine:
       return "the machine is slower than its peers";

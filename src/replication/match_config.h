@@ -8,7 +8,7 @@
 
 #include "common/endpoints.h"
 #include "journal/record.h"
-#include "replication/config_store.h"
+#include "replication/store/config_store.h"
 
 namespace tickwire {
 

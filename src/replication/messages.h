@@ -139,9 +139,9 @@ struct TakeoverReply {
 
 // Carries the envelope's configuration, and is never answered.
 struct ConfigNotice {
-  bool is_dismissal = false;  // The sender will never propose to list the receiver.
+  bool is_removal = false;  // The sender will never propose to list the receiver.
 
-  TICKWIRE_FIELDS(is_dismissal)
+  TICKWIRE_FIELDS(is_removal)
 };
 
 struct CrashNotice {

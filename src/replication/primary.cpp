@@ -30,7 +30,7 @@ void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
     }
   }
   // A removed standby discards itself when it learns of this revision, so it is never listed again.
-  followers_.dismiss_spares(
+  followers_.remove_spares(
       [&](const Follower& follower) { return previous.has_member(follower.get_id()); }, now);
   followers_.apply_config(now);
   record_listings(previous, now);
@@ -74,7 +74,7 @@ bool Primary::can_append_frame() const {
   const LogPosition last = state_.log.get_last_position();
   return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
          !abort_reason_ && !handover_.is_active() && !is_replication_window_full(state_) &&
-         !is_sealed_out() && !is_cut_off();
+         !is_fenced_by_seal() && !are_all_followers_unreachable();
 }
 
 bool Primary::has_following_standby() const {
@@ -86,7 +86,7 @@ bool Primary::has_following_standby() const {
 
 // Its ticks cannot be released in this term, and an input that crashes the game would take both
 // this node and the successor's.
-bool Primary::is_sealed_out() const {
+bool Primary::is_fenced_by_seal() const {
   const auto has_sealed = [](const Follower& follower) {
     return follower.get_progress().seal_time.has_value();
   };
@@ -94,7 +94,7 @@ bool Primary::is_sealed_out() const {
 }
 
 // No standby would get its crash notice, so an input that crashes the game would take two nodes.
-bool Primary::is_cut_off() const {
+bool Primary::are_all_followers_unreachable() const {
   return followers_.size() > 0 && std::ranges::all_of(followers_, [](const Follower& follower) {
            return follower.is_overdue() || !follower.has_log_position();
          });

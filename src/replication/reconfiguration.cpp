@@ -10,7 +10,7 @@ namespace {
 // The time that a live primary leaves a candidate to finish its takeover.
 constexpr Duration kReelectionDelay = 200ms;
 constexpr Duration kMaxSpareLag = 250ms;
-constexpr double kMinBusyLoad = 0.2;
+constexpr double kMinStaggeredRepairLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
 constexpr double kMinSlowRepairLoad = 0.6;
 
@@ -86,13 +86,13 @@ void Reconfiguration::update_spares(TimePoint now) {
       fit_standbys.push_back(follower.get_endpoint());
     }
   }
-  const auto is_useless = [&](const Follower& spare) {
+  const auto is_unusable = [&](const Follower& spare) {
     return !spare.is_fit() || std::ssize(fit_standbys) == state_.config.standby_count ||
            std::ranges::any_of(fit_standbys, [&](const ReplicaEndpoint& standby) {
              return is_on_same_machine(standby, spare.get_endpoint());
            });
   };
-  followers_.dismiss_spares(is_useless, now);
+  followers_.remove_spares(is_unusable, now);
   const auto lacks_followers = [&](auto predicate) {
     return std::ranges::count_if(followers_, predicate) < state_.config.standby_count;
   };
@@ -102,10 +102,11 @@ void Reconfiguration::update_spares(TimePoint now) {
   // The match is fully protected while a standby is merely leaving or lagging. With one standby
   // left it still plays, and busy workers must first serve the takeovers of the failed machine.
   const bool is_repair = lacks_followers(&Follower::is_promotable);
-  const bool is_urgent = is_repair && (state_.rank.get_load() < kMinBusyLoad ||
+  const bool is_urgent = is_repair && (state_.rank.get_load() < kMinStaggeredRepairLoad ||
                                        std::ranges::none_of(followers_, &Follower::is_promotable));
-  const bool is_prompt = is_repair && state_.rank.get_load() < kMinSlowRepairLoad;
-  if (is_urgent || (is_prompt ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
+  const bool uses_short_stagger = is_repair && state_.rank.get_load() < kMinSlowRepairLoad;
+  if (is_urgent ||
+      (uses_short_stagger ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
     followers_.search_spare(nullptr, now);
   }
 }

@@ -10,7 +10,7 @@
 #include "replication/handover_reason.h"
 #include "replication/match_config.h"
 #include "replication/replica_host.h"
-#include "replication/store_client.h"
+#include "replication/store/store_client.h"
 
 namespace tickwire {
 

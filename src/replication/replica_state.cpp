@@ -13,14 +13,14 @@ StorePriority get_priority(const MatchConfig& current, const MatchConfig& propos
       current.standbys,
       [&](const ReplicaEndpoint& standby) { return proposal.has_member(standby.id); });
   if (proposal.phase != MatchPhase::kRunning) {
-    return StorePriority::kUpkeep;
+    return StorePriority::kMaintenance;
   }
   if (proposal.term > current.term || retained_count == 0) {
     return StorePriority::kFailover;
   }
   // A takeover needs every listed standby, so a removal must not wait.
   return retained_count < std::ssize(current.standbys) ? StorePriority::kMembership
-                                                       : StorePriority::kUpkeep;
+                                                       : StorePriority::kMaintenance;
 }
 
 }  // namespace

@@ -4,9 +4,9 @@
 #include <functional>
 #include <optional>
 
-#include "replication/config_channel.h"
 #include "replication/detection.h"
 #include "replication/messages.h"
+#include "replication/store/config_channel.h"
 
 namespace tickwire::replication {
 

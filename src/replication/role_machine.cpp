@@ -139,8 +139,8 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
   const ReplicaEndpoint sender{.id = message.sender,
                                .worker = {.id = worker.id, .peer_address = worker.peer_address}};
   if (const auto* const notice = std::get_if<ConfigNotice>(&message.body)) {
-    if (notice->is_dismissal) {
-      handle_dismissal(sender.id, message.revision, now);
+    if (notice->is_removal) {
+      handle_removal_notice(sender.id, message.revision, now);
     }
   } else if (const auto* const chunk = std::get_if<SeedChunkMessage>(&message.body)) {
     handle_seed_chunk(sender, message.revision, *chunk, now);
@@ -157,7 +157,7 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
     const bool is_unknown_sender =
         !state_.config.has_member(sender.id) && followers_.find(sender.id) == nullptr;
     if (is_unknown_sender || message.revision < state_.revision) {
-      state_.send(sender, ConfigNotice{.is_dismissal = is_unknown_sender}, message.revision);
+      state_.send(sender, ConfigNotice{.is_removal = is_unknown_sender}, message.revision);
     }
   }
 }
@@ -238,7 +238,7 @@ void RoleMachine::handle_seed_chunk(const ReplicaEndpoint& sender, Revision revi
 
 // The seeder sends its configuration along, so a replica that is still a spare here is not listed
 // in it, and no other replica proposes to list a spare.
-void RoleMachine::handle_dismissal(ReplicaId sender, Revision revision, TimePoint now) {
+void RoleMachine::handle_removal_notice(ReplicaId sender, Revision revision, TimePoint now) {
   const Seeder* const seeder = get_standby() != nullptr ? get_standby()->get_seeder() : nullptr;
   if (get_role() == ReplicaRole::kEmpty ||
       (seeder != nullptr && seeder->endpoint.id == sender && revision >= state_.revision)) {

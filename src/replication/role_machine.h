@@ -58,7 +58,7 @@ class RoleMachine {
   void send_seed_status(const ReplicaEndpoint& seeder);
   void handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
                          const SeedChunkMessage& chunk, TimePoint now);
-  void handle_dismissal(ReplicaId sender, Revision revision, TimePoint now);
+  void handle_removal_notice(ReplicaId sender, Revision revision, TimePoint now);
   // Returns false if no role has a use for `message`.
   bool dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaMessage& message,
                         TimePoint now);

@@ -85,10 +85,10 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   follow_schedule(stream, now);
 
   const bool is_complete = last.is_final && stream.replicated_tick == last.tick;
-  primary_.record_message(stream.replicated_tick > heard_replicated_tick_ || is_complete || seeder_,
-                          now);
-  replication_time_ = stream.replicated_tick > heard_replicated_tick_ ? now : replication_time_;
-  heard_replicated_tick_ = std::max(heard_replicated_tick_, stream.replicated_tick);
+  primary_.record_message(
+      stream.replicated_tick > reported_replicated_tick_ || is_complete || seeder_, now);
+  replication_time_ = stream.replicated_tick > reported_replicated_tick_ ? now : replication_time_;
+  reported_replicated_tick_ = std::max(reported_replicated_tick_, stream.replicated_tick);
   state_.advance_replicated_tick(std::min(stream.replicated_tick, last.tick), now);
   state_.saved_tick =
       std::max(state_.saved_tick, std::min(stream.saved_tick, state_.replicated_tick));
@@ -116,7 +116,7 @@ void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
 
 AckMessage Standby::make_ack(Term term, TimePoint now) const {
   const Tick last_tick = state_.log.get_last_tick();
-  const Tick known_tick = std::max(last_tick, heard_replicated_tick_);
+  const Tick known_tick = std::max(last_tick, reported_replicated_tick_);
   const bool is_lagging = known_tick - state_.simulated_tick > state_.count_ticks(kMaxLag) ||
                           state_.unsynced_events.is_overdue(now);
   return {

@@ -57,12 +57,12 @@ class Standby {
   FollowerSet& spares_;
   std::optional<Seeder> seeder_;
   PrimaryMonitor primary_;
-  TimePoint replication_time_;  // When `heard_replicated_tick_` last advanced.
+  TimePoint replication_time_;  // When `reported_replicated_tick_` last advanced.
   std::optional<Takeover> takeover_;
   std::map<ReplicaId, Tick> exit_ticks_;  // Where the logs of members that have crashed end.
   ScheduleTracker schedule_;
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
-  Tick heard_replicated_tick_ = 0;                 // It may be past the end of this log.
+  Tick reported_replicated_tick_ = 0;              // It may be past the end of this log.
   TimePoint update_time_;
   TimePoint spare_poll_time_ = TimePoint::min();
 };

@@ -242,7 +242,7 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
     spare_deadline_ = now + kSpareTimeout;
     spares_.exclude_worker(state_.config.primary.worker.id, now);
   }
-  spares_.dismiss_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
+  spares_.remove_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
   if (spares_.size() == 0) {
     spares_.search_spare(peer_ ? &peer_->endpoint : nullptr, now);
     return nullptr;

@@ -123,14 +123,14 @@ TEST(WorkloadTest, OnlyFloatPhysicsLeavesTheMotionModel) {
     match.run_ticks(8);
     const World& after = match.get_world();
     const ProjectileType& rocket = get_schema().rocket;
-    std::size_t surprise_count = 0;
+    std::size_t unpredicted_count = 0;
     after.for_each(rocket.type, [&](ObjectId id) {
-      surprise_count += before.contains(id) &&
-                        rocket.position.get(after, id) !=
-                            rocket.position.get(before, id) + rocket.velocity.get(before, id) * 8;
+      unpredicted_count += before.contains(id) && rocket.position.get(after, id) !=
+                                                      rocket.position.get(before, id) +
+                                                          rocket.velocity.get(before, id) * 8;
     });
-    EXPECT_EQ(surprise_count > 600, uses_floats);
-    EXPECT_EQ(surprise_count == 0, !uses_floats);
+    EXPECT_EQ(unpredicted_count > 600, uses_floats);
+    EXPECT_EQ(unpredicted_count == 0, !uses_floats);
   }
 }
 

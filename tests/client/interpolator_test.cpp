@@ -1,4 +1,4 @@
-#include "client/interpolator.h"
+#include "client/view/interpolator.h"
 
 #include <gtest/gtest.h>
 
@@ -39,7 +39,7 @@ class InterpolatorTest : public testing::Test {
     max_step = std::max(max_step, interpolator.get_render_tick() - previous);
   }
 
-  static bool arrive_always(Tick /*tick*/) { return true; }
+  static bool is_always_delivered(Tick /*tick*/) { return true; }
 
   Interpolator interpolator{0.99, kMaxDelayTicks};
   std::vector<Tick> ticks;
@@ -48,7 +48,7 @@ class InterpolatorTest : public testing::Test {
 };
 
 TEST_F(InterpolatorTest, ACleanLinkNeedsOneTickOfDelay) {
-  run(200, arrive_always);
+  run(200, is_always_delivered);
   EXPECT_DOUBLE_EQ(interpolator.get_delay_ticks(), 1);
   EXPECT_EQ(interpolator.get_starved_frame_count(), 0);
   EXPECT_LE(max_step, 1.051 / kFramesPerTick);
@@ -58,7 +58,7 @@ TEST_F(InterpolatorTest, TheDelayFollowsTheSnapshotRateUpAndDown) {
   run(300, [](Tick value) { return value % 3 == 0; });
   EXPECT_DOUBLE_EQ(interpolator.get_delay_ticks(), 3);
   const std::uint64_t starved_count = interpolator.get_starved_frame_count();
-  run(600, arrive_always);
+  run(600, is_always_delivered);
   EXPECT_DOUBLE_EQ(interpolator.get_delay_ticks(), 1);
   EXPECT_EQ(interpolator.get_starved_frame_count(), starved_count);
 }
@@ -69,23 +69,23 @@ TEST_F(InterpolatorTest, TheDelayIsCapped) {
 }
 
 TEST_F(InterpolatorTest, AnOutageHoldsTheNewestViewAndLeavesNoLastingDelay) {
-  run(600, arrive_always);
+  run(600, is_always_delivered);
   run(15, [](Tick /*tick*/) { return false; });
   EXPECT_EQ(interpolator.get_render_tick(), 599);
   EXPECT_GT(interpolator.get_starved_frame_count(), 0);
-  run(32, arrive_always);
+  run(32, is_always_delivered);
   EXPECT_DOUBLE_EQ(interpolator.get_delay_ticks(), 1);
 }
 
 TEST_F(InterpolatorTest, AfterAFreezeTheFirstFrameIsCurrent) {
-  run(100, arrive_always);
-  run(300, arrive_always, false);
+  run(100, is_always_delivered);
+  run(300, is_always_delivered, false);
   draw(399.5);
   EXPECT_DOUBLE_EQ(interpolator.get_render_tick(), 398.5);
 }
 
 TEST_F(InterpolatorTest, AClockThatStepsBackHoldsTheDrawnTime) {
-  run(100, arrive_always);
+  run(100, is_always_delivered);
   const double before = interpolator.get_render_tick();
   draw(50);
   EXPECT_EQ(interpolator.get_render_tick(), before);

@@ -1,4 +1,4 @@
-#include "client/nat64_prefix.h"
+#include "client/udp/nat64_prefix.h"
 
 #include <gtest/gtest.h>
 

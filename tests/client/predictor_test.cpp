@@ -1,4 +1,4 @@
-#include "client/predictor.h"
+#include "client/view/predictor.h"
 
 #include <gmock/gmock.h>
 

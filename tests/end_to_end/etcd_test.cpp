@@ -1,6 +1,6 @@
 #include <future>
 
-#include "replication/memory_store.h"
+#include "replication/store/memory_store.h"
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/local/local_certificates.h"
 #include "runtime/local/local_etcd.h"

@@ -76,13 +76,13 @@ TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) 
 TEST_F(OperationsTest, InputThatBlocksForeverEvictsItsPlayerAndStallsOneWorker) {
   start_cluster({.node_count = 3});
   const std::size_t primary = get_node_index(create_match(0, "m").primary);
-  const TestPlayer bystander(issue_token(0, "m", "bystander"));
-  TestPlayer culprit(issue_token(0, "m", "culprit"));
-  ASSERT_TRUE(culprit.wait_for_progress());
+  const TestPlayer other_player(issue_token(0, "m", "bystander"));
+  TestPlayer faulty_player(issue_token(0, "m", "culprit"));
+  ASSERT_TRUE(faulty_player.wait_for_progress());
 
-  culprit.send_command("block");
-  EXPECT_EQ(culprit.wait_for_disconnect(), DisconnectReason::kCrashedGame);
-  EXPECT_TRUE(bystander.wait_for_progress());
+  faulty_player.send_command("block");
+  EXPECT_EQ(faulty_player.wait_for_disconnect(), DisconnectReason::kCrashedGame);
+  EXPECT_TRUE(other_player.wait_for_progress());
   cluster->signal_node(primary, SIGKILL);
   EXPECT_EQ(call_api<MatchStatus>((primary + 1) % 3, GetMatchRequest{"m"}).summary.term, 2U);
 }
@@ -92,12 +92,12 @@ TEST_F(OperationsTest, TickThatLoopsForeverAbortsOnlyItsMatch) {
   const std::size_t primary = get_node_index(create_match(0, "looping").primary);
   create_match(0, "other");
   const TestPlayer player(issue_token(0, "looping", "player"));
-  const TestPlayer bystander(issue_token(0, "other", "bystander"));
+  const TestPlayer other_player(issue_token(0, "other", "bystander"));
   ASSERT_TRUE(player.wait_for_progress());
 
   std::ignore = api->call(get_url((primary + 1) % 3), SendCommandRequest{"looping", "loop"});
   EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kMatchAborted);
-  EXPECT_TRUE(bystander.wait_for_progress());
+  EXPECT_TRUE(other_player.wait_for_progress());
   cluster->signal_node(primary, SIGKILL);
 }
 

@@ -12,12 +12,12 @@ TEST_F(RestoreTest, CrashAbortsOnlyItsMatchAndTakesOneNode) {
   const std::size_t primary = get_node_index(create_match(0, "crashes-in-restore").primary);
   create_match(0, "other");
   const TestPlayer player(issue_token(0, "crashes-in-restore", "player"));
-  const TestPlayer bystander(issue_token(0, "other", "bystander"));
+  const TestPlayer other_player(issue_token(0, "other", "bystander"));
   ASSERT_TRUE(player.wait_for_progress());
 
   cluster->signal_node(primary, SIGTERM);
   EXPECT_EQ(player.wait_for_disconnect(), DisconnectReason::kMatchAborted);
-  EXPECT_TRUE(bystander.wait_for_progress());
+  EXPECT_TRUE(other_player.wait_for_progress());
   std::size_t running_count = 0;
   for (std::size_t index = 0; index < cluster->get_nodes().size(); ++index) {
     if (index != primary && cluster->is_node_running(index)) {

@@ -60,10 +60,10 @@ void inject_unauthenticated(SessionCluster& cluster, const Address& source, Byte
 void fuzz_server(FuzzedDataProvider& input) {
   SessionCluster cluster(make_test_spec(), 2);
   cluster.step = 16ms;
-  std::vector<Bytes> honest_datagrams;
-  SessionClient& honest_client = cluster.add_client("alice", make_clean_link(0));
-  honest_client.drops_uplink = [&](const Address& /*server*/, ByteSpan datagram) {
-    honest_datagrams.emplace_back(datagram.begin(), datagram.end());
+  std::vector<Bytes> valid_datagrams;
+  SessionClient& valid_client = cluster.add_client("alice", make_clean_link(0));
+  valid_client.drops_uplink = [&](const Address& /*server*/, ByteSpan datagram) {
+    valid_datagrams.emplace_back(datagram.begin(), datagram.end());
     return false;
   };
   RawClient client(cluster, cluster.make_claims("mallory"));
@@ -77,7 +77,7 @@ void fuzz_server(FuzzedDataProvider& input) {
         break;
       case 1: {
         Bytes datagram =
-            honest_datagrams[input.ConsumeIntegral<std::uint8_t>() % honest_datagrams.size()];
+            valid_datagrams[input.ConsumeIntegral<std::uint8_t>() % valid_datagrams.size()];
         mutate_bytes(input, datagram, kMaxDatagramBytes + 100);
         inject_unauthenticated(cluster, other_address, datagram);
         break;
@@ -104,7 +104,7 @@ void fuzz_server(FuzzedDataProvider& input) {
       std::ranges::count_if(cluster.applied_inputs[client.get_player()],
                             [](const AppliedInput& applied) { return !applied.entry.command; });
   check(static_cast<Tick>(input_count) <= cluster.get_match().get_tick(), "a client gained speed");
-  check(honest_client.is_connected() && honest_client.undecodable_count == 0,
+  check(valid_client.is_connected() && valid_client.undecodable_count == 0,
         "the honest client was disturbed");
 }
 

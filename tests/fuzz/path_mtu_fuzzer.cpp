@@ -3,7 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "common/error.h"
-#include "transport/path_mtu.h"
+#include "transport/estimation/path_mtu.h"
 
 namespace tickwire::test {
 namespace {

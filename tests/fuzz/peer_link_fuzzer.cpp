@@ -3,7 +3,7 @@
 
 #include "snapshot/fragments.h"
 #include "support/peer_link_fixture.h"
-#include "transport/peer_datagram.h"
+#include "transport/peer/peer_datagram.h"
 
 namespace tickwire {
 namespace {

@@ -6,7 +6,7 @@ namespace tickwire {
 namespace {
 
 Bytes serialize_valid_file() {
-  RunFile file{.record = {.servers = ServerFigures{}}, .check_result = CheckResult{}};
+  RunFile file{.record = {.servers = ServerStatistics{}}, .check_result = CheckResult{}};
   file.record.director.faults = {{1s, "kill: node-0"}};
   file.record.director.matches_aborted = {{"lost", 1}};
   file.record.players.by_link["default"].view_lag_ms.record(0.002);

@@ -4,8 +4,8 @@
 #include "support/fuzz_bytes.h"
 #include "support/recording_sink.h"
 #include "support/test_game.h"
+#include "transport/estimation/path_mtu.h"
 #include "transport/event_block.h"
-#include "transport/path_mtu.h"
 #include "transport/server_message.h"
 
 namespace tickwire::test {
@@ -13,9 +13,9 @@ namespace {
 
 const ReplicaList kReplicas{{1, Address::from_ipv4(1, 1)}, {2, Address::from_ipv4(2, 1)}};
 
-class HostileServer {
+class MalformedDataServer {
  public:
-  explicit HostileServer(FuzzedDataProvider& input) : input_(input) {
+  explicit MalformedDataServer(FuzzedDataProvider& input) : input_(input) {
     client_.send_datagrams(sink_, now_);
     const SessionKeys keys{.nonce = parse_hello(sink_.take_datagrams().front().bytes)->nonce};
     handshake_cipher_.emplace(derive_handshake_key(keys.session_secret, keys.nonce));
@@ -144,7 +144,7 @@ class HostileServer {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
-  tickwire::test::HostileServer server(input);
+  tickwire::test::MalformedDataServer server(input);
   for (int step = 0; step < 64 && input.remaining_bytes() > 0; ++step) {
     server.run_step();
   }

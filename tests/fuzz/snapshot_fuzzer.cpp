@@ -34,7 +34,7 @@ void run_session(FuzzedDataProvider& input) {
   const CodecLoopback::Client& client = loopback.get_clients().front();
   World expected_view(world.share_layout());
   // An accepted mutation may have brought other tables or values, so later snapshots may fail.
-  bool is_pristine = true;
+  bool is_unmutated = true;
   for (int tick = 0; tick < kMaxTickCount && input.remaining_bytes() > 0; ++tick, source.step()) {
     loopback.record(world);
     loopback.encode_snapshots();
@@ -42,11 +42,11 @@ void run_session(FuzzedDataProvider& input) {
         client.decoder
             ->decode(world.get_tick(), client.baseline, mutate_payload(input, client.payload))
             .is_ok()) {
-      is_pristine = false;
+      is_unmutated = false;
       continue;
     }
     const Status status = loopback.decode_snapshot(client, nullptr);
-    if (is_pristine) {
+    if (is_unmutated) {
       check(status.is_ok(), status.get_message());
       project_view(world, *source.get_rule(), 0, expected_view);
       check(*client.decoder->get_newest_view() == expected_view, "the decoded view is wrong");

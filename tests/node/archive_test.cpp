@@ -262,10 +262,10 @@ class ExpiredRecordTest : public ArchiveTest {
     const std::vector<ReplicaEndpoint> members{match.primary, match.standbys[0], match.standbys[1]};
     for (const bool restarts_members : {false, true}) {
       for (int index = 0; index < cluster->get_node_count(); ++index) {
-        const auto is_here = [&](const ReplicaEndpoint& member) {
+        const auto is_on_node = [&](const ReplicaEndpoint& member) {
           return member.worker.node == SimulatedNode::make_name(index);
         };
-        if (std::ranges::any_of(members, is_here) == restarts_members) {
+        if (std::ranges::any_of(members, is_on_node) == restarts_members) {
           cluster->get_node(index).restart();
         }
       }

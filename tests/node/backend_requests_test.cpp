@@ -260,7 +260,7 @@ TEST_F(ClusterTest, ExceptionOfTheRelevanceRuleEndsOnlyItsMatch) {
   start_cluster();
   create_match("healthy");
   create_match("broken");
-  const Client& bystander = join_match({"healthy", "player"}).get_client();
+  const Client& other_player = join_match({"healthy", "player"}).get_client();
   const Client& player = join_match({"broken", "player"}).get_client();
   ASSERT_TRUE(player.has_view());
   const Client& spectator =
@@ -271,7 +271,7 @@ TEST_F(ClusterTest, ExceptionOfTheRelevanceRuleEndsOnlyItsMatch) {
   EXPECT_EQ(player.get_disconnect_reason(), DisconnectReason::kMatchAborted);
   EXPECT_THAT(call<MatchStatus>(GetMatchRequest{"broken"}).summary.end_reason,
               testing::HasSubstr("the ObjectId is null"));
-  EXPECT_EQ(bystander.get_state(), ConnectionState::kConnected);
+  EXPECT_EQ(other_player.get_state(), ConnectionState::kConnected);
 }
 
 TEST_F(BackendRequestsTest, ListingsPageThroughEveryEntryOnce) {

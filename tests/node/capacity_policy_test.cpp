@@ -175,12 +175,12 @@ TEST(CapacityPolicyTest, LocalQueueLowersTheRateToHalfAtMost) {
 }
 
 TEST(CapacityPolicyTest, IsBusyFromHighLoadUntilWellBelowIt) {
-  for (const auto& [match_count, was_busy, is_busy] :
+  for (const auto& [match_count, was_highly_loaded, is_highly_loaded] :
        {std::tuple(8, false, false), {9, false, true}, {6, true, true}, {5, true, false}}) {
     CapacityInput input = make_input(kLightGame, match_count);
-    input.was_busy = was_busy;
-    EXPECT_EQ(plan_capacity(input).is_busy, is_busy) << match_count;
-    EXPECT_EQ(plan_capacity(input).coalesces_events, is_busy) << match_count;
+    input.was_highly_loaded = was_highly_loaded;
+    EXPECT_EQ(plan_capacity(input).is_highly_loaded, is_highly_loaded) << match_count;
+    EXPECT_EQ(plan_capacity(input).coalesces_events, is_highly_loaded) << match_count;
   }
 }
 

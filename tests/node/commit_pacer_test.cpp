@@ -32,7 +32,7 @@ TEST(CommitPacerTest, FrequentRequestsShareCommits) {
 
 TEST(CommitPacerTest, BusyWorkerStillCommitsWithinATick) {
   CommitPacer pacer;
-  pacer.set_busy(true);
+  pacer.set_highly_loaded(true);
   EXPECT_LT(count_commits(pacer), 90);
   pacer.request_commit();
   EXPECT_LE(pacer.get_next_deadline(), kStartTime + 1s + get_tick_offset(1, 60));

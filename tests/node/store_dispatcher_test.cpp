@@ -124,7 +124,7 @@ TEST_F(StoreDispatcherTest, SlowAnswerIsAcceptedAndStopsFurtherRepeats) {
 
 TEST_F(StoreDispatcherTest, TimeoutGrowsUntilAVerySlowStoreCanAnswer) {
   latencies.fill(5s);
-  request_until_answered(kUpkeep, 20s);
+  request_until_answered(kMaintenance, 20s);
   EXPECT_THAT(outcomes, ElementsAre(true));
 }
 
@@ -200,7 +200,7 @@ TEST_F(StoreDispatcherTest, LongOutageIsPolledAFewTimesPerSecond) {
 TEST_F(StoreDispatcherTest, BacklogOfEndsIsLimitedAndDoesNotDelayAFailover) {
   latencies.fill(5ms);
   for (int index = 0; index < 100; ++index) {
-    submit(kUpkeep);
+    submit(kMaintenance);
   }
   EXPECT_THAT(sent, SizeIs(1));
   run_for(5ms);
@@ -218,7 +218,7 @@ TEST_F(StoreDispatcherTest, QueueingDelayDefersOnlyTheRequestsThatCanWait) {
   latencies.fill(250ms);
   request_until_answered(kInteractive, 1s);
   sent.clear();
-  submit(kUpkeep);
+  submit(kMaintenance);
   submit(kBackground);
   EXPECT_THAT(sent, IsEmpty());
   submit(kFailover);

@@ -42,7 +42,7 @@ TEST(CreationTest, CreatorRecognisesItsOwnWriteAfterALostResponse) {
 TEST(CreationTest, BusyWorkersRefuseTheMatchAndItsFirstStandbyIsDismissed) {
   ReplicaCluster cluster({});
   cluster.create_match();
-  cluster.are_workers_busy = true;
+  cluster.are_workers_full = true;
   cluster.run_for(50ms);
   ASSERT_EQ(cluster.discard_reasons.size(), 2);
   EXPECT_EQ(cluster.discard_reasons[0].get_code(), StatusCode::kResourceExhausted);

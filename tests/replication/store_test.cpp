@@ -1,8 +1,8 @@
 // The match record, the in-memory store, and the channel that proposes changes.
 #include <gmock/gmock.h>
 
-#include "replication/config_channel.h"
-#include "replication/memory_store.h"
+#include "replication/store/config_channel.h"
+#include "replication/store/memory_store.h"
 
 namespace tickwire::replication {
 namespace {
@@ -132,7 +132,7 @@ TEST_F(ConfigChannelTest, ProposalIsResentUnchangedUntilTheRevisionMoves) {
 }
 
 TEST_F(ConfigChannelTest, UrgentReadResendsADeferrableProposalOnceWithItsPriority) {
-  channel->propose(make_config(), StorePriority::kUpkeep, /*is_handover=*/false, kStartTime);
+  channel->propose(make_config(), StorePriority::kMaintenance, /*is_handover=*/false, kStartTime);
   channel->refresh(0s, kStartTime + 100ms);
   channel->refresh(0s, kStartTime + 200ms);
   ASSERT_EQ(requests.size(), 2);

@@ -293,17 +293,17 @@ class CheckerTailTest : public CheckerTest {
   // Node "a" journals one more frame of `term`, and then the others go on in term 2 without it.
   void fork_history(Term term) {
     const Bytes checkpoint = *primary.get_match().save_checkpoint();
-    ScriptedMatch deposed(*Match::load(game, checkpoint), term);
-    deposed.get_next_frame().backend_commands = {"emit"};
-    deposed_frame = deposed.run_tick();
-    nodes[0].append_frame(1, deposed_frame);
+    ScriptedMatch old_primary(*Match::load(game, checkpoint), term);
+    old_primary.get_next_frame().backend_commands = {"emit"};
+    old_primary_frame = old_primary.run_tick();
+    nodes[0].append_frame(1, old_primary_frame);
     ASSERT_TRUE(nodes[0].commit());
     primary = ScriptedMatch(*Match::load(game, checkpoint), 2);
     journaling_nodes.erase(journaling_nodes.begin());
     play_ticks(10);
   }
 
-  Frame deposed_frame;
+  Frame old_primary_frame;
 };
 
 TEST_F(CheckerTailTest, UnsavedFrameOfADeposedPrimaryIsNoFork) {
@@ -317,7 +317,7 @@ TEST_F(CheckerTailTest, UnsavedTailOfAnAbortedMatchNeedNotBeWhatClientsSaw) {
   for (ClientHistory& client : history.clients) {
     // Real clients repeat an input to the next primary, but the script draws another.
     client.inputs[59].content_hash =
-        hash_input(deposed_frame.inputs[&client - history.clients.data()].input);
+        hash_input(old_primary_frame.inputs[&client - history.clients.data()].input);
     std::erase_if(client.events,
                   [](const EventRecord& event) { return event.delivery_time > get_tick_time(61); });
   }

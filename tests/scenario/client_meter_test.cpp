@@ -32,13 +32,13 @@ class ClientMeterTest : public testing::Test {
   static TimePoint get_time(Tick tick) { return kStartTime + kTickTime * tick; }
   static TimePoint get_arrival_time(Tick tick) { return get_time(tick) + kBaseDelay + 5ms; }
 
-  ClientFigures figures;
+  ClientStatistics statistics;
   std::vector<TimelineBin> timeline;
   ClientMeter meter{{.clock = {kStartTime, 50},
                      .base_delay = kBaseDelay,
                      .run_start_time = kStartTime,
                      .measured_interval = {kStartTime + 1s, kStartTime + 5s}},
-                    figures,
+                    statistics,
                     timeline,
                     kStartTime};
 };
@@ -47,17 +47,17 @@ TEST_F(ClientMeterTest, MeasuresAgesAndRatesAfterTheWarmUpOnly) {
   play_ticks(10, 300);
   meter.finish(get_time(303));
 
-  EXPECT_NEAR(figures.join_time_ms.get_mean(), 245, 0.001);
-  EXPECT_EQ(figures.view_lag_ms.get_count(), 200);
-  EXPECT_NEAR(figures.view_age_ms.get_max(), 45, 0.001);
-  EXPECT_NEAR(figures.view_lag_ms.get_max(), 5, 0.001);
-  EXPECT_NEAR(figures.view_lag_floor_ms.get_max(), 2, 0.001);
-  EXPECT_NEAR(figures.render_age_ms.get_max(), 75, 0.001);
-  EXPECT_EQ(figures.snapshot_rate_hz.get_count(), 4);
-  EXPECT_EQ(figures.snapshot_rate_hz.get_min(), 50);
-  EXPECT_EQ(figures.downlink_kbit_s.get_mean(), 400);
-  EXPECT_EQ(figures.downlink_datagram_rate_hz.get_mean(), 50);
-  EXPECT_EQ(figures.client_time, 4s);
+  EXPECT_NEAR(statistics.join_time_ms.get_mean(), 245, 0.001);
+  EXPECT_EQ(statistics.view_lag_ms.get_count(), 200);
+  EXPECT_NEAR(statistics.view_age_ms.get_max(), 45, 0.001);
+  EXPECT_NEAR(statistics.view_lag_ms.get_max(), 5, 0.001);
+  EXPECT_NEAR(statistics.view_lag_floor_ms.get_max(), 2, 0.001);
+  EXPECT_NEAR(statistics.render_age_ms.get_max(), 75, 0.001);
+  EXPECT_EQ(statistics.snapshot_rate_hz.get_count(), 4);
+  EXPECT_EQ(statistics.snapshot_rate_hz.get_min(), 50);
+  EXPECT_EQ(statistics.downlink_kbit_s.get_mean(), 400);
+  EXPECT_EQ(statistics.downlink_datagram_rate_hz.get_mean(), 50);
+  EXPECT_EQ(statistics.client_time, 4s);
   EXPECT_EQ(timeline.size(), 5);
 }
 
@@ -66,11 +66,11 @@ TEST_F(ClientMeterTest, SilentServerCountsAsOneStallAndAsSecondsWithoutSnapshots
   stall_ticks(100, 300);
   meter.finish(get_time(303));
 
-  EXPECT_EQ(figures.stall_count, 1);
-  EXPECT_GT(figures.view_lag_ms.get_max(), 2900);
-  EXPECT_EQ(figures.snapshot_rate_hz.get_count(), 4);
-  EXPECT_EQ(figures.snapshot_rate_hz.get_min(), 0);
-  EXPECT_EQ(figures.degraded_second_count, 3);
+  EXPECT_EQ(statistics.stall_count, 1);
+  EXPECT_GT(statistics.view_lag_ms.get_max(), 2900);
+  EXPECT_EQ(statistics.snapshot_rate_hz.get_count(), 4);
+  EXPECT_EQ(statistics.snapshot_rate_hz.get_min(), 0);
+  EXPECT_EQ(statistics.degraded_second_count, 3);
 }
 
 TEST_F(ClientMeterTest, ExclusionAppliesToEarlierSamplesAndCountsOverlapsOnce) {
@@ -82,12 +82,12 @@ TEST_F(ClientMeterTest, ExclusionAppliesToEarlierSamplesAndCountsOverlapsOnce) {
   play_ticks(140, 300);
   meter.finish(get_time(303));
 
-  EXPECT_NEAR(figures.view_lag_ms.get_max(), 5, 0.001);
-  EXPECT_NEAR(figures.view_lag_without_exclusions_ms.get_max(), 805, 0.001);
-  EXPECT_EQ(figures.stall_count, 0);
-  EXPECT_EQ(figures.event_lag_ms.get_count(), 0);
-  EXPECT_EQ(figures.snapshot_rate_hz.get_count(), 2);
-  EXPECT_EQ(figures.excluded_time, 1200ms);
+  EXPECT_NEAR(statistics.view_lag_ms.get_max(), 5, 0.001);
+  EXPECT_NEAR(statistics.view_lag_without_exclusions_ms.get_max(), 805, 0.001);
+  EXPECT_EQ(statistics.stall_count, 0);
+  EXPECT_EQ(statistics.event_lag_ms.get_count(), 0);
+  EXPECT_EQ(statistics.snapshot_rate_hz.get_count(), 2);
+  EXPECT_EQ(statistics.excluded_time, 1200ms);
   EXPECT_GT(timeline[2].view_lag_ms.get_max(), 700);
 }
 
@@ -99,10 +99,10 @@ TEST_F(ClientMeterTest, FailoverGapsSpanFromTheOldPrimaryToTheNew) {
   meter.record_acknowledgement(get_time(115));
   meter.record_acknowledgement(get_time(116));
 
-  EXPECT_EQ(figures.failover_gap_ms.get_count(), 1);
-  EXPECT_NEAR(figures.failover_gap_ms.get_max(), 220, 0.001);
-  EXPECT_EQ(figures.input_resume_ms.get_count(), 1);
-  EXPECT_NEAR(figures.input_resume_ms.get_max(), 300, 0.001);
+  EXPECT_EQ(statistics.failover_gap_ms.get_count(), 1);
+  EXPECT_NEAR(statistics.failover_gap_ms.get_max(), 220, 0.001);
+  EXPECT_EQ(statistics.input_resume_ms.get_count(), 1);
+  EXPECT_NEAR(statistics.input_resume_ms.get_max(), 300, 0.001);
 }
 
 TEST_F(ClientMeterTest, EventLagIsMeasuredFromTheScheduledTimeLessTheBaseDelay) {
@@ -110,8 +110,8 @@ TEST_F(ClientMeterTest, EventLagIsMeasuredFromTheScheduledTimeLessTheBaseDelay) 
   meter.record_event(100, get_time(100) + 52ms);
   meter.finish(get_time(300));
 
-  EXPECT_EQ(figures.event_lag_ms.get_count(), 1);
-  EXPECT_NEAR(figures.event_lag_ms.get_max(), 12, 0.001);
+  EXPECT_EQ(statistics.event_lag_ms.get_count(), 1);
+  EXPECT_NEAR(statistics.event_lag_ms.get_max(), 12, 0.001);
 }
 
 TEST(MinimumRateDetectorTest, ReportsTheStartAndEndOfTwentySnapshotsPerSecondButNotOfThirty) {

@@ -307,7 +307,8 @@ TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExcusesItsClients) {
 }
 
 TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsUnlessThePrimaryWasLostDuringADivergence) {
-  for (const auto& [divergence_time, is_excused] : {std::pair(1000ms, false), {1900ms, true}}) {
+  for (const auto& [divergence_time, is_expected_incident] :
+       {std::pair(1000ms, false), {1900ms, true}}) {
     now = kStartTime;
     commands.clear();
     start_run(kKillPrimary, {"simulation.game_variant=misdeclared"});
@@ -316,7 +317,7 @@ TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsUnlessThePrimaryWasLostDuringAD
     run_until(3s);
     report_event(1, NodeEventKind::kMatchAborted, "lost");
 
-    EXPECT_EQ(finish_run().failures.empty(), is_excused) << is_excused;
+    EXPECT_EQ(finish_run().failures.empty(), is_expected_incident) << is_expected_incident;
   }
 }
 

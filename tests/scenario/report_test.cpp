@@ -15,7 +15,7 @@ using testing::IsEmpty;
 using testing::Not;
 
 RunRecord make_record() {
-  RunRecord record{.servers = ServerFigures{}};
+  RunRecord record{.servers = ServerStatistics{}};
   for (int value = 1; value <= 1000; ++value) {
     record.players.by_link["fast"].view_lag_ms.record(value / 10.0);
     record.players.by_link["fast"].view_lag_floor_ms.record(value / 20.0);

@@ -48,7 +48,7 @@ TEST(EventLaneTest, BusyWorkerSendsAnEventWithTheNextTick) {
   cluster.run_for(200ms);
   const Duration idle_delay = measure_max_event_delay(cluster, client, 0);
 
-  cluster.get_primary().gateway.set_busy(true);
+  cluster.get_primary().gateway.set_highly_loaded(true);
   cluster.backend_commands = {"emit"};
   cluster.run_for(200ms);
   const Duration busy_delay = measure_max_event_delay(cluster, client, 1);
@@ -222,7 +222,7 @@ TEST(EventLaneTest, BusyWorkerThatSkipsTicksSendsEventsOnlyWithSnapshots) {
   SessionCluster cluster(make_spec(20, 1));
   SessionClient& client = cluster.join_client("alice");
   cluster.get_primary().sessions.set_snapshot_rate_limit(20);
-  cluster.get_primary().gateway.set_busy(true);
+  cluster.get_primary().gateway.set_highly_loaded(true);
   cluster.run_for(1s);
   const std::size_t event_count = client.events.size();
   const DownlinkTraffic traffic = measure_downlink(cluster, client.address, 1s);

@@ -1,4 +1,4 @@
-#include "transport/path_mtu.h"
+#include "transport/estimation/path_mtu.h"
 
 #include "sessions/session_checks.h"
 

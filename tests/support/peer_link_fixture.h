@@ -1,7 +1,7 @@
 #pragma once
 
 #include "support/recording_sink.h"
-#include "transport/peer_link.h"
+#include "transport/peer/peer_link.h"
 
 namespace tickwire::test {
 

@@ -152,11 +152,11 @@ class RandomWorld {
     }
     change_columns(id, 0.8);
     const ObjectId avatar = world_.get_viewer(random_.draw_int(0, kViewerCount - 1)).avatar;
-    const bool is_beside_avatar = world_.contains(avatar) && random_.draw_bool(0.5);
+    const bool is_near_avatar = world_.contains(avatar) && random_.draw_bool(0.5);
     const std::vector<Column>& axes = world_.get_schema().get_type(type).position;
     for (std::size_t axis = 0; axis < axes.size(); ++axis) {
       std::int32_t coordinate = draw_value(kHalfExtent);
-      if (is_beside_avatar) {
+      if (is_near_avatar) {
         const auto& avatar_axes = world_.get_schema().get_type(world_.get_type(avatar)).position;
         coordinate =
             axis < avatar_axes.size() ? world_.get(avatar, IntField{avatar_axes[axis]}) : 0;

@@ -10,8 +10,8 @@
 #include <set>
 #include <stdexcept>
 
-#include "replication/memory_store.h"
 #include "replication/replica.h"
+#include "replication/store/memory_store.h"
 
 namespace tickwire::test {
 
@@ -274,7 +274,7 @@ class ReplicaCluster {
   bool is_store_up = true;
   Duration min_store_delay = 1ms;
   double store_timeout_probability = 0;  // Such a request may commit up to 2 s later.
-  bool are_workers_busy = false;
+  bool are_workers_full = false;
   Tick final_tick = ~Tick{0};
   std::function<void(ReplicaEventKind)> event_hook;
   // May change a message in flight, or drop it by returning false.
@@ -374,8 +374,8 @@ class ReplicaCluster {
       }
     }
     Result<ReplicaEndpoint> result = Status(
-        are_workers_busy ? StatusCode::kResourceExhausted : StatusCode::kNotFound, "no worker");
-    if (!candidates.empty() && !are_workers_busy) {
+        are_workers_full ? StatusCode::kResourceExhausted : StatusCode::kNotFound, "no worker");
+    if (!candidates.empty() && !are_workers_full) {
       result = add_host(candidates[random.draw_bits() % candidates.size()]).endpoint;
     }
     run_on_host(host.endpoint.id, 4 * options.link_delay,

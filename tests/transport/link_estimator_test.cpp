@@ -1,4 +1,4 @@
-#include "transport/link_estimator.h"
+#include "transport/estimation/link_estimator.h"
 
 #include <gtest/gtest.h>
 
@@ -13,7 +13,7 @@ constexpr Duration kOneWayDelay = 40ms;
 // Sends one datagram and one report per step, over a link that the test controls.
 class LinkEstimatorTest : public testing::Test {
  protected:
-  [[nodiscard]] bool is_prone_to_stalls() const {
+  [[nodiscard]] bool has_frequent_stalls() const {
     return estimator_.get_state(now_).kind != LinkKind::kSteady;
   }
   [[nodiscard]] bool has_stalled_recently() const {
@@ -84,7 +84,7 @@ TEST_F(LinkEstimatorTest, DelayThatPollingExplainsAtALowTickRateIsNoQueue) {
     run_for(50ms);
     extra_delay_ = 70ms;
     run_for(500ms);
-    EXPECT_EQ(is_prone_to_stalls(), tick_rate == 60);
+    EXPECT_EQ(has_frequent_stalls(), tick_rate == 60);
   }
 }
 
@@ -94,16 +94,16 @@ TEST_F(LinkEstimatorTest, FirstDelayStepCountsAsAStallAtOnceButOnlyBriefly) {
   run_for(300ms);
   EXPECT_TRUE(has_stalled_recently());
   estimator_.rebase();
-  EXPECT_FALSE(is_prone_to_stalls());
+  EXPECT_FALSE(has_frequent_stalls());
 }
 
 TEST_F(LinkEstimatorTest, NewTermForgetsTheStallsThatAStandbyMeasured) {
   run_for(1s);
   run_with(is_stalled_, 150ms);
-  ASSERT_TRUE(is_prone_to_stalls());
+  ASSERT_TRUE(has_frequent_stalls());
   estimator_.restart();
   run_for(100ms);
-  EXPECT_FALSE(is_prone_to_stalls());
+  EXPECT_FALSE(has_frequent_stalls());
 }
 
 TEST_F(LinkEstimatorTest, NextStallIsABacklogWithinARoundTrip) {
@@ -121,20 +121,20 @@ TEST_F(LinkEstimatorTest, StallThatDrainsAtOnceMakesTheLinkProneToStallsOnly) {
   max_step_datagram_count_ = 100;
   run_for(1s);
   run_with(is_stalled_, 150ms);
-  EXPECT_TRUE(is_prone_to_stalls());
+  EXPECT_TRUE(has_frequent_stalls());
   EXPECT_FALSE(has_stalled_recently());
 }
 
 TEST_F(LinkEstimatorTest, OutageIsNoStallAndEndsTheExpectationOfOne) {
   run_for(1s);
   run_with(loses_datagrams_, 150ms);
-  EXPECT_FALSE(is_prone_to_stalls());
+  EXPECT_FALSE(has_frequent_stalls());
   run_for(21s);
   run_with(is_stalled_, 150ms);
   run_for(11s);
-  EXPECT_TRUE(is_prone_to_stalls());
+  EXPECT_TRUE(has_frequent_stalls());
   run_with(loses_datagrams_, 30ms);
-  EXPECT_FALSE(is_prone_to_stalls());
+  EXPECT_FALSE(has_frequent_stalls());
 }
 
 TEST_F(LinkEstimatorTest, OneShortBurstOfLossDoesNotHideAStall) {
@@ -150,7 +150,7 @@ TEST_F(LinkEstimatorTest, LinkWithOutagesMustStallThreeTimes) {
     run_with(loses_datagrams_, 50ms);
     run_with(is_stalled_, 150ms);
     run_for(1s);
-    EXPECT_EQ(is_prone_to_stalls(), stall_count == 3) << stall_count;
+    EXPECT_EQ(has_frequent_stalls(), stall_count == 3) << stall_count;
   }
 }
 

@@ -1,4 +1,4 @@
-#include "transport/parity_policy.h"
+#include "transport/estimation/parity_policy.h"
 
 #include <gtest/gtest.h>
 

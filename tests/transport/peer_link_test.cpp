@@ -1,4 +1,4 @@
-#include "transport/peer_link.h"
+#include "transport/peer/peer_link.h"
 
 #include <gmock/gmock.h>
 
@@ -7,7 +7,7 @@
 #include "common/time.h"
 #include "support/allocation_counter.h"
 #include "support/peer_link_fixture.h"
-#include "transport/peer_datagram.h"
+#include "transport/peer/peer_datagram.h"
 
 namespace tickwire {
 namespace {
@@ -107,8 +107,8 @@ TEST_F(PeerLinkTest, AForgedSequenceNumberDoesNotMoveTheWindow) {
 }
 
 TEST_F(PeerLinkTest, AnotherClustersDatagramIsRefused) {
-  RecordingPeer outsider(9, 7009, test::make_seeded_keyring(2));
-  receiver.receive(outsider.send(receiver.peer, message));
+  RecordingPeer non_member(9, 7009, test::make_seeded_keyring(2));
+  receiver.receive(non_member.send(receiver.peer, message));
   EXPECT_EQ(receiver.link.get_stats().forged_datagram_count, 1);
 }
 

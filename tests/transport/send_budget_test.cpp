@@ -1,4 +1,4 @@
-#include "transport/send_budget.h"
+#include "transport/estimation/send_budget.h"
 
 #include <gtest/gtest.h>
 

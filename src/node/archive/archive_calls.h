@@ -3,7 +3,7 @@
 
 #include "node/services/control.h"
 #include "node/services/rpc.h"
-#include "replication/stored_config.h"
+#include "replication/store/stored_config.h"
 
 namespace tickwire {
 

@@ -219,7 +219,7 @@ void ArchiveManager::wait_for_listing(const std::string& match_id, const WorkerE
     context_.rpc.call(primary, IsListingCopiesRequest{match_id}, {kCopyProbeTimeout},
                       [=, this](const Result<bool>& is_listing) {
                         if (!is_listing.is_ok() || !*is_listing) {
-                          probe_partner(check, {});
+                          probe_other_holder(check, {});
                         } else if (find_copy(check) != nullptr) {
                           wait_for_listing(match_id, primary);
                         }
@@ -295,12 +295,12 @@ void ArchiveManager::schedule_check(const std::string& match_id, Duration delay,
   // A pointer keeps the timers of the many copies without a record small.
   const auto known = record ? std::make_shared<StoredConfig>(*std::move(record)) : nullptr;
   context_.scheduler.run_after(delay, [this, match_id, check_id, known] {
-    probe_partner({match_id, check_id}, known ? std::optional(*known) : std::nullopt);
+    probe_other_holder({match_id, check_id}, known ? std::optional(*known) : std::nullopt);
   });
 }
 
-void ArchiveManager::probe_partner(const Check& check,
-                                   const std::optional<StoredConfig>& known_record) {
+void ArchiveManager::probe_other_holder(const Check& check,
+                                        const std::optional<StoredConfig>& known_record) {
   const Copy* const copy = find_copy(check);
   if (copy == nullptr) {
     return;
@@ -332,7 +332,7 @@ void ArchiveManager::verify_file(const Check& check,
           report_error(check.match_id, summary.get_status().get_message());
         }
         if (code == StatusCode::kNotFound || code == StatusCode::kDataLoss) {
-          forget_copy(check);  // The partner notices, and replaces it.
+          stop_tracking_copy(check);  // The partner notices, and replaces it.
         } else if (code != StatusCode::kOk) {
           finish_check(check, /*has_enough_copies=*/false);
         } else if (Copy* const copy = find_copy(check)) {
@@ -423,7 +423,7 @@ void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summa
                                     check.match_id, summary.position.term, summary.position.tick,
                                     std::string(proof)});
         }
-        forget_copy(check);
+        stop_tracking_copy(check);
       });
 }
 
@@ -439,7 +439,7 @@ void ArchiveManager::orphan_copy(const Check& check, const ArchiveSummary& summa
                      fmt::format("the aborted result was acknowledged while this replica was cut "
                                  "off; its events up to tick {} are in {}",
                                  summary.position.tick, *path));
-        forget_copy(check);
+        stop_tracking_copy(check);
       });
 }
 
@@ -449,7 +449,7 @@ void ArchiveManager::abandon_foreign_copy(const Check& check) {
   report_error(check.match_id,
                "the archive file was written under another etcd cluster or key prefix, so it is "
                "kept but not served; check etcd.endpoints and etcd.key_prefix");
-  forget_copy(check);
+  stop_tracking_copy(check);
 }
 
 void ArchiveManager::mark_checked(const std::string& match_id) {
@@ -476,11 +476,11 @@ void ArchiveManager::finish_check(const Check& check, bool has_enough_copies) {
   } else if (find_copy(check) != nullptr) {
     unevacuated_count_ += has_enough_copies ? 0 : 1;
     extend_evacuation();
-    forget_copy(check);
+    stop_tracking_copy(check);
   }
 }
 
-void ArchiveManager::forget_copy(const Check& check) {
+void ArchiveManager::stop_tracking_copy(const Check& check) {
   if (find_copy(check) != nullptr) {
     copies_.erase(check.match_id);
   }

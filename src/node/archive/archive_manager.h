@@ -13,7 +13,7 @@
 #include "node/archive/copy_survey.h"
 #include "node/archive/store_identity.h"
 #include "node/control/worker_directory.h"
-#include "replication/stored_config.h"
+#include "replication/store/stored_config.h"
 
 namespace tickwire {
 
@@ -96,7 +96,7 @@ class ArchiveManager {
   // The steps of a check, in order.
   void schedule_check(const std::string& match_id, Duration delay,
                       std::optional<StoredConfig> record = {});
-  void probe_partner(const Check& check, const std::optional<StoredConfig>& known_record);
+  void probe_other_holder(const Check& check, const std::optional<StoredConfig>& known_record);
   void verify_file(const Check& check, const std::optional<StoredConfig>& known_record);
   void handle_listing(const Check& check, const ArchiveSummary& summary,
                       const ListingOutcome& outcome);
@@ -112,7 +112,7 @@ class ArchiveManager {
   void repeat_check(const Check& check, Duration delay, std::optional<StoredConfig> record = {});
   // Ends a check that has done all it can.
   void finish_check(const Check& check, bool has_enough_copies);
-  void forget_copy(const Check& check);
+  void stop_tracking_copy(const Check& check);
 
   WorkerContext& context_;
   WorkerDirectory& directory_;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "node/services/worker_context.h"
-#include "replication/stored_config.h"
+#include "replication/store/stored_config.h"
 
 namespace tickwire {
 

@@ -48,7 +48,7 @@ void write_record(WorkerContext& context, const std::string& match_id, const Sto
        .key = get_match_key(match_id),
        .value = format_match_config(config),
        .expected_revision = current.revision,
-       .priority = StorePriority::kUpkeep},
+       .priority = StorePriority::kMaintenance},
       [&context, match_id, callback, is_first = current.config.archive_copies.empty()](
           const StoreResponse& response, TimePoint) {
         const Result<StoredConfig> record = parse_stored_config(match_id, response);

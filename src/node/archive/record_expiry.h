@@ -5,7 +5,7 @@
 
 #include "journal/archive_file.h"
 #include "node/services/worker_context.h"
-#include "replication/stored_config.h"
+#include "replication/store/stored_config.h"
 
 namespace tickwire {
 

@@ -47,7 +47,7 @@ class Identification : public std::enable_shared_from_this<Identification> {
 
   void submit_request(StoreRequest request) {
     request.key = kIdentityKey;
-    request.priority = StorePriority::kUpkeep;
+    request.priority = StorePriority::kMaintenance;
     context_.store.submit(std::move(request), [this, self = shared_from_this()](
                                                   const StoreResponse& response, TimePoint) {
       if (!response.is_answered) {

@@ -18,8 +18,8 @@ constexpr double kMaxSeatLoad = 0.95;
 constexpr double kMinReserve = 0.03;
 
 // A busy worker saves up to a quarter of its load, so the two values are further apart than that.
-constexpr double kBusyStartLoad = 0.7;
-constexpr double kBusyEndLoad = 0.47;
+constexpr double kHighLoadStart = 0.7;
+constexpr double kHighLoadEnd = 0.47;
 
 // Above this queueing delay the rate falls in inverse proportion, down to half of the ticks.
 constexpr Duration kMaxFullRateQueueDelay = 13ms;
@@ -78,12 +78,12 @@ Headroom get_headroom(const CapacityInput& input, double committed_load) {
   const UnitCosts& costs = input.steady_costs;
   const double current_load = costs.project_load(input.current.hosted, kMinSnapshotRate);
   // A match that was admitted keeps its seats, unless the worker cannot fill them all anyway.
-  const bool is_overbooked =
+  const bool is_overcommitted =
       costs.project_load(input.promised.hosted, kMinSnapshotRate) > kMaxSeatLoad;
   return {.new_work = committed_load < kFullLoad ? kMaxNewWorkLoad - committed_load : 0,
           .new_standby = kMaxNewWorkLoad - committed_load,
           .seat = kMaxSeatLoad -
-                  (is_overbooked ? get_committed_load(costs, input.current) : current_load),
+                  (is_overcommitted ? get_committed_load(costs, input.current) : current_load),
           .replacement_standby = kMaxSeatLoad - current_load,
           .only_standby = 1 - current_load};
 }
@@ -111,12 +111,12 @@ CapacityPlan plan_capacity(const CapacityInput& input) {
                                          get_committed_load(input.steady_costs, input.current));
   CapacityPlan plan;
   plan_rate(input, committed_load, plan);
-  plan.is_busy = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) >
-                 (input.was_busy ? kBusyEndLoad : kBusyStartLoad);
-  plan.coalesces_events = plan.is_busy || input.is_congested;
+  plan.is_highly_loaded = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) >
+                          (input.was_highly_loaded ? kHighLoadEnd : kHighLoadStart);
+  plan.coalesces_events = plan.is_highly_loaded || input.is_congested;
   plan.headroom = get_headroom(input, committed_load);
-  plan.promised_load = costs.project_load(input.promised.hosted, kMaxSnapshotRateLimit);
-  plan.spare_capacity = std::max(kRampStartLoad - plan.promised_load, 0.0);
+  plan.reserved_load = costs.project_load(input.promised.hosted, kMaxSnapshotRateLimit);
+  plan.spare_capacity = std::max(kRampStartLoad - plan.reserved_load, 0.0);
   plan_handover(input, plan);
   return plan;
 }

@@ -27,7 +27,7 @@ struct CapacityInput {
   bool is_congested = false;
   bool is_slow = false;
   // From earlier plans, so that neither value oscillates.
-  bool was_busy = false;
+  bool was_highly_loaded = false;
   int max_rate_limit = kMaxSnapshotRateLimit;
 };
 
@@ -45,10 +45,10 @@ struct CapacityPlan {
   int load_rate_limit = kMaxSnapshotRateLimit;      // The rate that the load allows.
   int snapshot_rate_limit = kMaxSnapshotRateLimit;  // Lower while the network has a queue.
   // The worker cannot afford work that only shortens the event lag.
-  bool is_busy = false;
+  bool is_highly_loaded = false;
   bool coalesces_events = false;
   Headroom headroom;
-  double promised_load = 0;  // At the full rate, once all promised work has arrived.
+  double reserved_load = 0;  // At the full rate, once all promised work has arrived.
   // The load that new matches can add at the full rate with no risk of lowering it.
   double spare_capacity = 0;
   std::optional<HandoverReason> handover_reason;  // Set if a primary should move elsewhere.

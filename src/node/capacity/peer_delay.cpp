@@ -24,11 +24,11 @@ constexpr Duration kLatencyMargin = 3ms;
 constexpr int kPeerMeanSampleCount = 32;
 // In units of the latency limit. One pause, however long, is not slowness: that takes seven
 // samples.
-constexpr double kMaxSampleEvidence = 3;
-constexpr double kSlowEvidence = 20;
-constexpr double kRecoveredEvidence = 16;
+constexpr double kMaxSampleScore = 3;
+constexpr double kSlowScore = 20;
+constexpr double kRecoveredScore = 16;
 // A worker without replicas has no peer to probe, so no sample would refute its evidence.
-constexpr Duration kEvidenceLifetime = 1s;
+constexpr Duration kScoreLifetime = 1s;
 constexpr Duration kSlownessMemory = 15s;
 
 }  // namespace
@@ -62,13 +62,13 @@ void PeerDelay::add_frame_sample(std::string_view machine, Duration round_trip, 
       now - peer.window_start_time >= kMinWindowDuration) {
     peer.standing_delay = peer.window_min_delay;
     peer.window_sample_count = 0;
-    if (const Peer* const witness = find_queue_witness()) {
-      record_queue(witness->standing_delay, now);
+    if (const Peer* const least_delayed = find_least_delayed_peer()) {
+      record_queue(least_delayed->standing_delay, now);
     }
   }
 }
 
-const PeerDelay::Peer* PeerDelay::find_queue_witness() const {
+const PeerDelay::Peer* PeerDelay::find_least_delayed_peer() const {
   if (peers_.size() < 2) {
     return nullptr;
   }
@@ -91,13 +91,13 @@ void PeerDelay::record_queue(Duration delay, TimePoint now) {
 void PeerDelay::update(TimePoint now) {
   std::erase_if(
       peers_, [&](const auto& entry) { return entry.second.sample_time < now - kMemoryDuration; });
-  if (evidence_time_ < now - kEvidenceLifetime) {
-    evidence_ = 0;
+  if (score_time_ < now - kScoreLifetime) {
+    slowness_score_ = 0;
     is_slow_ = false;
   }
   // A full queue delays and drops the probes, so the frames in it are samples too.
-  if (const Peer* const witness = find_queue_witness()) {
-    add_evidence(witness->base_round_trip + witness->standing_delay, now);
+  if (const Peer* const least_delayed = find_least_delayed_peer()) {
+    update_slowness_score(least_delayed->base_round_trip + least_delayed->standing_delay, now);
   }
 }
 
@@ -123,7 +123,7 @@ bool PeerDelay::has_queue(TimePoint now) const {
 // A full queue drops probes. Any other silence is for the failure detection to judge.
 void PeerDelay::add_probe_timeout(Duration timeout, TimePoint now) {
   if (has_queue(now) && probe_sample_count_ > 0) {
-    add_evidence(timeout, now);
+    update_slowness_score(timeout, now);
   }
 }
 
@@ -131,27 +131,27 @@ void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePo
   probe_sample_count_ = std::min(probe_sample_count_ + 1, kPeerMeanSampleCount);
   mean_peer_latency_ += (peer_latency - mean_peer_latency_) / probe_sample_count_;
   last_peer_latency_ = peer_latency;
-  add_evidence(latency, now);
+  update_slowness_score(latency, now);
 }
 
 // A cumulative sum test: a large excess is detected within a few samples, and a small one later.
-void PeerDelay::add_evidence(Duration latency, TimePoint now) {
+void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   // The mean alone would lag when the whole network becomes slow at once.
   const Duration limit = std::max(mean_peer_latency_, last_peer_latency_) * 3 / 2 + kLatencyMargin;
   // A probe that is quick while a lower snapshot rate drains the queue refutes nothing.
   const double min_excess = has_queue(now) ? 0 : -1;
   const double excess =
-      std::clamp(to_seconds(latency) / to_seconds(limit) - 1, min_excess, kMaxSampleEvidence);
-  evidence_time_ = now;
-  evidence_ = std::clamp(evidence_ + excess, 0.0, kSlowEvidence);
-  is_slow_ = evidence_ >= (is_slow_ ? kRecoveredEvidence : kSlowEvidence);
+      std::clamp(to_seconds(latency) / to_seconds(limit) - 1, min_excess, kMaxSampleScore);
+  score_time_ = now;
+  slowness_score_ = std::clamp(slowness_score_ + excess, 0.0, kSlowScore);
+  is_slow_ = slowness_score_ >= (is_slow_ ? kRecoveredScore : kSlowScore);
   if (is_slow_) {
     slow_time_ = now;
   }
 }
 
 void PeerDelay::record_handover() {
-  evidence_ /= 2;
+  slowness_score_ /= 2;
   is_slow_ = false;
 }
 

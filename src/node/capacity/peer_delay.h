@@ -49,7 +49,9 @@ class PeerDelay {
   // the same load again.
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.
-  [[nodiscard]] bool needs_probes(TimePoint now) const { return evidence_ > 0 || has_queue(now); }
+  [[nodiscard]] bool needs_probes(TimePoint now) const {
+    return slowness_score_ > 0 || has_queue(now);
+  }
 
  private:
   // The minimum of a window of samples, as in CoDel, so that a stall or a loss is no queue.
@@ -64,9 +66,9 @@ class PeerDelay {
   };
 
   // Returns the peer with the lowest standing delay if every peer has one, and else null.
-  [[nodiscard]] const Peer* find_queue_witness() const;
+  [[nodiscard]] const Peer* find_least_delayed_peer() const;
   void record_queue(Duration delay, TimePoint now);
-  void add_evidence(Duration latency, TimePoint now);
+  void update_slowness_score(Duration latency, TimePoint now);
 
   std::map<std::string, Peer, std::less<>> peers_;  // By machine.
 
@@ -76,8 +78,8 @@ class PeerDelay {
   Duration congestion_hold_{};
   std::uint64_t queue_count_ = 0;
 
-  double evidence_ = 0;                         // Of slowness, in units of the latency limit.
-  TimePoint evidence_time_ = TimePoint::min();  // Of the last sample.
+  double slowness_score_ = 0;                // Of slowness, in units of the latency limit.
+  TimePoint score_time_ = TimePoint::min();  // Of the last sample.
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
   int probe_sample_count_ = 0;  // Up to the length of the mean.

@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "node/control/worker_health.h"
-#include "transport/peer_datagram.h"
+#include "transport/peer/peer_datagram.h"
 
 namespace tickwire {
 namespace {
@@ -66,7 +66,7 @@ void KeyMonitor::start_check() {
   directory_.get_sample(
       context_.game.build, SampleAge::kRecent,
       [this](const WorkerDirectory::Sample& sample) { send_probes(sample); },
-      StorePriority::kUpkeep);
+      StorePriority::kMaintenance);
 }
 
 void KeyMonitor::send_probes(const WorkerDirectory::Sample& sample) {

@@ -103,7 +103,7 @@ void add_scan_boundary(WorkerContext& context, const std::string& match_id) {
   if (is_scan_boundary(match_id)) {
     context.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
                           .key = get_boundary_key(match_id),
-                          .priority = StorePriority::kUpkeep});
+                          .priority = StorePriority::kMaintenance});
   }
 }
 

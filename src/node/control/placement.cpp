@@ -163,17 +163,17 @@ class Placement : public std::enable_shared_from_this<Placement> {
       return;
     }
     if (--pending_probe_count_ == 0) {
-      ask_best_candidate();
+      try_best_candidate();
     } else if (report.is_ok() && report->is_eligible && report->has_capacity) {
       context_.scheduler.run_after(kProbeGracePeriod, [self = shared_from_this(), round] {
         if (round == self->round_ && std::exchange(self->pending_probe_count_, 0) > 0) {
-          self->ask_best_candidate();
+          self->try_best_candidate();
         }
       });
     }
   }
 
-  void ask_best_candidate() {
+  void try_best_candidate() {
     std::erase_if(candidates_, [&](const Candidate& candidate) {
       return is_on_excluded_node(candidate.worker);
     });
@@ -193,10 +193,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
       request.score_limit =
           next_score + kScoreTolerance * (1 + next_score) * (score_change_count_ + 1);
     }
-    ask_candidate(best, request);
+    send_host_request(best, request);
   }
 
-  void ask_candidate(const Candidate& candidate, const HostReplicaRequest& request) {
+  void send_host_request(const Candidate& candidate, const HostReplicaRequest& request) {
     context_.rpc.call(
         candidate.worker, request,
         {replica_.is_primary ? kCreationTimeout : kStandbyCallTimeout, /*is_idempotent=*/false},
@@ -230,7 +230,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
         break;
       case Outcome::kLoading:
         if (handle_load_progress_ && handle_load_progress_()) {
-          ask_candidate(candidate, {replica_});
+          send_host_request(candidate, {replica_});
         } else {
           callback_(Status(StatusCode::kUnavailable, "the game is still loading"));
         }
@@ -244,7 +244,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
         }
         break;
     }
-    ask_best_candidate();
+    try_best_candidate();
   }
 
   static Status get_error(const HostReplicaResponse& response) {

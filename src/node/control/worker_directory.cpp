@@ -45,10 +45,10 @@ void WorkerDirectory::get_sample(const std::string& build, SampleAge age, Callba
     sample.waiting_callbacks.push_back(std::move(callback));
   }
   // A caller does not wait for a less urgent refresh, which may be paused or repeated only slowly.
-  const bool overtakes_refresh = priority < sample.refresh_priority;
+  const bool has_higher_priority = priority < sample.refresh_priority;
   sample.refresh_priority =
       sample.is_refreshing ? std::min(sample.refresh_priority, priority) : priority;
-  if (!is_acceptable && (!sample.is_refreshing || overtakes_refresh)) {
+  if (!is_acceptable && (!sample.is_refreshing || has_higher_priority)) {
     start_refresh(build);
   }
 }

@@ -35,7 +35,7 @@ void WorkerRegistration::submit_request(Kind kind) {
          .key = key_,
          .value = record_,
          .expected_revision = revision_,
-         .priority = is_registered_ ? StorePriority::kBackground : StorePriority::kUpkeep},
+         .priority = is_registered_ ? StorePriority::kBackground : StorePriority::kMaintenance},
         [this, count = ++request_count_](const StoreResponse& response, TimePoint) {
           if (count == request_count_) {
             handle_response(response);

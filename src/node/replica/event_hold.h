@@ -19,20 +19,21 @@ class EventHold {
   TimePoint get_release_time(bool has_unsaved_events, TimePoint now) {
     if (!has_unsaved_events) {
       if (deadline_ != kNever) {
-        quick_share_ = std::lerp(quick_share_, now <= deadline_ ? 1.0 : 0.0, kSampleWeight);
+        on_time_fraction_ =
+            std::lerp(on_time_fraction_, now <= deadline_ ? 1.0 : 0.0, kSampleWeight);
       }
       deadline_ = kNever;
       return now;
     }
     deadline_ = std::min(deadline_, now + kMaxHold);
-    return quick_share_ >= 0.5 ? std::max(deadline_, now) : now;
+    return on_time_fraction_ >= 0.5 ? std::max(deadline_, now) : now;
   }
 
  private:
   static constexpr double kSampleWeight = 1.0 / 16;
 
   TimePoint deadline_ = kNever;
-  double quick_share_ = 1;  // Of recent events, those that were saved within kMaxHold.
+  double on_time_fraction_ = 1;  // Of recent events, those that were saved within kMaxHold.
 };
 
 }  // namespace tickwire

@@ -12,7 +12,9 @@ namespace tickwire {
 class CommitPacer {
  public:
   // A busy worker sends events with the next tick, so they need only be saved by then.
-  void set_busy(bool is_busy) { spacing_ = is_busy ? kBusySpacing : kSpacing; }
+  void set_highly_loaded(bool is_highly_loaded) {
+    spacing_ = is_highly_loaded ? kHighLoadSpacing : kSpacing;
+  }
   void request_commit() { is_requested_ = true; }
 
   // Returns true if the requested commit is to start now.
@@ -21,18 +23,20 @@ class CommitPacer {
       return false;
     }
     is_requested_ = false;
-    paid_time_ = std::max(paid_time_, now - kMaxCredit) + spacing_;
+    theoretical_arrival_time_ = std::max(theoretical_arrival_time_, now - kMaxCredit) + spacing_;
     return true;
   }
-  [[nodiscard]] TimePoint get_next_deadline() const { return is_requested_ ? paid_time_ : kNever; }
+  [[nodiscard]] TimePoint get_next_deadline() const {
+    return is_requested_ ? theoretical_arrival_time_ : kNever;
+  }
 
  private:
   static constexpr Duration kSpacing = 4ms;
-  static constexpr Duration kBusySpacing = 12ms;
+  static constexpr Duration kHighLoadSpacing = 12ms;
   static constexpr Duration kMaxCredit = 12ms;
 
   Duration spacing_ = kSpacing;
-  TimePoint paid_time_;
+  TimePoint theoretical_arrival_time_;
   bool is_requested_ = false;
 };
 

@@ -5,7 +5,7 @@
 
 #include "common/endpoints.h"
 #include "node/services/scheduler.h"
-#include "transport/peer_link.h"
+#include "transport/peer/peer_link.h"
 
 namespace tickwire {
 

@@ -12,7 +12,7 @@
 
 #include "node/services/scheduler.h"
 #include "node/services/worker_io.h"
-#include "replication/store_client.h"
+#include "replication/store/store_client.h"
 
 namespace tickwire {
 

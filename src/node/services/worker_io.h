@@ -6,7 +6,7 @@
 #include "journal/archive_store.h"
 #include "node/services/control.h"
 #include "node/services/node_event.h"
-#include "replication/config_store.h"
+#include "replication/store/config_store.h"
 
 namespace tickwire {
 

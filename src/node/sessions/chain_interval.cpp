@@ -4,7 +4,7 @@
 #include <cmath>
 #include <limits>
 
-#include "transport/parity_policy.h"
+#include "transport/estimation/parity_policy.h"
 #include "transport/server_message.h"
 
 namespace tickwire {

@@ -2,7 +2,7 @@
 // journal/send-policy.md has the model and its measurements.
 #pragma once
 
-#include "transport/link_state.h"
+#include "transport/estimation/link_state.h"
 
 namespace tickwire {
 

@@ -159,11 +159,13 @@ void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams
   }
 }
 
-void ClientGateway::set_busy(bool is_busy) { state_->is_busy = is_busy; }
+void ClientGateway::set_highly_loaded(bool is_highly_loaded) {
+  state_->is_highly_loaded = is_highly_loaded;
+}
 
 void ClientGateway::set_congested(bool is_congested) { state_->is_congested = is_congested; }
 
-bool ClientGateway::is_busy() const { return state_->is_busy; }
+bool ClientGateway::is_highly_loaded() const { return state_->is_highly_loaded; }
 
 void ClientGateway::set_keyring(std::shared_ptr<const Keyring> keyring) {
   state_->keyring = std::move(keyring);

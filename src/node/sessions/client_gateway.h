@@ -54,8 +54,8 @@ class ClientGateway {
 
   // A send to each client costs as much as a third of a match tick. While the worker is busy, saved
   // events therefore wait for the next tick's datagrams.
-  void set_busy(bool is_busy);
-  [[nodiscard]] bool is_busy() const;
+  void set_highly_loaded(bool is_highly_loaded);
+  [[nodiscard]] bool is_highly_loaded() const;
   // While the machine's network is congested, clients are asked to send fewer datagrams.
   void set_congested(bool is_congested);
   void set_keyring(std::shared_ptr<const Keyring> keyring);

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "transport/parity_policy.h"
+#include "transport/estimation/parity_policy.h"
 
 namespace tickwire {
 namespace {
 
 constexpr std::size_t kIpv4OverheadBytes = 28;
 constexpr std::size_t kIpv6OverheadBytes = 48;
-constexpr Duration kMaxDebt = 250ms;
+constexpr Duration kMaxDeficit = 250ms;
 // Fewer than LinkEstimator remembers, so that it can use every report.
 constexpr PacketNumber kMaxUnreportedCount = 448;
 
@@ -96,7 +96,7 @@ std::size_t ClientLink::send_message(const ServerMessage& message, TimePoint now
   const double rate = std::min(budget_.get_rate(), max_rate_) * SendBudget::kMessageShare;
   message_idle_time_ = std::min(
       std::max(message_idle_time_, now) + from_seconds(static_cast<double>(byte_count) / rate),
-      now + kMaxDebt);
+      now + kMaxDeficit);
   return byte_count;
 }
 
@@ -201,7 +201,7 @@ void ClientLink::charge_datagram(std::size_t size, TimePoint now) {
   size += get_ip_overhead();
   estimator_.record_send(cipher_.get_next_number() - 1, size, now);
   budget_.charge(size, now);
-  cap_idle_time_ = std::clamp(cap_idle_time_, now - SendBudget::kBurstTime, now + kMaxDebt) +
+  cap_idle_time_ = std::clamp(cap_idle_time_, now - SendBudget::kBurstTime, now + kMaxDeficit) +
                    from_seconds(static_cast<double>(size) / max_rate_);
 }
 

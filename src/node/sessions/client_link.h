@@ -3,9 +3,9 @@
 
 #include "node/sessions/gateway_state.h"
 #include "node/sessions/send_plan.h"
-#include "transport/burst_limit.h"
-#include "transport/path_mtu.h"
-#include "transport/send_budget.h"
+#include "transport/estimation/burst_limit.h"
+#include "transport/estimation/path_mtu.h"
+#include "transport/estimation/send_budget.h"
 #include "transport/server_message.h"
 
 namespace tickwire {

@@ -47,7 +47,7 @@ struct GatewayState {
   std::shared_ptr<const Keyring> keyring;
   WorkerIo& io;
   JoinFilter join_filter;
-  bool is_busy = false;
+  bool is_highly_loaded = false;
   Tick next_rate_phase = 0;
   bool is_congested = false;
   IpAddress arrival_ip{};  // The local address of the datagram that is being handled.

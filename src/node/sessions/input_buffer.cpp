@@ -66,13 +66,13 @@ void InputBuffer::take_inputs(PlayerIndex player, std::vector<FrameInput>& outpu
   credit_ -= input_count;
   queued_input_count_ -= input_count;
   if (input_count > 0) {
-    forfeit_unused_credit();
+    discard_unused_credit();
   }
 }
 
 // Credit that a client does not use although its inputs arrive belongs to inputs that it never
 // produced. Left in place, it would disable the buffer and allow a later burst.
-void InputBuffer::forfeit_unused_credit() {
+void InputBuffer::discard_unused_credit() {
   if (credit_ == 0 || !queue_.empty()) {
     surplus_tick_count_ = 0;
     return;

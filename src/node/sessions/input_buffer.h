@@ -33,7 +33,7 @@ class InputBuffer {
   [[nodiscard]] Duration get_excess_lead() const;
 
  private:
-  void forfeit_unused_credit();
+  void discard_unused_credit();
 
   std::vector<InputEntry> queue_;
   InputSequence front_sequence_;

@@ -135,7 +135,7 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
     context.saved_event_end = context.event_log.count_events_through(saved_tick) + 1;
   }
   if (!context.is_primary() || self.updates->release_ticks(now) ||
-      context.saved_event_end == previous_end || context.gateway.is_busy) {
+      context.saved_event_end == previous_end || context.gateway.is_highly_loaded) {
     return;
   }
   for (const std::unique_ptr<Session>& session : self.table.get_sessions()) {

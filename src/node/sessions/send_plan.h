@@ -44,8 +44,8 @@ struct EventPlan {
 struct SendPlan {
   std::optional<SnapshotPlan> snapshot;
   EventPlan events;
-  bool is_probe_due = false;     // A datagram must leave, even if it has no snapshot and no event.
-  bool is_client_heard = false;  // The link status, which tells the client so, may be sent.
+  bool is_probe_due = false;      // A datagram must leave, even if it has no snapshot and no event.
+  bool is_uplink_active = false;  // The link status, which tells the client so, may be sent.
   bool allows_path_search = false;  // The path may be probed for a larger MTU.
   bool is_link_limited = false;     // A higher rate of the budget would have allowed more.
 };

@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "transport/send_budget.h"
+#include "transport/estimation/send_budget.h"
 
 namespace tickwire {
 namespace {
@@ -85,10 +85,10 @@ void SendPolicy::set_baseline(std::optional<Tick> tick) {
   has_had_baseline_ = has_had_baseline_ || baseline_.has_value();
 }
 
-void SendPolicy::forget_sent_tick() {
+void SendPolicy::reset_sent_tick() {
   sent_tick_.reset();
   recovery_tick_.reset();
-  debt_ = 0;
+  deficit_ = 0;
   chain_.clear();
 }
 
@@ -96,7 +96,7 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
                                std::optional<Tick> oldest_event_tick) {
   SendPlan plan{
       .is_probe_due = link.idle_time >= kProbeInterval,
-      .is_client_heard = link.round_trip_time > 0s && link.flow < LinkFlow::kSilent,
+      .is_uplink_active = link.round_trip_time > 0s && link.flow < LinkFlow::kSilent,
       .allows_path_search = link.kind != LinkKind::kStalling && !context_.gateway.is_congested};
   plan_snapshot(history, link, plan);
   plan.events.block_mode = get_block_mode(link, plan.snapshot.has_value());
@@ -105,7 +105,7 @@ SendPlan SendPolicy::plan_tick(const TickHistory& history, const LinkState& link
     const bool repeats = link.kind == LinkKind::kSteady || link.flow == LinkFlow::kClear ||
                          (oldest_event_tick && oldest_event_tick < baseline_);
     plan.events.tail_mode = repeats ? TailMode::kAllAlways : TailMode::kNewEvents;
-  } else if (!context_.is_shedding() || !context_.gateway.is_busy) {
+  } else if (!context_.is_shedding() || !context_.gateway.is_highly_loaded) {
     // A datagram of its own costs the worker nearly as much as a snapshot.
     const bool repeats = !context_.is_shedding() && link.flow < LinkFlow::kSilent &&
                          link.has_message_credit &&
@@ -151,7 +151,7 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   const bool is_recovery = snapshot.kind == SnapshotKind::kRecovery;
   const double allowance = get_allowance(link, is_recovery);
   const Tick elapsed = tick - std::exchange(planned_tick_, tick);
-  debt_ = std::max(debt_ - allowance * static_cast<double>(elapsed), -allowance);
+  deficit_ = std::max(deficit_ - allowance * static_cast<double>(elapsed), -allowance);
   window_ <<= elapsed;
   const bool is_limit_minimal = context_.snapshot_rate_limit == kMinSnapshotRate;
   const bool has_stale_surplus =
@@ -174,17 +174,17 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   // A backlog of events keeps the queue full.
   const bool has_queue = link.has_queue && link.is_budgeted() && !link.has_event_backlog;
   const bool is_early = is_recovery && is_recovery_early(link, snapshot);
-  plan.is_link_limited =
-      is_due && !is_early && !link.has_event_backlog &&
-      (has_queue || (debt_ > 0 && link.usable_rate == link.rate && link.rate < context_.max_rate));
-  if (!is_due || has_queue || debt_ > 0 || is_early) {
+  plan.is_link_limited = is_due && !is_early && !link.has_event_backlog &&
+                         (has_queue || (deficit_ > 0 && link.usable_rate == link.rate &&
+                                        link.rate < context_.max_rate));
+  if (!is_due || has_queue || deficit_ > 0 || is_early) {
     const bool is_chain_due = is_due && can_chain && chain_interval != 0 &&
                               tick - in_flight.back().tick >= chain_interval && !has_queue &&
-                              debt_ <= get_max_debt();
+                              deficit_ <= get_max_deficit();
     // A chained snapshot is small, but first flushes the rest of a recovery snapshot.
-    const bool is_costly =
+    const bool is_expensive =
         can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
-    snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_costly);
+    snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_expensive);
     if (!is_chain_due && !snapshot.is_required) {
       return;
     }
@@ -255,7 +255,7 @@ double SendPolicy::get_allowance(const LinkState& link, bool is_recovery) const 
   return rate / context_.tick_rate;
 }
 
-double SendPolicy::get_max_debt() const {
+double SendPolicy::get_max_deficit() const {
   return 2 * std::max(sizes_.get_acknowledged(), is_recovering() ? recovery_bytes_ : 0);
 }
 
@@ -315,7 +315,7 @@ bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) con
 void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const SentSnapshot& sent) {
   const auto byte_count = static_cast<double>(sent.byte_count);
   // Snapshots that the minimum rate requires are not paid for later.
-  debt_ = std::min(debt_, get_max_debt()) + byte_count;
+  deficit_ = std::min(deficit_, get_max_deficit()) + byte_count;
   chain_.add_snapshot({tick, plan.baseline.value_or(0), sent.last_packet});
   if (plan.kind == SnapshotKind::kRecovery) {
     recovery_bytes_ = byte_count;
@@ -331,7 +331,7 @@ void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const Sent
 }
 
 void SendPolicy::record_message(std::size_t byte_count) {
-  debt_ += static_cast<double>(byte_count);
+  deficit_ += static_cast<double>(byte_count);
 }
 
 LinkStatus SendPolicy::get_link_status(const LinkState& link) const {

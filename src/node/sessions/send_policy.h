@@ -24,7 +24,7 @@ class SendPolicy {
   void set_baseline(std::optional<Tick> tick);
   [[nodiscard]] std::optional<Tick> get_baseline() const { return baseline_; }
   [[nodiscard]] bool has_had_baseline() const { return has_had_baseline_; }
-  void forget_sent_tick();
+  void reset_sent_tick();
   void prefetch_chain() const { chain_.prefetch_entries(); }
 
   // Plans the match's newest tick. `oldest_event_tick` is that of the client's oldest
@@ -52,7 +52,7 @@ class SendPolicy {
   // Returns the bytes per tick that the snapshots may take.
   [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
   // Returns the debt beyond which no chained snapshot is sent either.
-  [[nodiscard]] double get_max_debt() const;
+  [[nodiscard]] double get_max_deficit() const;
   // True until the client acknowledges the newest recovery snapshot, or a later one.
   [[nodiscard]] bool is_recovering() const { return recovery_tick_ > baseline_; }
   // Returns false if the worker's rate limit, or the link's flow, leaves no room for this tick.
@@ -77,7 +77,7 @@ class SendPolicy {
   Tick planned_tick_ = 0;
   Tick full_tail_tick_ = 0;  // When the old events were last repeated.
   // In bytes, as sent.
-  double debt_ = 0;  // Beyond the allowance of the ticks so far.
+  double deficit_ = 0;  // Beyond the allowance of the ticks so far.
   double recovery_bytes_ = 0;
   double mean_snapshot_bytes_ = 0;  // Of all but recovery snapshots.
   SnapshotSizes sizes_;

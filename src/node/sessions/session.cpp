@@ -104,7 +104,7 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
     return DatagramFault::kNone;
   }
   const std::optional<ClientMessage> message = parse_client_message(packet.body);
-  if (!message || !is_plausible(*message)) {
+  if (!message || !is_consistent_with_match(*message)) {
     return DatagramFault::kMalformed;
   }
   std::vector<InputEntry>& entries = context_.gateway.scratch.inputs;
@@ -115,7 +115,7 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
     return DatagramFault::kMalformed;
   }
 
-  has_spoken_ = true;
+  has_received_datagram_ = true;
   handshake_cipher_.reset();
   receive_time_ = now;
   if (takes_inputs) {
@@ -134,7 +134,7 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
 }
 
 // A standby can be behind its clients, so only a primary knows what they cannot have received.
-bool Session::is_plausible(const ClientMessage& message) const {
+bool Session::is_consistent_with_match(const ClientMessage& message) const {
   if (!message.input_block.empty() && context_.seats.is_spectator(player_)) {
     return false;
   }
@@ -176,7 +176,7 @@ void Session::answer_on_standby(const ClientMessage& message, TimePoint now) {
 }
 
 void Session::handle_join_request(JoinRequest request, TimePoint now) {
-  if (has_spoken_) {
+  if (has_received_datagram_) {
     return;
   }
   receive_time_ = now;
@@ -315,7 +315,7 @@ void Session::send_update(const TickUpdate& update, TimePoint now) {
 
 // The status also tells a client that the primary hears it.
 bool Session::is_link_status_due(const TickUpdate& update, Duration interval) const {
-  return update.plan.is_client_heard &&
+  return update.plan.is_uplink_active &&
          update.tick >= status_tick_ + context_.count_ticks(interval);
 }
 

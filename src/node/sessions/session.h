@@ -47,7 +47,7 @@ class Session {
   // The next five are for the primary, and a session that has not ended.
   void take_inputs(std::vector<FrameInput>& output);
   SendPlan plan_tick(const TickHistory& history, TimePoint now);
-  void allow_repeated_snapshot() { policy_.forget_sent_tick(); }
+  void allow_repeated_snapshot() { policy_.reset_sent_tick(); }
   void send_update(const TickUpdate& update, TimePoint now);
   void send_new_events(TimePoint now);
 
@@ -62,7 +62,7 @@ class Session {
   [[nodiscard]] const SessionIdentity& get_identity() const { return identity_; }
   [[nodiscard]] Tick get_join_tick() const { return join_tick_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
-  [[nodiscard]] bool has_spoken() const { return has_spoken_; }
+  [[nodiscard]] bool has_received_datagram() const { return has_received_datagram_; }
   // The client has proved that it receives at an address.
   [[nodiscard]] bool has_address() const { return link_.get_address().has_value(); }
   [[nodiscard]] bool has_ended() const { return ending_.has_value(); }
@@ -97,7 +97,7 @@ class Session {
     TimePoint standby_start_time;  // Until then, a standby sends no events.
   };
 
-  [[nodiscard]] bool is_plausible(const ClientMessage& message) const;
+  [[nodiscard]] bool is_consistent_with_match(const ClientMessage& message) const;
   void handle_progress(const ClientMessage& message, TimePoint now);
   void answer_on_standby(const ClientMessage& message, TimePoint now);
   void send_admission();
@@ -120,8 +120,8 @@ class Session {
 
   SessionContext& context_;
   PlayerIndex player_;
-  bool has_spoken_ = false;           // A datagram under the session's keys has arrived.
-  bool is_progress_current_ = false;  // The client has reported since this replica's promotion.
+  bool has_received_datagram_ = false;  // A datagram under the session's keys has arrived.
+  bool is_progress_current_ = false;    // The client has reported since this replica's promotion.
   bool has_client_closed_ = false;
   bool is_client_stalled_ = false;
   std::uint16_t client_list_hash_ = 0;

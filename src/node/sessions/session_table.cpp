@@ -312,7 +312,7 @@ std::optional<SeatChange> SessionTable::plan_seat_change(PlayerIndex player, Tim
   const bool is_alive = session != nullptr && !session->has_ended() &&
                         now - session->get_receive_time() < kSessionTimeout;
   if (seat.state == SeatState::kDisconnected) {
-    if (is_alive && session->has_spoken()) {
+    if (is_alive && session->has_received_datagram()) {
       return SeatChange{.kind = Kind::kReconnect};
     }
     if (context_.match.get_tick() - seat.state_tick >= context_.count_ticks(kSeatGracePeriod)) {

@@ -36,14 +36,14 @@ CapacityController::CapacityController(WorkerContext& context, const HostedMatch
 
 void CapacityController::update() {
   const TimePoint now = context_.get_now();
-  costs_.update(sum_demand(matches_, Seats::kOccupied), now);
+  costs_.update(sum_demand(matches_, SeatCounting::kOccupied), now);
   input_.recent_costs = costs_.get_recent_costs();
   input_.steady_costs = costs_.get_steady_costs();
   context_.peer_delay.update(now);
   update_demand();
   balancer_.update();
   const StandbyRank rank =
-      StandbyRank::of_load(plan_.promised_load, context_.peer_delay.was_slow_recently(now));
+      StandbyRank::of_load(plan_.reserved_load, context_.peer_delay.was_slow_recently(now));
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }
@@ -51,8 +51,8 @@ void CapacityController::update() {
 
 void CapacityController::update_demand() {
   const std::size_t machine_count = directory_.count_sampled_machines();
-  input_.current = sum_workload(matches_, Seats::kOccupied, machine_count);
-  input_.promised = sum_workload(matches_, Seats::kPromised, machine_count);
+  input_.current = sum_workload(matches_, SeatCounting::kOccupied, machine_count);
+  input_.promised = sum_workload(matches_, SeatCounting::kReserved, machine_count);
   update_plan();
 }
 
@@ -61,7 +61,7 @@ void CapacityController::update_demand() {
 void CapacityController::prepare_tick(TimePoint scheduled_time, int tick_rate) {
   const TimePoint now = context_.get_now();
   const Duration period = get_tick_offset(1, tick_rate);
-  const bool is_late = plan_.is_busy && now - scheduled_time > period / 4;
+  const bool is_late = plan_.is_highly_loaded && now - scheduled_time > period / 4;
   backlog_start_time_ = is_late ? std::min(backlog_start_time_, now) : kNever;
   context_.has_tick_backlog = backlog_start_time_ <= now - period;
   if (context_.peer_delay.is_congested(now)) {
@@ -74,15 +74,15 @@ void CapacityController::update_plan() {
   input_.queue_delay = context_.peer_delay.get_queue_delay(now);
   input_.is_congested = context_.peer_delay.is_congested(now);
   input_.is_slow = context_.peer_delay.is_slow();
-  input_.was_busy = plan_.is_busy;
+  input_.was_highly_loaded = plan_.is_highly_loaded;
   input_.max_rate_limit =
       now < earliest_raise_time_ ? plan_.load_rate_limit : kMaxSnapshotRateLimit;
   const CapacityPlan previous = std::exchange(plan_, plan_capacity(input_));
   if (plan_.load_rate_limit < previous.load_rate_limit) {
     earliest_raise_time_ = now + kRaiseDelay;
   }
-  context_.commit_pacer.set_busy(plan_.is_busy);
-  gateway_.set_busy(plan_.coalesces_events);
+  context_.commit_pacer.set_highly_loaded(plan_.is_highly_loaded);
+  gateway_.set_highly_loaded(plan_.coalesces_events);
   gateway_.set_congested(input_.is_congested);
   if (plan_.snapshot_rate_limit != previous.snapshot_rate_limit) {
     for (const auto& match : matches_) {
@@ -183,9 +183,10 @@ void CapacityController::count_refused_demand(const Demand& demand) {
 }
 
 StandbyRank CapacityController::get_takeover_rank() const {
-  return StandbyRank::of_load(input_.recent_costs.project_load(
-                                  sum_demand(matches_, Seats::kPromised), kMaxSnapshotRateLimit),
-                              context_.peer_delay.was_slow_recently(context_.get_now()));
+  return StandbyRank::of_load(
+      input_.recent_costs.project_load(sum_demand(matches_, SeatCounting::kReserved),
+                                       kMaxSnapshotRateLimit),
+      context_.peer_delay.was_slow_recently(context_.get_now()));
 }
 
 bool CapacityController::is_idle() const {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "node/worker/match_table.h"
-#include "replication/stored_config.h"
+#include "replication/store/stored_config.h"
 
 namespace tickwire {
 

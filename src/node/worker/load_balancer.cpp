@@ -20,7 +20,7 @@ constexpr Duration kAcceptCooldown = 10s;
 // Returns the load that `match` has as primary and not as standby.
 double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
   Demand demand;
-  demand.add_primary(match.get_spec().tick_rate, count_seats(match, Seats::kOccupied));
+  demand.add_primary(match.get_spec().tick_rate, count_seats(match, SeatCounting::kOccupied));
   demand.standby_ticks = -demand.primary_ticks;
   return costs.project_load(demand, is_at_min_rate ? kMinSnapshotRate : kMaxSnapshotRateLimit);
 }
@@ -70,7 +70,7 @@ std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at
   std::pair<double, double> best_rank;
   for (const auto& match : matches_) {
     if (match->get_replica().get_role() != ReplicaRole::kPrimary ||
-        count_seats(*match, Seats::kOccupied) == 0) {
+        count_seats(*match, SeatCounting::kOccupied) == 0) {
       continue;
     }
     const double moved_load = get_moved_load(*match, costs, /*is_at_min_rate=*/false);
@@ -128,7 +128,7 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
       get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate), offer.moved_load);
   return offer.is_at_min_rate ? load <= plan_.headroom.replacement_standby
                               : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
-                                    plan_.promised_load + load <= offer.max_successor_load;
+                                    plan_.reserved_load + load <= offer.max_successor_load;
 }
 
 bool LoadBalancer::has_open_transfer() const {

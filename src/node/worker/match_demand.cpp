@@ -8,7 +8,7 @@ namespace tickwire {
 namespace {
 
 // For this long, the empty seats of a new match count as load.
-constexpr Duration kSeatPromiseDuration = 60s;
+constexpr Duration kSeatReservationDuration = 60s;
 
 bool is_leading(const HostedMatch& match) {
   return match.is_primary() || match.get_replica().is_candidate();
@@ -16,7 +16,8 @@ bool is_leading(const HostedMatch& match) {
 
 // The standbys of a match share the takeovers of its primary's machine. Returns this worker's
 // share, in whole matches of the mean size, for the machine where that is largest.
-Demand estimate_takeovers(const HostedMatches& matches, Seats seats, std::size_t machine_count) {
+Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
+                          std::size_t machine_count) {
   Demand takeovers;
   if (machine_count == 1 || machine_count == 2) {
     return takeovers;  // A match needs two machines to play, so no takeover would help.
@@ -50,13 +51,14 @@ Demand estimate_takeovers(const HostedMatches& matches, Seats seats, std::size_t
 
 }  // namespace
 
-std::size_t count_seats(const HostedMatch& match, Seats seats) {
-  const bool is_promised = seats == Seats::kPromised && match.get_age() < kSeatPromiseDuration;
+std::size_t count_seats(const HostedMatch& match, SeatCounting seats) {
+  const bool counts_reserved_seats =
+      seats == SeatCounting::kReserved && match.get_age() < kSeatReservationDuration;
   return std::max(match.count_replicated_sessions(),
-                  is_promised ? match.get_spec().player_capacity : 0);
+                  counts_reserved_seats ? match.get_spec().player_capacity : 0);
 }
 
-Demand sum_demand(const HostedMatches& matches, Seats seats) {
+Demand sum_demand(const HostedMatches& matches, SeatCounting seats) {
   Demand demand;
   double required_standby_ticks = 0;  // By this worker's primaries, on other workers.
   double unplaced_standby_ticks = 0;
@@ -77,14 +79,14 @@ Demand sum_demand(const HostedMatches& matches, Seats seats) {
   }
   // In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
   // all were full of primaries by then, every creation would fail.
-  if (seats == Seats::kPromised) {
+  if (seats == SeatCounting::kReserved) {
     demand.standby_ticks +=
         std::clamp(required_standby_ticks - demand.standby_ticks, 0.0, unplaced_standby_ticks);
   }
   return demand;
 }
 
-Workload sum_workload(const HostedMatches& matches, Seats seats, std::size_t machine_count) {
+Workload sum_workload(const HostedMatches& matches, SeatCounting seats, std::size_t machine_count) {
   return {sum_demand(matches, seats), estimate_takeovers(matches, seats, machine_count)};
 }
 

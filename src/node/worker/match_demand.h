@@ -6,19 +6,19 @@
 
 namespace tickwire {
 
-enum class Seats : std::uint8_t {
+enum class SeatCounting : std::uint8_t {
   kOccupied,
-  kPromised,  // Also the empty seats of a new match.
+  kReserved,  // Also the empty seats of a new match.
 };
 
 // Returns the sessions that `match` has, or would have, as primary.
-[[nodiscard]] std::size_t count_seats(const HostedMatch& match, Seats seats);
+[[nodiscard]] std::size_t count_seats(const HostedMatch& match, SeatCounting seats);
 
 // A takeover counts as soon as it has been claimed.
-[[nodiscard]] Demand sum_demand(const HostedMatches& matches, Seats seats);
+[[nodiscard]] Demand sum_demand(const HostedMatches& matches, SeatCounting seats);
 
 // `machine_count` is a lower bound for the cluster, or 0 if none is known.
-[[nodiscard]] Workload sum_workload(const HostedMatches& matches, Seats seats,
+[[nodiscard]] Workload sum_workload(const HostedMatches& matches, SeatCounting seats,
                                     std::size_t machine_count);
 
 }  // namespace tickwire

@@ -193,15 +193,15 @@ void MatchSweeper::confirm_silence(const std::string& match_id, const StoredConf
   directory_.get_sample(
       context_.game.build, SampleAge::kUsable, [=, this](const WorkerDirectory::Sample& sample) {
         const std::vector<ReplicaEndpoint> members = get_members(stored.config);
-        const auto witness = std::ranges::find_if(sample, [&](const WorkerEndpoint& worker) {
+        const auto least_delayed = std::ranges::find_if(sample, [&](const WorkerEndpoint& worker) {
           return worker.machine != context_.options.endpoint.machine &&
                  std::ranges::count(members, worker, &ReplicaEndpoint::worker) == 0;
         });
-        if (witness == sample.end()) {
+        if (least_delayed == sample.end()) {
           checked_match_ids_.erase(match_id);
           return;
         }
-        context_.rpc.call(*witness, ProbeMembersRequest{members}, {2 * kProbeTimeout},
+        context_.rpc.call(*least_delayed, ProbeMembersRequest{members}, {2 * kProbeTimeout},
                           [=, this](const Result<MemberState>& state) {
                             if (state.is_ok() && *state != MemberState::kAlive) {
                               abort_match(match_id, stored, "all its replicas are unreachable");
@@ -226,7 +226,7 @@ void MatchSweeper::abort_match(const std::string& match_id, const StoredConfig& 
        .key = get_match_key(match_id),
        .value = record,
        .expected_revision = stored.revision,
-       .priority = StorePriority::kUpkeep},
+       .priority = StorePriority::kMaintenance},
       [=, this](const StoreResponse& response, TimePoint now) {
         checked_match_ids_.erase(match_id);
         if (!response.entries.empty() && response.entries.front().value == record) {

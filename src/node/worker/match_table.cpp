@@ -74,7 +74,7 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
     }
   }
   const TimePoint now = context_.get_now();
-  const double load = capacity_.get_plan().promised_load + capacity_.project_load(replica) +
+  const double load = capacity_.get_plan().reserved_load + capacity_.project_load(replica) +
                       capacity_.get_cost_model().get_recent_costs().project_load(
                           promotions, kMaxSnapshotRateLimit) /
                           kMaxStandbyCount;
@@ -207,7 +207,7 @@ void MatchTable::update_traffic() {
   for (const auto& match : matches_) {
     const MatchSpec& spec = match->get_spec();
     if (match->is_primary()) {
-      traffic.as_primary += estimate_traffic(spec, count_seats(*match, Seats::kPromised));
+      traffic.as_primary += estimate_traffic(spec, count_seats(*match, SeatCounting::kReserved));
     } else if (match->is_active()) {
       traffic.as_standby += estimate_traffic(spec, spec.player_capacity);
     }
@@ -252,9 +252,9 @@ void MatchTable::update_load() {
   }
   update_traffic();
   if (std::erase_if(matches_, [](const auto& match) { return match->is_done(); }) > 0) {
-    vacated_time_ = context_.get_now() + kReferralPeriod;
+    referral_end_time_ = context_.get_now() + kReferralPeriod;
   }
-  const bool is_idle = is_vacated() && capacity_.is_idle();
+  const bool is_idle = is_empty_past_referral_period() && capacity_.is_idle();
   next_load_update_time_ = is_idle ? kNever : context_.get_now() + CostModel::kUpdateInterval;
 }
 
@@ -322,8 +322,8 @@ bool MatchTable::is_tick_due(TimePoint now) const {
   });
 }
 
-bool MatchTable::is_vacated() const {
-  return matches_.empty() && context_.get_now() >= vacated_time_;
+bool MatchTable::is_empty_past_referral_period() const {
+  return matches_.empty() && context_.get_now() >= referral_end_time_;
 }
 
 HostedMatch* MatchTable::find_match(std::string_view match_id) const {

@@ -31,7 +31,7 @@ class MatchTable {
   [[nodiscard]] const HostedMatches& get_matches() const { return matches_; }
   // True if there has been no replica for a second, during which this worker has referred the
   // clients of its last matches to their new replicas.
-  [[nodiscard]] bool is_vacated() const;
+  [[nodiscard]] bool is_empty_past_referral_period() const;
   [[nodiscard]] HostedMatch* find_replica(ReplicaId id) const {
     return tickwire::find_replica(matches_, id);
   }
@@ -70,7 +70,7 @@ class MatchTable {
   HostingPolicy policy_ = HostingPolicy::kAll;
   std::vector<std::function<void()>> calibration_waiters_;  // Called after the next update.
   TimePoint next_load_update_time_ = kNever;
-  TimePoint vacated_time_ = TimePoint::min();
+  TimePoint referral_end_time_ = TimePoint::min();
   std::optional<TaskWork> unmeasured_work_;
   HostedMatch* task_match_ = nullptr;  // Valid while `unmeasured_work_` is set.
   TimePoint task_start_time_;

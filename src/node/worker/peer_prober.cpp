@@ -7,7 +7,7 @@ namespace {
 
 // Each wait is 0.5 to 1.5 times one of these, so that rounds meet every phase of a periodic stall.
 constexpr Duration kRoundInterval = 200ms;
-constexpr Duration kRoundIntervalWithEvidence = 35ms;
+constexpr Duration kRoundIntervalWhenSuspected = 35ms;
 constexpr Duration kProbeTimeout = 150ms;
 constexpr int kMeanSampleCount = 16;
 
@@ -111,7 +111,7 @@ void PeerProber::schedule_round() {
   is_probing_ = false;
   simulation_time_ = {};
   const Duration interval = context_.peer_delay.needs_probes(context_.get_now())
-                                ? kRoundIntervalWithEvidence
+                                ? kRoundIntervalWhenSuspected
                                 : kRoundInterval;
   round_time_ =
       context_.get_now() + from_seconds(to_seconds(interval) * random_.draw_real(0.5, 1.5));

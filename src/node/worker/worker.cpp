@@ -59,12 +59,12 @@ class Worker::Implementation final : private PeerReceiver {
     const TimePoint timer_deadline = context.scheduler.get_next_deadline();
     const bool is_timer_due = timer_deadline <= context.get_now();
     const bool prefers_timer = is_timer_due && timer_deadline + kTimerSlack <= context.get_now() &&
-                               !std::exchange(has_just_run_timer_, false);
+                               !std::exchange(was_last_task_timer_, false);
     if (!prefers_timer && matches.run_next_task()) {
       return true;
     }
     if (is_timer_due) {
-      has_just_run_timer_ = true;
+      was_last_task_timer_ = true;
       matches.get_cost_model().record_control_event();
       context.scheduler.run_next_timer();
     }
@@ -96,23 +96,23 @@ class Worker::Implementation final : private PeerReceiver {
     flag = true;
     update_hosting_policy();
     if (!was_stopping) {
-      stop_when_vacated();
+      stop_when_empty();
     }
   }
 
-  void stop_when_vacated() {
+  void stop_when_empty() {
     // A steady flow of requests would otherwise keep the router busy forever.
-    is_refusing_requests |= matches.is_vacated();
+    is_refusing_requests |= matches.is_empty_past_referral_period();
     if (matches.get_matches().empty()) {
       archives.start_evacuation();
     }
-    if (matches.is_vacated() && router.is_idle() && archives.is_evacuated()) {
+    if (matches.is_empty_past_referral_period() && router.is_idle() && archives.is_evacuated()) {
       start_stopping(is_draining);  // No further replica may arrive.
       archives.report_remaining_copies();
       machine_traffic.deregister(
           [this] { registration.deregister([this] { is_stopped = true; }); });
     } else {
-      context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_vacated(); });
+      context.scheduler.run_after(kStopCheckInterval, [this] { stop_when_empty(); });
     }
   }
 
@@ -185,7 +185,7 @@ class Worker::Implementation final : private PeerReceiver {
     return true;
   }
 
-  bool has_just_run_timer_ = false;
+  bool was_last_task_timer_ = false;
   bool has_checked_keys_ = false;
 };
 

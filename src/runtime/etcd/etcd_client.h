@@ -4,7 +4,7 @@
 #include <functional>
 #include <mutex>
 
-#include "replication/config_store.h"
+#include "replication/store/config_store.h"
 #include "runtime/etcd/etcd_protocol.h"
 #include "runtime/process/fault_injector.h"
 

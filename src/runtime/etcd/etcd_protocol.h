@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "replication/config_store.h"
+#include "replication/store/config_store.h"
 #include "runtime/http/http_client.h"
 
 namespace tickwire {

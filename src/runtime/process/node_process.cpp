@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replication/memory_store.h"
+#include "replication/store/memory_store.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/http/api_fields.h"
 #include "runtime/http/api_router.h"

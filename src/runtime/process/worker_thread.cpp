@@ -9,7 +9,7 @@ namespace {
 // Bounds the time for which a flood of datagrams delays a tick.
 constexpr int kMaxBatchesPerDelivery = 32;
 // A longer iteration of the loop may contain a pause of the process, which is not load.
-constexpr Duration kMaxPlausibleBusyTime = 50ms;
+constexpr Duration kMaxValidBusyTime = 50ms;
 // After a crash, the time that the other threads get to write the last report and its log lines.
 constexpr Duration kCrashFlushTime = 30ms;
 // After a crash in a level load, the time that its worker gets to wake up and fail the creation.
@@ -240,7 +240,7 @@ void WorkerThread::run_task() {
 
 // Elapsed time, not CPU time: a worker that shares its core has that much less capacity.
 void WorkerThread::record_busy_time(Duration duration) {
-  if (duration > kMaxPlausibleBusyTime) {
+  if (duration > kMaxValidBusyTime) {
     duration = std::min(duration, read_thread_cpu_time() - cpu_time_at_report_);
   }
   report_.busy_time += duration;

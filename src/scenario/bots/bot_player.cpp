@@ -189,11 +189,11 @@ void BotPlayer::stop(TimePoint now) {
   if (client_) {
     check_snapshot_rate();
     const ClientStats stats = client_->get_stats(get_client_time());
-    ClientFigures& figures = context_.record.by_link[link_section_.name];
-    figures.view_count += stats.view_count;
-    figures.correction_count += stats.correction_count;
-    figures.input_count += stats.submitted_input_count;
-    figures.predicted_input_count += stats.predicted_input_count;
+    ClientStatistics& statistics = context_.record.by_link[link_section_.name];
+    statistics.view_count += stats.view_count;
+    statistics.correction_count += stats.correction_count;
+    statistics.input_count += stats.submitted_input_count;
+    statistics.predicted_input_count += stats.predicted_input_count;
     client_.reset();
   }
   PlayedMatch& match = context_.record.matches[match_id_];

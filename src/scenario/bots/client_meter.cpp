@@ -15,9 +15,9 @@ double to_kilobits(std::uint64_t byte_count) { return static_cast<double>(byte_c
 
 }  // namespace
 
-ClientMeter::ClientMeter(const MeterSettings& settings, ClientFigures& figures,
+ClientMeter::ClientMeter(const MeterSettings& settings, ClientStatistics& statistics,
                          std::vector<TimelineBin>& timeline, TimePoint now)
-    : settings_(settings), figures_(figures), timeline_(timeline), connect_time_(now) {}
+    : settings_(settings), statistics_(statistics), timeline_(timeline), connect_time_(now) {}
 
 void ClientMeter::record_downlink(std::size_t packet_size, bool is_snapshot_start,
                                   TimePoint send_time) {
@@ -44,11 +44,11 @@ void ClientMeter::record_primary_change(Term term) {
 void ClientMeter::record_view(Tick tick, TimePoint now) {
   const bool is_from_new_primary = std::exchange(awaits_first_view_of_primary_, false);
   if (!last_view_time_) {
-    figures_.join_time_ms.record(to_milliseconds(now - connect_time_));
+    statistics_.join_time_ms.record(to_milliseconds(now - connect_time_));
     const TimePoint origin = settings_.measured_interval.start;
     next_second_start_ = origin + std::chrono::ceil<std::chrono::seconds>(now - origin);
   } else if (is_from_new_primary) {
-    figures_.failover_gap_ms.record(to_milliseconds(now - *last_view_time_));
+    statistics_.failover_gap_ms.record(to_milliseconds(now - *last_view_time_));
     gaps_.push_back({term_, now - *last_view_time_});
   }
   newest_tick_ = tick;
@@ -62,7 +62,7 @@ void ClientMeter::record_view(Tick tick, TimePoint now) {
 void ClientMeter::record_acknowledgement(TimePoint now) {
   if (std::exchange(awaits_first_acknowledgement_of_primary_, false) &&
       last_acknowledgement_time_) {
-    figures_.input_resume_ms.record(to_milliseconds(now - *last_acknowledgement_time_));
+    statistics_.input_resume_ms.record(to_milliseconds(now - *last_acknowledgement_time_));
   }
   last_acknowledgement_time_ = now;
 }
@@ -100,8 +100,8 @@ std::optional<TrafficSecond> ClientMeter::poll_measured_second() {
 void ClientMeter::finish(TimePoint now) {
   commit_samples_before(now + 1ns);
   const TimeInterval lifetime = settings_.measured_interval.intersect({connect_time_, now});
-  figures_.client_time += lifetime.get_duration();
-  figures_.excluded_time += get_excluded_time(lifetime);
+  statistics_.client_time += lifetime.get_duration();
+  statistics_.excluded_time += get_excluded_time(lifetime);
 }
 
 // Adds the seconds up to `time`, so that a second without any traffic counts too.
@@ -134,7 +134,8 @@ void ClientMeter::commit_samples_before(TimePoint time) {
        pending_events_.pop_front()) {
     const TimeInterval& event = pending_events_.front();
     if (settings_.measured_interval.contains(event.start) && !event.overlaps_any(exclusions_)) {
-      figures_.event_lag_ms.record(to_milliseconds(event.end - event.start - settings_.base_delay));
+      statistics_.event_lag_ms.record(
+          to_milliseconds(event.end - event.start - settings_.base_delay));
     }
   }
   find_second(time);
@@ -150,15 +151,15 @@ void ClientMeter::commit_frame(const FrameSample& sample) {
   if (!settings_.measured_interval.contains(sample.time)) {
     return;
   }
-  figures_.view_lag_without_exclusions_ms.record(view_lag_ms);
+  statistics_.view_lag_without_exclusions_ms.record(view_lag_ms);
   if (TimeInterval::of_instant(sample.time).overlaps_any(exclusions_)) {
     return;
   }
-  figures_.view_age_ms.record(sample.view_age_ms);
-  figures_.view_lag_ms.record(view_lag_ms);
-  figures_.view_lag_floor_ms.record(sample.floor_lag_ms);
-  figures_.render_age_ms.record(sample.render_age_ms);
-  figures_.stall_count += is_stalled_ && !was_stalled ? 1 : 0;
+  statistics_.view_age_ms.record(sample.view_age_ms);
+  statistics_.view_lag_ms.record(view_lag_ms);
+  statistics_.view_lag_floor_ms.record(sample.floor_lag_ms);
+  statistics_.render_age_ms.record(sample.render_age_ms);
+  statistics_.stall_count += is_stalled_ && !was_stalled ? 1 : 0;
 }
 
 void ClientMeter::commit_second(const TrafficSecond& second) {
@@ -175,12 +176,12 @@ void ClientMeter::commit_second(const TrafficSecond& second) {
       second.interval.overlaps_any(exclusions_)) {
     return;
   }
-  figures_.downlink_kbit_s.record(to_kilobits(second.downlink_byte_count));
-  figures_.uplink_kbit_s.record(to_kilobits(second.uplink_byte_count));
-  figures_.downlink_datagram_rate_hz.record(static_cast<double>(second.downlink_datagram_count));
-  figures_.uplink_datagram_rate_hz.record(static_cast<double>(second.uplink_datagram_count));
-  figures_.snapshot_rate_hz.record(static_cast<double>(second.snapshot_count));
-  figures_.degraded_second_count += second.snapshot_count <= kMaxDegradedSnapshotRate ? 1 : 0;
+  statistics_.downlink_kbit_s.record(to_kilobits(second.downlink_byte_count));
+  statistics_.uplink_kbit_s.record(to_kilobits(second.uplink_byte_count));
+  statistics_.downlink_datagram_rate_hz.record(static_cast<double>(second.downlink_datagram_count));
+  statistics_.uplink_datagram_rate_hz.record(static_cast<double>(second.uplink_datagram_count));
+  statistics_.snapshot_rate_hz.record(static_cast<double>(second.snapshot_count));
+  statistics_.degraded_second_count += second.snapshot_count <= kMaxDegradedSnapshotRate ? 1 : 0;
   measured_seconds_.push_back(second);
 }
 

@@ -31,8 +31,8 @@ struct TrafficSecond {
 // half a second before the client's newest view.
 class ClientMeter {
  public:
-  // `figures` and `timeline` must outlive the meter. `now` is the time of the connect call.
-  ClientMeter(const MeterSettings& settings, ClientFigures& figures,
+  // `statistics` and `timeline` must outlive the meter. `now` is the time of the connect call.
+  ClientMeter(const MeterSettings& settings, ClientStatistics& statistics,
               std::vector<TimelineBin>& timeline, TimePoint now);
 
   void exclude(const TimeInterval& interval) { exclusions_.push_back(interval); }
@@ -78,7 +78,7 @@ class ClientMeter {
   [[nodiscard]] Duration get_excluded_time(const TimeInterval& interval) const;
 
   MeterSettings settings_;
-  ClientFigures& figures_;
+  ClientStatistics& statistics_;
   std::vector<TimelineBin>& timeline_;
   TimePoint connect_time_;
   std::vector<TimeInterval> exclusions_;

@@ -25,7 +25,7 @@ Status validate_journals(std::span<const JournalDirectory> journals) {
   return {};
 }
 
-void keep_shard(const HistoryCheckOptions& options, RunRecord& record) {
+void filter_to_shard(const HistoryCheckOptions& options, RunRecord& record) {
   std::size_t index = 0;
   std::erase_if(record.players.matches,
                 [&](const auto&) { return index++ % options.shard_count != options.shard_index; });
@@ -89,7 +89,7 @@ class InputChecker {
     TICKWIRE_RETURN_IF_ERROR(scenario);
     TICKWIRE_RETURN_IF_ERROR(validate_journals(options_.journals));
     file->played_match_count = options_.shard_index == 0 ? file->record.players.matches.size() : 0;
-    keep_shard(options_, file->record);
+    filter_to_shard(options_, file->record);
     std::error_code error;
     TICKWIRE_RETURN_IF_ERROR(
         load_histories(fs::is_directory(path, error) ? path : path.parent_path(), file->record));

@@ -20,7 +20,7 @@ constexpr Duration kSessionTimeout = 10s;
 constexpr Duration kRecoveryTime = 3s;
 
 // A shorter level load leaves enough of kPrimaryFaultTimeout for the rest of a failover.
-constexpr Duration kMinExcusedLoadTime = 500ms;
+constexpr Duration kMinExemptLoadTime = 500ms;
 // A primary of a small cluster restores its deleted record within this time.
 constexpr Duration kRecordRestorationTime = 5s;
 
@@ -112,8 +112,8 @@ bool was_cluster_up(const RunState& state, const TimeInterval& interval, int mac
 }
 
 // Nothing is released from one copy, so a match stalls while its only standby is replaced.
-bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
-                          const TimeInterval& interval) {
+bool had_fault_of_only_standby(const RunState& state, const TrackedMatch& match,
+                               const TimeInterval& interval) {
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
     return replicas.size() == 2 &&
            part.overlaps_any(list_hits(state, replicas.back(), disables_replicas));
@@ -122,8 +122,8 @@ bool was_only_standby_hit(const RunState& state, const TrackedMatch& match,
 }
 
 // Any fault of a primary can start a takeover or a handover.
-bool was_primary_hit(const RunState& state, const TrackedMatch& match, const TimeInterval& interval,
-                     FaultFilter filter = is_any_fault) {
+bool had_primary_fault(const RunState& state, const TrackedMatch& match,
+                       const TimeInterval& interval, FaultFilter filter = is_any_fault) {
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
     return !replicas.empty() && part.overlaps_any(list_hits(state, replicas.front(), filter));
   };
@@ -131,13 +131,13 @@ bool was_primary_hit(const RunState& state, const TrackedMatch& match, const Tim
 }
 
 // Without its record a match can neither change its primary nor replace its only standby.
-bool was_hit_without_record(const RunState& state, const TrackedMatch& match,
-                            const TimeInterval& interval) {
+bool had_fault_without_record(const RunState& state, const TrackedMatch& match,
+                              const TimeInterval& interval) {
   return std::ranges::any_of(match.record_deletion_times, [&](TimePoint time) {
     const TimeInterval missing{time, time + kRecordRestorationTime};
     const TimeInterval extended = extend_start(missing, kPrimaryFaultTimeout);
-    return missing.overlaps(interval) && (was_primary_hit(state, match, extended) ||
-                                          was_only_standby_hit(state, match, extended));
+    return missing.overlaps(interval) && (had_primary_fault(state, match, extended) ||
+                                          had_fault_of_only_standby(state, match, extended));
   });
 }
 
@@ -148,7 +148,7 @@ bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatc
     const TimePoint time = incident.interval.start;
     const TimeInterval recovery{time - kObservationDelay, time + kObservationDelay};
     return incident.kind == Incident::Kind::kStandbyDiverged && incident.match == &match &&
-           was_primary_hit(state, match, recovery.intersect(interval), is_replica_loss);
+           had_primary_fault(state, match, recovery.intersect(interval), is_replica_loss);
   });
 }
 
@@ -158,10 +158,10 @@ bool has_abort_cause(const RunState& state, const TrackedMatch& match,
   // The replacement of a lost replica was listed but not complete, so the primary was the second.
   const bool was_replacing = match.abort_reason == kMissingHistoryEndReason &&
                              match.replica_loss_time &&
-                             was_primary_hit(state, match, interval, is_replica_loss);
+                             had_primary_fault(state, match, interval, is_replica_loss);
   return state.options.allows_aborts || match.has_crashed_game || was_replacing ||
          has_lost_two_replicas(state, match, interval) ||
-         was_hit_without_record(state, match, interval) ||
+         had_fault_without_record(state, match, interval) ||
          was_primary_lost_during_divergence(state, match, interval);
 }
 
@@ -184,7 +184,7 @@ bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
              return part.overlaps_any(list_hits(state, replica, disables_replicas));
            });
   };
-  return load_time >= kMinExcusedLoadTime &&
+  return load_time >= kMinExemptLoadTime &&
          (holds_in_any_configuration_or_proposal(match, extended, is_hit) ||
           has_two_hits(state, match, extended, disables_replicas));
 }
@@ -197,15 +197,15 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
   const int machine_count = state.scenario.cluster.get_machine_count();
   return was_abort_pending(state, match, interval.end) ||
          has_two_hits(state, match, extended, disables_replicas) ||
-         was_hit_without_record(state, match, extended) ||
+         had_fault_without_record(state, match, extended) ||
          state.faults.count_healthy_machines(extended) < std::min(machine_count, 2) ||
          (!state.faults.had_store_majority(extended) &&
-          (was_primary_hit(state, match, extended) ||
-           was_only_standby_hit(state, match, extended)));
+          (had_primary_fault(state, match, extended) ||
+           had_fault_of_only_standby(state, match, extended)));
 }
 
 // A primary does not tick while its handover is undecided, which lasts through an election.
-bool was_handover_hit_by_election(const RunState& state, const TrackedMatch& match,
+bool had_election_during_handover(const RunState& state, const TrackedMatch& match,
                                   const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
   return state.faults.had_store_fault(extended) &&
@@ -235,7 +235,7 @@ bool were_known_members_down(const RunState& state, const TrackedMatch& match,
 
 // Token expiry compares the wall clocks of two nodes.
 bool was_token_refused_for_clock_jump(const RunState& state, const Incident& incident) {
-  const bool is_about_time =
+  const bool is_expiry_error =
       incident.description.ends_with(to_string(DisconnectReason::kTokenExpired)) ||
       incident.description.ends_with(to_string(DisconnectReason::kTokenIssuedInFuture));
   const TimeInterval join_interval = extend_start(incident.interval, kSessionTimeout);
@@ -246,7 +246,7 @@ bool was_token_refused_for_clock_jump(const RunState& state, const Incident& inc
                                         applied.interval.overlaps(join_interval);
                                });
   };
-  return is_about_time &&
+  return is_expiry_error &&
          std::ranges::any_of(std::views::iota(0, state.scenario.cluster.node_count),
                              has_clock_jump);
 }
@@ -279,7 +279,7 @@ bool has_later_fault(const Incident& incident) {
          has_time_before(incident.match->stall_fault_times, std::min(play_end, interval.end));
 }
 
-bool is_excused(const RunState& state, const Incident& incident) {
+bool is_expected_incident(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
   const int replica_count = state.scenario.cluster.standby_count + 1;
@@ -308,8 +308,8 @@ bool is_excused(const RunState& state, const Incident& incident) {
               was_waiting_for_game_load(state, match, interval)) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
-      return was_only_standby_hit(state, match, interval) ||
-             was_handover_hit_by_election(state, match, interval) ||
+      return had_fault_of_only_standby(state, match, interval) ||
+             had_election_during_handover(state, match, interval) ||
              was_waiting_for_game_load(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kStandbyDiverged:
@@ -331,7 +331,7 @@ std::string_view describe_check(Incident::Kind kind) {
   return kDescriptions.at(static_cast<std::size_t>(kind));
 }
 
-bool is_abort_excused(const RunState& state, const TrackedMatch& match) {
+bool is_abort_expected(const RunState& state, const TrackedMatch& match) {
   return has_abort_cause(state, match,
                          extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
 }
@@ -346,7 +346,7 @@ bool has_lost_two_replicas(const RunState& state, const TrackedMatch& match,
 std::vector<std::string> list_run_failures(const RunState& state) {
   std::vector<std::string> failures;
   for (const TrackedMatch& match : state.matches) {
-    if (match.state == TrackedMatch::State::kAborted && !is_abort_excused(state, match)) {
+    if (match.state == TrackedMatch::State::kAborted && !is_abort_expected(state, match)) {
       failures.push_back(fmt::format(
           "{} aborted {:.3f} s after the start, though no faults took two of its replicas: {}",
           match.id, to_seconds(match.end_time - state.start_time), match.abort_reason));
@@ -354,7 +354,7 @@ std::vector<std::string> list_run_failures(const RunState& state) {
   }
   std::map<Incident::Kind, std::vector<const Incident*>> incidents_by_kind;
   for (const Incident& incident : state.incidents) {
-    if (!is_excused(state, incident)) {
+    if (!is_expected_incident(state, incident)) {
       incidents_by_kind[incident.kind].push_back(&incident);
     }
   }

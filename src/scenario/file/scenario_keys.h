@@ -7,7 +7,7 @@
 
 #include "match/match_spec.h"
 #include "scenario/scenario.h"
-#include "transport/link_option_ranges.h"
+#include "transport/model/link_option_ranges.h"
 
 namespace tickwire {
 

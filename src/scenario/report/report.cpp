@@ -52,40 +52,41 @@ Report to_json(const CheckCounts& counts) {
   return {{"inputs", counts.inputs}, {"events", counts.events}, {"snapshots", counts.snapshots}};
 }
 
-Report to_json(const ClientFigures& figures) {
-  Report excess{{"count", figures.view_lag_ms.get_count()}};
+Report to_json(const ClientStatistics& statistics) {
+  Report excess{{"count", statistics.view_lag_ms.get_count()}};
   for (const auto& [name, share] : kPercentiles) {
-    excess[name] = round_to_thousandths(figures.view_lag_ms.get_percentile(share) -
-                                        figures.view_lag_floor_ms.get_percentile(share));
+    excess[name] = round_to_thousandths(statistics.view_lag_ms.get_percentile(share) -
+                                        statistics.view_lag_floor_ms.get_percentile(share));
   }
-  const double measured_minutes = to_seconds(figures.client_time - figures.excluded_time) / 60;
+  const double measured_minutes =
+      to_seconds(statistics.client_time - statistics.excluded_time) / 60;
   return {
-      {"view_age_ms", to_json(figures.view_age_ms)},
-      {"view_lag_ms", to_json(figures.view_lag_ms)},
-      {"view_lag_without_exclusions_ms", to_json(figures.view_lag_without_exclusions_ms)},
-      {"view_lag_floor_ms", to_json(figures.view_lag_floor_ms)},
+      {"view_age_ms", to_json(statistics.view_age_ms)},
+      {"view_lag_ms", to_json(statistics.view_lag_ms)},
+      {"view_lag_without_exclusions_ms", to_json(statistics.view_lag_without_exclusions_ms)},
+      {"view_lag_floor_ms", to_json(statistics.view_lag_floor_ms)},
       {"view_lag_excess_ms", excess},
-      {"render_age_ms", to_json(figures.render_age_ms)},
+      {"render_age_ms", to_json(statistics.render_age_ms)},
       {"stalls_per_player_minute",
-       to_ratio(static_cast<double>(figures.stall_count), measured_minutes)},
-      {"event_lag_ms", to_json(figures.event_lag_ms)},
-      {"input_lag_ms", to_json(figures.input_lag_ms)},
-      {"misprediction_rate", to_share(figures.correction_count, figures.view_count)},
-      {"predicted_input_share", to_share(figures.predicted_input_count, figures.input_count)},
-      {"join_time_ms", to_json(figures.join_time_ms)},
-      {"failover_gap_ms", to_json(figures.failover_gap_ms)},
-      {"takeover_gap_ms", to_json(figures.takeover_gap_ms)},
-      {"handover_gap_ms", to_json(figures.handover_gap_ms)},
-      {"input_resume_ms", to_json(figures.input_resume_ms)},
-      {"downlink_kbit_s", to_json(figures.downlink_kbit_s)},
-      {"uplink_kbit_s", to_json(figures.uplink_kbit_s)},
-      {"downlink_datagram_rate_hz", to_integer_json(figures.downlink_datagram_rate_hz)},
-      {"uplink_datagram_rate_hz", to_integer_json(figures.uplink_datagram_rate_hz)},
-      {"snapshot_rate_hz", to_integer_json(figures.snapshot_rate_hz)},
+       to_ratio(static_cast<double>(statistics.stall_count), measured_minutes)},
+      {"event_lag_ms", to_json(statistics.event_lag_ms)},
+      {"input_lag_ms", to_json(statistics.input_lag_ms)},
+      {"misprediction_rate", to_share(statistics.correction_count, statistics.view_count)},
+      {"predicted_input_share", to_share(statistics.predicted_input_count, statistics.input_count)},
+      {"join_time_ms", to_json(statistics.join_time_ms)},
+      {"failover_gap_ms", to_json(statistics.failover_gap_ms)},
+      {"takeover_gap_ms", to_json(statistics.takeover_gap_ms)},
+      {"handover_gap_ms", to_json(statistics.handover_gap_ms)},
+      {"input_resume_ms", to_json(statistics.input_resume_ms)},
+      {"downlink_kbit_s", to_json(statistics.downlink_kbit_s)},
+      {"uplink_kbit_s", to_json(statistics.uplink_kbit_s)},
+      {"downlink_datagram_rate_hz", to_integer_json(statistics.downlink_datagram_rate_hz)},
+      {"uplink_datagram_rate_hz", to_integer_json(statistics.uplink_datagram_rate_hz)},
+      {"snapshot_rate_hz", to_integer_json(statistics.snapshot_rate_hz)},
       {"degraded_client_share",
-       to_share(figures.degraded_second_count, figures.snapshot_rate_hz.get_count())},
+       to_share(statistics.degraded_second_count, statistics.snapshot_rate_hz.get_count())},
       {"excluded_share",
-       to_ratio(to_seconds(figures.excluded_time), to_seconds(figures.client_time))},
+       to_ratio(to_seconds(statistics.excluded_time), to_seconds(statistics.client_time))},
   };
 }
 
@@ -129,18 +130,18 @@ void add_director_record(const DirectorRecord& record, Report& report) {
   }
 }
 
-void add_server_figures(const ServerFigures& figures, Report& report) {
-  report["empty_baseline_count"] = figures.empty_baseline_count;
-  report["tick_start_delay_ms"] = to_json(figures.tick_start_delay_ms);
-  if (figures.server_cpu_us_per_match_tick) {
-    report[kCpuKey] = round_to_thousandths(*figures.server_cpu_us_per_match_tick);
+void add_server_statistics(const ServerStatistics& statistics, Report& report) {
+  report["empty_baseline_count"] = statistics.empty_baseline_count;
+  report["tick_start_delay_ms"] = to_json(statistics.tick_start_delay_ms);
+  if (statistics.server_cpu_us_per_match_tick) {
+    report[kCpuKey] = round_to_thousandths(*statistics.server_cpu_us_per_match_tick);
   }
-  if (figures.server_rss_mib_per_match) {
-    report[kMemoryKey] = round_to_thousandths(*figures.server_rss_mib_per_match);
+  if (statistics.server_rss_mib_per_match) {
+    report[kMemoryKey] = round_to_thousandths(*statistics.server_rss_mib_per_match);
   }
 }
 
-void classify_gaps(const RunRecord& record, std::map<std::string, ClientFigures>& by_link) {
+void classify_gaps(const RunRecord& record, std::map<std::string, ClientStatistics>& by_link) {
   for (const PrimaryChange& change : record.director.primary_changes) {
     const auto match = record.players.matches.find(change.match_id);
     if (match == record.players.matches.end()) {
@@ -149,25 +150,25 @@ void classify_gaps(const RunRecord& record, std::map<std::string, ClientFigures>
     for (const ClientTiming& timing : match->second.client_timings) {
       const auto gap = std::ranges::find(timing.gaps, change.term, &FailoverGap::term);
       if (gap != timing.gaps.end()) {
-        ClientFigures& figures = by_link[timing.link_name];
-        (change.is_handover ? figures.handover_gap_ms : figures.takeover_gap_ms)
+        ClientStatistics& statistics = by_link[timing.link_name];
+        (change.is_handover ? statistics.handover_gap_ms : statistics.takeover_gap_ms)
             .record(to_milliseconds(gap->duration));
       }
     }
   }
 }
 
-void add_client_figures(const Scenario& scenario, const RunRecord& record, Report& report) {
-  std::map<std::string, ClientFigures> by_link = record.players.by_link;
+void add_client_statistics(const Scenario& scenario, const RunRecord& record, Report& report) {
+  std::map<std::string, ClientStatistics> by_link = record.players.by_link;
   classify_gaps(record, by_link);
   for (const LinkSection& link : scenario.links) {
     by_link.try_emplace(link.name);
   }
-  ClientFigures total;
+  ClientStatistics total;
   Report links;
-  for (const auto& [name, figures] : by_link) {
-    total.merge(figures);
-    links[name] = to_json(figures);
+  for (const auto& [name, statistics] : by_link) {
+    total.merge(statistics);
+    links[name] = to_json(statistics);
   }
   report.update(to_json(total));
   report["by_link"] = std::move(links);
@@ -220,7 +221,7 @@ void add_bound_failures(const Scenario& scenario, RunMode mode, Report& report) 
 }
 
 void record_input_lag(const PlayedMatch& match, const MatchCheckResult& result, int tick_rate,
-                      std::map<std::string, ClientFigures>& by_link) {
+                      std::map<std::string, ClientStatistics>& by_link) {
   const TickClock clock{match.start_time, tick_rate};
   for (std::size_t client = 0; client < result.input_ticks.size(); ++client) {
     const ClientTiming& timing = match.client_timings.at(client);
@@ -270,12 +271,12 @@ Report build_report(const Scenario& scenario, RunMode mode, const RunRecord& rec
   add_check_result(check_result, report);
   add_director_record(record.director, report);
   if (record.servers) {
-    add_server_figures(*record.servers, report);
+    add_server_statistics(*record.servers, report);
   }
   if (mode == RunMode::kReal) {
     report[kBotDelayKey] = to_json(record.players.bot_send_delay_ms);
   }
-  add_client_figures(scenario, record, report);
+  add_client_statistics(scenario, record, report);
   add_bound_failures(scenario, mode, report);
   report["passed"] = report["failures"].empty();
   return report;

@@ -69,9 +69,9 @@ std::string format_load(const Report& report) {
 
 // Bots that run late add their delay to the players' links.
 std::string format_bot_warning(const Report& report) {
-  constexpr double kMaxHarmlessDelayMs = 5;
+  constexpr double kWarningDelayMs = 5;
   const double delay_ms = report.value("/bot_send_delay_ms/p99"_json_pointer, 0.0);
-  if (delay_ms <= kMaxHarmlessDelayMs) {
+  if (delay_ms <= kWarningDelayMs) {
     return {};
   }
   return format_line("warning", fmt::format("the bots were short of CPU, and sent up to {:.0f} ms "

@@ -318,12 +318,12 @@ void FaultSchedule::handle_primary_fault(TrackedMatch& match, const Fault& fault
     roster_.exclude_match(match, {now, now + kPrimaryFaultTimeout});
   }
   match.primary_fault_times.push_back(now);
-  const auto has_taken_primary = [&](const AppliedFault& earlier) {
+  const auto has_failed_primary = [&](const AppliedFault& earlier) {
     return takes_replicas(earlier.fault.action) && earlier.interval.start < now &&
            now <= earlier.interval.end;  // A kill has just ended a pause.
   };
   if (match.primary_node &&
-      std::ranges::none_of(state_.faults.get_faults(*match.primary_node), has_taken_primary)) {
+      std::ranges::none_of(state_.faults.get_faults(*match.primary_node), has_failed_primary)) {
     if (action == FaultAction::kDrain || action == FaultAction::kDiskFull ||
         action == FaultAction::kSlowDisk) {
       match.stall_fault_times.push_back(now);

@@ -74,7 +74,7 @@ class ProcessHost final : public RealTimeHost {
     }
   }
 
-  ServerFigures stop_cluster() {
+  ServerStatistics stop_cluster() {
     cluster_.stop();
     for (std::size_t index = 0; index < nodes_.size(); ++index) {
       for (const WorkerReport& report : cluster_.read_node_reports(index)) {

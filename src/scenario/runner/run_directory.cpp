@@ -97,8 +97,8 @@ Status write_run_directory(const fs::path& directory, const Scenario& scenario,
                           {players.by_link, players.timeline, players.bot_send_delay_ms},
                           record.servers},
                .is_simulated = mode == RunMode::kSimulated};
-  for (auto& [link_name, figures] : file.record.players.by_link) {
-    figures.input_lag_ms = {};  // Every check derives it anew.
+  for (auto& [link_name, statistics] : file.record.players.by_link) {
+    statistics.input_lag_ms = {};  // Every check derives it anew.
   }
   for (const auto& [match_id, match] : players.matches) {
     TICKWIRE_RETURN_IF_ERROR(write_private_file(get_history_path(directory, match_id),

@@ -30,13 +30,13 @@ void merge_fields(Record& total, const Record& part) {
 
 }  // namespace
 
-void ClientFigures::merge(const ClientFigures& other) { merge_fields(*this, other); }
+void ClientStatistics::merge(const ClientStatistics& other) { merge_fields(*this, other); }
 void TimelineBin::merge(const TimelineBin& other) { merge_fields(*this, other); }
 void DirectorRecord::merge(const DirectorRecord& other) { merge_fields(*this, other); }
 
 void PlayerRecord::merge(PlayerRecord other) {
-  for (const auto& [link_name, figures] : other.by_link) {
-    by_link[link_name].merge(figures);
+  for (const auto& [link_name, statistics] : other.by_link) {
+    by_link[link_name].merge(statistics);
   }
   timeline.resize(std::max(timeline.size(), other.timeline.size()));
   for (std::size_t index = 0; index < other.timeline.size(); ++index) {

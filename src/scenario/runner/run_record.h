@@ -14,7 +14,7 @@
 namespace tickwire {
 
 // The figures of the clients of one link. Distributions have the names of their report keys.
-struct ClientFigures {
+struct ClientStatistics {
   Histogram view_age_ms;
   Histogram view_lag_ms;
   Histogram view_lag_without_exclusions_ms;
@@ -42,7 +42,7 @@ struct ClientFigures {
   Duration client_time{};  // After the warm-up, including `excluded_time`.
   Duration excluded_time{};
 
-  void merge(const ClientFigures& other);
+  void merge(const ClientStatistics& other);
   TICKWIRE_FIELDS(view_age_ms, view_lag_ms, view_lag_without_exclusions_ms, view_lag_floor_ms,
                   render_age_ms, event_lag_ms, input_lag_ms, join_time_ms, failover_gap_ms,
                   takeover_gap_ms, handover_gap_ms, input_resume_ms, downlink_kbit_s, uplink_kbit_s,
@@ -89,7 +89,7 @@ struct PlayedMatch {
 };
 
 struct PlayerRecord {
-  std::map<std::string, ClientFigures> by_link;
+  std::map<std::string, ClientStatistics> by_link;
   std::vector<TimelineBin> timeline;
   // How late uplink datagrams left the link model, and how late frames ran that made a bot
   // skip one: the timing error of overloaded bot threads.
@@ -139,7 +139,7 @@ struct DirectorRecord {
 };
 
 // Filled by the host.
-struct ServerFigures {
+struct ServerStatistics {
   Histogram tick_start_delay_ms;  // After the warm-up.
   std::uint64_t empty_baseline_count = 0;
   // Real processes only.
@@ -152,7 +152,7 @@ struct ServerFigures {
 struct RunRecord {
   DirectorRecord director;
   PlayerRecord players;
-  std::optional<ServerFigures> servers;  // Absent for a cluster that someone else runs.
+  std::optional<ServerStatistics> servers;  // Absent for a cluster that someone else runs.
   TICKWIRE_FIELDS(director, players, servers)
 };
 

@@ -18,10 +18,10 @@ void ServerMeter::record_report(const WorkerReport& report) {
                                                             previous.stats.primary_tick_count);
   if (measured_share > 0) {
     for (const Duration delay : report.tick_start_delays) {
-      figures_.tick_start_delay_ms.record(to_milliseconds(delay));
+      statistics_.tick_start_delay_ms.record(to_milliseconds(delay));
     }
   }
-  figures_.empty_baseline_count +=
+  statistics_.empty_baseline_count +=
       report.stats.empty_baseline_count - previous.stats.empty_baseline_count;
   previous = {report.time, report.stats};
 }
@@ -37,16 +37,16 @@ void ServerMeter::sample_usage(std::size_t match_count) {
                           : std::min(next_sample_time_ + 1s, measured_interval_.end);
 }
 
-ServerFigures ServerMeter::finish() {
+ServerStatistics ServerMeter::finish() {
   if (first_cpu_time_ && match_tick_count_ > 0) {
-    figures_.server_cpu_us_per_match_tick =
+    statistics_.server_cpu_us_per_match_tick =
         to_seconds(last_cpu_time_ - *first_cpu_time_) * 1e6 / match_tick_count_;
   }
   if (peak_match_count_ > 0) {
-    figures_.server_rss_mib_per_match = static_cast<double>(peak_resident_bytes_) / (1 << 20) /
-                                        static_cast<double>(peak_match_count_);
+    statistics_.server_rss_mib_per_match = static_cast<double>(peak_resident_bytes_) / (1 << 20) /
+                                           static_cast<double>(peak_match_count_);
   }
-  return std::move(figures_);
+  return std::move(statistics_);
 }
 
 }  // namespace tickwire

@@ -17,7 +17,7 @@ class ServerMeter {
   // True once per second of the measured interval, and at both of its ends.
   [[nodiscard]] bool is_sample_due(TimePoint now) const { return now >= next_sample_time_; }
   void sample_usage(std::size_t match_count);
-  [[nodiscard]] ServerFigures finish();
+  [[nodiscard]] ServerStatistics finish();
 
  private:
   struct WorkerTotals {
@@ -34,7 +34,7 @@ class ServerMeter {
   Duration last_cpu_time_{};
   std::uint64_t peak_resident_bytes_ = 0;
   std::size_t peak_match_count_ = 0;
-  ServerFigures figures_;
+  ServerStatistics statistics_;
 };
 
 }  // namespace tickwire

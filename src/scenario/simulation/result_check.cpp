@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/error.h"
-#include "replication/stored_config.h"
+#include "replication/store/stored_config.h"
 #include "scenario/check/content_hash.h"
 
 namespace tickwire {

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxFailureCount = 5;
 // A misdeclared game diverges on a standby once in about this many ticks.
 constexpr double kTicksPerDivergence = 60;
 
-struct Ledger {
+struct ShadowState {
   Tick tick = 0;
   std::vector<InputSequence> next_sequences;  // By player; 0 for a free seat.
   std::uint64_t world_hash = 0;
@@ -33,7 +33,7 @@ class SelfCheckingGame::Instance final : public Game {
         variant_(owner.simulation_.game_variant),
         is_replay_(is_replay),
         instance_random_(instance_id),
-        ledger_{.next_sequences = std::vector<InputSequence>(info.player_capacity)},
+        shadow_state_{.next_sequences = std::vector<InputSequence>(info.player_capacity)},
         noise_(static_cast<std::size_t>(owner.simulation_.private_state_kib) * 1024 /
                sizeof(std::uint64_t)) {}
 
@@ -47,7 +47,7 @@ class SelfCheckingGame::Instance final : public Game {
   void handle_join(TickContext& context, const JoinInfo& join) override {
     enter_tick(context);
     if (!join.is_spectator) {
-      verify_condition(std::exchange(ledger_.next_sequences[join.player], 1) == 0,
+      verify_condition(std::exchange(shadow_state_.next_sequences[join.player], 1) == 0,
                        "a player joined an occupied seat");
     }
     game_->handle_join(context, join);
@@ -63,8 +63,8 @@ class SelfCheckingGame::Instance final : public Game {
 
   void handle_leave(TickContext& context, PlayerIndex player, LeaveReason reason) override {
     enter_tick(context);
-    if (player < ledger_.next_sequences.size()) {
-      verify_condition(std::exchange(ledger_.next_sequences[player], 0) != 0,
+    if (player < shadow_state_.next_sequences.size()) {
+      verify_condition(std::exchange(shadow_state_.next_sequences[player], 0) != 0,
                        "a player left a free seat");
     }
     game_->handle_leave(context, player, reason);
@@ -72,7 +72,7 @@ class SelfCheckingGame::Instance final : public Game {
 
   void apply_input(TickContext& context, InputContext& input) override {
     enter_tick(context);
-    if (const InputSequence expected = ledger_.next_sequences[input.player]++;
+    if (const InputSequence expected = shadow_state_.next_sequences[input.player]++;
         input.sequence != expected) {
       report_failure(fmt::format("input {} of player {} was applied where the state expects {}",
                                  input.sequence, input.player, expected));
@@ -85,8 +85,8 @@ class SelfCheckingGame::Instance final : public Game {
   }
 
   void handle_player_command(TickContext& context, PlayerIndex player, ByteSpan command) override {
-    if (player < ledger_.next_sequences.size()) {
-      ++ledger_.next_sequences[player];
+    if (player < shadow_state_.next_sequences.size()) {
+      ++shadow_state_.next_sequences[player];
     }
     game_->handle_player_command(enter_tick(context), player, command);
   }
@@ -98,7 +98,7 @@ class SelfCheckingGame::Instance final : public Game {
   void handle_end_request(TickContext& context) override { game_->handle_end_request(context); }
 
   void step(TickContext& context) override {
-    verify_condition(enter_tick(context).get_world().get_tick() == ++ledger_.tick,
+    verify_condition(enter_tick(context).get_world().get_tick() == ++shadow_state_.tick,
                      "a tick was skipped or repeated");
     const bool deviates = variant_ == GameVariant::kNondeterministic ||
                           (variant_ == GameVariant::kMisdeclared && !context.is_primary() &&
@@ -113,14 +113,14 @@ class SelfCheckingGame::Instance final : public Game {
   }
 
   void save(Bytes& output) const override {
-    Ledger ledger = ledger_;
+    ShadowState shadow_state = shadow_state_;
     if (context_ != nullptr) {
-      ledger.world_hash = WorldAccess::compute_hash(context_->get_world());
-      ledger.random_state = context_->get_random().get_state();
+      shadow_state.world_hash = WorldAccess::compute_hash(context_->get_world());
+      shadow_state.random_state = context_->get_random().get_state();
     }
     ByteWriter writer(output);
     writer.write_bytes(std::as_bytes(std::span(noise_)));
-    write_values(writer, ledger);
+    write_values(writer, shadow_state);
     game_->save(output);
   }
 
@@ -134,15 +134,15 @@ class SelfCheckingGame::Instance final : public Game {
     if (variant_ != GameVariant::kNondeterministic) {
       std::ranges::copy(saved_noise, noise_bytes.begin());
     }
-    Ledger ledger;
-    read_values(reader, ledger);
+    ShadowState shadow_state;
+    read_values(reader, shadow_state);
     const bool is_valid =
-        reader.is_ok() && ledger.next_sequences.size() == ledger_.next_sequences.size();
+        reader.is_ok() && shadow_state.next_sequences.size() == shadow_state_.next_sequences.size();
     verify_condition(is_valid, "the saved bytes are malformed");
     if (is_valid) {
-      ledger_ = std::move(ledger);
+      shadow_state_ = std::move(shadow_state);
     }
-    verify_condition(ledger_.world_hash == WorldAccess::compute_hash(world),
+    verify_condition(shadow_state_.world_hash == WorldAccess::compute_hash(world),
                      "the restored World does not belong to the saved bytes");
     return game_->restore(world, reader.get_remaining());
   }
@@ -151,7 +151,7 @@ class SelfCheckingGame::Instance final : public Game {
   TickContext& enter_tick(TickContext& context) {
     if (std::exchange(context_, &context) == nullptr) {
       verify_condition(has_run_, "a tick ran before start or restore");
-      verify_condition(context.get_random().get_state() == ledger_.random_state,
+      verify_condition(context.get_random().get_state() == shadow_state_.random_state,
                        "the restored random generator does not belong to the saved bytes");
     }
     return context;
@@ -167,7 +167,7 @@ class SelfCheckingGame::Instance final : public Game {
     const std::scoped_lock lock(owner_.mutex_);
     if (owner_.failures_.size() < kMaxFailureCount) {
       owner_.failures_.push_back(fmt::format(R"(match "{}": the game found after tick {}: {})",
-                                             match_id_, ledger_.tick, failure));
+                                             match_id_, shadow_state_.tick, failure));
     }
   }
 
@@ -180,7 +180,7 @@ class SelfCheckingGame::Instance final : public Game {
   bool has_run_ = false;
   // A match has one context, which outlives its game. `save` reads the sealed tick through it.
   TickContext* context_ = nullptr;
-  Ledger ledger_;
+  ShadowState shadow_state_;
   std::vector<std::uint64_t> noise_;
 };
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "replication/memory_store.h"
+#include "replication/store/memory_store.h"
 #include "scenario/scenario.h"
 #include "scenario/simulation/event_queue.h"
 #include "tickwire/random.h"

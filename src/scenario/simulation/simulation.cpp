@@ -76,9 +76,10 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     SimulationResult result{.record = {.director = director_.finish()}};
     players_.finish(cluster_.get_time(), result.record.players);
     for (int index = 0; index < cluster_.get_node_count(); ++index) {
-      server_figures_.empty_baseline_count += cluster_.get_node(index).get_empty_baseline_count();
+      server_statistics_.empty_baseline_count +=
+          cluster_.get_node(index).get_empty_baseline_count();
     }
-    result.record.servers = std::move(server_figures_);
+    result.record.servers = std::move(server_statistics_);
     const bool allows_data_loss = count_machines_with_lost_disks() > 1;
     if (scenario_.cluster.node_count <= kMaxResultCheckNodeCount) {
       stop_scenario();
@@ -253,7 +254,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
 
   void record_tick_start_delay(Duration delay) {
     if (measured_interval_.contains(get_time())) {
-      server_figures_.tick_start_delay_ms.record(to_milliseconds(delay));
+      server_statistics_.tick_start_delay_ms.record(to_milliseconds(delay));
     }
   }
 
@@ -320,7 +321,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   TimeInterval measured_interval_;
   TimePoint last_event_time_;
   bool is_stopped_ = false;
-  ServerFigures server_figures_;
+  ServerStatistics server_statistics_;
   Timer director_timer_;
   Timer player_timer_;
   PlayerGroup players_;

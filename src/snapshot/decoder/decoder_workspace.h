@@ -36,7 +36,7 @@ struct DecoderWorkspace {
   CodebookReader codebook_reader{default_codebook};
   ViewPacker packer{plan};
   ViewCache views{plan.layout};
-  LifetimeNotes notes{*plan.layout};
+  LifetimeChanges notes{*plan.layout};
   PayloadScratch scratch{};
 };
 

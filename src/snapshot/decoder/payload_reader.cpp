@@ -148,7 +148,7 @@ class SectionReader {
     return target_.codebook[locate_table(type, table)];
   }
 
-  void note_departure(std::size_t index, std::uint16_t generation) {
+  void record_departure(std::size_t index, std::uint16_t generation) {
     target_.notes.departed.set(index);
     target_.notes.departed_generations[index] = generation;
   }
@@ -282,7 +282,7 @@ class SectionReader {
 
   void read_departures() {
     while (const std::optional index = read_listed_index(reader_, generations_.size())) {
-      note_departure(*index, static_cast<std::uint16_t>(reader_.read_golomb(kGenerationOrder)));
+      record_departure(*index, static_cast<std::uint16_t>(reader_.read_golomb(kGenerationOrder)));
     }
   }
 

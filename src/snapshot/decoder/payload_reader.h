@@ -46,7 +46,7 @@ struct PayloadTarget {
   // as possible, so that `prefetches` can load its memory while the records are read.
   std::function<void()> predict_view;
   PrefetchQueue& prefetches;
-  LifetimeNotes& notes;
+  LifetimeChanges& notes;
   PayloadScratch& scratch;
   BitUsage* usage;  // Optional.
 };

@@ -9,7 +9,7 @@ namespace {
 
 class ChangeLister {
  public:
-  ChangeLister(const World& previous, const World& view, const LifetimeNotes& notes,
+  ChangeLister(const World& previous, const World& view, const LifetimeChanges& notes,
                std::vector<ViewChange>& changes)
       : previous_(previous), view_(view), notes_(notes), changes_(changes) {}
 
@@ -55,14 +55,14 @@ class ChangeLister {
 
   const World& previous_;
   const World& view_;
-  const LifetimeNotes& notes_;
+  const LifetimeChanges& notes_;
   std::vector<ViewChange>& changes_;
 };
 
 }  // namespace
 
 void list_view_changes(const CodecPlan& plan, const World* previous, const World& view,
-                       const LifetimeNotes& notes, std::vector<ViewChange>& changes) {
+                       const LifetimeChanges& notes, std::vector<ViewChange>& changes) {
   changes.clear();
   if (previous == nullptr) {
     for_each_bit(view.get_alive_mask().get_words(), [&](std::size_t index) {

@@ -9,8 +9,8 @@
 namespace tickwire {
 
 // What a payload says about the lifetimes of objects, apart from the view itself.
-struct LifetimeNotes {
-  explicit LifetimeNotes(const WorldLayout& layout)
+struct LifetimeChanges {
+  explicit LifetimeChanges(const WorldLayout& layout)
       : spawned(layout),
         spawn_ages(layout.index_count),
         departed(layout),
@@ -25,6 +25,6 @@ struct LifetimeNotes {
 
 // Overwrites `changes`. `previous` is null for the first view.
 void list_view_changes(const CodecPlan& plan, const World* previous, const World& view,
-                       const LifetimeNotes& notes, std::vector<ViewChange>& changes);
+                       const LifetimeChanges& notes, std::vector<ViewChange>& changes);
 
 }  // namespace tickwire

@@ -17,7 +17,7 @@ struct ClientView {
   MaskSpan kept;      // The objects that are in both views.
   // The visible objects of which the viewer receives private columns. It may lack those whose
   // private columns have been zero since the baseline.
-  MaskSpan entitled;
+  MaskSpan private_visible;
   // Live objects that were only in views between the baseline and this one. The client may hold
   // such a view, and takes an object that disappears without notice for despawned.
   std::span<const ObjectId> departures;

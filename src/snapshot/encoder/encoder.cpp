@@ -50,7 +50,7 @@ struct Workspace {
                          .visible = get_mask(0),
                          .baseline = get_mask(1),
                          .kept = get_mask(2),
-                         .entitled = get_mask(3)};
+                         .private_visible = get_mask(3)};
       get_mask(2).data()[plan.block_count] = 0;
     }
   }

@@ -115,7 +115,7 @@ void ObjectHashes::sum_views(const CodecPlan& plan, const World& world,
   for (ClientView& view : views) {
     view.checksum = hash_view_header(world, view.viewer) +
                     HWY_DYNAMIC_DISPATCH(sum_selected)(hashes_.data(), view.visible);
-    std::ranges::fill(view.entitled, 0);
+    std::ranges::fill(view.private_visible, 0);
     check(std::exchange(views_by_owner_[view.viewer + 1], &view) == nullptr,
           "two requests of one call have the same viewer");
   }
@@ -139,7 +139,7 @@ void ObjectHashes::add_owner_columns(const World& world, const TypePlan& type,
     if (ClientView* view = owner < views_by_owner_.size() ? views_by_owner_[owner] : nullptr) {
       const std::size_t block = (type.range.first_index + slot) / 64;
       const std::uint64_t bit = view->visible[block] & std::uint64_t{1} << (slot % 64);
-      view->entitled[block] |= bit;
+      view->private_visible[block] |= bit;
       view->checksum += static_cast<Word>(hashes_[slot]) * (bit != 0 ? 1 : 0);
     }
   }
@@ -153,7 +153,7 @@ void ObjectHashes::add_group_columns(const World& world, const TypePlan& type,
       view.checksum +=
           HWY_DYNAMIC_DISPATCH(sum_matching)(hashes_.data(), get_blocks(view.visible, type.range),
                                              world.get_column({type.id, *type.group_column}).data(),
-                                             group, get_blocks(view.entitled, type.range));
+                                             group, get_blocks(view.private_visible, type.range));
     }
   }
 }

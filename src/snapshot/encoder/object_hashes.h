@@ -8,8 +8,8 @@ namespace tickwire {
 
 class ObjectHashes {
  public:
-  // Sets `checksum` and `entitled` of each view. `private_changes` includes the objects whose
-  // private columns have changed since any of their baselines.
+  // Sets `checksum` and `private_visible` of each view. `private_changes` includes the objects
+  // whose private columns have changed since any of their baselines.
   void sum_views(const CodecPlan& plan, const World& world, ConstMaskSpan private_changes,
                  std::span<ClientView> views);
 

@@ -228,10 +228,11 @@ Indices list_private_candidates(const PayloadRequest& request, WriterScratch& sc
       request.world.get_viewer(view.viewer).group != request.get_baseline_viewer().group;
   const ConstMaskSpan candidates = compute_mask(
       request.plan.block_count, scratch.members,
-      [](auto kept, auto entitled, auto changed, auto transferred) HWY_ATTR {
-        return hn::AndNot(hn::AndNot(changed, kept), entitled) | (kept & transferred);
+      [](auto kept, auto private_visible, auto changed, auto transferred) HWY_ATTR {
+        return hn::AndNot(hn::AndNot(changed, kept), private_visible) | (kept & transferred);
       },
-      view.kept.data(), view.entitled.data(), request.window.get_changes(kPrivateChanges).data(),
+      view.kept.data(), view.private_visible.data(),
+      request.window.get_changes(kPrivateChanges).data(),
       is_regrouped ? view.kept.data() : request.window.get_changes(kOwnershipChanges).data());
   return list_rare_bits(candidates, scratch.indices.data());
 }

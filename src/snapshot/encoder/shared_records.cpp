@@ -129,10 +129,10 @@ void SharedRecords::encode_additions(std::span<const ClientView> views,
   window_->scan_ticks(age);
   const MaskSpan anchored = std::span(candidates_).first(block_count);
   anchor_finder.find_anchors(*window_, age, anchored, anchor_indices_);
-  std::ranges::transform(anchored, window_->get_replaced(typical_age), young_.begin(),
+  std::ranges::transform(anchored, window_->get_replaced(typical_age), recently_spawned_.begin(),
                          std::bit_and());
   for (const TypePlan& type : plan_->types) {
-    encode_slots(type, get_slots(candidates_, type), get_slots(young_, type),
+    encode_slots(type, get_slots(candidates_, type), get_slots(recently_spawned_, type),
                  locate_table(type, kSpawnTable), spawns_,
                  [&](ConstMaskSpan slots, const RecordTable*) -> const RecordBatch& {
                    return builder_.build_spawns(type, slots, anchor_indices_.data());

@@ -86,7 +86,7 @@ class SharedRecords {
   MaskBuffer needed_{};    // The objects of which some view needs the current kind of record.
   MaskBuffer selected_{};  // The slots of the current batch.
   MaskBuffer candidates_{};
-  MaskBuffer young_{};  // The anchored objects that spawn tables are fitted to.
+  MaskBuffer recently_spawned_{};  // The anchored objects that spawn tables are fitted to.
   UpdateSet updated_{};
   UpdateSet outliers_{};
 };

@@ -219,9 +219,9 @@ std::int32_t round_bias(std::int64_t bias, const Spread& spread) {
   return static_cast<std::int32_t>((bias + step / 2) & -step);
 }
 
-void keep_better(Candidate& best, const Candidate& challenger) {
-  if (challenger.cost + kMinGainBits / 2 < best.cost) {
-    best = challenger;
+void update_best_candidate(Candidate& best, const Candidate& candidate) {
+  if (candidate.cost + kMinGainBits / 2 < best.cost) {
+    best = candidate;
   }
 }
 
@@ -237,7 +237,7 @@ Candidate fit_bias(const Sample& sample, Predictor predictor) {
     if (bias != 0 && bias != predictor.bias &&
         std::abs(centre - spread.median) <= spread.interquartile_range / 2) {
       predictor.bias = bias;
-      keep_better(best, fit_prefix_code(sample, predictor));
+      update_best_candidate(best, fit_prefix_code(sample, predictor));
     }
   }
   return best;
@@ -249,10 +249,10 @@ Candidate fit_value_code(const Sample& sample, const ValueSource& source) {
     return best;
   }
   if (source.expected_slope != 0) {
-    keep_better(best, fit_bias(sample, quantize_slope(source.expected_slope)));
+    update_best_candidate(best, fit_bias(sample, quantize_slope(source.expected_slope)));
   }
   if (sample.count >= kMinSampleCountForPredictor && best.cost > 0) {
-    keep_better(best, fit_bias(sample, refine_slope(sample, best.code.predictor)));
+    update_best_candidate(best, fit_bias(sample, refine_slope(sample, best.code.predictor)));
   }
   return best;
 }

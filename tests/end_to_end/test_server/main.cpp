@@ -36,18 +36,18 @@ class LoopingGame : public tickwire::test::TestGame {
 
   void handle_player_command(tickwire::TickContext& context, tickwire::PlayerIndex player,
                              tickwire::ByteSpan command) override {
-    loop_if_asked(tickwire::to_string_view(command));
+    loop_on_command(tickwire::to_string_view(command));
     TestGame::handle_player_command(context, player, command);
   }
 
   void handle_backend_command(tickwire::TickContext& context, std::string_view command) override {
-    loop_if_asked(command);
+    loop_on_command(command);
     TestGame::handle_backend_command(context, command);
   }
 
  private:
   // ThreadSanitizer delivers signals only in calls that it intercepts.
-  static void loop_if_asked(std::string_view command) {
+  static void loop_on_command(std::string_view command) {
     while (command == "loop" && std::clock() != -1) {
     }
     while (command == "block") {

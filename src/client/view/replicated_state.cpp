@@ -1,0 +1,99 @@
+#include "client/view/replicated_state.h"
+
+namespace tickwire {
+namespace {
+
+class DecoderChanges final : public ViewChanges {
+ public:
+  explicit DecoderChanges(const SnapshotDecoder& decoder) : decoder_(decoder) {}
+  [[nodiscard]] std::span<const ViewChange> get_list() const override {
+    return decoder_.get_changes();
+  }
+
+ private:
+  const SnapshotDecoder& decoder_;
+};
+
+}  // namespace
+
+ReplicatedState::ReplicatedState(const ClientOptions& options, const SessionInfo& session,
+                                 std::shared_ptr<DecoderWorkspace> workspace)
+    : options_(options),
+      session_(session),
+      decoder_(std::move(workspace), session.player),
+      interpolator_(options.interpolation_coverage,
+                    to_seconds(options.max_interpolation_delay) * session.tick_rate) {}
+
+bool ReplicatedState::apply_snapshot(const ReceivedSnapshot& snapshot, double arriving_tick,
+                                     TimePoint now) {
+  if (predictor_) {
+    predictor_->prefetch_for_reconciliation();
+  }
+  if (!decoder_.decode(snapshot.tick, snapshot.baseline_tick, snapshot.payload, snapshot.is_chained)
+           .is_ok()) {
+    ++counters_.undecodable_snapshot_count;
+    return false;
+  }
+  ++counters_.view_count;
+  interpolator_.record_view(snapshot.tick, arriving_tick);
+  const World& view = *decoder_.get_newest_view();
+  if (predictor_) {
+    counters_.correction_count +=
+        predictor_->reconcile(view, snapshot.last_applied_input, now) ? 1 : 0;
+  } else if (options_.predict_input && !session_.is_spectator) {
+    predictor_.emplace(options_, session_, view, now);
+  }
+  return true;
+}
+
+void ReplicatedState::report_view(ClientListener& listener) const {
+  listener.handle_view(*decoder_.get_newest_view(), DecoderChanges(decoder_));
+  if (predictor_) {
+    predictor_->report_spawns(listener);
+  }
+}
+
+void ReplicatedState::prefetch() const {
+  interpolator_.prefetch();
+  if (predictor_) {
+    predictor_->prefetch_for_input();
+  }
+  decoder_.prefetch();
+}
+
+ClientStats ReplicatedState::get_stats() const {
+  ClientStats stats = counters_;
+  stats.interpolation_delay = from_seconds(interpolator_.get_delay_ticks() / session_.tick_rate);
+  stats.frame_count = interpolator_.get_frame_count();
+  stats.starved_frame_count = interpolator_.get_starved_frame_count();
+  return stats;
+}
+
+void ReplicatedState::predict_input(InputSequence sequence, const Input& input,
+                                    TimePoint input_time) {
+  ++counters_.submitted_input_count;
+  if (predictor_ && predictor_->add_input(sequence, input, get_view_time(), input_time)) {
+    ++counters_.predicted_input_count;
+  }
+}
+
+RenderTime ReplicatedState::advance_render_time(double arriving_tick) {
+  const RenderTime time = interpolator_.select_frame(decoder_.get_ticks(), arriving_tick);
+  drawn_time_ = time.get_view_time();
+  return time;
+}
+
+ViewTime ReplicatedState::get_view_time() const {
+  const Tick newest_tick = decoder_.get_ticks().back();
+  return drawn_time_.value_or(ViewTime{newest_tick, newest_tick, 0});
+}
+
+const World& ReplicatedState::get_predicted_world() const {
+  return predictor_ ? predictor_->get_world() : *decoder_.get_newest_view();
+}
+
+double ReplicatedState::get_smoothing_offset(ObjectId id, Column column, TimePoint now) const {
+  return predictor_ ? predictor_->get_smoother().get_offset(id, column, now) : 0;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,114 @@
+#include "replication/store/config_channel.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace tickwire::replication {
+namespace {
+
+// The StoreClient repeats a request while the store is silent, and paces failures. These pace the
+// requests whose answers do not help.
+constexpr Duration kMinRequestInterval = 5ms;
+constexpr Duration kUnreadableRecordInterval = 250ms;
+
+Result<StoredConfig> parse_response(const StoreResponse& response, Revision min_revision) {
+  TICKWIRE_RETURN_IF_ERROR(response.get_status());
+  const Revision revision = response.get_revision();
+  if (revision < min_revision) {
+    return make_error(StatusCode::kDataLoss,
+                      "the match's key has gone back from revision {} to revision {}", min_revision,
+                      revision);
+  }
+  if (revision == 0) {
+    return StoredConfig{};
+  }
+  Result<MatchConfig> config = parse_match_config(response.entries.front().value);
+  if (!config.is_ok()) {
+    return Status(StatusCode::kUnavailable, config.get_status().get_message());
+  }
+  return StoredConfig{.config = *std::move(config), .revision = revision};
+}
+
+}  // namespace
+
+ConfigChannel::ConfigChannel(std::string key, StoreClient& store, Listener listener)
+    : key_(std::move(key)), store_(store), listener_(std::move(listener)) {}
+
+void ConfigChannel::refresh(Duration max_age, TimePoint now) {
+  const bool is_awaiting_answer = is_request_pending_ && priority_ == StorePriority::kFailover;
+  if (!has_answered_since(now - max_age) && !is_awaiting_answer && now >= retry_time_) {
+    priority_ = StorePriority::kFailover;
+    submit_request(now);
+  }
+}
+
+void ConfigChannel::propose(MatchConfig config, StorePriority priority, bool is_handover,
+                            TimePoint now) {
+  check(!proposal_, "a proposal is already pending at this revision");
+  proposal_ = std::move(config);
+  priority_ = priority;
+  is_handover_ = is_handover;
+  submit_request(now);
+}
+
+void ConfigChannel::start_restoration(TimePoint now) {
+  is_restoring_ = true;
+  retry_time_ = now;
+}
+
+void ConfigChannel::set_revision(Revision revision) {
+  revision_ = revision;
+  is_key_missing_ = is_restoring_ = false;
+  proposal_.reset();
+}
+
+void ConfigChannel::resend_proposal_if_due(TimePoint now) {
+  if (now >= get_next_deadline()) {
+    submit_request(now);
+  }
+}
+
+// The answer to a proposal holds the key's value, so a pending proposal also serves as the read.
+void ConfigChannel::submit_request(TimePoint now) {
+  StoreRequest request{.key = key_, .priority = priority_};
+  if (proposal_) {
+    request.kind = StoreRequest::Kind::kCompareAndSwap;
+    request.value = format_match_config(*proposal_);
+    request.expected_revision = is_restoring_ ? 0 : revision_;
+    request.is_handover = is_handover_;
+  }
+  is_request_pending_ = true;
+  retry_time_ = now + kMinRequestInterval;
+  store_.submit(std::move(request), [self = std::weak_ptr(self_), request_number = ++request_count_,
+                                     min_revision = revision_,
+                                     now](const StoreResponse& response, TimePoint response_time) {
+    if (const auto channel = self.lock()) {
+      (*channel)->handle_response(response, request_number, min_revision, now, response_time);
+    }
+  });
+}
+
+void ConfigChannel::handle_response(const StoreResponse& response, std::uint64_t request_number,
+                                    Revision min_revision, TimePoint submit_time, TimePoint now) {
+  Result<StoredConfig> stored = parse_response(response, min_revision);
+  const bool is_lost = stored.get_status().get_code() == StatusCode::kDataLoss;
+  if (is_lost && min_revision != revision_) {
+    stored = Status(StatusCode::kUnavailable, "the answer is older than the known revision");
+  } else if (response.is_answered && request_number == request_count_) {
+    is_key_missing_ = is_lost && response.entries.empty();
+    is_restoring_ &= is_key_missing_;
+  } else if (is_lost) {
+    stored = Status(StatusCode::kUnavailable, "a later request is about to be answered");
+  }
+  if (stored.is_ok()) {
+    answer_time_ = now;
+    latency_ = now - submit_time;
+  } else if (response.is_answered) {
+    retry_time_ = now + kUnreadableRecordInterval;
+  }
+  is_request_pending_ &= request_number != request_count_;
+  listener_(stored, now);
+}
+
+}  // namespace tickwire::replication

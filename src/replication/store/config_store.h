@@ -1,0 +1,87 @@
+// Requests to the linearizable key-value store that arbitrates ownership: etcd in production.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "tickwire/status.h"
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+// The store's revision at a key's last change. 0 means that the key does not exist.
+using Revision = std::uint64_t;
+
+// From the most urgent to the least.
+enum class StorePriority : std::uint8_t {
+  kFailover,     // A match stands still until the answer arrives, or is about to.
+  kMembership,   // A match cannot start, or cannot fail over.
+  kInteractive,  // A backend or a client waits.
+  kMaintenance,  // A new standby, or the end of a match.
+  kBackground,   // Sweeps and audits.
+};
+inline constexpr std::size_t kStorePriorityCount = 5;
+
+// A request may be executed more than once, so every write has a condition.
+struct StoreRequest {
+  enum class Kind : std::uint8_t {
+    kGet,
+    kList,              // Up to `limit` entries in [key, range_end), in key order.
+    kCompareAndSwap,    // Writes `value` if the key is at `expected_revision`.
+    kCompareAndDelete,  // Deletes the key if it is at `expected_revision`.
+  };
+
+  Kind kind = Kind::kGet;
+  std::string key;  // Relative to the cluster's key prefix.
+  std::string value;
+  Revision expected_revision = 0;
+  std::string range_end;
+  std::size_t limit = 0;
+  StorePriority priority = StorePriority::kInteractive;
+  // For kFailover: a healthy match has stopped for this request because the store had just
+  // answered, so silence means a loss rather than a queue.
+  bool is_handover = false;
+};
+
+// One transmission of a request. It gets exactly one response, after `timeout` at the latest.
+struct StoreAttempt {
+  StoreRequest request;
+  std::size_t member_index = 0;
+  Duration timeout{};
+};
+
+struct StoreEntry {
+  std::string key;
+  std::string value;
+  Revision revision = 0;
+};
+
+// Returns the background request that deletes `entry`, unless it has changed.
+inline StoreRequest make_delete_request(const StoreEntry& entry) {
+  return {.kind = StoreRequest::Kind::kCompareAndDelete,
+          .key = entry.key,
+          .expected_revision = entry.revision,
+          .priority = StorePriority::kBackground};
+}
+
+// Responses may arrive in any order.
+struct StoreResponse {
+  // False after a timeout or an error. A write may then still commit, at any later time.
+  bool is_answered = false;
+  // For one key: its entry after the request, whether or not a comparison held, or none if it does
+  // not exist. A writer recognises its own win by the value.
+  std::vector<StoreEntry> entries;
+
+  // Returns kUnavailable unless `is_answered`.
+  [[nodiscard]] Status get_status() const {
+    return is_answered ? Status()
+                       : Status(StatusCode::kUnavailable, "the configuration store did not answer");
+  }
+  // For one key: its revision, or 0 if it does not exist.
+  [[nodiscard]] Revision get_revision() const {
+    return entries.empty() ? 0 : entries.front().revision;
+  }
+};
+
+}  // namespace tickwire

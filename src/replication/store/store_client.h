@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "replication/store/config_store.h"
+#include "tickwire/types.h"
+
+namespace tickwire {
+
+// Asynchronous access to the configuration store.
+class StoreClient {
+ public:
+  using Callback = std::function<void(const StoreResponse& response, TimePoint now)>;
+
+  virtual ~StoreClient() = default;
+
+  // Calls `callback` once, within seconds, and never before `submit` has returned. A failure is
+  // delayed, so the caller may repeat its request at once.
+  virtual void submit(StoreRequest request, Callback callback) = 0;
+  // Returns whether the store has answered any request of this client within `max_age`. If not, it
+  // makes sure that one is in progress, which all callers share.
+  virtual bool poll_availability(Duration /*max_age*/) { return true; }
+};
+
+}  // namespace tickwire

@@ -1,0 +1,213 @@
+#include "transport/estimation/send_budget.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tickwire {
+namespace {
+
+// In bytes per second.
+constexpr double kMinRate = 8'000;
+constexpr double kMaxRate = 12'500'000;
+constexpr double kBacklogGrowthAboveBurstRate = 0.05;
+// Once events have filled a link, its unused rate grows from that capacity by only this much per
+// sample, or to twice what is being sent.
+constexpr double kReserveGrowth = 0.01;
+// The delivered shares of event blocks below which the rate stops growing, and falls.
+constexpr double kMinGrowthDeliveryShare = 0.75;
+constexpr double kMinBlockDeliveryShare = 0.55;
+constexpr double kMaxBlockLossDecrease = 0.25;
+// A longer sample spans a blackout, whose losses say nothing about the rate.
+constexpr Duration kMaxOverflowSampleDuration = 300ms;
+
+constexpr Duration kMinQueueThreshold = 10ms;
+constexpr double kOverrunFactor = 3;
+constexpr double kOverflowDecrease = 0.7;  // Per sample.
+// The share of the measured capacity at which the rate settles.
+constexpr double kCapacityShare = 0.95;
+// The share of the capacity that snapshots plan for. A queue shows a round trip too late.
+constexpr double kUsableShare = 0.9;
+constexpr double kNearCapacityShare = 0.7;
+constexpr double kUnmeasuredCapacityGrowth = 0.002;  // Per sample.
+constexpr double kCapacityWeight = 1.0 / 8;
+// The growth per sample starts slowly near the capacity, and accelerates while no queue appears.
+constexpr double kMinGrowth = 0.02;
+constexpr double kMaxGrowth = 0.25;
+constexpr double kGrowthAcceleration = 1.4;
+constexpr double kGrowthAboveBurstRate = 0.005;
+
+// True if less than `min_share` arrived, and the burst rate does not rule out a full queue.
+bool may_overflow(const LinkSample& sample, double min_share) {
+  return sample.delivery_rate < min_share * sample.send_rate &&
+         sample.burst_rate < sample.send_rate;
+}
+
+}  // namespace
+
+void SendBudget::assume_rate(double rate) {
+  rate_ = mean_rate_ = reserve_rate_ = std::clamp(rate, kMinRate, kInitialRate);
+  growth_ = kMinGrowth;
+}
+
+void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimator) {
+  // The base delay may be that of a tiny datagram, and a full one takes longer on an idle link too.
+  const Duration queue_delay = sample.queue_delay - from_seconds(kMaxDatagramBytes / rate_);
+  const Duration threshold = kMinQueueThreshold + 2 * sample.jitter;
+  bool is_congested = queue_delay > threshold;
+  if (!is_congested) {
+    constant_delay_period_.reset();
+    if (queue_delay > threshold / 2 && !has_event_backlog()) {
+      // In a backlog, a reported block has waited that long for the others of its tick.
+      growth_ = kMinGrowth;
+    } else if (event_load_ != EventLoad::kTail && may_overflow(sample, kMinGrowthDeliveryShare)) {
+      // The queue may be too short to show a delay.
+    } else if (was_limited_ || rate_ < reserve_rate_) {
+      raise_rate(sample);
+    }
+  } else if (is_path_longer(sample)) {
+    rate_ = constant_delay_period_->previous_rate;
+    constant_delay_period_.reset();
+    estimator.rebase();
+    is_congested = false;
+  } else {
+    lower_rate(sample);
+  }
+  if (event_load_ == EventLoad::kTail) {
+    overflow_rate_ = 0;
+    reserve_rate_ = std::min(std::max(reserve_rate_ * (1 + kReserveGrowth), 2 * sample.send_rate),
+                             kMaxReserveRate);
+  } else if (handle_block_loss(sample) || is_congested) {
+    reserve_rate_ = std::min(rate_, kMaxReserveRate);
+  }
+  // Neither shows as delay in time: an overflowing queue, and a link far slower than the first
+  // rate.
+  const bool is_overrun =
+      sample.has_truncation || estimator.get_shard_loss_rate() > kOverflowLossRate ||
+      sample.send_rate > kOverrunFactor * std::max(sample.burst_rate, sample.delivery_rate);
+  if (is_overrun && sample.burst_rate > 0) {
+    rate_ = std::min(rate_, sample.burst_rate);
+  } else if (sample.burst_rate == 0 && estimator.get_shard_loss_rate() > kSevereOverflowLossRate &&
+             sample.delivery_rate < (1 - kOverflowLossRate) * sample.send_rate) {
+    // No two shards of a burst arrive, so only the loss shows that the rate is too high.
+    rate_ *= kOverflowDecrease;
+    growth_ = kMinGrowth;
+  }
+  update_capacity(sample);
+  if (event_load_ == EventLoad::kTail && capacity_ < kInitialRate && is_near_capacity(sample)) {
+    // Shards that are paced at a higher rate would overflow a short queue. The gaps of a faster
+    // link are mostly jitter, and would hold back its bursts of events.
+    rate_ = std::min(rate_, capacity_);
+  }
+  estimator.set_capacity(capacity_);
+  estimator.set_has_spare_capacity(!std::exchange(was_limited_, false) &&
+                                   !is_near_capacity(sample));
+  rate_ = std::clamp(rate_, kMinRate, kMaxRate);
+  mean_rate_ += (rate_ - mean_rate_) / 6;
+  long_term_rate_ += (rate_ - long_term_rate_) / 24;
+  idle_time_ = estimator.predict_idle_time(rate_, is_congested) - kBurstTime;
+}
+
+bool SendBudget::is_near_capacity(const LinkSample& sample) const {
+  return capacity_ > 0 && sample.send_rate > kNearCapacityShare * capacity_;
+}
+
+void SendBudget::update_capacity(const LinkSample& sample) {
+  if (sample.burst_rate == 0) {
+    // Snapshots of one shard measure nothing, and the link may have become faster.
+    if (is_near_capacity(sample)) {
+      capacity_ *= 1 + kUnmeasuredCapacityGrowth;
+    }
+  } else if (capacity_ == 0) {
+    capacity_ = sample.burst_rate;
+  } else {
+    // The noise is in the gaps, so it is their mean that counts.
+    capacity_ = 1 / std::lerp(1 / capacity_, 1 / sample.burst_rate, kCapacityWeight);
+  }
+}
+
+void SendBudget::fill_state(LinkState& state, TimePoint now) const {
+  state.rate = rate_;
+  state.usable_rate = capacity_ == 0 ? rate_ : std::min(rate_, capacity_ * kUsableShare);
+  state.mean_rate = mean_rate_;
+  state.long_term_rate = long_term_rate_;
+  state.has_queue = !has_credit(now);
+  state.has_event_backlog = has_event_backlog();
+}
+
+void SendBudget::raise_rate(const LinkSample& sample) {
+  double rate = std::max(rate_ * (1 + growth_), sample.delivery_rate * kCapacityShare);
+  double min_growth = kGrowthAboveBurstRate;
+  if (sample.burst_rate > 0) {
+    // Where jitter exceeds the gap between two datagrams, the burst rate understates the capacity.
+    if (has_event_backlog() && sample.burst_rate * to_seconds(sample.jitter) > kMaxDatagramBytes) {
+      min_growth = std::min(growth_, kBacklogGrowthAboveBurstRate);
+    }
+    // Jitter can raise the delivery rate of one sample above the capacity, but not double it.
+    rate = std::min(rate, std::max(sample.burst_rate * kCapacityShare, sample.delivery_rate / 2));
+  }
+  rate_ = std::max(rate, rate_ * (1 + min_growth));
+  growth_ = std::min(growth_ * kGrowthAcceleration, kMaxGrowth);
+}
+
+void SendBudget::lower_rate(const LinkSample& sample) {
+  // The link may have been idle for a part of the first congested sample.
+  const double capacity = constant_delay_period_
+                              ? (sample.delivery_rate + rate_ / kCapacityShare) / 2
+                              : std::max(sample.delivery_rate, std::min(rate_, sample.burst_rate));
+  if (!is_queue_delay_constant(sample)) {
+    constant_delay_period_ = {sample, rate_};
+  }
+  rate_ = capacity * kCapacityShare;
+  growth_ = kMinGrowth;
+}
+
+// An outage can take most of one sample, but seldom of two in a row.
+bool SendBudget::handle_block_loss(const LinkSample& sample) {
+  const bool is_overflow = sample.duration < kMaxOverflowSampleDuration &&
+                           sample.send_rate > rate_ / 2 &&
+                           may_overflow(sample, kMinBlockDeliveryShare);
+  const double previous_rate =
+      std::exchange(overflow_rate_, is_overflow ? sample.delivery_rate : 0);
+  if (!is_overflow || previous_rate == 0) {
+    return false;
+  }
+  rate_ = std::clamp(std::max(sample.delivery_rate, previous_rate), rate_ * kMaxBlockLossDecrease,
+                     rate_);
+  growth_ = kMinGrowth;
+  return true;
+}
+
+bool SendBudget::is_queue_delay_constant(const LinkSample& sample) const {
+  return constant_delay_period_ &&
+         std::chrono::abs(sample.queue_delay - constant_delay_period_->first_sample.queue_delay) <=
+             kMinQueueThreshold;
+}
+
+bool SendBudget::is_path_longer(const LinkSample& sample) const {
+  constexpr double kClearDecrease = 0.7;
+  return is_queue_delay_constant(sample) &&
+         sample.send_rate < kClearDecrease * constant_delay_period_->first_sample.send_rate &&
+         sample.delivery_rate < kClearDecrease * constant_delay_period_->first_sample.delivery_rate;
+}
+
+bool SendBudget::check_credit(TimePoint now) {
+  was_limited_ = was_limited_ || !has_credit(now);
+  return has_credit(now);
+}
+
+bool SendBudget::check_credit_after(std::size_t size, TimePoint now, Duration max_queue) {
+  const bool has_room = predict_idle_time(size, now) <= now + max_queue;
+  was_limited_ = was_limited_ || !has_room;
+  return has_room;
+}
+
+void SendBudget::charge(std::size_t size, TimePoint now) {
+  idle_time_ = predict_idle_time(size, now);
+}
+
+TimePoint SendBudget::predict_idle_time(std::size_t size, TimePoint now) const {
+  return std::max(idle_time_, now - kBurstTime) + from_seconds(static_cast<double>(size) / rate_);
+}
+
+}  // namespace tickwire
