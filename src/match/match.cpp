@@ -143,7 +143,8 @@ Status Match::run_step(Step step) {
   return error_;
 }
 
-Status Match::produce_frame(Frame& frame, bool is_primary) {
+Status Match::produce_frame(Frame& frame, bool is_primary,
+                            const std::function<void()>& handle_step_end) {
   return run_step([&]() -> Status {
     check(frame.tick == get_tick() + 1 && !is_over(), "the frame does not follow the match's tick");
     auto& [state, simulation, codec] = *parts_;
@@ -158,6 +159,9 @@ Status Match::produce_frame(Frame& frame, bool is_primary) {
     }
     normalize_inputs(state, frame.inputs);
     TICKWIRE_RETURN_IF_ERROR(simulation.complete_tick(frame));
+    if (handle_step_end) {
+      handle_step_end();
+    }
     TICKWIRE_RETURN_IF_ERROR(record_outputs(frame));
     state.append_events(frame);
     if (state.events.get_total_bytes() > kMaxEventLogBytes) {

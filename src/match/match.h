@@ -36,7 +36,9 @@ class Match {
   // sequence is not its seat's next. `is_primary` is the value of TickContext::is_primary.
   // `frame.kind` selects the outputs. It is lowered if a state frame would exceed a limit and the
   // game is deterministic, or if the full state is too large.
-  Status produce_frame(Frame& frame, bool is_primary = true);
+  // `handle_step_end` is called between the simulation and the encoding of the outputs.
+  Status produce_frame(Frame& frame, bool is_primary = true,
+                       const std::function<void()>& handle_step_end = {});
   // The step of a standby or a replay: simulates an input frame, and applies a state frame without
   // the game. Returns kDataLoss if the frame does not follow this state or the outputs differ,
   // which means that the replica has diverged; kInternal if the game throws.

@@ -3,13 +3,12 @@
 namespace tickwire {
 namespace {
 
-// Both kinds cost the same for a tick that takes the primary this long as an input frame: a fixed
-// part, and a part for each byte of the deltas. Near the fixed part, input frames win by their
-// size.
-constexpr Duration kBreakEvenTickCost = 200us;
-constexpr Duration kBreakEvenByteCost = 12ns;
-// What a byte of the deltas adds to the primary's tick.
-constexpr Duration kEncodeByteCost = 12ns;
+// An input frame costs each standby the game's step. A state frame costs it this factor of the
+// primary's encode time, to receive, apply and journal the deltas, and about one more datagram.
+constexpr double kStandbyCostFactor = 0.75;
+constexpr Duration kDatagramCost = 35us;
+// Each state frame moves the break-even time by this fraction of it.
+constexpr int kStepDivisor = 16;
 // A change to state frames makes each standby load the level again, so it needs a clear gain.
 constexpr double kStateFrameMargin = 1.5;
 
@@ -31,18 +30,22 @@ void FrameKindPolicy::select_kind(Frame& frame) {
   }
 }
 
-void FrameKindPolicy::record_frame(const Frame& frame) {
-  if (frame.kind != FrameKind::kInput) {
-    delta_bytes_ = frame.state_change.count_delta_bytes();
+void FrameKindPolicy::record_frame(const Frame& frame, const TickCost& cost) {
+  const int standby_count = match_.get_spec().standby_count;
+  if (standby_count == 0) {
+    return;
   }
-}
-
-void FrameKindPolicy::record_tick_cost(Duration duration) {
-  const auto byte_count = static_cast<std::int64_t>(delta_bytes_);
-  const Duration break_even = kBreakEvenTickCost + kBreakEvenByteCost * byte_count;
-  const bool is_other_cheaper = match_.uses_state_frames()
-                                    ? duration - kEncodeByteCost * byte_count < break_even
-                                    : duration > break_even * kStateFrameMargin;
+  const bool is_state_frame = frame.kind != FrameKind::kInput;
+  if (is_state_frame) {
+    const auto sample =
+        kDatagramCost + cost.encode_time * (kStandbyCostFactor + 1.0 / standby_count);
+    // Follows the median, which a preempted tick does not move.
+    break_even_time_ +=
+        break_even_time_ / (sample > break_even_time_ ? kStepDivisor : -kStepDivisor);
+  }
+  const bool is_other_cheaper = is_state_frame
+                                    ? cost.step_time < break_even_time_
+                                    : cost.step_time > break_even_time_ * kStateFrameMargin;
   vote_count_ = std::max(vote_count_ + (is_other_cheaper ? 1 : -1), 0);
 }
 

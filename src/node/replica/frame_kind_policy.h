@@ -1,4 +1,4 @@
-// Selects the kind of each frame that a primary produces. journal/state-frames.md has the
+// Selects the kind of each frame that a primary produces. journal/replication-cost.md has the
 // measurements.
 #pragma once
 
@@ -6,6 +6,12 @@
 #include "match/match.h"
 
 namespace tickwire {
+
+// The two parts of Match::produce_frame.
+struct TickCost {
+  Duration step_time{};    // The game's inputs and step.
+  Duration encode_time{};  // The deltas of a state frame, and the state hash.
+};
 
 // A game that is not deterministic, or has diverged, always gets state frames. Any other starts
 // with them, and then gets the kind that costs the cluster less CPU time.
@@ -17,15 +23,15 @@ class FrameKindPolicy {
   // Sets `kind` and `has_diverged` of the next frame.
   void select_kind(Frame& frame);
   // Call after Match::produce_frame.
-  void record_frame(const Frame& frame);
-  // `duration` is the time that the primary took for that frame.
-  void record_tick_cost(Duration duration);
+  void record_frame(const Frame& frame, const TickCost& cost);
   // Reports that a standby could not reproduce `tick`, and waits for the full state. Ignores 0.
   void record_divergence(Tick tick) { diverged_tick_ = std::max(diverged_tick_, tick); }
 
  private:
   const Match& match_;
-  std::size_t delta_bytes_ = 0;  // Of the last state frame.
+  // The step time at which both kinds cost the same. A primary that has produced no state frame
+  // keeps the initial value, which is high so that a failover does not make a light game change.
+  Duration break_even_time_ = 200us;
   // Rises with each tick for which the other kind would have been cheaper, and falls with any
   // other.
   int vote_count_ = 0;

@@ -456,7 +456,6 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   std::optional<TaskWork> work;
   switch (next_task_.kind) {
     case MatchTask::Kind::kTick:
-      tick_start_time_ = context_.get_now();
       runner_->get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
       abort_on_error(pipeline_->run_tick());
       work = {Activity::kPrimaryTick, 1};
@@ -493,10 +492,6 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
 
 void HostedMatch::record_simulation_end() {
   simulation_time_ = context_.get_now();
-  if (const auto start_time = std::exchange(tick_start_time_, std::nullopt);
-      start_time && runner_) {
-    runner_->get_frame_kind_policy().record_tick_cost(simulation_time_ - *start_time);
-  }
   select_next_task();
 }
 

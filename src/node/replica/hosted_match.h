@@ -164,8 +164,7 @@ class HostedMatch final : private ReplicaHost {
   int snapshot_rate_limit_ = kMaxTickRate;
 
   Revision known_revision_ = 0;
-  TimePoint simulation_time_;                 // When the last tick or frame finished running.
-  std::optional<TimePoint> tick_start_time_;  // While a tick of the primary is being measured.
+  TimePoint simulation_time_;  // When the last tick or frame finished running.
   bool is_closed_ = false;
 };
 

@@ -31,13 +31,27 @@ Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
   backend_queue_.fill_frame(match_->get_seat_table(), frame);
   sessions_.fill_frame(frame, context_.get_now());
   sessions_.prepare_tick();
-  TICKWIRE_RETURN_IF_ERROR(match_->produce_frame(frame));
-  frame_kind_policy_.record_frame(frame);
-  finish_tick(frame, /*is_simulated=*/true);
+  TICKWIRE_RETURN_IF_ERROR(run_timed_step(frame));
+  finish_tick();
   frame_bytes.clear();
   encode_frame(frame, frame_bytes);
   hints.clear();
   sessions_.write_hints(hints);
+  return {};
+}
+
+// The simulator and fault injection add their costs in `record_work`.
+Status MatchRunner::run_timed_step(Frame& frame) {
+  WorkerIo& io = context_.io;
+  const TimePoint start_time = io.read_clock();
+  TimePoint step_end_time;
+  TICKWIRE_RETURN_IF_ERROR(
+      match_->produce_frame(frame, /*is_primary=*/true, [&] { step_end_time = io.read_clock(); }));
+  record_state_work(frame);
+  const Duration encode_time = io.read_clock() - step_end_time;
+  io.record_work(WorkKind::kMatchTick, 1);
+  frame_kind_policy_.record_frame(
+      frame, {.step_time = io.read_clock() - start_time - encode_time, .encode_time = encode_time});
   return {};
 }
 
@@ -49,7 +63,11 @@ Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
       frame.kind == FrameKind::kInput || (!frame.has_diverged && can_simulate_state_frame());
   TICKWIRE_RETURN_IF_ERROR(is_simulated ? match_->simulate_frame(frame)
                                         : match_->apply_frame(frame));
-  finish_tick(frame, is_simulated);
+  if (is_simulated) {
+    context_.io.record_work(WorkKind::kMatchTick, 1);
+  }
+  record_state_work(frame);
+  finish_tick();
   return {};
 }
 
@@ -69,17 +87,18 @@ Status MatchRunner::recover_frame(ByteSpan frame_bytes) {
   TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame));
   TICKWIRE_RETURN_IF_ERROR(match_->recover_frame(frame));
   if (match_->get_tick() == frame.tick) {
-    finish_tick(frame, /*is_simulated=*/false);
+    record_state_work(frame);
+    finish_tick();
   }
   return {};
 }
 
-void MatchRunner::finish_tick(const Frame& frame, bool is_simulated) {
+void MatchRunner::finish_tick() {
   tick_ = match_->get_tick();
   sessions_.record_tick(context_.get_now());
-  if (is_simulated) {
-    context_.io.record_work(WorkKind::kMatchTick, 1);
-  }
+}
+
+void MatchRunner::record_state_work(const Frame& frame) {
   if (frame.kind != FrameKind::kInput) {
     context_.io.record_work(WorkKind::kStateFrame, 1);
     context_.io.record_work(WorkKind::kStateDeltaByte, frame.state_change.count_delta_bytes());

@@ -49,7 +49,9 @@ class MatchRunner {
 
  private:
   [[nodiscard]] bool can_simulate_state_frame() const;
-  void finish_tick(const Frame& frame, bool is_simulated);
+  Status run_timed_step(Frame& frame);
+  void record_state_work(const Frame& frame);
+  void finish_tick();
 
   WorkerContext& context_;
   std::unique_ptr<Match, BackgroundDeleter> match_;
