@@ -1,7 +1,5 @@
 #include "runtime/process/node_process.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "replication/store/memory_store.h"
@@ -12,6 +10,7 @@
 #include "runtime/network/xdp/xdp_channel.h"
 #include "runtime/process/node_monitor.h"
 #include "runtime/process/worker_thread.h"
+#include "runtime/system/heap_maintainer.h"
 #include "runtime/system/signals.h"
 
 namespace tickwire {
@@ -21,9 +20,6 @@ constexpr Duration kMaxRecoveryWait = 60s;
 constexpr std::chrono::seconds kShutdownTimeout = 10s;
 constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
 constexpr Duration kBackgroundTaskExitTimeout = 500ms;
-// glibc keeps free pages in the middle of a heap, so resident memory would rise with each new peak
-// and with fragmentation. A trim locks each heap for about a millisecond; see journal/soak.md.
-constexpr Duration kHeapTrimInterval = 10s;
 
 class StandaloneStore final : public StoreService {
  public:
@@ -145,6 +141,7 @@ class NodeProcess {
 
   // First, so that every thread starts with these signals blocked.
   SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP, SIGPIPE};
+  HeapMaintainer heap_maintainer_;
   NodeConfig config_;
   const GameDefinition& game_;
   NodeMonitor monitor_;
@@ -411,7 +408,6 @@ Status NodeProcess::reload_secrets() {
 Status NodeProcess::supervise() {
   const Logger& logger = monitor_.get_logger();
   TimePoint drain_deadline = kNever;
-  TimePoint next_trim_time = read_monotonic_clock() + kHeapTrimInterval;
   while (!are_all_workers_in_state(WorkerState::kStopped)) {
     const std::optional<int> signal_number =
         signals_.wait_for_signal(kWorkerReportInterval, &wakeup_);
@@ -432,10 +428,6 @@ Status NodeProcess::supervise() {
     pending_responses_.expire_requests(now, [&](std::uint64_t request_id) {
       return monitor_.is_worker_silent(request_id % workers_.size(), now);
     });
-    if (now >= next_trim_time) {
-      malloc_trim(0);
-      next_trim_time = now + kHeapTrimInterval;
-    }
     // The other workers hand their matches over, and the service manager then restarts the node.
     if (!config_.is_standalone && monitor_.detect_stall(now)) {
       change_mode(NodeMode::kDraining);

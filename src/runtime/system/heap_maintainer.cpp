@@ -1,0 +1,123 @@
+#include "runtime/system/heap_maintainer.h"
+
+#include <linux/mman.h>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kScanInterval = 500ms;
+// Fewer page faults since the last scan have not filled a further range.
+constexpr std::int64_t kMinFaultCount = 128;
+// A larger mapping is a sparse reservation, such as a sanitizer's, and would take long to scan.
+constexpr std::uintptr_t kMaxMappingBytes = std::uintptr_t{64} << 30;
+// The pause after each conversion, as a multiple of its duration.
+constexpr int kPauseFactor = 8;
+// glibc keeps free pages in the middle of a heap, so resident memory would stay at its peak. A trim
+// locks each heap for about a millisecond (journal/soak.md), and splits the huge pages.
+constexpr Duration kTrimInterval = 10s;
+constexpr std::size_t kMaxFreeHeapPercent = 25;
+
+void* to_pointer(std::uintptr_t address) {
+  return reinterpret_cast<void*>(address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+double measure_resident_share(std::uintptr_t start) {
+  std::vector<unsigned char> pages(kHugePageBytes / getpagesize());
+  mincore(to_pointer(start), kHugePageBytes, pages.data());
+  const auto count = std::ranges::count_if(pages, [](unsigned char page) { return page % 2 != 0; });
+  return static_cast<double>(count) / static_cast<double>(pages.size());
+}
+
+std::int64_t count_page_faults() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_minflt;
+}
+
+bool is_heap_sparse() {
+  const struct mallinfo2 heap = mallinfo2();
+  return 100 * heap.fordblks > kMaxFreeHeapPercent * (heap.arena + heap.hblkhd);
+}
+
+}  // namespace
+
+std::vector<std::uintptr_t> HugePageCollapser::find_ranges(double min_resident_share) {
+  std::vector<std::uintptr_t> starts;
+  std::set<std::uintptr_t> whole_starts;
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string line; std::getline(mappings, line);) {
+    std::uintptr_t first = 0;
+    std::uintptr_t end = 0;
+    char separator = 0;
+    std::string permissions;
+    std::string offset;
+    std::string device;
+    std::istringstream(line) >> std::hex >> first >> separator >> end >> permissions >> offset >>
+        device;
+    if (permissions != "rw-p" || device != "00:00" || end - first > kMaxMappingBytes) {
+      continue;
+    }
+    for (std::uintptr_t start = (first + kHugePageBytes - 1) / kHugePageBytes * kHugePageBytes;
+         start + kHugePageBytes <= end; start += kHugePageBytes) {
+      const double share = measure_resident_share(start);
+      if (share == 1 && collapsed_starts_.contains(start)) {
+        whole_starts.insert(start);
+      } else if (share >= min_resident_share) {
+        starts.push_back(start);
+      }
+    }
+  }
+  collapsed_starts_ = std::move(whole_starts);
+  return starts;
+}
+
+bool HugePageCollapser::collapse_range(std::uintptr_t start) {
+  if (madvise(to_pointer(start), kHugePageBytes, MADV_COLLAPSE) != 0) {
+    return false;
+  }
+  collapsed_starts_.insert(start);
+  return true;
+}
+
+HeapMaintainer::HeapMaintainer() : thread_([this] { run_loop(); }) {}
+
+void HeapMaintainer::run_loop() {
+  set_thread_name("heap");
+  HugePageCollapser collapser;
+  bool is_sparse = false;
+  std::int64_t scanned_fault_count = 0;
+  TimePoint trim_time = read_monotonic_clock() + kTrimInterval;
+  while (!stop_event_.wait_until(read_monotonic_clock() + kScanInterval)) {
+    if (read_monotonic_clock() >= trim_time) {
+      trim_time = read_monotonic_clock() + kTrimInterval;
+      is_sparse = is_heap_sparse();
+      if (is_sparse) {
+        malloc_trim(0);
+      }
+    }
+    const std::int64_t fault_count = count_page_faults();
+    if (fault_count - scanned_fault_count < kMinFaultCount) {
+      continue;
+    }
+    scanned_fault_count = fault_count;
+    // A range of a sparse heap that lacks a page would be split again by the next trim.
+    for (const std::uintptr_t start : collapser.find_ranges(is_sparse ? 1 : 0.25)) {
+      const TimePoint start_time = read_monotonic_clock();
+      collapser.collapse_range(start);
+      const TimePoint now = read_monotonic_clock();
+      if (stop_event_.wait_until(now + kPauseFactor * (now - start_time))) {
+        return;
+      }
+    }
+  }
+}
+
+}  // namespace tickwire
