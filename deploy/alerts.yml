@@ -28,7 +28,7 @@ groups:
         expr: increase(tickwire_events_total{kind="game_crashed"}[5m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: The game crashed or threw an exception.
+          summary: The game crashed a node, or did not return from a tick.
       - alert: TickwireGameLoadFailed
         expr: increase(tickwire_events_total{kind="game_load_failed"}[5m]) > 0
         labels: {severity: warning}
