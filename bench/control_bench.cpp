@@ -12,9 +12,9 @@
 #include <thread>
 
 #include "common/histogram.h"
+#include "local_cluster/local_cluster.h"
 #include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/json_mapping.h"
-#include "runtime/local/local_cluster.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {

@@ -5,6 +5,7 @@
 
 #include "journal/archive_file.h"
 #include "scenario/check/content_hash.h"
+#include "support/archive_bytes.h"
 #include "support/arena_match.h"
 #include "world/view.h"
 #include "world/world_access.h"
@@ -150,7 +151,7 @@ void encode_archive_file(benchmark::State& state) {
   const Match& match = get_ten_minute_recording().source.get_match();
   for ([[maybe_unused]] auto iteration : state) {
     state.counters["bytes"] = static_cast<double>(
-        encode_archive({.position = {1, match.get_tick()}}, match.get_event_log()).size());
+        test::encode_archive({.position = {1, match.get_tick()}}, match.get_event_log()).size());
   }
 }
 BENCHMARK(encode_archive_file)->Unit(benchmark::kMicrosecond);

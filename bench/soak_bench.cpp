@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "arena/game.h"
+#include "local_cluster/local_cluster.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/http/api_codec.h"
-#include "runtime/local/local_cluster.h"
 #include "runtime/system/signals.h"
 #include "runtime/system/text_encoding.h"
 #include "tickwire/udp_client.h"

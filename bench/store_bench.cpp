@@ -5,11 +5,11 @@
 #include <thread>
 
 #include "common/histogram.h"
+#include "local_cluster/local_certificates.h"
+#include "local_cluster/local_etcd.h"
 #include "node/services/store_dispatcher.h"
 #include "runtime/etcd/etcd_client.h"
 #include "runtime/http/json_mapping.h"
-#include "runtime/local/local_certificates.h"
-#include "runtime/local/local_etcd.h"
 #include "runtime/system/system.h"
 #include "support/session_replica.h"
 

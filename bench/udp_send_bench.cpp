@@ -7,7 +7,6 @@
 
 #include <functional>
 
-#include "runtime/local/port_reservation.h"
 #include "runtime/network/udp_socket.h"
 
 namespace tickwire {

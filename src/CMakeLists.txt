@@ -56,7 +56,11 @@ if(TICKWIRE_BUILD_SERVER)
   target_compile_definitions(tickwire_cli PRIVATE TICKWIRE_VERSION="${PROJECT_VERSION}")
   add_library(tickwire::node ALIAS tickwire_cli)
   set_target_properties(tickwire_cli PROPERTIES EXPORT_NAME node)
-  tickwire_add_module(scenario tickwire_runtime tickwire_client)
+
+  # tickwire::node contains none of the following.
+  tickwire_add_module(test_support tickwire_journal)
+  tickwire_add_module(local_cluster tickwire_runtime)
+  tickwire_add_module(scenario tickwire_local_cluster tickwire_test_support tickwire_client)
   tickwire_add_module(development_cli tickwire_cli tickwire_scenario)
   add_library(tickwire::server ALIAS tickwire_development_cli)
   set_target_properties(tickwire_development_cli PROPERTIES EXPORT_NAME server)

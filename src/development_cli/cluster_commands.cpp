@@ -2,8 +2,8 @@
 
 #include "common/error.h"
 #include "development_cli/commands.h"
+#include "local_cluster/local_cluster.h"
 #include "runtime/http/json_mapping.h"
-#include "runtime/local/local_cluster.h"
 #include "runtime/system/signals.h"
 
 namespace tickwire {

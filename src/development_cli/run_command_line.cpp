@@ -1,6 +1,6 @@
 #include "common/error.h"
 #include "development_cli/commands.h"
-#include "runtime/process/fault_file.h"
+#include "local_cluster/fault_file.h"
 #include "runtime/process/node_config.h"
 
 namespace tickwire {

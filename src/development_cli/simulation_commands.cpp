@@ -8,7 +8,7 @@
 #include "common/error.h"
 #include "development_cli/commands.h"
 #include "development_cli/scenario_options.h"
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 #include "runtime/system/system.h"
 #include "scenario/runner/run_directory.h"
 #include "scenario/simulation/simulation.h"

@@ -44,21 +44,6 @@ Bytes encode_archive_trailer(const ArchiveSummary& summary) {
   return wrap_content(kArchiveFormatVersion, serialize(summary.creation_time));
 }
 
-Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events) {
-  const EventSequence end = events.count_events_through(summary.position.tick) + 1;
-  std::vector<ArchivePage> pages;
-  Bytes page_bytes;
-  for (EventSequence first = 1; first < end; first += pages.back().event_count) {
-    pages.push_back(append_archive_page(
-        events, first, events.find_batch_end(first, end, kArchivePageBytes), page_bytes));
-  }
-  Bytes bytes = encode_archive_header(summary, std::move(pages));
-  ByteWriter writer(bytes);
-  writer.write_bytes(page_bytes);
-  writer.write_bytes(encode_archive_trailer(summary));
-  return bytes;
-}
-
 std::string make_archive_name(std::string_view match_id) {
   return fmt::format("{}{}{}", kNamePrefix, match_id, kNameSuffix);
 }

@@ -42,8 +42,6 @@ struct ArchivePage {
 ArchivePage append_archive_page(const EventLog& events, EventSequence first, EventSequence end,
                                 Bytes& output);
 [[nodiscard]] Bytes encode_archive_trailer(const ArchiveSummary& summary);
-// Returns a whole file, with the events up to `summary.position.tick`.
-[[nodiscard]] Bytes encode_archive(const ArchiveSummary& summary, const EventLog& events);
 
 [[nodiscard]] std::string make_archive_name(std::string_view match_id);
 // Returns the ids of the matches that have an archive file.

@@ -109,12 +109,6 @@ Result<EventLog> ArchiveStore::read_journaled_events(const std::string& match_id
   return std::move(output->events);
 }
 
-Status ArchiveStore::write_copy(const std::string& match_id, ByteSpan bytes) {
-  ScratchFile file = make_scratch_file(0);
-  std::ignore = file.append(bytes);  // The commit returns its error.
-  return commit_copy(match_id, file);
-}
-
 Status ArchiveStore::commit_copy(const std::string& match_id, ScratchFile& file) {
   Status status = install_copy(match_id, file);
   file.remove();

@@ -40,8 +40,6 @@ class ArchiveStore {
   // removes `file`. Returns kDataLoss if it is corrupt or of another match. Changes nothing if the
   // existing copy cannot be read.
   Status commit_copy(const std::string& match_id, ScratchFile& file);
-  // The same for `bytes` from encode_archive.
-  Status write_copy(const std::string& match_id, ByteSpan bytes);
   // For a match whose id another match has taken: turns `file` into one that no node reads or
   // deletes, and returns its path.
   Result<std::string> commit_orphaned_copy(const std::string& match_id, ReplicaId replica_id,

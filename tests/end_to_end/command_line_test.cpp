@@ -1,6 +1,6 @@
 // The commands that run and operate nodes, as a user types them.
-#include "runtime/local/local_etcd.h"
-#include "runtime/local/port_reservation.h"
+#include "local_cluster/local_etcd.h"
+#include "local_cluster/port_reservation.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {

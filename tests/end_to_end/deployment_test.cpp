@@ -1,7 +1,7 @@
 // The set-up steps of docs/deployment.md with the files in deploy/, and mistakes in them.
 #include <regex>
 
-#include "runtime/local/local_etcd.h"
+#include "local_cluster/local_etcd.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {

@@ -1,9 +1,9 @@
 #include <future>
 
+#include "local_cluster/local_certificates.h"
+#include "local_cluster/local_etcd.h"
 #include "replication/store/memory_store.h"
 #include "runtime/etcd/etcd_client.h"
-#include "runtime/local/local_certificates.h"
-#include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {

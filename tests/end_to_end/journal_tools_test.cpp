@@ -2,6 +2,7 @@
 #include <fstream>
 
 #include "journal/archive_store.h"
+#include "support/archive_bytes.h"
 #include "support/cluster_fixture.h"
 #include "support/journaled_node.h"
 #include "support/scripted_match.h"
@@ -152,7 +153,8 @@ TEST_F(JournalToolsTest, ReplayFailsAndNamesTheTicksThatNoJournalHas) {
   }
   ASSERT_TRUE(node.commit());
   const Bytes archive = encode_archive({.match_id = "match-1", .position = {1, 50}}, {});
-  ASSERT_TRUE(ArchiveStore(node.get_disk(), {}).write_copy("match-1", archive).is_ok());
+  ArchiveStore archive_store(node.get_disk(), {});
+  ASSERT_TRUE(write_copy(archive_store, "match-1", archive).is_ok());
   const std::string directory = get_path("");
   for (const std::string& name : {std::string(kSegmentName), make_archive_name("match-1")}) {
     Bytes bytes;

@@ -1,7 +1,8 @@
 // The metrics and the files in deploy/, checked by the tools that read them.
 #include <regex>
 
-#include "runtime/local/port_reservation.h"
+#include "local_cluster/port_reservation.h"
+#include "runtime/network/udp_socket.h"
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {

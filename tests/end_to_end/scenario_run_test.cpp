@@ -7,9 +7,9 @@
 
 #include "arena/bot.h"
 #include "arena/game.h"
-#include "runtime/local/local_cluster.h"
-#include "runtime/system/child_process.h"
-#include "runtime/system/temporary_directory.h"
+#include "local_cluster/child_process.h"
+#include "local_cluster/local_cluster.h"
+#include "local_cluster/temporary_directory.h"
 #include "scenario/check/history_check.h"
 #include "scenario/runner/external_runner.h"
 #include "scenario/runner/process_runner.h"

@@ -1,7 +1,7 @@
 // A node between an https backend and an etcd that requires client certificates.
+#include "local_cluster/local_certificates.h"
+#include "local_cluster/local_etcd.h"
 #include "runtime/etcd/etcd_protocol.h"
-#include "runtime/local/local_certificates.h"
-#include "runtime/local/local_etcd.h"
 #include "support/cluster_fixture.h"
 #include "support/namespace_fixture.h"
 

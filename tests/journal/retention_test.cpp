@@ -1,6 +1,7 @@
 #include "journal/archive_store.h"
 #include "journal/journal_fixture.h"
 #include "journal/match_export.h"
+#include "support/archive_bytes.h"
 
 namespace tickwire::test {
 namespace {
@@ -60,7 +61,8 @@ TEST_F(RetentionTest, FinishedMatchIsKeptUntilTheQuotaIsReached) {
 
 TEST_F(RetentionTest, LowDiskDeletesReplayDataButNeverAnArchiveFile) {
   commit_ticks(80);
-  ASSERT_TRUE(open_store().write_copy("match-1", encode_copy()).is_ok());
+  ArchiveStore archive_store = open_store();
+  ASSERT_TRUE(write_copy(archive_store, "match-1", encode_copy()).is_ok());
   node.get_disk().set_capacity(node.get_writer().get_disk_bytes() + 2000);
   ASSERT_TRUE(node.commit());
   EXPECT_FALSE(node.get_writer().is_healthy());
@@ -130,13 +132,13 @@ TEST_F(RetentionTest, ArchiveFileIsDurableAndOnlyANewerIntactCopyReplacesIt) {
   const Bytes older = encode_copy();
   commit_ticks(10);
   ArchiveStore store = open_store();
-  ASSERT_TRUE(store.write_copy("match-1", encode_copy()).is_ok());
-  ASSERT_TRUE(store.write_copy("match-1", older).is_ok());
+  ASSERT_TRUE(write_copy(store, "match-1", encode_copy()).is_ok());
+  ASSERT_TRUE(write_copy(store, "match-1", older).is_ok());
   commit_ticks(10);
   Bytes corrupt = encode_copy();
   corrupt.back() ^= std::byte{1};
-  EXPECT_EQ(store.write_copy("match-1", corrupt).get_code(), StatusCode::kDataLoss);
-  EXPECT_THAT(store.write_copy("match-2", older).get_message(), HasSubstr("is of match"));
+  EXPECT_EQ(write_copy(store, "match-1", corrupt).get_code(), StatusCode::kDataLoss);
+  EXPECT_THAT(write_copy(store, "match-2", older).get_message(), HasSubstr("is of match"));
 
   node.stop();
   Random random(1);
@@ -150,9 +152,9 @@ TEST_F(RetentionTest, CopyThatCannotBeReadIsNotReplacedByAnOlderOne) {
   const Bytes older = encode_copy();
   commit_ticks(10);
   ArchiveStore store = open_store();
-  ASSERT_TRUE(store.write_copy("match-1", encode_copy()).is_ok());
+  ASSERT_TRUE(write_copy(store, "match-1", encode_copy()).is_ok());
   node.get_disk().set_unreadable_file(make_archive_name("match-1"));
-  EXPECT_EQ(store.write_copy("match-1", older).get_code(), StatusCode::kUnavailable);
+  EXPECT_EQ(write_copy(store, "match-1", older).get_code(), StatusCode::kUnavailable);
   node.get_disk().set_unreadable_file({});
   EXPECT_EQ(store.verify_copy("match-1")->position.tick, 20U);
 }
@@ -183,7 +185,7 @@ TEST_F(RetentionTest, EveryFlippedByteOfAnArchiveFileIsDetected) {
   const Bytes bytes = encode_copy();
   ArchiveStore store = open_store();
   for (std::size_t offset = 0; offset < bytes.size(); ++offset) {
-    ASSERT_TRUE(store.write_copy("match-1", bytes).is_ok());
+    ASSERT_TRUE(write_copy(store, "match-1", bytes).is_ok());
     node.get_disk().corrupt_byte(make_archive_name("match-1"), offset);
     ASSERT_THAT(store.verify_copy("match-1").get_status().get_message(),
                 HasSubstr("node/archive-match-1.twa, offset "));

@@ -5,6 +5,7 @@
 #include "node/archive/record_expiry.h"
 #include "node/archive/store_continuity.h"
 #include "node/archive_fixture.h"
+#include "support/archive_bytes.h"
 
 namespace tickwire::test {
 namespace {
@@ -112,7 +113,8 @@ TEST_F(ArchiveTest, AbortedResultHasTheHighestSavedTickOfItsCopies) {
     ArchiveSummary summary = ArchiveReader::open(disk, make_archive_name("m"))->get_summary();
     summary.saved_tick = 1000 + saved_tick;
     ASSERT_TRUE(disk.remove_file(make_archive_name("m")).is_ok());
-    ASSERT_TRUE(ArchiveStore(disk, {}).write_copy("m", encode_archive(summary, {})).is_ok());
+    ArchiveStore archive_store(disk, {});
+    ASSERT_TRUE(write_copy(archive_store, "m", encode_archive(summary, {})).is_ok());
     EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).saved_tick, summary.saved_tick);
   }
 }
@@ -308,7 +310,8 @@ class ExpiredRecordTest : public ArchiveTest {
     bytes.resize(bytes.size() -
                  wrap_content(kArchiveFormatVersion, serialize(summary.creation_time)).size());
     ASSERT_TRUE(disk.remove_file(name).is_ok());
-    ASSERT_TRUE(ArchiveStore(disk, {}).write_copy("m", bytes).is_ok());
+    ArchiveStore archive_store(disk, {});
+    ASSERT_TRUE(write_copy(archive_store, "m", bytes).is_ok());
     ASSERT_EQ(ArchiveReader::open(disk, name)->get_summary().creation_time, WallTime());
   }
 

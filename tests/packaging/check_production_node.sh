@@ -19,10 +19,10 @@ fail() { echo "error: $*" >&2 && exit 1; }
 list_test_functions() {
   nm --defined-only --just-symbols --demangle "$1" >"$directory/symbols"
   grep -F -x -f "$directory/scenario_functions" "$directory/symbols" || true
-  grep -E 'tickwire::(LocalCluster|FaultFile|FaultyPeerLink)::' "$directory/symbols" || true
 }
 
-nm --defined-only --demangle "$library_directory"/libtickwire_{scenario,development_cli}.a |
+nm --defined-only --demangle \
+  "$library_directory"/libtickwire_{test_support,local_cluster,scenario,development_cli}.a |
   sed -n 's/^[0-9a-f]* T //p' >"$directory/scenario_functions"
 list_test_functions "$development" >"$directory/found"
 for name in simulate_scenario run_scenario_on_processes LocalCluster FaultFile FaultyPeerLink; do

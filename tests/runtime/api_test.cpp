@@ -4,7 +4,6 @@
 
 #include "runtime/http/api_client.h"
 #include "runtime/http/api_router.h"
-#include "runtime/local/port_reservation.h"
 #include "runtime/network/udp_socket.h"
 #include "support/runtime_fixture.h"
 

@@ -3,10 +3,11 @@
 
 #include <future>
 
+#include "local_cluster/fault_file.h"
+#include "local_cluster/port_reservation.h"
 #include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/http_server.h"
-#include "runtime/local/port_reservation.h"
-#include "runtime/process/fault_file.h"
+#include "runtime/network/udp_socket.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

@@ -1,8 +1,8 @@
 #include "runtime/disk/journal_thread.h"
 
 #include "journal/record.h"
+#include "local_cluster/fault_file.h"
 #include "runtime/disk/disk_file_system.h"
-#include "runtime/process/fault_file.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

@@ -3,8 +3,9 @@
 #include <fstream>
 #include <set>
 
-#include "runtime/local/port_reservation.h"
-#include "runtime/local/restartable_process.h"
+#include "local_cluster/port_reservation.h"
+#include "local_cluster/report_file_reader.h"
+#include "local_cluster/restartable_process.h"
 #include "runtime/process/report_file.h"
 #include "runtime/system/signals.h"
 #include "support/namespace_fixture.h"

@@ -4,7 +4,6 @@
 
 #include "runtime/http/http_client.h"
 #include "runtime/http/http_server.h"
-#include "runtime/local/port_reservation.h"
 #include "runtime/network/udp_socket.h"
 #include "support/namespace_fixture.h"
 

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "runtime/local/port_reservation.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

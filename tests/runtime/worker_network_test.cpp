@@ -1,7 +1,7 @@
 #include "runtime/network/worker_network.h"
 
-#include "runtime/local/port_reservation.h"
-#include "runtime/network/faulty_peer_link.h"
+#include "local_cluster/faulty_peer_link.h"
+#include "runtime/network/udp_socket.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

@@ -5,9 +5,9 @@
 
 #include <csignal>
 
+#include "local_cluster/child_process.h"
+#include "local_cluster/local_cluster.h"
 #include "runtime/http/api_codec.h"
-#include "runtime/local/local_cluster.h"
-#include "runtime/system/child_process.h"
 #include "runtime/system/text_encoding.h"
 #include "support/runtime_fixture.h"
 #include "support/test_game.h"

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "journal/journal_writer.h"
-#include "journal/memory_file_system.h"
 #include "journal/record.h"
 #include "match/match.h"
+#include "test_support/memory_file_system.h"
 
 namespace tickwire::test {
 

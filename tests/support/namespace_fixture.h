@@ -3,7 +3,7 @@
 
 #include <cstdlib>
 
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {

@@ -3,7 +3,7 @@
 
 #include <cstdlib>
 
-#include "runtime/local/veth_network.h"
+#include "local_cluster/veth_network.h"
 #include "runtime/network/xdp/xdp_program.h"
 #include "support/cluster_fixture.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
+#include "node/services/continuation_table.h"
 #include "node/services/worker_io.h"
 
 namespace tickwire {
@@ -18,24 +18,20 @@ class ArchiveDispatcher {
   void submit(Task task, Continuation continuation) {
     const auto result =
         std::make_shared<std::optional<std::invoke_result_t<Task, ArchiveStore&>>>();
-    continuations_.emplace(++last_task_id_, [result, continuation = std::move(continuation)] {
+    const std::uint64_t task_id = continuations_.allocate_task_id();
+    continuations_.add_continuation(task_id, [result, continuation = std::move(continuation)] {
       continuation(std::move(**result));
     });
-    io_.submit_archive_task(last_task_id_, [result, task = std::move(task)](ArchiveStore& store) {
+    io_.submit_archive_task(task_id, [result, task = std::move(task)](ArchiveStore& store) {
       result->emplace(task(store));
     });
   }
 
-  void handle_completion(std::uint64_t task_id) {
-    if (const auto entry = continuations_.extract(task_id)) {
-      entry.mapped()();
-    }
-  }
+  void handle_completion(std::uint64_t task_id) { continuations_.run_continuation(task_id); }
 
  private:
   WorkerIo& io_;
-  std::uint64_t last_task_id_ = 0;
-  std::map<std::uint64_t, std::function<void()>> continuations_;
+  ContinuationTable continuations_;
 };
 
 }  // namespace tickwire

@@ -1,10 +1,10 @@
 // Runs work that is too long for the tick path on other threads.
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
 
+#include "node/services/continuation_table.h"
 #include "node/services/worker_io.h"
 
 namespace tickwire {
@@ -28,16 +28,17 @@ class BackgroundDispatcher {
       std::optional<std::invoke_result_t<Task&>> result;
     };
     const auto state = std::make_shared<State>(std::move(task));
-    BackgroundHandle handle = std::make_shared<std::uint64_t>(++last_task_id_);
-    continuations_.emplace(last_task_id_, [this, state, owner = std::weak_ptr(handle),
-                                           continuation = std::move(continuation)] {
+    const std::uint64_t task_id = continuations_.allocate_task_id();
+    BackgroundHandle handle = std::make_shared<std::uint64_t>(task_id);
+    continuations_.add_continuation(task_id, [this, state, owner = std::weak_ptr(handle),
+                                              continuation = std::move(continuation)] {
       if (owner.expired()) {
         destroy(std::move(*state->result));
       } else {
         continuation(std::move(*state->result));
       }
     });
-    io_.submit_background_task(last_task_id_, kind, [state] {
+    io_.submit_background_task(task_id, kind, [state] {
       state->result.emplace((*state->task)());
       state->task.reset();
     });
@@ -48,20 +49,15 @@ class BackgroundDispatcher {
   template <class Value>
   void destroy(Value value) {
     io_.submit_background_task(
-        ++last_task_id_, BackgroundWork::kDestruction,
+        continuations_.allocate_task_id(), BackgroundWork::kDestruction,
         [holder = std::make_shared<std::optional<Value>>(std::move(value))] { holder->reset(); });
   }
 
-  void handle_completion(std::uint64_t task_id) {
-    if (const auto entry = continuations_.extract(task_id)) {
-      entry.mapped()();
-    }
-  }
+  void handle_completion(std::uint64_t task_id) { continuations_.run_continuation(task_id); }
 
  private:
   WorkerIo& io_;
-  std::uint64_t last_task_id_ = 0;
-  std::map<std::uint64_t, std::function<void()>> continuations_;
+  ContinuationTable continuations_;
 };
 
 // A deleter that runs the destructor on another thread.

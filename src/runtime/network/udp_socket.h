@@ -31,6 +31,10 @@ struct SocketAddress {
   [[nodiscard]] socklen_t get_size() const;
 };
 
+inline Address make_loopback_address(std::uint16_t port) {
+  return Address::from_ipv4(0x7f000001, port);
+}
+
 inline int get_address_family(const Address& address) {
   return address.is_ipv4() ? AF_INET : AF_INET6;
 }

@@ -10,10 +10,9 @@
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/disk/key_directory.h"
 #include "runtime/etcd/etcd_protocol.h"
-#include "runtime/local/port_reservation.h"
 #include "runtime/network/udp_socket.h"
 #include "runtime/network/xdp/xdp_channel.h"
-#include "runtime/system/child_process.h"
+#include "runtime/system/cpu_affinity.h"
 #include "transport/gcm_cipher.h"
 
 namespace tickwire {

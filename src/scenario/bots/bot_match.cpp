@@ -6,9 +6,9 @@
 #include <thread>
 
 #include "common/error.h"
+#include "local_cluster/local_cluster.h"
 #include "replication/match_config.h"
 #include "runtime/http/api_client.h"
-#include "runtime/local/local_cluster.h"
 #include "tickwire/udp_client.h"
 #include "transport/aead.h"
 

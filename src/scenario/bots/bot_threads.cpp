@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "common/error.h"
-#include "runtime/local/network_namespace.h"
+#include "local_cluster/network_namespace.h"
 #include "runtime/network/udp_socket.h"
 #include "scenario/runner/run_schedule.h"
 #include "transport/aead.h"

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "common/time.h"
-#include "journal/memory_file_system.h"
 #include "replication/replica_host.h"
+#include "test_support/memory_file_system.h"
 
 namespace tickwire {
 namespace {

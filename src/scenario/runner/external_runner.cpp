@@ -7,7 +7,7 @@
 
 #include "common/error.h"
 #include "common/parallel.h"
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 #include "scenario/runner/run_schedule.h"
 #include "transport/aead.h"
 

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "common/error.h"
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 #include "scenario/check/disk_journals.h"
 #include "scenario/report/report.h"
 #include "scenario/runner/run_schedule.h"

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "runtime/local/local_cluster.h"
+#include "local_cluster/local_cluster.h"
 #include "scenario/check/checker.h"
 #include "scenario/runner/real_time_host.h"
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "runtime/local/local_cluster.h"
+#include "local_cluster/local_cluster.h"
 #include "scenario/runner/run_record.h"
 
 namespace tickwire {

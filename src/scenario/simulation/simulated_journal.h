@@ -7,10 +7,10 @@
 #include <vector>
 
 #include "journal/journal_writer.h"
-#include "journal/memory_file_system.h"
 #include "node/worker/worker.h"
 #include "scenario/runner/scenario_host.h"
 #include "scenario/simulation/event_queue.h"
+#include "test_support/memory_file_system.h"
 
 namespace tickwire {
 

@@ -1,4 +1,4 @@
-#include "journal/memory_file_system.h"
+#include "test_support/memory_file_system.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 
 #include <fcntl.h>
 #include <sched.h>
@@ -61,26 +61,6 @@ Result<pid_t> spawn_process(ChildProcessOptions& options) {
 }
 
 }  // namespace
-
-std::vector<int> get_allowed_cores() {
-  cpu_set_t mask{};
-  sched_getaffinity(0, sizeof mask, &mask);
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &mask)) {
-      cores.push_back(core);
-    }
-  }
-  return cores;
-}
-
-void set_allowed_cores(const std::vector<int>& cores) {
-  cpu_set_t mask{};
-  for (const int core : cores) {
-    CPU_SET(core, &mask);
-  }
-  sched_setaffinity(0, sizeof mask, &mask);
-}
 
 Result<std::unique_ptr<ChildProcess>> ChildProcess::start(ChildProcessOptions options) {
   std::unique_ptr<ChildProcess> child(new ChildProcess);

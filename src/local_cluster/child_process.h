@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "runtime/system/cpu_affinity.h"
 #include "runtime/system/process_usage.h"
 #include "tickwire/status.h"
 
@@ -21,11 +22,6 @@ struct ChildProcessOptions {
   std::filesystem::path log_file;      // Standard output and standard error are appended to it.
   std::vector<int> cores;              // If empty, those of the calling thread.
 };
-
-// Returns the cores on which the calling thread may run.
-std::vector<int> get_allowed_cores();
-// Confines the calling thread, and the threads that it starts later, to `cores`.
-void set_allowed_cores(const std::vector<int>& cores);
 
 // A process in a process group of its own. It is killed when this object is destroyed, and when
 // this process dies. Thread-safe.

@@ -1,4 +1,4 @@
-#include "runtime/local/port_reservation.h"
+#include "local_cluster/port_reservation.h"
 
 #include <sys/un.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/network/faulty_peer_link.h"
+#include "local_cluster/faulty_peer_link.h"
 
 namespace tickwire {
 

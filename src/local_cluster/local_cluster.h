@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "local_cluster/fault_file.h"
+#include "local_cluster/veth_network.h"
 #include "runtime/http/api_client.h"
-#include "runtime/local/veth_network.h"
-#include "runtime/process/fault_file.h"
 #include "runtime/process/worker_report.h"
 #include "runtime/system/process_usage.h"
 

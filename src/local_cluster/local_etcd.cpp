@@ -1,4 +1,4 @@
-#include "runtime/local/local_etcd.h"
+#include "local_cluster/local_etcd.h"
 
 #include <fmt/format.h>
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "runtime/local/network_namespace.h"
+#include "local_cluster/network_namespace.h"
 
 namespace tickwire {
 

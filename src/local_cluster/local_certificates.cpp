@@ -1,7 +1,7 @@
-#include "runtime/local/local_certificates.h"
+#include "local_cluster/local_certificates.h"
 
 #include "common/error.h"
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 #include "runtime/system/system.h"
 #include "runtime/system/text_encoding.h"
 

@@ -1,4 +1,4 @@
-#include "runtime/process/fault_file.h"
+#include "local_cluster/fault_file.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "common/error.h"
-#include "runtime/network/faulty_peer_link.h"
+#include "local_cluster/faulty_peer_link.h"
 #include "runtime/system/system.h"
 
 namespace tickwire {

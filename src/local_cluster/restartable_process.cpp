@@ -1,4 +1,4 @@
-#include "runtime/local/restartable_process.h"
+#include "local_cluster/restartable_process.h"
 
 #include <csignal>
 

@@ -1,16 +1,16 @@
-#include "runtime/local/local_cluster.h"
+#include "local_cluster/local_cluster.h"
 
 #include <fmt/format.h>
 
 #include <csignal>
 
 #include "common/error.h"
+#include "local_cluster/local_certificates.h"
+#include "local_cluster/local_etcd.h"
+#include "local_cluster/report_file_reader.h"
+#include "local_cluster/temporary_directory.h"
 #include "runtime/http/api_codec.h"
-#include "runtime/local/local_certificates.h"
-#include "runtime/local/local_etcd.h"
 #include "runtime/process/node_config.h"
-#include "runtime/process/report_file.h"
-#include "runtime/system/temporary_directory.h"
 
 namespace tickwire {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/local/veth_network.h"
+#include "local_cluster/veth_network.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "common/error.h"
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 #include "transport/aead.h"
 
 namespace tickwire {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "runtime/system/child_process.h"
+#include "local_cluster/child_process.h"
 
 namespace tickwire {
 

@@ -1,9 +1,9 @@
 // An etcd cluster of child processes on the loopback interface.
 #pragma once
 
+#include "local_cluster/port_reservation.h"
+#include "local_cluster/restartable_process.h"
 #include "runtime/http/http_client.h"
-#include "runtime/local/port_reservation.h"
-#include "runtime/local/restartable_process.h"
 
 namespace tickwire {
 
