@@ -59,6 +59,9 @@ if(TICKWIRE_BUILD_SERVER)
 
   # tickwire::node contains none of the following.
   tickwire_add_module(test_support tickwire_journal)
+  # A weak reference does not make the linker extract the definition from an archive.
+  target_link_options(tickwire_test_support INTERFACE
+    LINKER:--undefined=tickwire_fault_command_handlers)
   tickwire_add_module(local_cluster tickwire_runtime)
   tickwire_add_module(scenario tickwire_local_cluster tickwire_test_support tickwire_client)
   tickwire_add_module(development_cli tickwire_cli tickwire_scenario)

@@ -1,33 +1,30 @@
-// Commands that provoke faults in any game. A match interprets them only if its spec has
-// `allows_fault_injection`; otherwise they reach the game like any other command.
+// The points at which a test can inject faults into a match whose spec has
+// `allows_fault_injection`. test_support/fault_commands.h has the implementation.
 #pragma once
 
 #include <functional>
-#include <optional>
-#include <string>
 #include <string_view>
 
 #include "tickwire/schema.h"
 
 namespace tickwire {
 
+class Simulation;
+
 // No schema declares this type.
 inline constexpr EventType kInjectedEventType{0xffff};
-inline constexpr std::size_t kInjectedEventBytes = 16;
 
-// Returns a backend command that emits `event_count` events to everyone in one tick. Events past
-// three quarters of kMaxEventsPerTick are left out.
-[[nodiscard]] std::string make_event_storm_command(std::size_t event_count);
-// Returns the event count, or nullopt for any other command.
-[[nodiscard]] std::optional<std::size_t> parse_event_storm_command(std::string_view command);
-
-// A player command that calls the crash hook where the game would handle the command.
-inline constexpr std::string_view kCrashCommand = "$tickwire:crash";
-
-// If the hook returns, the tick fails as if the game had thrown.
+// Replaces the SIGSEGV of an injected crash. If it returns, the tick fails.
 using CrashHook = std::function<void()>;
 
-// The default hook. Sends SIGSEGV to the calling thread.
-void raise_segmentation_fault();
+// Each function returns false, and does nothing, for a command that belongs to the game.
+struct FaultCommandHandlers {
+  bool (*run_backend_command)(Simulation& simulation, std::string_view command);
+  bool (*run_player_command)(Simulation& simulation, std::string_view command);
+};
+
+// A weak symbol, so that nodes, replays and checks need no parameter for it. Its address is null in
+// a program that links only tickwire::node.
+extern "C" [[gnu::weak]] const FaultCommandHandlers tickwire_fault_command_handlers;
 
 }  // namespace tickwire

@@ -99,7 +99,7 @@ class Match {
   // The player whose join, input or command the game is handling, or kNoPlayer.
   [[nodiscard]] PlayerIndex get_executing_player() const;
 
-  // Replaces raise_segmentation_fault.
+  // Only for MatchSpec::allows_fault_injection.
   void set_crash_hook(CrashHook hook);
   // `handler` receives the messages of TickContext::log, first those of Game::start.
   void set_log_handler(GameLogHandler handler);

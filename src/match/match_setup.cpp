@@ -1,5 +1,6 @@
 #include "match/match_setup.h"
 
+#include "match/fault_injection.h"
 #include "match/game_exception.h"
 
 namespace tickwire {
@@ -30,6 +31,12 @@ Status validate_match_build(const MatchSpec& spec, const GameDefinition& game) {
 Result<MatchSetup> create_match_setup(const GameDefinition& game, const MatchSpec& spec) {
   TICKWIRE_RETURN_IF_ERROR(validate_match_spec(spec, game));
   TICKWIRE_RETURN_IF_ERROR(validate_match_build(spec, game));
+  if (spec.allows_fault_injection && &tickwire_fault_command_handlers == nullptr) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "match \"{}\" has allows_fault_injection, which requires a program that "
+                      "links tickwire::server",
+                      spec.match_id);
+  }
   Result<MatchSetup> setup = catch_game_exception([&] {
     return game.create_match({*MatchParameters::create(game.parameters, spec.parameters),
                               spec.player_capacity, spec.tick_rate, spec.match_id});

@@ -21,7 +21,7 @@ struct MatchSpec {
   int tick_rate = 60;
   int standby_count = 2;
   ParameterValues parameters;
-  // Enables the commands of match/fault_injection.h. Production nodes refuse such a match.
+  // Enables the commands of test_support/fault_commands.h. Production nodes refuse such a match.
   bool allows_fault_injection = false;
   // Per client, with IP and UDP headers. 0 means no cap.
   int max_downlink_kbit_s = 0;

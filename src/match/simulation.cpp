@@ -182,21 +182,9 @@ void Simulation::remove_unread_round_trips(Frame& frame) const {
 }
 
 void Simulation::run_backend_command(std::string_view command) {
-  const auto storm_size =
-      state_.header.spec.allows_fault_injection ? parse_event_storm_command(command) : std::nullopt;
-  if (!storm_size) {
+  if (!state_.header.spec.allows_fault_injection ||
+      !tickwire_fault_command_handlers.run_backend_command(*this, command)) {
     setup_.game->handle_backend_command(*this, command);
-    return;
-  }
-  // Leaves room for the game's own events.
-  const std::size_t event_limit = kMaxEventsPerTick * 3 / 4;
-  for (std::size_t index = 0; index < *storm_size && outputs_.events.size() < event_limit;
-       ++index) {
-    // Random payloads, so that no compression makes the storm cheaper than real events.
-    Random random(outputs_.first_event + outputs_.events.size());
-    const std::array payload{random.draw_bits(), random.draw_bits()};
-    static_assert(sizeof payload == kInjectedEventBytes);
-    append_event(kInjectedEventType, std::as_bytes(std::span(payload)), {});
   }
 }
 
@@ -244,9 +232,8 @@ void Simulation::run_input(const FrameInput& entry) {
       setup_.game->apply_input(*this, context);
     }
   } else if (state_.header.spec.allows_fault_injection &&
-             to_string_view(*entry.command) == kCrashCommand) {
-    crash_hook_();
-    record_error(fmt::format("player {} sent the crash command", entry.player));
+             tickwire_fault_command_handlers.run_player_command(*this,
+                                                                to_string_view(*entry.command))) {
     return;
   } else {
     setup_.game->handle_player_command(*this, entry.player, *entry.command);

@@ -54,8 +54,14 @@ class Simulation final : public TickContext {
   [[nodiscard]] const MatchSetup& get_setup() const { return setup_; }
   [[nodiscard]] GameStatus get_game_status() const { return game_status_; }
   [[nodiscard]] PlayerIndex get_executing_player() const { return executing_player_; }
+  [[nodiscard]] const CrashHook& get_crash_hook() const { return crash_hook_; }
   void set_crash_hook(CrashHook hook) { crash_hook_ = std::move(hook); }
   void set_log_handler(GameLogHandler handler) { log_.set_handler(std::move(handler)); }
+
+  // Unlike `emit_event`, this validates nothing.
+  void append_event(EventType type, ByteSpan payload, Audience audience);
+  // Keeps the first error, which the tick then returns.
+  void record_error(std::string_view message);
 
   World& get_world() override { return state_.world; }
   Random& get_random() override { return state_.random; }
@@ -79,9 +85,6 @@ class Simulation final : public TickContext {
   void run_backend_command(std::string_view command);
   void run_inputs(std::span<const FrameInput> inputs);
   void run_input(const FrameInput& entry);
-  void append_event(EventType type, ByteSpan payload, Audience audience);
-  // Keeps the first error, which the tick then returns.
-  void record_error(std::string_view message);
 
   MatchState& state_;
   MatchSetup setup_;
@@ -97,7 +100,7 @@ class Simulation final : public TickContext {
   std::vector<PlayerIndex> kicked_players_;
   Status error_;
   std::atomic<PlayerIndex> executing_player_ = kNoPlayer;
-  CrashHook crash_hook_ = raise_segmentation_fault;
+  CrashHook crash_hook_;
 };
 
 }  // namespace tickwire

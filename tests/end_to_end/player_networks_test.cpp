@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "support/private_network.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {

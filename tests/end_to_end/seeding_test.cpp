@@ -1,6 +1,6 @@
 // Slow and failing level loads, and matches with many events, on real processes.
-#include "match/fault_injection.h"
 #include "support/cluster_fixture.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "support/fuzz_bytes.h"
 #include "support/raw_client.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "support/scripted_match.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire {
 namespace {

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "journal/archive_file.h"
-#include "match/fault_injection.h"
 #include "node/cluster_fixture.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/test_game.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {

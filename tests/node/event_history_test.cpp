@@ -1,6 +1,7 @@
 // Matches with more events than a replica keeps in memory or a seed holds.
 #include "journal/match_export.h"
 #include "node/archive_fixture.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {

@@ -1,6 +1,6 @@
 // Whole workers and clients through divergence, late promotions, returning primaries and drains.
-#include "match/fault_injection.h"
 #include "node/cluster_fixture.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {

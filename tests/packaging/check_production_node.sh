@@ -25,11 +25,15 @@ nm --defined-only --demangle \
   "$library_directory"/libtickwire_{test_support,local_cluster,scenario,development_cli}.a |
   sed -n 's/^[0-9a-f]* T //p' >"$directory/scenario_functions"
 list_test_functions "$development" >"$directory/found"
-for name in simulate_scenario run_scenario_on_processes LocalCluster FaultFile FaultyPeerLink; do
+for name in simulate_scenario run_scenario_on_processes LocalCluster FaultFile FaultyPeerLink \
+  make_event_storm_command; do
   grep -q "tickwire::$name" "$directory/found" || fail "$development lacks $name"
 done
 found=$(list_test_functions "$production")
 [[ -z $found ]] || fail "$production contains: $found"
+if grep -q -F "tickwire:crash" "$production"; then
+  fail "$production contains the crash command"
+fi
 
 for arguments in scenario cluster bots check "node --enable-fault-injection"; do
   status=0

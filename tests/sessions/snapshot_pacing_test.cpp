@@ -1,7 +1,7 @@
 #include <set>
 
-#include "match/fault_injection.h"
 #include "sessions/session_checks.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {

@@ -7,6 +7,7 @@
 
 #include "support/session_client.h"
 #include "support/session_replica.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 

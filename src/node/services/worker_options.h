@@ -25,7 +25,7 @@ struct WorkerOptions {
   // A replica keeps at least this much of its newest events in memory, and its seeds hold as much.
   std::size_t min_resident_event_bytes = std::size_t{256} << 10;
   bool allows_fault_injection = false;
-  CrashHook crash_hook = raise_segmentation_fault;  // What an injected game crash does.
+  CrashHook crash_hook;  // Optional.
   // Optional. Returns why the node takes no new matches, or "". Must not wait for I/O.
   std::function<std::string()> get_unready_reason;
 };

@@ -3,9 +3,9 @@
 #include "common/error.h"
 #include "common/overloaded.h"
 #include "common/prefetch.h"
-#include "match/fault_injection.h"
 #include "scenario/check/rate_check.h"
 #include "scenario/runner/run_schedule.h"
+#include "test_support/fault_commands.h"
 #include "transport/packet_type.h"
 
 namespace tickwire {

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "match/fault_injection.h"
+#include "test_support/fault_commands.h"
 
 namespace tickwire {
 namespace {
