@@ -41,7 +41,7 @@ std::vector<Row> split_rows(std::string_view text) {
   return rows;
 }
 
-// Returns the first mistake of `row`, or an empty string.
+// Returns the first error in `row`, or an empty string.
 std::string find_row_error(const std::string& row, std::size_t width, bool is_border) {
   if (const std::size_t column = row.find_first_not_of("#.S"); column != std::string::npos) {
     const auto byte = static_cast<unsigned char>(row[column]);

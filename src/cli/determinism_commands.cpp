@@ -106,7 +106,7 @@ Result<DeterminismVerifier> verify_recorded_match(const GameDefinition& game,
   TICKWIRE_RETURN_IF_ERROR(report_corruptions((*journals)->get_corruptions()));
   const Result<MatchJournal> journal = (*journals)->assemble_match();
   TICKWIRE_RETURN_IF_ERROR(journal);
-  // Any part of a match can show a divergence, so the command goes on.
+  // Missing ticks are only reported, since the remaining ones can still show a divergence.
   std::ignore = report_missing_ticks((*journals)->list_missing_ticks(*journal));
   Bytes bytes;
   TICKWIRE_RETURN_IF_ERROR(

@@ -139,7 +139,7 @@ Result<Tick> play_to_target(Replay& replay, const ReplayArguments& arguments) {
   while (!has_reached_target(replay, arguments) && !replay.is_at_end()) {
     const Tick next_tick = replay.get_world().get_tick() + 1;
     if (const Status status = replay.advance(); !status.is_ok()) {
-      // A match whose game has diverged has a full state soon afterwards.
+      // After a divergence the journal soon has a full state, from which `seek` can continue.
       if (!arguments.tick || !replay.seek(*arguments.tick).is_ok()) {
         return status;
       }
@@ -166,7 +166,8 @@ Status run_replay(const GameDefinition& game, const ReplayArguments& arguments) 
   TICKWIRE_RETURN_IF_ERROR(replay);
   const ReplayInfo& info = replay->get_info();
   Status integrity = report_corruptions(info.corruptions);
-  // The state of one tick is exact whatever is missing elsewhere.
+  // Missing ticks are an error only without --tick and --event: one tick's state does not need
+  // them.
   if (Status status = report_missing_ticks(info.missing_ticks);
       integrity.is_ok() && !arguments.tick && !arguments.event) {
     integrity = std::move(status);

@@ -8,11 +8,12 @@
 namespace tickwire {
 namespace {
 
-// The inputs of a longer hitch are not made up, because they would move the player in a burst.
+// After a longer hitch the missed inputs are skipped, because they would move the player in a
+// burst.
 constexpr Duration kMaxHitch = 100ms;
-// A hitch within this time of the previous one is a low frame rate. Such a frame makes up the
-// inputs of the second duration, so a client keeps its pace down to 4 frames/s, and slows down in
-// proportion below.
+// Hitches within this time of each other count as a low frame rate. Each such frame catches up on
+// at most kMaxCatchUpTime of inputs, so a client keeps its input rate down to 4 frames/s, and slows
+// down in proportion below that.
 constexpr Duration kHitchMemory = 1s;
 constexpr Duration kMaxCatchUpTime = 250ms;
 constexpr Duration kLeadLifetime = 250ms;
@@ -59,7 +60,7 @@ InputSequence InputLane::append_entry(InputEntry entry, TimePoint now) {
   }
   pending_.push_back(std::move(entry));
   if (get_next_input_time() == kNever) {
-    hitch_time_ = TimePoint::min();  // The pause that follows is the server's.
+    hitch_time_ = TimePoint::min();  // The server causes the next pause, so it is no hitch.
   }
   return get_submitted();
 }

@@ -83,7 +83,7 @@ Delivery ReplicaPath::receive_shard(PacketType type, const OpenedPacket& packet,
     return delivery;
   }
   const PacketNumber payload_id = packet.number - header.packet_offset;
-  // The shards are equal and as few as possible, so their size determines their number.
+  // The shards have equal sizes and are as few as possible, so their size determines their count.
   const ShardLayout layout =
       ShardLayout::plan(header.payload_size.value_or(shard.size()), shard.size());
   const ShardOutcome outcome = reassembler_.add_shard(payload_id, layout, header.index, shard);

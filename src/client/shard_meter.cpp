@@ -16,9 +16,8 @@ constexpr Duration kMaxShardGap = 40ms;
 // of a burst. The report of it outlasts an outage of the uplink.
 constexpr int kMinTruncatedCount = 3;
 constexpr Duration kTruncationReportDuration = 80ms;
-// A queue that overflows may pass no two shards of a burst. The gaps between the first that do
-// arrive then count instead, but only until there is a rate, because they include the server's
-// pacing.
+// An overflowing queue may deliver no two consecutive shards of a burst. Until there is a rate, the
+// gaps between shards below this index are used instead, although they include the server's pacing.
 constexpr std::size_t kMaxOverflowGapIndex = 4;
 constexpr double kMaxOverflowBurstBytes = 4500;
 // These keep the first few shards from deciding the results.

@@ -5,7 +5,7 @@
 namespace tickwire {
 namespace {
 
-// A baseline that is later than this many snapshots is lost, or a newer snapshot has replaced it.
+// A baseline that is delayed by more than this many snapshots is lost or obsolete.
 constexpr std::size_t kMaxEntryCount = 4;
 
 }  // namespace

@@ -10,7 +10,7 @@
 namespace tickwire {
 namespace {
 
-// Of the events that the recovery of a copy holds in memory.
+// Bounds the events that the recovery of a copy holds in memory.
 constexpr std::size_t kMaxRecoveryBytes = std::size_t{1} << 20;
 constexpr const char* kOriginsName = "origins.two";
 
@@ -52,7 +52,8 @@ std::string make_orphan_name(std::string_view match_id, ReplicaId replica_id) {
 }  // namespace
 
 Result<ArchiveRecovery> ArchiveStore::recover_copies() {
-  std::ignore = remove_stale_scratch_files(files_, recovery_range_.last);  // They only take space.
+  // A failure only wastes disk space.
+  std::ignore = remove_stale_scratch_files(files_, recovery_range_.last);
   JournalIndex index = scan_journal(files_, {.segments = recovery_range_});
   if (index.has_read_error) {
     return Status(StatusCode::kUnavailable, index.corruptions.back());
@@ -88,7 +89,8 @@ Result<ArchiveOrigins> ArchiveStore::attach_to_store(const StoreAttachment& atta
   }
   const ArchiveOrigins previous = status.is_ok() ? decode_archive_origins(bytes) : ArchiveOrigins();
   const ArchiveOrigins origins = previous.attach(attachment);
-  // An unchanged file needs no free space, but its own directory sync may have failed.
+  // An unchanged file is not rewritten, which works on a full disk too. The directory sync is
+  // repeated, since it may have failed.
   TICKWIRE_RETURN_IF_ERROR(origins == previous
                                ? files_.sync_directory()
                                : replace_file(kOriginsName, encode_archive_origins(origins)));
@@ -119,7 +121,7 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
   const Result<ArchiveSummary> existing = verify_copy(match_id);
   if (const StatusCode code = existing.get_status().get_code();
       !existing.is_ok() && code != StatusCode::kNotFound && code != StatusCode::kDataLoss) {
-    return existing.get_status();  // It may be the newer one.
+    return existing.get_status();  // The unreadable copy may be the newer one.
   }
   TICKWIRE_RETURN_IF_ERROR(file.sync());
   const Result<ArchiveSummary> summary = verify_file(files_, file.get_name(), match_id);
@@ -127,7 +129,7 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
   if (!existing.is_ok() || existing->position < summary->position) {
     return install_file(file, make_archive_name(match_id));
   }
-  return files_.sync_directory();  // That of the existing copy may have failed.
+  return files_.sync_directory();  // The existing copy's directory sync may have failed.
 }
 
 Result<std::string> ArchiveStore::commit_orphaned_copy(const std::string& match_id,
@@ -181,7 +183,7 @@ Result<bool> ArchiveStore::remove_copy(const ArchiveSummary& summary) {
     return false;
   }
   TICKWIRE_RETURN_IF_ERROR(files_.remove_file(make_archive_name(summary.match_id)));
-  // A copy that a power loss brings back is deleted again.
+  // The result is ignored: a copy that reappears after a power loss is deleted again.
   std::ignore = files_.sync_directory();
   return true;
 }

@@ -32,7 +32,8 @@ class JournalScanner {
     }
   }
 
-  // A replica's disk does not count towards saving an event until its history is complete.
+  // Omits logs with an incomplete history. Such a replica's disk has not counted towards saving any
+  // event.
   JournalIndex take_index() {
     std::vector<ReplicaLog> logs = std::exchange(index_.logs, {});
     for (std::size_t index = 0; index < logs.size(); ++index) {
@@ -47,7 +48,7 @@ class JournalScanner {
  private:
   struct History {
     std::map<EventSequence, JournalLocation> locations;
-    EventSequence end = 1;  // Of the part without a gap.
+    EventSequence end = 1;  // The end of the contiguous prefix.
   };
 
   void scan_segment(const SegmentFile& segment, const Result<SegmentHeader>& header,
@@ -182,7 +183,7 @@ class JournalScanner {
         log.frames.push_back(entry);
       }
     } else if (header->tick <= log.seed.tick || (is_repeated && !options_.indexes_frames)) {
-      return true;  // The first kind is repeated together with a superseding start.
+      return true;  // Frames up to the seed's tick are repeated along with a superseding start.
     } else if (is_repeated && log.get_version(header->tick) == entry.version) {
       log.frames[header->tick - log.seed.tick - 1] = entry;
     } else {

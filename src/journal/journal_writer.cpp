@@ -196,7 +196,7 @@ Status JournalWriter::check_free_space() const {
   return {};
 }
 
-// The margin lets a trim complete before the journal becomes unhealthy.
+// Uses twice `min_free_bytes`, so that trimming can finish before the journal becomes unhealthy.
 bool JournalWriter::is_free_space_low() const {
   if (segments_.size() <= 1 || segments_.front().index < find_oldest_open_index()) {
     return false;

@@ -13,8 +13,8 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kScriptTimeout = 30s;
-// A timer wakes each receiving thread, as with a NIC's interrupt coalescing. Otherwise the sender
-// would pay for an inter-processor interrupt per packet. The players' interval adds to view lag.
+// A timer wakes each receiving thread, as with a NIC's interrupt coalescing. Otherwise every packet
+// would cost the sender an inter-processor interrupt. The players' interval adds to the view lag.
 constexpr Duration kNodePollInterval = 1ms;
 constexpr Duration kPlayerPollInterval = 200us;
 

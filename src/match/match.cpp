@@ -312,7 +312,8 @@ MatchSetup Match::replace_game(MatchSetup setup) {
 
 bool Match::is_deterministic() const { return parts_->simulation.get_setup().is_deterministic; }
 
-// Later state frames are deltas against the recorded bytes, which Game::save need not repeat.
+// Prefers the recorded bytes: later state frames are deltas against them, and Game::save may return
+// different bytes for the same state.
 ByteSpan Match::get_private_bytes() const {
   const MatchState& state = parts_->state;
   return state.has_private_state ? state.private_state.get_bytes() : parts_->simulation.save_game();

@@ -12,8 +12,8 @@ namespace tickwire {
 namespace {
 
 constexpr int kCompressionLevel = 1;
-// Trying both encodings doubles the cost, so only one delta in this many does. It is prime, so that
-// it meets every phase of a game's periodic work.
+// Trying both encodings doubles the cost, so only one delta in this many does. The number is prime,
+// so that it does not alias with a game's periodic work.
 constexpr std::size_t kComparisonInterval = 31;
 constexpr std::size_t kPlaneCount = 4;
 

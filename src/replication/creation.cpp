@@ -7,7 +7,7 @@
 namespace tickwire::replication {
 namespace {
 
-// It starts when the last game is loaded. Each host limits the time of its own load.
+// Starts when the last replica has loaded its game. Loads have their own timeout on each host.
 constexpr Duration kSeedingTimeout = 3s;
 
 }  // namespace

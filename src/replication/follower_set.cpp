@@ -11,7 +11,8 @@ constexpr Duration kMinSearchBackoff = 50ms;
 constexpr Duration kMaxSearchBackoff = 400ms;
 constexpr Duration kMaxUrgentSearchBackoff = 100ms;
 constexpr Duration kExclusionTime = 500ms;
-// A missing file is not repaired sooner, and each attempt logs an error on that node.
+// Long, because a cause such as a missing file persists, and each attempt logs an error on the
+// node.
 constexpr Duration kLoadFailureExclusionTime = 30s;
 constexpr Duration kUrgentLoadFailureExclusionTime = 1s;
 

@@ -117,7 +117,7 @@ Follower* Handover::select_successor(TimePoint now) {
   std::tuple<bool, bool, bool, bool, std::uint64_t> lowest_rank;
   for (Follower& follower : followers_) {
     const StandbyHealth& health = follower.get_progress().health;
-    // The full link of a slow machine may not reach the successor that was named.
+    // Another standby may replace the requested successor, which a congested link may not reach.
     const bool is_alternative_successor =
         is_requested_ && follower.get_id() != request_.successor_id;
     if (!is_eligible(follower, now) ||
@@ -188,7 +188,8 @@ void Handover::propose_when_caught_up(TimePoint now) {
   const Follower* const successor = followers_.find(successor_id_);
   if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
     successor_id_ = 0;
-    // Clients that do not hear this primary, or hear it late, lose little by another stall.
+    // Retry sooner if clients already receive this primary late or not at all: another stall costs
+    // them little.
     const bool is_urgent = probed_since_ || (is_requested_ && !is_optional());
     next_attempt_time_ = now + (is_urgent ? state_.options.failure_timeout : kRetryInterval);
     return;

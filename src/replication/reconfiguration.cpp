@@ -163,7 +163,8 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
   select([&](const Follower& follower) {
     return selection.empty() && followers_.is_listed(follower) && !follower.is_lost();
   });
-  // It can neither lead nor save an event yet, but it lets the match play.
+  // Last, a spare that lacks its history: it cannot lead or save events yet, but lets ticks
+  // replicate.
   select([&](const Follower& follower) {
     return selection.empty() && is_ready_spare(follower, now) &&
            follower.get_progress().health.is_history_late;

@@ -5,11 +5,12 @@
 namespace tickwire::replication {
 namespace {
 
-// A standby that does not simulate stops answering at this size, or at the frames of this time if
-// they are more, and is removed as silent.
+// A standby whose unapplied log exceeds kMaxLogBytes and the frames of kMaxLogTime stops answering,
+// so that the primary removes it.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kMaxLogTime = 4s;
-// A match without another standby stalls this long for a spare that would protect it at once.
+// A match without another standby waits this long for a spare's history before it lists the spare
+// without it.
 constexpr Duration kMaxHistoryWait = 500ms;
 constexpr Duration kSparePollInterval = 200ms;
 // A creation's write may wait this long in the store's queue, and nobody plays yet. Urgent reads by

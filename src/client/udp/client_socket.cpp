@@ -6,10 +6,11 @@
 namespace tickwire {
 namespace {
 
-// A socket can also die without an error, for example with its NAT mapping or its network. This is
-// longer than a failover or a stall of a cellular link, since a new port costs a round trip.
+// A socket can stop receiving without an error, for example when its NAT mapping expires. It is
+// reopened after this time, which exceeds a failover or a cellular stall, since a new port costs a
+// round trip.
 constexpr Duration kReopenSilence = 3s;
-// The device may have moved to a network with another prefix.
+// After this silence the NAT64 prefix is looked up again, as the device may have changed networks.
 constexpr Duration kLookupSilence = 500ms;
 
 std::size_t get_family_index(const Address& address) { return address.is_ipv4() ? 0 : 1; }
@@ -52,7 +53,7 @@ void ClientSocket::update_nat64_prefix(TimePoint now) {
         prefix_lookup_ =
             std::async(std::launch::async, resolve_ipv6_addresses, kNat64DiscoveryName);
       } catch (const std::system_error&) {
-        return;  // The process has no thread to spare. The next silence tries again.
+        return;  // No thread could be started. The next silence retries the lookup.
       }
     }
   } else if (prefix_lookup_.wait_for(0s) == std::future_status::ready) {

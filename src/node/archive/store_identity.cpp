@@ -12,7 +12,7 @@ constexpr Duration kKeyCheckPollInterval = 20ms;
 constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kRetryDelay = 500ms;
 
-// It is written once, and never changed.
+// The value of the store's identity key. It is written once, and never changed.
 struct IdentityRecord {
   std::uint8_t version = kFormatVersion;
   StoreId id = 0;
@@ -29,7 +29,7 @@ std::vector<std::uint64_t> list_key_fingerprints(const Keyring& keyring) {
   return fingerprints;
 }
 
-// No copy from an earlier run belongs to a store whose identity is unreadable.
+// An unreadable record yields a random id, so that no existing copy is attributed to this store.
 StoreIdentity parse_identity(WorkerContext& context, const StoreEntry& entry) {
   IdentityRecord record;
   if (!deserialize(to_byte_span(entry.value), record) || record.version != kFormatVersion) {
@@ -66,8 +66,8 @@ class Identification : public std::enable_shared_from_this<Identification> {
                                  [self = shared_from_this()] { self->submit_request({}); });
   }
 
-  // A store without an identity may be in use by another cluster that runs release 0.2.0. Its nodes
-  // reject this one's keys.
+  // A store without an identity may be in use by another cluster that runs release 0.2.0, which
+  // writes none. Such a cluster is detected by its nodes rejecting this node's keys.
   void check_own_build() {
     const std::optional<std::size_t> rejection_count = keys_.get_rejection_count();
     if (!rejection_count) {

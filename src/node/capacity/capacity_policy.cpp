@@ -6,31 +6,35 @@
 namespace tickwire {
 namespace {
 
-// The committed load is the promised load at the minimum rate, plus a reserve for takeovers. At
-// this value the rate reaches the minimum, and new work stops.
+// The committed load is the load of all admitted work at kMinSnapshotRate, plus a reserve for
+// takeovers. At this committed load the rate reaches kMinSnapshotRate, and new work is refused.
 constexpr double kFullLoad = 0.88;
-// The rate falls over at least this range of the committed load, however cheap snapshots are.
+// The rate falls to its minimum over at least this range of the committed load, even if snapshots
+// cost little.
 constexpr double kMinRampWidth = 0.12;
 constexpr double kRampStartLoad = kFullLoad - kMinRampWidth;
-// The last match may take it this far, and players are admitted further still.
+// A match that is admitted below kFullLoad may raise the committed load up to kMaxNewWorkLoad.
+// Players of admitted matches are accepted up to kMaxSeatLoad.
 constexpr double kMaxNewWorkLoad = 0.93;
 constexpr double kMaxSeatLoad = 0.95;
 constexpr double kMinReserve = 0.03;
 
-// A busy worker saves up to a quarter of its load, so the two values are further apart than that.
+// The thresholds of `is_highly_loaded`. That state reduces the load by up to a quarter, so a
+// smaller hysteresis would oscillate.
 constexpr double kHighLoadStart = 0.7;
 constexpr double kHighLoadEnd = 0.47;
 
-// Above this queueing delay the rate falls in inverse proportion, down to half of the ticks.
+// Above this queueing delay the rate falls in inverse proportion to the delay, down to half the
+// tick rate.
 constexpr Duration kMaxFullRateQueueDelay = 13ms;
 
 // Above this load at the full rate, a worker is close to lowering its rate.
 constexpr double kHighLoad = 0.9;
-// A successor's load after a handover must be this much below the sender's before it.
+// The successor's load after a handover must be this much below the sender's load before it.
 constexpr double kMinHandoverGain = 0.03;
 
-// The reserve grows from zero with the load that the worker sheds, because work that fits at the
-// full rate is no overload, and must not be refused.
+// The reserve for takeovers is capped by the amount by which the full-rate load exceeds kMaxLoad.
+// So a worker whose work fits at the full rate reserves only kMinReserve.
 double get_committed_load(const UnitCosts& costs, const Workload& workload) {
   const double shed_load = costs.project_load(workload.hosted, kMaxSnapshotRateLimit) - kMaxLoad;
   const double takeover_load = costs.project_load(workload.takeovers, kMinSnapshotRate);
@@ -38,7 +42,7 @@ double get_committed_load(const UnitCosts& costs, const Workload& workload) {
          std::max(std::min(takeover_load, shed_load), kMinReserve);
 }
 
-// Returns the highest limit at which the current work fits.
+// Returns the highest snapshot rate limit at which the current load is at most kMaxLoad.
 int find_fitting_rate(const CapacityInput& input) {
   const auto limits = std::views::iota(kMinSnapshotRate + 1, kMaxSnapshotRateLimit + 1);
   const auto first_excessive = std::ranges::partition_point(limits, [&](int limit) {
@@ -47,7 +51,7 @@ int find_fitting_rate(const CapacityInput& input) {
   return kMinSnapshotRate + static_cast<int>(first_excessive - limits.begin());
 }
 
-// Returns the limit at `share` of the way from `low_rate` to the full rate.
+// Interpolates linearly between `low_rate` at `share` 0 and `full_rate` at `share` 1.
 int interpolate_rate(int low_rate, int full_rate, double share) {
   return share >= 1 ? kMaxSnapshotRateLimit
                     : std::max(low_rate + static_cast<int>(share * (full_rate - low_rate)),
@@ -56,12 +60,13 @@ int interpolate_rate(int low_rate, int full_rate, double share) {
 
 void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& plan) {
   const int full_rate = input.promised.hosted.get_max_tick_rate();
-  // The ramp is steeper than the rate that fits, so it leaves time unused only near the minimum.
+  // The ramp's slope is steeper than that of `find_fitting_rate`, so it is the lower of the two
+  // only near kMinSnapshotRate.
   const UnitCosts& costs = input.steady_costs;
   const double max_saving = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) -
                             costs.project_load(input.current.hosted, kMinSnapshotRate);
   const double ramp_width = std::max(max_saving / 2, kMinRampWidth);
-  // It is quadratic, so that noise in the costs of a full worker keeps the rate near the minimum.
+  // The ramp is quadratic, so that noise in the costs barely raises the rate of a full worker.
   const double free_share = std::max(kFullLoad - committed_load, 0.0) / ramp_width;
   const double ramp_share = free_share * free_share;
   plan.load_rate_limit =
@@ -73,11 +78,12 @@ void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& 
       std::min(plan.load_rate_limit, interpolate_rate(0, full_rate, std::max(queue_share, 0.5)));
 }
 
-// Empty seats and the reserve do not keep a running match from replacing a standby.
+// The headroom for the standbys of running matches ignores empty seats and the takeover reserve.
 Headroom get_headroom(const CapacityInput& input, double committed_load) {
   const UnitCosts& costs = input.steady_costs;
   const double current_load = costs.project_load(input.current.hosted, kMinSnapshotRate);
-  // A match that was admitted keeps its seats, unless the worker cannot fill them all anyway.
+  // The seats of an admitted match ignore the takeover reserve, unless filling all admitted seats
+  // would exceed kMaxSeatLoad.
   const bool is_overcommitted =
       costs.project_load(input.promised.hosted, kMinSnapshotRate) > kMaxSeatLoad;
   return {.new_work = committed_load < kFullLoad ? kMaxNewWorkLoad - committed_load : 0,

@@ -11,23 +11,24 @@ constexpr Duration kMinQueueDelay = 8ms;
 // The samples that one stall has delayed all arrive at once, and a lost frame delays only one.
 constexpr Duration kMinWindowDuration = 30ms;
 constexpr int kMinWindowSampleCount = 3;
-// The time constant with which a drained queue is forgotten, and the lifetime of a peer's estimate.
+// The time constant of the decay of a queue's delay, and the lifetime of a peer's estimate.
 constexpr Duration kMemoryDuration = 500ms;
-// A delay that outlasts every countermeasure for this long is a longer path, and not a queue.
+// A delay that persists for this long is treated as a longer path, and not as a queue.
 constexpr Duration kMaxQueueDuration = 2s;
-// Each queue that follows another within the longest hold makes the hold four times as long.
+// The bounds of the time for which `is_congested` stays true after a queue. It quadruples with each
+// queue that starts within kMaxCongestionHold of the previous one.
 constexpr Duration kMinCongestionHold = 1s;
 constexpr Duration kMaxCongestionHold = 60s;
 
 // The latency limit is 1.5 times the peers' latency, plus this margin.
 constexpr Duration kLatencyMargin = 3ms;
 constexpr int kPeerMeanSampleCount = 32;
-// In units of the latency limit. One pause, however long, is not slowness: that takes seven
-// samples.
+// Scores are in units of the latency limit. The cap per sample keeps a single pause from reaching
+// kSlowScore, which takes at least seven samples.
 constexpr double kMaxSampleScore = 3;
 constexpr double kSlowScore = 20;
 constexpr double kRecoveredScore = 16;
-// A worker without replicas has no peer to probe, so no sample would refute its evidence.
+// The score resets after this time without a sample, as on a worker with no peer to probe.
 constexpr Duration kScoreLifetime = 1s;
 constexpr Duration kSlownessMemory = 15s;
 
@@ -95,7 +96,7 @@ void PeerDelay::update(TimePoint now) {
     slowness_score_ = 0;
     is_slow_ = false;
   }
-  // A full queue delays and drops the probes, so the frames in it are samples too.
+  // A full queue delays and drops probes, so the round trips of frames serve as samples too.
   if (const Peer* const least_delayed = find_least_delayed_peer()) {
     update_slowness_score(least_delayed->base_round_trip + least_delayed->standing_delay, now);
   }
@@ -120,7 +121,8 @@ bool PeerDelay::has_queue(TimePoint now) const {
   return (has_recent_sample && !has_undelayed_sample) || get_queue_delay(now) >= kMinQueueDelay;
 }
 
-// A full queue drops probes. Any other silence is for the failure detection to judge.
+// A timeout counts as a sample only during a local queue, which drops probes. Other timeouts are
+// left to failure detection.
 void PeerDelay::add_probe_timeout(Duration timeout, TimePoint now) {
   if (has_queue(now) && probe_sample_count_ > 0) {
     update_slowness_score(timeout, now);
@@ -138,7 +140,8 @@ void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePo
 void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   // The mean alone would lag when the whole network becomes slow at once.
   const Duration limit = std::max(mean_peer_latency_, last_peer_latency_) * 3 / 2 + kLatencyMargin;
-  // A probe that is quick while a lower snapshot rate drains the queue refutes nothing.
+  // During a queue, a fast probe may only reflect the lowered snapshot rate, so it does not reduce
+  // the score.
   const double min_excess = has_queue(now) ? 0 : -1;
   const double excess =
       std::clamp(to_seconds(latency) / to_seconds(limit) - 1, min_excess, kMaxSampleScore);

@@ -16,7 +16,7 @@ constexpr Duration kProbeTimeout = 150ms;
 constexpr Duration kProbeGracePeriod = 8ms;
 constexpr Duration kStandbyCallTimeout = 200ms;
 constexpr Duration kCreationTimeout = 3s;
-// A game that fails to load on this many nodes is taken to refuse the match's parameters.
+// After this many nodes have failed to load the game, the match's parameters are assumed invalid.
 constexpr std::size_t kMaxLoadFailureCount = 5;
 // Relative, and less than one replica adds, so that workers take turns. It grows with every
 // attempt, so that a placement ends however many others compete.

@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kHealthTimeout = 500ms;
 
-// A call of its own, so that GetHealthRequest works between releases during a rollout.
+// Separate from GetHealthRequest, whose format must stay compatible during a rolling upgrade.
 struct GetUnreadyReasonRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kGetUnreadyReason;
   using Response = std::string;

@@ -34,8 +34,8 @@ void GameLoader::run_task(BackgroundWork kind, Task task, Callback<Result<Value>
   schedule_timeout(context_.get_now(), kMaxGameLoadTime, finish);
 }
 
-// A load runs at the lowest priority. If its wait for a core counted, a busy machine would give up
-// loads that are making progress, and start them again.
+// A load runs at the lowest thread priority, so the timeout excludes its wait for a core. Otherwise
+// a loaded machine would cancel and restart loads that are making progress.
 void GameLoader::schedule_timeout(TimePoint start_time, Duration delay,
                                   const Callback<Status>& fail) {
   context_.scheduler.run_after(delay, [=, this, handle = std::weak_ptr(handle_)] {
@@ -63,7 +63,8 @@ Callback<Result<Value>> GameLoader::add_failure_report(Callback<Result<Value>> c
       }
       context_.loaded_levels.insert(hash_level(spec_));
     } else {
-      // A quick failure costs a placement little, and may be the fault of the match's parameters.
+      // Only a slow failure lowers this worker's placement rank. A fast one delays a placement
+      // little, and may be caused by the match's parameters.
       if (context_.get_now() - start_time > kLoadProgressInterval) {
         context_.load_failure_end_time = context_.get_now() + kMaxGameLoadTime;
       }

@@ -5,18 +5,19 @@
 namespace tickwire {
 namespace {
 
-// While the match plays, at most 16 MB/s, which takes about a tenth of each of the two workers.
+// Limits the transfer to 16 MB/s while the match runs, which is about a tenth of the CPU time of
+// both workers.
 constexpr std::size_t kMaxPacedBatchBytes = 32768;
 constexpr Duration kRequestInterval = 2ms;
-// A match whose saved tick stands still for this long is waiting for this replica.
+// If the saved tick does not advance for this long, the match is assumed to wait for this replica.
 constexpr Duration kStallTime = 250ms;
 constexpr std::size_t kMaxBatchBytes = 131072;
-// The loss of one datagram loses a whole response, so a timeout shrinks the next.
+// The loss of one datagram loses a whole response, so each timeout reduces the batch size.
 constexpr std::size_t kMinBatchBytes = 1024;
 constexpr Duration kMinRequestTimeout = 10ms;
 constexpr Duration kMaxRequestTimeout = 400ms;
 constexpr int kFailuresPerSource = 4;
-// Keeps the history from lengthening the fsyncs that other matches wait for.
+// Bounds the unsynced history, which would lengthen the fsyncs of other matches.
 constexpr std::size_t kMaxUndurableBatchCount = 16;
 
 }  // namespace

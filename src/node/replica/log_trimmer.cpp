@@ -3,10 +3,10 @@
 namespace tickwire {
 namespace {
 
-// These two bound the cost if the journal stays short of space whatever is trimmed.
+// These two bound the cost of trimming if the disk stays low on space afterwards.
 constexpr Duration kMinLogAge = 10s;
 constexpr double kMaxMeanCopiedBytesPerSecond = 2e6;
-// Between the checkpoints of one worker, each of which takes about a millisecond.
+// The minimum interval between a worker's checkpoints, each of which takes about a millisecond.
 constexpr Duration kCheckpointSpacing = 20ms;
 constexpr std::size_t kBatchBytes = 65536;
 constexpr Duration kBatchInterval = 4ms;
@@ -60,7 +60,7 @@ void LogTrimmer::copy_history(EventSequence end) {
       });
 }
 
-// The next frame must follow the record, so the checkpoint is compressed on this thread.
+// The checkpoint's record must precede the next frame's, so it is compressed on this thread.
 void LogTrimmer::append_checkpoint() {
   const Result<CheckpointContent> content =
       runner_.get_match().capture_checkpoint(attempt_->history_end);

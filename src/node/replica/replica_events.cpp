@@ -12,7 +12,8 @@ constexpr Duration kSpoolRetryDelay = 1s;
 // Bounds the time of one call. It is several times what a match can emit in kMoveInterval.
 constexpr EventSequence kMaxMovedEventCount = 32768;
 constexpr std::size_t kMaxUnspooledHistoryBytes = std::size_t{4} << 20;
-// A standby knows the acknowledgements from hints, which a delayed datagram of a client can undo.
+// A standby learns the clients' acknowledgements from hints, and a delayed client datagram can
+// lower one. So acknowledged events stay in memory for this long.
 constexpr Duration kMinRetention = 2s;
 // A client that lacks an older event is disconnected before it could receive it.
 constexpr Duration kMaxRetention = kMaxEventBacklogAge + 5s;

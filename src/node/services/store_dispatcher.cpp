@@ -174,9 +174,9 @@ void StoreDispatcher::plan_repeat(const CallPointer& call) {
   }
 }
 
-// Repeats `call` at the next member if it stays unanswered, and if no queue explains that. One
-// repeat tells a dead member from a queue for all calls, so the others wait for its answer.
-// Replaces an earlier plan.
+// Resends `call` to the next member if it is unanswered after `delay` and after 1.5 times the
+// current latency. One resent call shows whether the member is down or has a queue, so other calls
+// wait for its answer. Cancels the call's earlier resend timer.
 void StoreDispatcher::repeat_after(const CallPointer& call, Duration delay) {
   const TimePoint plan_time = scheduler_.get_now();
   scheduler_.run_after(delay, [this, call, plan_time, resend_id = ++call->resend_id] {
@@ -202,7 +202,7 @@ void StoreDispatcher::repeat_after(const CallPointer& call, Duration delay) {
   });
 }
 
-// Unlike `repeat_after`, it sends whatever the latency is. Replaces an earlier plan.
+// Resends `call` after `delay`, regardless of the latency. Cancels the call's earlier resend timer.
 void StoreDispatcher::resend_after(const CallPointer& call, Duration delay,
                                    std::size_t member_index) {
   scheduler_.run_after(delay, [this, call, member_index, resend_id = ++call->resend_id] {

@@ -11,11 +11,11 @@ namespace tickwire {
 namespace {
 
 constexpr double kSampleWeight = 1.0 / 8;
-// The view lag that is minimized is the one that is exceeded for this share of the time.
+// The interval minimizes the view lag that is exceeded for this fraction of the time.
 constexpr double kTailShare = 0.001;
 // Fitted to simulated tails, which end within the last period that a view has missed.
 constexpr double kTailPeriodOffset = 0.6;
-// The interval between snapshots adds to the tail, and again to the delay of interpolation.
+// The interval between snapshots counts twice: in the tail lag and in the interpolation delay.
 constexpr double kIntervalWeight = 2;
 // A loss estimate covers about 200 datagrams, so it cannot show a lower rate.
 constexpr double kMinFailureRate = 0.01;
@@ -49,8 +49,8 @@ WireCost compute_wire_cost(double payload_size, const LinkState& link) {
       std::clamp(1 - (1 - outage_rate) * (1 - split_rate), kMinFailureRate, kMaxFailureRate)};
 }
 
-// Returns how many periods between acknowledged deltas a view in the tail has missed, if each of
-// them is lost with the probability `failure_rate`.
+// Returns the number of consecutive acknowledged deltas that a client misses with the probability
+// kTailShare, if each is lost with the probability `failure_rate`.
 double count_missed_periods(double failure_rate) {
   return std::log(kTailShare) / std::log(failure_rate) - kTailPeriodOffset;
 }
@@ -75,7 +75,7 @@ double SnapshotSizes::predict_chained(Tick age) const {
 
 Tick choose_chain_interval(const SnapshotSizes& sizes, const LinkState& link, double bytes_per_tick,
                            Tick min_interval, Tick max_interval) {
-  // Parity never doubles a snapshot.
+  // Parity at most doubles a snapshot's size, so below this size every snapshot fits unchained.
   if (2 * sizes.get_acknowledged() <= bytes_per_tick * static_cast<double>(min_interval)) {
     return min_interval;
   }

@@ -69,7 +69,7 @@ void ClientLink::validate_path(const ClientMessage& message, const Address& sour
 void ClientLink::set_address(const Address& address, const IpAddress& local_ip) {
   local_ip_ = local_ip;
   if (address != address_) {
-    // A new port alone comes from a NAT on the same path.
+    // If only the port has changed, a NAT has rebound it, and the path MTU is the same.
     if (address_ && address_->ip != address.ip) {
       path_mtu_ = {};
     }

@@ -206,8 +206,8 @@ bool EventSender::write_block(EventSequence end, PacketNumber number, PacketNumb
   block->last_packet = number;
   block->state = Block::State::kInFlight;
   if (!is_complete) {
-    // The path has shrunk, or the client has dropped events that it got in several datagrams. The
-    // rest is cut anew.
+    // The block no longer fits: the path MTU has shrunk, or the client has dropped events that it
+    // received in several datagrams. Truncate it, and split the later events into new blocks.
     block->range.end = written_end;
     blocks_.resize(static_cast<std::size_t>(block - blocks_.data()) + 1);
     is_tail_too_large_ = true;

@@ -12,7 +12,7 @@ constexpr Duration kClosingInterval = 50ms;
 // No later snapshot makes up for the loss of a match's last, so it is sent this many more times.
 constexpr int kFinalSnapshotRepeatCount = 3;
 
-// Returns bytes per second. Without a cap, that is more than any budget allows.
+// Returns the cap per client in bytes per second, or a rate above any budget if `spec` has none.
 double get_max_rate(const MatchSpec& spec) {
   constexpr double kBytesPerKbit = 1000.0 / 8;
   return kBytesPerKbit *

@@ -20,15 +20,15 @@ constexpr Duration kMaxRecoveryDuration = 250ms;
 constexpr double kMinRecoveryLossRate = 0.04;
 // A loss in a backlog shows only once that has drained. This gives two shards a parity shard.
 constexpr double kMinBacklogLossRate = 0.05;
-// The share of the rate that a backlog of events leaves to snapshots, with and without the
-// guarantee of the minimum rate.
+// The fraction of the rate that snapshots keep during an event backlog, with and without the
+// guarantee of kMinSnapshotRate.
 constexpr double kSnapshotShare = 1.0 / 3;
 constexpr double kSlowLinkSnapshotShare = 0.5;
-// An event of this age has outlasted nearly every burst of loss, and only waits for its
-// acknowledgement. It is then repeated at the second interval instead of with each tick.
+// An event of this age has been repeated for longer than nearly any loss burst, so it has probably
+// arrived. It is then repeated every kOldEventInterval instead of in every tick.
 constexpr Duration kOldEventAge = 100ms;
 constexpr Duration kOldEventInterval = 50ms;
-// Leaves room for the one snapshot by which a second can exceed its allowance.
+// The margin below the cap covers the one snapshot by which a second can exceed its allowance.
 constexpr double kCapShare = 0.97;
 
 // What is sent into a stall must pass before any newer view can, so a link that stalls gets half as
@@ -158,8 +158,9 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
       !std::exchange(was_limit_minimal_, is_limit_minimal) && is_limit_minimal &&
       (window_ << (kMaxTickRate - context_.tick_rate)).count() > kMinSnapshotRate;
   if (!sent_tick_ || has_stale_surplus) {
-    // A new session, or one that another replica has served, starts without a deficit. A surplus
-    // from a higher rate limit would defer the compensation of skipped snapshots for a second.
+    // Fill `window_` at exactly kMinSnapshotRate. A new or taken-over session then starts without a
+    // deficit, and a surplus from a higher rate limit does not delay making up for skipped
+    // snapshots.
     for (int age = 0; age < context_.tick_rate; ++age) {
       window_[age] = age * kMinSnapshotRate % context_.tick_rate < kMinSnapshotRate;
     }
@@ -181,7 +182,8 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     const bool is_chain_due = is_due && can_chain && chain_interval != 0 &&
                               tick - in_flight.back().tick >= chain_interval && !has_queue &&
                               deficit_ <= get_max_deficit();
-    // A chained snapshot is small, but first flushes the rest of a recovery snapshot.
+    // A chained snapshot is small, but sending it first flushes the unsent shards of a recovery
+    // snapshot.
     const bool is_expensive =
         can_chain ? link.has_unsent_shards && is_recovery_slow(link.long_term_rate) : is_recovery;
     snapshot.is_required = !is_chain_due && is_below_min_rate(link, is_expensive);
@@ -203,7 +205,7 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
     recovery_tick_ = tick;
     recovery_end_ = std::numeric_limits<PacketNumber>::max();
   } else if (snapshot.kind == SnapshotKind::kAcknowledged && link.kind == LinkKind::kSteady) {
-    chain_.clear();  // No later snapshot refers to an earlier one than this.
+    chain_.clear();  // Later snapshots use this one or a newer baseline.
   }
   plan.snapshot = snapshot;
 }
@@ -272,8 +274,9 @@ bool SendPolicy::is_snapshot_due(const LinkState& link) const {
          tick - *sent_tick_ >= context_.count_ticks(get_min_interval(link));
 }
 
-// The previous one has probably arrived, and this one would delay the deltas that follow it. A
-// client without a view does not wait once a report has passed the previous one.
+// True if the previous recovery snapshot has probably arrived, in which case another would only
+// delay the deltas. False for a client without a view whose report is past that snapshot's last
+// packet.
 bool SendPolicy::is_recovery_early(const LinkState& link, const SnapshotPlan& plan) const {
   if (!recovery_tick_ || std::max(baseline_, plan.baseline) >= recovery_tick_ ||
       (!plan.baseline && link.reported_packet > recovery_end_)) {
@@ -314,7 +317,7 @@ bool SendPolicy::can_carry_min_rate(const LinkState& link, bool is_recovery) con
 
 void SendPolicy::record_snapshot(Tick tick, const SnapshotPlan& plan, const SentSnapshot& sent) {
   const auto byte_count = static_cast<double>(sent.byte_count);
-  // Snapshots that the minimum rate requires are not paid for later.
+  // The cap keeps snapshots that kMinSnapshotRate forces from reducing later allowances.
   deficit_ = std::min(deficit_, get_max_deficit()) + byte_count;
   chain_.add_snapshot({tick, plan.baseline.value_or(0), sent.last_packet});
   if (plan.kind == SnapshotKind::kRecovery) {

@@ -32,9 +32,10 @@ void apply_slow_links(ByteReader& reader, const SessionTable& table, Tick tick) 
 
 }  // namespace
 
-// The tick and the next event, the slow links, and then for each seat the distance of its client
-// from that tick and event. A baseline distance of 0 means that there is none. The event distance
-// shares its number with the index of the client's datagram size.
+// Writes the tick, the next event's sequence number, the slow links, and then each seat's baseline
+// and acknowledged event as distances from the first two. A baseline distance of 0 means no
+// baseline. The event distance and the index of the client's datagram size are packed into one
+// varint.
 void write_session_hints(const SessionContext& context, const SessionTable& table, Bytes& output) {
   const Tick tick = context.match.get_tick();
   const EventSequence next_event = context.event_log.get_next_sequence();

@@ -5,19 +5,19 @@
 namespace tickwire {
 namespace {
 
-// When the load of all workers rises together, as after a failure, each must have measured it
-// before any is asked.
+// Delays an offer, so that the other workers have measured their own load if it has risen
+// everywhere, as after a failure.
 constexpr Duration kHighLoadDelay = 300ms;
 constexpr Duration kOfferTimeout = 200ms;
 constexpr Duration kHandoverTimeout = 3s;
 // After a handover, a worker measures its costs for this long before it takes another primary. One
 // that has declined is asked again after about as long.
 constexpr Duration kMeasurementTime = 1s;
-// The speed of a shared core varies for seconds at a time, which must not move a primary to and
-// fro.
+// The speed of a shared core varies for seconds at a time. This cooldown keeps a primary from
+// oscillating between two workers.
 constexpr Duration kAcceptCooldown = 10s;
 
-// Returns the load that `match` has as primary and not as standby.
+// Returns the load of `match` as a primary, minus its load as a standby.
 double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
   Demand demand;
   demand.add_primary(match.get_spec().tick_rate, count_seats(match, SeatCounting::kOccupied));
@@ -62,8 +62,8 @@ void LoadBalancer::update() {
   }
 }
 
-// Returns the handover after which the higher of the two loads is lowest. A rank does not tell the
-// load at the minimum rate, so for that only the receiver can decline.
+// Returns the handover that minimizes the higher of the two resulting loads. A StandbyRank has no
+// load at the minimum rate, so with `is_at_min_rate` only the receiver can check its capacity.
 std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at_min_rate) const {
   const UnitCosts& costs = costs_.get_recent_costs();
   std::optional<Candidate> best;
@@ -106,15 +106,15 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
           return;
         }
         transfer_ = {};
-        // An offer without an answer may have been lost in this machine's own queue.
+        // Back off only after an answer: an unanswered offer may have been lost in the local queue.
         if (is_accepted.is_ok()) {
           retry_times_[candidate.standby.worker.id] = now + context_.draw_delay(kMeasurementTime);
         }
       });
 }
 
-// Moving clients from one lowered rate to another gains little, so the receiver must keep the full
-// rate. If the sender cannot keep the minimum, the receiver need only have room at that.
+// The receiver must keep the full rate, because moving clients between two lowered rates gains
+// little. With `offer.is_at_min_rate`, it only needs capacity at the minimum rate.
 bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const TimePoint now = context_.get_now();
   const HostedMatch* const match = find_replica(matches_, offer.standby_id);
@@ -123,7 +123,8 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
       context_.peer_delay.was_slow_recently(now)) {
     return false;
   }
-  // A worker without primaries has not measured what one costs, and a slow one pays more.
+  // Use the higher estimate: a worker without primaries has not measured their cost, and a slower
+  // worker's cost exceeds the sender's.
   const double load = std::max(
       get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate), offer.moved_load);
   return offer.is_at_min_rate ? load <= plan_.headroom.replacement_standby

@@ -92,8 +92,8 @@ void PeerProber::record_simulation(Duration duration) {
   simulation_time_ += std::clamp(context_.get_now() - round_time_, Duration(), duration);
 }
 
-// Peers get the whole latency and PeerDelay only its unexplained part, so a difference in load
-// makes neither side look slow.
+// Peers are sent the whole latency, while PeerDelay gets it minus this worker's simulation time. So
+// a difference in load makes neither side look slow.
 void PeerProber::record_sample(std::optional<Duration> peer_latency) {
   const Duration elapsed = context_.get_now() - round_time_;
   const Duration latency = std::min(elapsed, kProbeTimeout);

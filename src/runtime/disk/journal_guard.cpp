@@ -15,7 +15,8 @@ namespace {
 
 constexpr const char* kTemporaryName = "restore.tmp";
 
-// Asks for no timestamp, because some kernels then update it exactly at the next write.
+// Requests no timestamp: after such a query, some kernels store a fine-grained one at the next
+// write.
 std::optional<struct statx> read_attributes(int descriptor, const char* path) {
   struct statx attributes{};
   return statx(descriptor, path, AT_EMPTY_PATH, STATX_INO | STATX_SIZE, &attributes) == 0
@@ -117,7 +118,7 @@ Status JournalGuard::restore_segments(JournalWriter& writer, Scope scope) {
       continue;
     }
     TICKWIRE_RETURN_IF_ERROR(restore_segment(segment));
-    // Not earlier, because closing a truncated file extends it with zeros.
+    // Close only after the copy, because closing a truncated file extends it with zeros.
     if (index == segments_.rbegin()->first) {
       writer.close_segment();
     }

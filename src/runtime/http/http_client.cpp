@@ -227,7 +227,7 @@ void HttpClient::start_transfer(HttpCall call, Callback callback,
 }
 
 void HttpClient::set_connection_options(void* handle, const std::string& url) const {
-  // Without TLS, etcd takes every HTTP/2 connection for gRPC.
+  // Without TLS, etcd treats every HTTP/2 connection as gRPC.
   if (policy_ == ConnectionPolicy::kLowLatency && url.starts_with("https://")) {
     curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2TLS});
     curl_easy_setopt(handle, CURLOPT_PIPEWAIT, 1L);

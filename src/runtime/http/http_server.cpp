@@ -16,7 +16,7 @@
 namespace tickwire {
 namespace {
 
-// The third part is for the connections whose request the handler works on.
+// The waiting connections of both kinds, plus as many whose request is being handled.
 constexpr unsigned kMaxConnectionCount = 3 * ConnectionTable::kMaxWaitingCount;
 constexpr unsigned kIdleTimeoutSeconds = 30;
 // A chunked body that continues past this size closes the connection without a response.

@@ -163,7 +163,7 @@ std::string_view to_string(Severity severity) {
 }
 
 std::vector<Finding> diagnose_node(const NodeConfig& config) {
-  // The check of the keys would abort.
+  // Without cipher support, `check_keys` would abort.
   if (const Status status = check_cipher_support(); !status.is_ok()) {
     return {make_finding("processor", status)};
   }

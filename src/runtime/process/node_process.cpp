@@ -94,7 +94,7 @@ Result<HttpServerOptions> load_server_options(const NodeConfig& config) {
   return options;
 }
 
-// A worker sees only that a request has not finished.
+// Appends etcd's state to a kUnavailable error, because a worker sees only a timeout.
 Status add_etcd_cause(const Status& status, const EtcdHealth& health) {
   const Status& cause = health.alarm.is_ok() ? health.access : health.alarm;
   return status.get_code() != StatusCode::kUnavailable || cause.is_ok()

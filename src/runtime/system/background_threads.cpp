@@ -23,7 +23,7 @@ struct BackgroundThreads::Notifier {
   const WakeupEvent* wakeup = nullptr;  // Null once the owner is destroyed.
 };
 
-// The owner takes no lock and joins no thread, because it must not wait for one of idle priority.
+// The owner neither locks nor joins, which would be a priority inversion with a SCHED_IDLE thread.
 struct BackgroundThreads::Task {
   std::uint64_t id = 0;
   clockid_t cpu_clock{};             // Valid once `thread_id` is set.

@@ -83,8 +83,8 @@ class BotThreads::Thread final : private PlayerHost {
   Result<std::unique_ptr<PlayerSocket>> open_socket() override {
     Result<UdpSocket> socket = UdpSocket::open(bind_address_, kSocketBufferBytes);
     TICKWIRE_RETURN_IF_ERROR(socket);
-    // Otherwise loopback splits each GSO message on the server's time, which is a device's work.
-    // On a veth link, GRO would hold a datagram for up to a jiffy.
+    // Without GRO, loopback would split each GSO message in the server's CPU time, which a NIC
+    // normally does. On a veth link, GRO would delay a datagram by up to a jiffy.
     if (network_namespace_ == nullptr) {
       socket->enable_gro();
     }

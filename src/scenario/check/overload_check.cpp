@@ -5,7 +5,7 @@
 namespace tickwire {
 namespace {
 
-// A client is evidence if it plays on one primary for this long after the refusal.
+// A client counts only if it stays on one primary for this long after the refusal.
 constexpr Duration kObservationTime = 500ms;
 // Snapshots that were encoded before the refusal may be sent until this long after it.
 constexpr Duration kMaxSendDelay = 100ms;
@@ -32,7 +32,7 @@ bool had_minimum_rate(const RunState& state, const NodeRefusal& refusal) {
     return false;
   }
   const TimeInterval observation{refusal.time, refusal.time + kObservationTime};
-  // By worker: its clients at the minimum rate, less those above it.
+  // By worker: the number of clients at the minimum rate, minus the number above it.
   std::map<WorkerId, int> balances;
   for (const TrackedClient& client : state.clients) {
     if (client.play_interval.start > observation.start ||

@@ -19,7 +19,7 @@ constexpr Duration kSessionTimeout = 10s;
 // A machine or store that has come back may need this long until it serves again.
 constexpr Duration kRecoveryTime = 3s;
 
-// A shorter level load leaves enough of kPrimaryFaultTimeout for the rest of a failover.
+// A shorter level load fits in kPrimaryFaultTimeout along with the rest of a failover.
 constexpr Duration kMinExemptLoadTime = 500ms;
 // A primary of a small cluster restores its deleted record within this time.
 constexpr Duration kRecordRestorationTime = 5s;
@@ -155,7 +155,8 @@ bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatc
 // True if faults during `interval` explain the match's abort.
 bool has_abort_cause(const RunState& state, const TrackedMatch& match,
                      const TimeInterval& interval) {
-  // The replacement of a lost replica was listed but not complete, so the primary was the second.
+  // Two replicas were lost: the first one's replacement was listed, but still lacked its history
+  // when the primary failed.
   const bool was_replacing = match.abort_reason == kMissingHistoryEndReason &&
                              match.replica_loss_time &&
                              had_primary_fault(state, match, interval, is_replica_loss);

@@ -342,7 +342,7 @@ void FaultSchedule::expect_resume(const TrackedMatch& match) {
   }
 }
 
-// A match that has to wait for a level load is excused from the first deadline only.
+// A match that waits for a level load is exempt only from the first deadline.
 void FaultSchedule::set_resume_deadlines(ClientIndex client) {
   const TimeInterval window{state_.get_now(), state_.get_now() + kPrimaryFaultTimeout};
   roster_.send_command(client, ExpectResume{window});

@@ -5,7 +5,7 @@
 namespace tickwire {
 namespace {
 
-// The last is for a queue that holds one datagram.
+// The last level suits a queue that holds one datagram.
 constexpr auto kLevels =
     std::to_array<BurstLimit::Limits>({{4, BurstLimit::kMaxQueue}, {2, 8ms}, {1, 0ms}});
 constexpr Duration kLevelDuration = 20s;

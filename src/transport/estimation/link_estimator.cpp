@@ -9,7 +9,8 @@ constexpr Duration kSampleDuration = 100ms;
 // The silences after which a link gets less: one that loses datagrams, and one that stalls.
 constexpr Duration kOutageSilence = 200ms;
 constexpr Duration kStallSilence = 25ms;
-// Beyond these silences, deltas would only grow. Chained deltas grow less.
+// After these silences the link counts as down, since further deltas would only grow. Chained
+// deltas grow more slowly.
 constexpr Duration kSteadyDownSilence = 1s;
 constexpr Duration kVariableDownSilence = 2s;
 // Most of what the interval between reports adds to the round trip. A false backlog skips a few
@@ -251,7 +252,7 @@ LinkSample LinkEstimator::finish_interval() {
       .delivery_rate = sent_bytes * std::min(received_share, 1.0) / to_seconds(interval_.duration),
       .burst_rate = previous_report_->burst_rate * kBurstRateUnit,
       .has_truncation = interval_.has_truncation};
-  // A queue that drains at the usual capacity shows only that too much was sent.
+  // A queue that drains at the usual capacity results from sending too much, and is no stall.
   if (const double capacity = std::max(capacity_, sample.burst_rate);
       capacity == 0 || sample.delivery_rate < kCapacityDropShare * capacity) {
     stalls_.record_queue_delay(sample.queue_delay - polling_error_, previous_send_time_);

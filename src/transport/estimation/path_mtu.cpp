@@ -8,10 +8,11 @@ namespace {
 // After an outage, the datagrams in flight usually disprove a black hole within this time.
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr Duration kSmallProbeInterval = 250ms;
-// A datagram that fits an MTU of 576 bytes serves as a small probe. Its loss has other causes.
+// A datagram that fits an MTU of 576 bytes serves as a small probe: its size cannot cause its loss.
 constexpr std::size_t kMaxSmallProbeBytes = 548;
-// The failed probes that lower a size above the base to the base, the base to the minimum, and
-// that end the session. Loss that ignores the size fails at most half of the probes that count.
+// The numbers of failed probes that lower a size above the base to the base, that lower the base to
+// the minimum, and that end the session. Size-independent loss fails at most half of the counted
+// probes.
 constexpr int kLargeSizeFailureCount = 1;
 constexpr int kBaseSizeFailureCount = 2;
 constexpr int kMinSizeFailureCount = 24;
@@ -43,7 +44,7 @@ void PathMtu::record_send(PacketNumber number, std::size_t size, TimePoint now) 
   has_large_payloads_ = has_large_payloads_ || 2 * size > kDatagramSizes[size_index_];
   const SentDatagram sent{static_cast<std::uint16_t>(number), static_cast<std::uint16_t>(size),
                           to_report_time(now)};
-  // The shards of a snapshot have one size, and an outage takes them all, so they count as one.
+  // A snapshot's shards have one size and are lost together in an outage, so only one is logged.
   if (log_count_ == kLogCapacity ||
       (log_count_ > 0 && get_log_entry(log_count_ - 1U).time == sent.time &&
        get_log_entry(log_count_ - 1U).size >= sent.size)) {
@@ -109,7 +110,7 @@ void PathMtu::resolve_probe(const LinkReport& report, TimePoint now) {
     }
     return;
   }
-  // Without the small datagram, the loss says nothing about the size.
+  // The probe's loss indicates a size limit only if the small datagram after it has arrived.
   const bool is_size_refused = has_arrived(report, probe.number + 1);
   if (probe.size_index > size_index_) {
     search_time_ = now + kSearchPauses[search_failure_count_];

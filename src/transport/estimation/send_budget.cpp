@@ -26,7 +26,7 @@ constexpr double kOverrunFactor = 3;
 constexpr double kOverflowDecrease = 0.7;  // Per sample.
 // The share of the measured capacity at which the rate settles.
 constexpr double kCapacityShare = 0.95;
-// The share of the capacity that snapshots plan for. A queue shows a round trip too late.
+// Snapshots use only this fraction of the capacity, because a queue is detected a round trip late.
 constexpr double kUsableShare = 0.9;
 constexpr double kNearCapacityShare = 0.7;
 constexpr double kUnmeasuredCapacityGrowth = 0.002;  // Per sample.
@@ -95,8 +95,9 @@ void SendBudget::handle_sample(const LinkSample& sample, LinkEstimator& estimato
   }
   update_capacity(sample);
   if (event_load_ == EventLoad::kTail && capacity_ < kInitialRate && is_near_capacity(sample)) {
-    // Shards that are paced at a higher rate would overflow a short queue. The gaps of a faster
-    // link are mostly jitter, and would hold back its bursts of events.
+    // Pacing shards above the capacity would overflow a short queue. This applies only to slow
+    // links: on a fast one the measured gaps are mostly jitter, and the cap would delay bursts of
+    // events.
     rate_ = std::min(rate_, capacity_);
   }
   estimator.set_capacity(capacity_);
@@ -114,14 +115,15 @@ bool SendBudget::is_near_capacity(const LinkSample& sample) const {
 
 void SendBudget::update_capacity(const LinkSample& sample) {
   if (sample.burst_rate == 0) {
-    // Snapshots of one shard measure nothing, and the link may have become faster.
+    // Snapshots of one shard give no capacity sample, so let the estimate grow in case the link is
+    // faster.
     if (is_near_capacity(sample)) {
       capacity_ *= 1 + kUnmeasuredCapacityGrowth;
     }
   } else if (capacity_ == 0) {
     capacity_ = sample.burst_rate;
   } else {
-    // The noise is in the gaps, so it is their mean that counts.
+    // A harmonic mean, because the noise is in the gaps between shards, and not in the rates.
     capacity_ = 1 / std::lerp(1 / capacity_, 1 / sample.burst_rate, kCapacityWeight);
   }
 }
