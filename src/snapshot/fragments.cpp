@@ -48,7 +48,8 @@ void write_shard(ByteSpan payload, const ShardLayout& layout, std::size_t index,
   check(is_valid_shard(layout, index, output.size()) && payload.size() == layout.payload_size,
         "the payload, index or output does not match the shard layout");
   const ByteSpan data = slice_payload(payload, output.size(), index);
-  std::fill(std::ranges::copy(data, output.begin()).out, output.end(), std::byte{0});
+  // Unlike ranges::copy, this is a memmove.
+  std::fill(std::copy(data.begin(), data.end(), output.begin()), output.end(), std::byte{0});
   if (index < layout.data_count) {
     return;
   }

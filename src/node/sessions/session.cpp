@@ -81,6 +81,14 @@ void Session::prefetch() const {
   prefetch_bytes(this, sizeof(Session) - LinkEstimator::kSentLogBytes);
 }
 
+void Session::prefetch_for_frame() const {
+  prefetch_bytes(this, 1);
+  prefetch_object(inputs_);
+  prefetch_object(events_);
+  prefetch_object(ending_);
+  link_.get_estimator().prefetch_round_trip_time();
+}
+
 void Session::prefetch_for_receive(std::size_t datagram_size) const {
   link_.get_cipher().prefetch_for_open(datagram_size);
   link_.get_estimator().prefetch_sent_log();

@@ -11,7 +11,7 @@ namespace tickwire {
 struct TickUpdate {
   Tick tick = 0;
   InputSequence applied_input = 0;
-  SendPlan plan;
+  const SendPlan& plan;
   ByteSpan snapshot;
 };
 
@@ -27,6 +27,8 @@ class Session {
   // points to and the loop uses.
   void prefetch() const;
   void prefetch_for_receive(std::size_t datagram_size) const;
+  // The first step for `take_inputs`, which needs only a few fields.
+  void prefetch_for_frame() const;
   void prefetch_inputs() const { inputs_.prefetch_entries(); }
   void prefetch_for_plan() const { policy_.prefetch_chain(); }
   void prefetch_for_send() const;

@@ -256,14 +256,20 @@ void SessionTable::send_reply(JoinRequest& request, DisconnectReason refusal) {
 }
 
 void SessionTable::fill_frame(Frame& frame, TimePoint now) {
-  for (const Seat& seat : context_.seats.get_seats().first(sessions_.size())) {
-    prefetch_bytes(&seat, 1);
+  for (std::size_t index = 0; index < sessions_.size(); ++index) {
+    prefetch_bytes(&context_.seats.get_seats()[index], 1);
+    if (sessions_[index]) {
+      sessions_[index]->prefetch_for_frame();
+    }
+  }
+  for (const std::unique_ptr<Session>& session : sessions_) {
+    if (session) {
+      session->prefetch_inputs();
+    }
   }
   add_joins(frame);
   for (std::size_t index = 0; index < sessions_.size(); ++index) {
     const auto player = static_cast<PlayerIndex>(index);
-    prefetch_ahead(get_sessions(), index,
-                   [&](std::size_t next) { sessions_[next]->prefetch_inputs(); });
     if (!context_.seats.is_occupied(player) || has_seat_change(frame, player)) {
       continue;
     }

@@ -64,20 +64,16 @@ void UpdateQueue::encode_batch(Batch& batch) {
   }
 }
 
-std::optional<TickUpdate> UpdateQueue::select_update(std::size_t player, Tick join_tick,
-                                                     std::size_t batch_count) const {
-  std::optional<TickUpdate> update;
+const UpdateQueue::Batch* UpdateQueue::select_batch(std::size_t player, Tick join_tick,
+                                                    std::size_t batch_count) const {
+  const Batch* selected = nullptr;
   for (const Batch& batch : std::span(batches_).first(batch_count)) {
-    if (batch.tick < join_tick) {
-      continue;
-    }
-    const Entry& entry = batch.entries[player];
-    if (entry.plan.snapshot || !update || !update->plan.snapshot) {
-      update = {batch.tick, entry.applied_input, entry.plan,
-                std::span(batch.payloads).subspan(entry.offset, entry.size)};
+    if (batch.tick >= join_tick && (selected == nullptr || batch.entries[player].plan.snapshot ||
+                                    !selected->entries[player].plan.snapshot)) {
+      selected = &batch;
     }
   }
-  return update;
+  return selected;
 }
 
 bool UpdateQueue::release_ticks(TimePoint now) {
@@ -101,13 +97,22 @@ bool UpdateQueue::release_ticks(TimePoint now) {
 
 void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
   const auto sessions = table_.get_sessions();
+  const Batch& newest = batches_[count - 1];
+  prefetch_elements(newest.entries);
   for (std::size_t player = 0; player < sessions.size(); ++player) {
-    prefetch_ahead(sessions, player,
-                   [&](std::size_t next) { sessions[next]->prefetch_for_send(); });
-    if (Session* const session = sessions[player].get()) {
-      if (const auto update = select_update(player, session->get_join_tick(), count)) {
-        session->send_update(*update, now);
+    prefetch_ahead(sessions, player, [&](std::size_t next) {
+      sessions[next]->prefetch_for_send();
+      if (next < newest.entries.size()) {
+        const ByteSpan snapshot = newest.get_snapshot(next);
+        prefetch_bytes(snapshot.data(), std::min(snapshot.size(), kMaxDatagramBytes));
       }
+    });
+    Session* const session = sessions[player].get();
+    if (const Batch* const batch =
+            session != nullptr ? select_batch(player, session->get_join_tick(), count) : nullptr) {
+      const Entry& entry = batch->entries[player];
+      session->send_update(
+          {batch->tick, entry.applied_input, entry.plan, batch->get_snapshot(player)}, now);
     }
   }
   const auto waiting = std::span(batches_).first(batch_count_);

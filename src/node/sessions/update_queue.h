@@ -26,16 +26,20 @@ class UpdateQueue {
     std::size_t size = 0;
   };
   struct Batch {
+    [[nodiscard]] ByteSpan get_snapshot(std::size_t player) const {
+      return std::span(payloads).subspan(entries[player].offset, entries[player].size);
+    }
+
     Tick tick = 0;
     std::vector<Entry> entries;  // By PlayerIndex.
     Bytes payloads;
   };
 
   void encode_batch(Batch& batch);
-  // Returns the update of `player` from the newest of the first `batch_count` batches that has a
-  // snapshot for it, and otherwise from the newest. Nullopt if all precede its session.
-  [[nodiscard]] std::optional<TickUpdate> select_update(std::size_t player, Tick join_tick,
-                                                        std::size_t batch_count) const;
+  // Returns the newest of the first `batch_count` batches that has a snapshot for `player`, and
+  // otherwise the newest. Null if all precede its session.
+  [[nodiscard]] const Batch* select_batch(std::size_t player, Tick join_tick,
+                                          std::size_t batch_count) const;
   // Sends one update for the oldest `count` batches, and removes them.
   void send_batches(std::size_t count, TimePoint now);
 

@@ -52,6 +52,7 @@ class LinkEstimator {
     prefetch_bytes(&get_sent(newest_reported_ + 4), 1);
     prefetch_bytes(&get_sent(newest_sent_ + 1), 1);
   }
+  void prefetch_round_trip_time() const { prefetch_object(round_trip_time_); }
   // Tells whether the link carries all that the server wants to send.
   void set_has_spare_capacity(bool has_room) { has_spare_capacity_ = has_room; }
   // Tells the usual capacity of the link in bytes per second, or 0 if it is unknown.
