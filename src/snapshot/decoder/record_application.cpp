@@ -6,7 +6,7 @@
 #define HWY_TARGET_INCLUDE "snapshot/decoder/record_application.cpp"
 #include <hwy/foreach_target.h>
 
-#include "world/simd-inl.h"
+#include "snapshot/kernels/motion-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
@@ -82,25 +82,6 @@ HWY_INLINE bool store_generations(const SymbolBatch& batch, World& view) {
     is_valid &= generation != 0;
   }
   return is_valid;
-}
-
-// The vector form of Motion::compute_travel.
-HWY_INLINE UnsignedVector compute_travels(const Motion& motion, UnsignedVector velocities,
-                                          UnsignedVector ages) {
-  if (HWY_LIKELY(motion.shift == 0)) {
-    return (velocities * ages +
-            broadcast(motion.acceleration) * hn::ShiftRight<1>(ages * ages + ages)) *
-           broadcast(static_cast<Word>(motion.multiplier));
-  }
-  std::array<std::int32_t, 16> lanes;
-  std::array<std::int32_t, 16> lane_ages;
-  store_words(velocities, lanes.data());
-  store_words(ages, lane_ages.data());
-  for (std::size_t lane = 0; lane < hn::Lanes(UnsignedTag()); ++lane) {
-    lanes[lane] = static_cast<std::int32_t>(
-        motion.compute_travel(static_cast<Word>(lanes[lane]), static_cast<Word>(lane_ages[lane])));
-  }
-  return load_words(lanes.data());
 }
 
 // What a spawn record is relative to.

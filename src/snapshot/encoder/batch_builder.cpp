@@ -9,6 +9,7 @@
 #include <hwy/foreach_target.h>
 
 #include "snapshot/kernels/bit_list-inl.h"
+#include "snapshot/kernels/motion-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
@@ -80,14 +81,16 @@ void subtract_motion(Motion motion, Word velocity_mask, Word age, std::size_t sl
                      const std::int32_t* position_changes,
                      std::int32_t* HWY_RESTRICT velocity_residuals,
                      std::int32_t* HWY_RESTRICT position_residuals) {
-  for (std::size_t slot = 0; slot < slot_count; ++slot) {
-    const auto velocity_change = static_cast<Word>(velocity_changes[slot]);
-    const Word old_velocity =
-        (static_cast<Word>(velocities[slot]) - velocity_change) & velocity_mask;
-    velocity_residuals[slot] =
-        extend_sign(velocity_change - motion.acceleration * age, velocity_mask);
-    position_residuals[slot] = static_cast<std::int32_t>(static_cast<Word>(position_changes[slot]) -
-                                                         motion.compute_travel(old_velocity, age));
+  const UnsignedVector predicted_change = broadcast(motion.acceleration * age);
+  for (std::size_t slot = 0; slot < slot_count; slot += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector change = load_words(velocity_changes + slot);
+    const UnsignedVector old_velocity =
+        (load_words(velocities + slot) - change) & broadcast(velocity_mask);
+    store_words(extend_lane_signs(change - predicted_change, std::countl_zero(velocity_mask)),
+                velocity_residuals + slot);
+    store_words(
+        load_words(position_changes + slot) - compute_travels(motion, old_velocity, broadcast(age)),
+        position_residuals + slot);
   }
 }
 
@@ -120,12 +123,13 @@ void compute_velocity_regressors(const RecordBatch& batch, const ValueSource& so
 void extrapolate_spawns(std::size_t row_count, Motion motion, const std::int32_t* ages,
                         std::int32_t* HWY_RESTRICT positions,
                         std::int32_t* HWY_RESTRICT velocities) {
-  for (std::size_t row = 0; row < row_count; ++row) {
-    const auto age = static_cast<Word>(ages[row]);
-    const Word velocity = static_cast<Word>(velocities[row]) - motion.acceleration * age;
-    velocities[row] = static_cast<std::int32_t>(velocity);
-    positions[row] = static_cast<std::int32_t>(static_cast<Word>(positions[row]) -
-                                               motion.compute_travel(velocity, age));
+  for (std::size_t row = 0; row < row_count; row += hn::Lanes(UnsignedTag())) {
+    const UnsignedVector age = load_words(ages + row);
+    const UnsignedVector velocity =
+        load_words(velocities + row) - broadcast(motion.acceleration) * age;
+    store_words(velocity, velocities + row);
+    store_words(load_words(positions + row) - compute_travels(motion, velocity, age),
+                positions + row);
   }
 }
 
