@@ -5,8 +5,9 @@
 #include <netinet/ip6.h>
 #include <netinet/udp.h>
 
-#include <algorithm>
 #include <cstring>
+
+#include "runtime/network/xdp/internet_checksum.h"
 
 namespace tickwire {
 namespace {
@@ -25,21 +26,6 @@ Value load_value(ByteSpan bytes, std::size_t offset) {
 template <class Value>
 void store_value(std::span<std::byte> bytes, std::size_t offset, const Value& value) {
   std::memcpy(bytes.data() + offset, &value, sizeof value);
-}
-
-// The ones' complement sum of RFC 1071, in network byte order.
-std::uint16_t sum_words(ByteSpan bytes, std::uint64_t sum = 0) {
-  const std::size_t word_count = bytes.size() / 4;
-  for (std::size_t index = 0; index < word_count; ++index) {
-    sum += load_value<std::uint32_t>(bytes, 4 * index);
-  }
-  std::array<std::byte, 4> tail{};
-  std::ranges::copy(bytes.subspan(4 * word_count), tail.begin());
-  sum += load_value<std::uint32_t>(tail, 0);
-  while (sum > 0xffff) {
-    sum = (sum & 0xffff) + (sum >> 16);
-  }
-  return sum;
 }
 
 bool is_ipv4_frame(ByteSpan frame) {

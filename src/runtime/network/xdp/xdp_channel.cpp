@@ -4,12 +4,15 @@
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <xdp/xsk.h>
 
 #include <thread>
 
 #include "common/error.h"
+#include "common/prefetch.h"
 #include "runtime/network/xdp/route_cache.h"
+#include "runtime/system/heap_maintainer.h"
 
 namespace tickwire {
 namespace {
@@ -18,12 +21,15 @@ constexpr std::uint32_t kFrameBytes = 2048;
 // Frames for each direction.
 constexpr std::uint32_t kRingSize = 2048;
 constexpr std::uint32_t kReceiveBatchCapacity = 64;
+// A free frame has left the cache since its last use, so it is prefetched this many frames ahead.
+constexpr int kFramePrefetchDistance = 2;
+constexpr std::uint32_t kMaxFrameBytes = kEthernetHeaderBytes + 1500;
 // The kernel releases the queue of a process that has ended asynchronously.
 constexpr Duration kBindTimeout = 2s;
 constexpr Duration kBindRetryInterval = 10ms;
 
 // The memory that the kernel and the process share. It must be aligned to a page.
-struct alignas(65536) FrameMemory {
+struct alignas(kHugePageBytes) FrameMemory {
   std::array<std::byte, std::size_t{2} * kRingSize * kFrameBytes> bytes;
 };
 
@@ -38,6 +44,8 @@ struct XdpSocket {
   }
 
   Status register_memory() {
+    // Registration pins the pages, and they cannot be converted afterwards.
+    madvise(memory.get(), sizeof *memory, MADV_HUGEPAGE);
     // The kernel publishes a received frame before it consumes the fill entry, so a fill ring with
     // one entry per frame could appear full.
     const xsk_umem_config config{
@@ -75,7 +83,7 @@ struct XdpSocket {
     return std::span(memory->bytes).subspan(descriptor.addr, descriptor.len);
   }
 
-  std::unique_ptr<FrameMemory> memory = std::make_unique<FrameMemory>();
+  std::unique_ptr<FrameMemory> memory = std::make_unique_for_overwrite<FrameMemory>();
   xsk_umem* umem = nullptr;
   xsk_socket* socket = nullptr;
   xsk_ring_prod fill_ring{};
@@ -138,6 +146,10 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
     const std::uint32_t count =
         xsk_ring_cons__peek(&xdp_.receive_ring, kReceiveBatchCapacity, &ring_index);
     for (std::uint32_t index = 0; index < count; ++index) {
+      prefetch_elements(
+          xdp_.get_frame(*xsk_ring_cons__rx_desc(&xdp_.receive_ring, ring_index + index)));
+    }
+    for (std::uint32_t index = 0; index < count; ++index) {
       const xdp_desc& frame = *xsk_ring_cons__rx_desc(&xdp_.receive_ring, ring_index + index);
       received_addresses_.push_back(frame.addr);
       if (const std::optional<ReceivedDatagram> datagram = parse_frame(xdp_.get_frame(frame))) {
@@ -189,21 +201,33 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
         header_bytes + size > kEthernetHeaderBytes + route->mtu) {
       return fallback_.get_sink().select_source(local_ip_).add_datagram(destination, size);
     }
+    finish_last_frame();
     pending_frames_.push_back(
         {.addr = free_addresses_.back(), .len = static_cast<std::uint32_t>(header_bytes + size)});
     free_addresses_.pop_back();
+    if (free_addresses_.size() >= kFramePrefetchDistance) {
+      prefetch_elements(xdp_.get_frame(
+          {.addr = free_addresses_.end()[-kFramePrefetchDistance], .len = kMaxFrameBytes}));
+    }
     pending_byte_count_ += size;
     const std::span<std::byte> frame = xdp_.get_frame(pending_frames_.back());
     write_frame_headers(frame, *route, bind_address_.port, destination);
     return frame.subspan(header_bytes);
   }
 
+  // Call once the caller of `add_datagram` has filled the frame, and while it is still cached.
+  void finish_last_frame() {
+    if (!pending_frames_.empty()) {
+      write_udp_checksum(xdp_.get_frame(pending_frames_.back()));
+    }
+  }
+
   void submit_frames() {
+    finish_last_frame();
     std::uint32_t ring_index = 0;
     check(xsk_ring_prod__reserve(&xdp_.send_ring, pending_frames_.size(), &ring_index) != 0,
           "the AF_XDP send ring has fewer entries than there are frames");
     for (const xdp_desc& frame : pending_frames_) {
-      write_udp_checksum(xdp_.get_frame(frame));
       *xsk_ring_prod__tx_desc(&xdp_.send_ring, ring_index++) = frame;
     }
     xsk_ring_prod__submit(&xdp_.send_ring, pending_frames_.size());
