@@ -87,5 +87,5 @@ At 48 matches on four cores, a real match tick now takes 1,280 us, and the costs
 1 ms per checkpoint, which are now the simulator's costs. With an earlier set of the same total, `overload` had the real
 load of 0.36 before its storm, where the old costs gave 0.44.
 
-The changed timing failed `ThinLinkScenarioTest.SlowJoinsCauseNoHandover`. That was [a fault of the product](thin-links.md#failovers-and-joins)
+The changed timing failed `LowRateLinkScenarioTest.SlowJoinsCauseNoHandover`. That was [a fault of the product](thin-links.md#failovers-and-joins)
 at either set of costs, and was fixed first.

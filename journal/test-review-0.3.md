@@ -35,7 +35,7 @@ except for the at most 1.5% that become overload scenarios.
 
 | Test | Verdict | Outcome |
 | --- | --- | --- |
-| `EvidenceExpiresWithoutSamples`, removed | Loosening that hid a fault. A slow worker without replicas has no peer to probe, so it stayed slow until its next match. | Fixed and restored. |
+| `SlownessScoreExpiresWithoutSamples`, removed | Loosening that hid a fault. A slow worker without replicas has no peer to probe, so it stayed slow until its next match. | Fixed and restored. |
 | `RecoveryIsQuickAndIsRemembered`, 13 samples instead of 6 | Loosening. | The threshold is changed and 6 restored. `ThrottledMachineHandsOver` still holds its 2 s on 200 seeds. |
 | `LinkTooSlowForTwentySnapshots…`, 5,000 ms instead of 1,500 on a link half as fast | Loosening, and not needed. The old link is now held to 300 ms. | 1,500 ms restored. |
 | `PauseOfTheProcessIsNotLoad`, `CreationWaitsForTheCostsOfAWaveOfJoinsToPass`, `PassiveStandbyOfAHeavyGameStaysPassive`, and two takeover tests of `PassiveStandbyTest` | Removed or replaced by other workloads, although they still pass. | Restored under new names, with the old workloads and limits. |

@@ -203,7 +203,7 @@ TEST_F(CApiTest, ACommandComesBackAsAnEventAndTheEndHasAReason) {
   EXPECT_STREQ(player.get_state().disconnect_reason, "match_ended");
 }
 
-TEST_F(CApiTest, PredictionWritesEveryKindOfFieldAndLearnsTheFateOfItsSpawns) {
+TEST_F(CApiTest, PredictionWritesEveryKindOfFieldAndResolvesItsSpawns) {
   play(500ms);
   const tw_field text = find_field("sign", "text");
   const tw_field author = find_field("sign", "author");

@@ -45,7 +45,7 @@ TEST_F(ShardMeterTest, GapsBetweenBurstsGiveNoBurstRate) {
   EXPECT_NEAR(receive_payloads(10, 3, 3).burst_rate * kBurstRateUnit, 122'800, 500);
 }
 
-TEST_F(ShardMeterTest, OverflowIsForgottenWhileSnapshotsFitOneDatagram) {
+TEST_F(ShardMeterTest, OverflowIsClearedWhileSnapshotsFitOneDatagram) {
   ASSERT_GT(receive_payloads(10, 10, 4).shard_loss_rate, 0.4 * 256);
   EXPECT_LE(receive_payloads(60, 1, 1).shard_loss_rate, 0.15 * 256);
 }

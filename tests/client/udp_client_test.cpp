@@ -104,7 +104,7 @@ class UdpClientTest : public testing::TestWithParam<const char*> {
   Address unreachable_address;
 };
 
-TEST_P(UdpClientTest, PlaysThroughAnAddedLinkAndGivesUpItsSeatWhenDestroyed) {
+TEST_P(UdpClientTest, PlaysThroughAnAddedLinkAndReleasesItsSeatWhenDestroyed) {
   {
     UdpClient client = *UdpClient::connect(options, token, test::make_clean_link(80));
     ASSERT_TRUE(play_ten_inputs(client));

@@ -55,7 +55,7 @@ TEST_F(MonitoringTest, EveryAlertFiresInItsTestAndHasARunbookEntry) {
   EXPECT_THAT(find_all(*read_file(test_file), "alertname=\"(\\w+)"), testing::IsSupersetOf(alerts));
 }
 
-TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndNoticesAFullDisk) {
+TEST_F(MonitoringTest, PrometheusFindsEverySeriesOfTheAlertsAndDetectsAFullDisk) {
   start_cluster({.node_count = 3, .enable_fault_injection = true});
   start_prometheus();
   const std::size_t primary = get_node_index(create_match(0, "secret-match-id").primary);

@@ -52,7 +52,7 @@ TEST_F(OperationsTest, SigtermMovesTheMatchAndThenExits) {
   EXPECT_NE(get_node_index(match.primary), primary);
 }
 
-TEST_F(OperationsTest, NodeWithAStuckWorkerFailsItsHealthCheckAndExitsByItself) {
+TEST_F(OperationsTest, NodeWithAStalledWorkerFailsItsHealthCheckAndExitsByItself) {
   allow_abrupt_exit();
   start_cluster({.node_count = 3,
                  .enable_fault_injection = true,

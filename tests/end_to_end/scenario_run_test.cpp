@@ -211,7 +211,7 @@ TEST_F(ScenarioRunTest, BotsReportDivergedStandbysOfAnExternalCluster) {
       testing::Contains(HasSubstr("standbys diverged on node")));
 }
 
-TEST_F(ScenarioRunTest, ExitStatusTellsBadInputFromAFailedCheck) {
+TEST_F(ScenarioRunTest, ExitStatusDistinguishesBadInputFromAFailedCheck) {
   const std::string file = directory->get_path() / "small.toml";
   ASSERT_TRUE(write_private_file(file, kSmallScenario).is_ok());
   const auto run_with = [&](const std::string& flag) {

@@ -71,7 +71,7 @@ TEST_F(TlsTest, EtcdAndItsClientVerifyEachOther) {
   EXPECT_FALSE(can_read_status(get_tls("other-ca", "client")));
 }
 
-TEST_F(TlsTest, NodeListsItsRecordInEtcdOverHttpsAndSpeaksNoPlainHttp) {
+TEST_F(TlsTest, NodeListsItsRecordInEtcdOverHttpsAndRefusesPlainHttp) {
   start_node();
 
   EXPECT_THAT(run_command({kTestServer, "status", "--api-url", api_url, "--key-directory",

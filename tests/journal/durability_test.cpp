@@ -72,7 +72,7 @@ TEST_F(JournalTest, RecordsOfAFailedSyncAreWrittenAgain) {
   EXPECT_EQ(read_last_tick(), 10U);
 }
 
-TEST_F(JournalTest, WriterOpensOnAFullDiskAndNoticesTheRecovery) {
+TEST_F(JournalTest, WriterOpensOnAFullDiskAndDetectsTheRecovery) {
   node.get_disk().set_full(true);
   node.restart();
   EXPECT_FALSE(node.get_writer().is_healthy());

@@ -69,7 +69,7 @@ TEST_F(FailoverJournalTest, ExportPrefersTheLaterTermToTheLongerLogAndIgnoresASt
   EXPECT_THAT(corruptions, IsEmpty());
 }
 
-TEST_F(FailoverJournalTest, TailOfADeposedPrimaryIsUnconfirmed) {
+TEST_F(FailoverJournalTest, TailOfAReplacedPrimaryIsUnconfirmed) {
   const MatchExport output = export_disks({&node.get_disk(), stale_disk.get()});
   EXPECT_EQ(output.summary.position, (LogPosition{1, 40}));
   EXPECT_EQ(output.summary.saved_tick, 20U);

@@ -101,7 +101,7 @@ TEST(MatchTest, RejoinKeepsTheSeatAndItsInputSequence) {
               ElementsAre("reconnect 0", "missing 0", "step 0"));
 }
 
-TEST(MatchTest, UsedTokenIsForgottenOnlyLongAfterItsExpiry) {
+TEST(MatchTest, UsedTokenIsEvictedOnlyLongAfterItsExpiry) {
   SeatTable seats(1, 0);
   const WallTime start(1000h);
   const auto present_token = [&](std::uint8_t id, WallTime now) {

@@ -151,7 +151,7 @@ TEST_F(AbortTest, AcknowledgementDoesNotDeleteEventsThatTheBackendCouldNotRead) 
   EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), 0);
 }
 
-TEST_F(AbortTest, NodesThatWereCutOffThemselvesAbortNothingWhenTheyReturn) {
+TEST_F(AbortTest, NodesThatWereIsolatedThemselvesAbortNothingWhenTheyReturn) {
   start_playing({.cluster = {.node_count = 5}});
   const auto set_other_conditions = [&](const NodeConditions& conditions) {
     for (int index = 0; index < cluster->get_node_count(); ++index) {

@@ -173,7 +173,7 @@ TEST_F(ArchiveTest, DrainedHoldersHandTheirCopiesOver) {
   expect_complete_archive();
 }
 
-TEST_F(ArchiveTest, HolderThatCannotHandItsCopyOverSaysSoWhenItStops) {
+TEST_F(ArchiveTest, HolderThatCannotHandItsCopyOverReportsItWhenItStops) {
   play_match({.cluster = {.node_count = 3}});
   end_match();
   cluster->get_node(1).kill();
@@ -215,7 +215,7 @@ TEST_F(ArchiveTest, MissingRecordIsRestoredFromTheCopies) {
   EXPECT_EQ(expect_complete_archive().result, "joins=0 inputs=0");
 }
 
-TEST_F(ArchiveTest, CopyOfADeposedPrimaryIsNeverTheResult) {
+TEST_F(ArchiveTest, CopyOfAReplacedPrimaryIsNeverTheResult) {
   play_match();
   // The primary journals half a second of ticks that no standby receives.
   SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
@@ -476,7 +476,7 @@ TEST_F(ExpiredRecordTest, RecordRestoredFromAPartialCopyEndsOnceTheCompleteOneRe
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
-TEST_F(ArchiveTest, CopyOfAMatchThatWentOnWithoutTheNodeIsDeleted) {
+TEST_F(ArchiveTest, CopyOfAMatchThatContinuedWithoutTheNodeIsDeleted) {
   play_match();
   SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
   primary.kill();

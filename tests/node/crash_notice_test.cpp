@@ -48,7 +48,7 @@ class CrashNoticeTest : public testing::Test {
   GameDefinition game_ = make_test_game();
 };
 
-TEST_F(CrashNoticeTest, BlamesAPlayerOnlyForAnInputThatIsStillToCome) {
+TEST_F(CrashNoticeTest, AttributesACrashOnlyToAPendingInput) {
   const CrashNoticeBytes notice = crash_match_of("player");
   const std::unique_ptr<Match> successor = create_match("player");
   const CrashCause cause = find_crash_cause(notice, successor->get_seat_table());
@@ -58,7 +58,7 @@ TEST_F(CrashNoticeTest, BlamesAPlayerOnlyForAnInputThatIsStillToCome) {
   EXPECT_EQ(find_crash_cause(notice, successor->get_seat_table()).kind, Kind::kUnrelated);
 }
 
-TEST_F(CrashNoticeTest, DoesNotBlameAnotherHolderOfTheSeat) {
+TEST_F(CrashNoticeTest, DoesNotAttributeACrashToAnotherHolderOfTheSeat) {
   const std::unique_ptr<Match> successor = create_match("other");
   EXPECT_EQ(find_crash_cause(crash_match_of("player"), successor->get_seat_table()).kind,
             Kind::kUnknown);

@@ -14,7 +14,7 @@ Duration run_event_tick(EventHold& hold, TimePoint& now, Duration save_delay) {
   return wait;
 }
 
-TEST(EventHoldTest, StuckDiskDelaysOnlyTheFirstTick) {
+TEST(EventHoldTest, StalledDiskDelaysOnlyTheFirstTick) {
   EventHold hold;
   const TimePoint start{1s};
   EXPECT_EQ(hold.get_release_time(true, start), start + EventHold::kMaxHold);

@@ -162,7 +162,7 @@ class OneStandbyTest : public FailoverTest {
   }
 };
 
-TEST_F(OneStandbyTest, StandbyThatWasListedWithoutItsKnowledgeTakesOver) {
+TEST_F(OneStandbyTest, StandbyThatWasListedWithoutNotificationTakesOver) {
   start_replacing_standby(4, /*waits_for_proposal=*/true);
   get_node(match.primary).set_conditions({.blocks_cluster_input = true});
   EXPECT_TRUE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 1; }, 1500ms));

@@ -92,7 +92,7 @@ TEST_F(LostRecordTest, StandbysAbortAMatchThatHasLostItsPrimaryToo) {
   EXPECT_THAT(result.missing_nodes, testing::ElementsAre(match.primary.worker.node));
 }
 
-TEST_F(LostRecordTest, DeposedPrimaryDoesNotRestoreItsTerm) {
+TEST_F(LostRecordTest, ReplacedPrimaryDoesNotRestoreItsTerm) {
   get_primary().set_conditions({.blocks_cluster_input = true, .blocks_cluster_output = true});
   cluster->run_for(1s);
   const MatchConfig successor = read_record();

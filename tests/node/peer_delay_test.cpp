@@ -61,7 +61,7 @@ TEST_F(PeerDelayTest, SlowPeerIsNoQueueWithOrWithoutOtherPeers) {
   EXPECT_FALSE(delay.was_slow_recently(now));
 }
 
-TEST_F(PeerDelayTest, SilentPeerIsNotBlamedWhileTheOthersAreLate) {
+TEST_F(PeerDelayTest, SilentPeerIsNotReportedWhileTheOthersAreLate) {
   send_frames(1s, {2ms, 2ms});
   send_frames(100ms, {2ms});
   EXPECT_FALSE(delay.has_queue(now));
@@ -173,7 +173,7 @@ TEST_F(PeerDelayTest, RecoveryIsQuickAndIsRemembered) {
   EXPECT_FALSE(delay.was_slow_recently(now + 16s));
 }
 
-TEST_F(PeerDelayTest, EvidenceExpiresWithoutSamples) {
+TEST_F(PeerDelayTest, SlownessScoreExpiresWithoutSamples) {
   add_probes(100, 40ms, 1ms);
   delay.update(now += 2s);
   EXPECT_FALSE(delay.is_slow());

@@ -214,7 +214,7 @@ TEST_F(PlacementTest, BurstOnAColdClusterDoesNotOvershootWithAHeavyGame) {
   EXPECT_EQ(count_events(NodeEventKind::kScheduleReset), 0);
 }
 
-TEST_F(PlacementTest, BurstOnAWarmClusterLeavesRoomForStandbys) {
+TEST_F(PlacementTest, BurstOnAWarmClusterLeavesCapacityForStandbys) {
   // At the minimum rate a full match takes 6% of a worker, a tenth of it for its standbys.
   start_cluster({.cluster = {.node_count = 3}, .extra_tick_cost = 440us});
   create_match("first");

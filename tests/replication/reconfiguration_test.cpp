@@ -7,7 +7,7 @@ namespace {
 using enum ReplicaEventKind;
 
 // Pitfall: a stopped standby stalls the primary, or makes its buffer grow.
-TEST(ReconfigurationTest, BusyPrimaryDelaysOnlyTheReplacementOfOneOfTwoStandbys) {
+TEST(ReconfigurationTest, LoadedPrimaryDelaysOnlyTheReplacementOfOneOfTwoStandbys) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});
     match.get_primary().replica.set_rank(StandbyRank::of_load(0.5));
@@ -115,7 +115,7 @@ TEST(ReconfigurationTest, StandbyThatLagsOnDiskOrInSimulationIsReplaced) {
   EXPECT_LT(match.max_release_gap, kUnnoticeableGap);
 }
 
-TEST(ReconfigurationTest, StandbysAreKeptIfEveryDiskIsStuck) {
+TEST(ReconfigurationTest, StandbysAreKeptIfEveryDiskIsStalled) {
   RunningMatch match;
   for (TestMachine& machine : match.machines) {
     machine.fsync_time = 1h;
@@ -226,7 +226,7 @@ TEST(HandoverTest, RequestExchangesThePrimaryWithTheNamedStandby) {
   }
 }
 
-TEST(HandoverTest, RequestLapsesAtItsDeadline) {
+TEST(HandoverTest, RequestExpiresAtItsDeadline) {
   RunningMatch match;
   match.is_store_up = false;
   match.run_for(100ms);
@@ -371,7 +371,7 @@ TEST(HandoverTest, MatchThatIsCreatedOnALeavingWorkerMovesAway) {
   EXPECT_NE(cluster.get_standby_machine(1), 0);
 }
 
-TEST(HandoverTest, StuckDiskCausesAHandoverOnlyIfEventsAreNotSaved) {
+TEST(HandoverTest, StalledDiskCausesAHandoverOnlyIfEventsAreNotSaved) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});
     match.machines[0].fsync_time = 1h;

@@ -39,7 +39,7 @@ TEST(CreationTest, CreatorRecognisesItsOwnWriteAfterALostResponse) {
   EXPECT_TRUE(cluster.discard_reasons.empty());
 }
 
-TEST(CreationTest, BusyWorkersRefuseTheMatchAndItsFirstStandbyIsDismissed) {
+TEST(CreationTest, FullWorkersRefuseTheMatchAndItsFirstStandbyIsRemoved) {
   ReplicaCluster cluster({});
   cluster.create_match();
   cluster.are_workers_full = true;

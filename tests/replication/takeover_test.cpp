@@ -147,7 +147,7 @@ TEST(TakeoverTest, PausedPrimaryReleasesNothingAndDiscardsItselfWithoutTheStore)
   EXPECT_TRUE(match.is_steady());
 }
 
-TEST(TakeoverTest, CutOffPrimaryDiscardsItselfOnceItReachesOnlyTheStore) {
+TEST(TakeoverTest, IsolatedPrimaryDiscardsItselfOnceItReachesOnlyTheStore) {
   RunningMatch match;
   match.isolate_machine(0, true);
   match.run_for(3s);
@@ -157,7 +157,7 @@ TEST(TakeoverTest, CutOffPrimaryDiscardsItselfOnceItReachesOnlyTheStore) {
   EXPECT_EQ(match.config.term, 2);
 }
 
-TEST(TakeoverTest, PrimaryThatSendsButHearsNothingIsReplacedForItsLackOfProgress) {
+TEST(TakeoverTest, PrimaryThatSendsButReceivesNothingIsReplacedForItsLackOfProgress) {
   RunningMatch match;
   match.machines[0].can_receive = false;
   match.run_for(400ms);
@@ -339,7 +339,7 @@ TEST(DetectionTest, TakeoverCostsOneReadAndOneWrite) {
   EXPECT_EQ(match.store_request_count, 2);
 }
 
-TEST(DetectionTest, ReplicasThatWerePausedTogetherAccuseNoOne) {
+TEST(DetectionTest, ReplicasThatWerePausedTogetherReportNoFailure) {
   for (const int standby_count : {1, 2}) {
     RunningMatch match({.standby_count = standby_count});
     for (int machine = 0; machine < match.options.machine_count; ++machine) {
@@ -391,7 +391,7 @@ TEST(AbortTest, MatchAbortsAtOnceIfBothHaveRestarted) {
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
 }
 
-TEST(AbortTest, StandbyThatWasCutOffDuringAStoreOutageDoesNotAbortAHealthyMatch) {
+TEST(AbortTest, StandbyThatWasIsolatedDuringAStoreOutageDoesNotAbortAHealthyMatch) {
   RunningMatch match;
   const int machine = match.get_standby_machine(0);
   match.is_store_up = false;

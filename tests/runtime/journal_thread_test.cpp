@@ -98,7 +98,7 @@ TEST_F(JournalThreadTest, FailedWriteIsNotDurableAndIsRetried) {
   EXPECT_TRUE(wait_until([&] { return get_progress(1).is_healthy; }));
 }
 
-TEST_F(JournalThreadTest, StuckFsyncDoesNotBlockTheWorker) {
+TEST_F(JournalThreadTest, StalledFsyncDoesNotBlockTheWorker) {
   faults->store({.fsync_delay = 1h});
   for (int index = 0; index < 1000; ++index) {
     append_record(0, true, std::string(1000, 'x'));

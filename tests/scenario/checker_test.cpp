@@ -306,7 +306,7 @@ class CheckerTailTest : public CheckerTest {
   Frame old_primary_frame;
 };
 
-TEST_F(CheckerTailTest, UnsavedFrameOfADeposedPrimaryIsNoFork) {
+TEST_F(CheckerTailTest, UnsavedFrameOfAReplacedPrimaryIsNoFork) {
   fork_history(1);
   EXPECT_THAT(find_violations(), IsEmpty());
 }
@@ -328,7 +328,7 @@ TEST_F(CheckerTailTest, UnsavedTailOfAnAbortedMatchNeedNotBeWhatClientsSaw) {
   EXPECT_THAT(find_violations(), ElementsAre(kSnapshotMismatch));
 }
 
-TEST_F(CheckerTailTest, SavedFrameOfADeposedPrimaryIsAFork) {
+TEST_F(CheckerTailTest, SavedFrameOfAReplacedPrimaryIsAFork) {
   fork_history(1);
   nodes[0].append({1, SavedTickRecord{61}});
   ASSERT_TRUE(nodes[0].commit());

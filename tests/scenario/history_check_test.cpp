@@ -48,7 +48,7 @@ class HistoryCheckTest : public testing::Test {
   std::vector<JournalDirectory> journals{{directory->get_path(), "machine"}};
 };
 
-TEST_F(HistoryCheckTest, MergesTheShardsOfTheBotsAndNoticesAMissingOne) {
+TEST_F(HistoryCheckTest, MergesTheShardsOfTheBotsAndDetectsAMissingOne) {
   const std::filesystem::path first = write_shard("0", {"a"});
   const RunFile merged = *check_inputs({first, write_shard("1", {"b"})});
 

@@ -170,7 +170,7 @@ TEST(ScenarioFileTest, OverridesReplaceAndAddKeys) {
             LossModel::kUniform);
 }
 
-TEST(ScenarioFileTest, BadOverrideIsBlamedAndNotTheFile) {
+TEST(ScenarioFileTest, ErrorNamesTheBadOverrideAndNotTheFile) {
   EXPECT_THAT(get_error("seed = 1", {"seed=x"}), HasSubstr("--set: seed is \"x\""));
   EXPECT_THAT(get_error("", {"match.cuont=1"}), HasSubstr("--set: unknown key match.cuont"));
   EXPECT_THAT(get_error("", {"name=\xff"}), HasSubstr("not valid UTF-8"));

@@ -46,10 +46,10 @@ Duration measure_longest_gap(SessionCluster& cluster, SessionClient& client, Dur
   return gap;
 }
 
-class ThinLinkBacklogTest : public testing::TestWithParam<double> {};
+class LowRateLinkBacklogTest : public testing::TestWithParam<double> {};
 
 // Each new primary is a replica that did not exist when the backlog began.
-TEST_P(ThinLinkBacklogTest, ClientFollowsEachNewPrimary) {
+TEST_P(LowRateLinkBacklogTest, ClientFollowsEachNewPrimary) {
   SessionCluster cluster(make_spec(20), 2, make_test_game<LargeEventGame>());
   cluster.step = 2ms;
   SessionClient& client =
@@ -68,7 +68,7 @@ TEST_P(ThinLinkBacklogTest, ClientFollowsEachNewPrimary) {
   EXPECT_TRUE(client.events == cluster.list_expected_events(client));
 }
 
-INSTANTIATE_TEST_SUITE_P(KbitPerSecond, ThinLinkBacklogTest, testing::Values(150, 300, 600));
+INSTANTIATE_TEST_SUITE_P(KbitPerSecond, LowRateLinkBacklogTest, testing::Values(150, 300, 600));
 
 TEST(EventBacklogTest, BurstOfTwoMegabytesNearlyFillsTheDefaultLink) {
   for (const LossModel model : {LossModel::kOutage, LossModel::kUniform}) {

@@ -41,7 +41,7 @@ TEST(EventLaneTest, EventWaitsUntilSavedAndThenLeavesAtOnce) {
   EXPECT_EQ(client.events.size(), 1);
 }
 
-TEST(EventLaneTest, BusyWorkerSendsAnEventWithTheNextTick) {
+TEST(EventLaneTest, HighlyLoadedWorkerSendsAnEventWithTheNextTick) {
   SessionCluster cluster(make_spec(20, 0));
   SessionClient& client = cluster.join_client("alice");
   cluster.backend_commands = {"emit"};
@@ -93,7 +93,7 @@ TEST(EventLaneTest, FirstDatagramsAfterAnOutageDeliverALargeBacklog) {
   EXPECT_LE(measure_max_event_delay(cluster, client, 0), 100ms + 60ms + 22ms);
 }
 
-TEST(EventLaneTest, HugeBacklogArrivesOnAThinLossyLink) {
+TEST(EventLaneTest, HugeBacklogArrivesOnALowRateLossyLink) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client(
       "alice", {.loss_model = LossModel::kUniform, .downlink_kbit_s = 600, .queue_ms = 300});
@@ -181,7 +181,7 @@ TEST(EventLaneTest, ClientThatNeverTakesTheLastEventsOfItsMatchIsTooFarBehind) {
   EXPECT_TRUE(cluster.get_primary().sessions.is_closed());
 }
 
-TEST(EventLaneTest, ClientThatWasSuspendedAtTheEndIsNotToldThatItHasEveryEvent) {
+TEST(EventLaneTest, ClientThatWasSuspendedAtTheEndIsNotNotifiedThatItHasEveryEvent) {
   SessionCluster cluster;
   cluster.step = 4ms;
   SessionClient& client = cluster.join_client("alice");
@@ -218,7 +218,7 @@ TEST(EventLaneTest, EventsAreNotDelayedByTheSnapshotRateLimit) {
   EXPECT_LE(measure_max_event_delay(cluster, client, event_count), 24ms);
 }
 
-TEST(EventLaneTest, BusyWorkerThatSkipsTicksSendsEventsOnlyWithSnapshots) {
+TEST(EventLaneTest, HighlyLoadedWorkerThatSkipsTicksSendsEventsOnlyWithSnapshots) {
   SessionCluster cluster(make_spec(20, 1));
   SessionClient& client = cluster.join_client("alice");
   cluster.get_primary().sessions.set_snapshot_rate_limit(20);

@@ -67,7 +67,7 @@ TEST(SeatTest, NewerTokenTakesOverTheSeatFromEitherPort) {
   }
 }
 
-TEST(SeatTest, ReplacedClientIsToldAndDoesNotEvictItsSuccessor) {
+TEST(SeatTest, ReplacedClientIsNotifiedAndDoesNotEvictItsSuccessor) {
   SessionCluster cluster;
   SessionClient& old_client = cluster.join_client("alice");
   SessionClient& client = cluster.join_client("alice");

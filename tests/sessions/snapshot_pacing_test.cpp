@@ -90,7 +90,7 @@ TEST(SnapshotPacingTest, SurplusFromAHigherRateLimitDoesNotDeferCompensation) {
   EXPECT_GE(measure_downlink(cluster, client.address, 500ms).snapshot_count, 13);
 }
 
-TEST(SnapshotPacingTest, ThinLinkGetsChainedSnapshotsAndNoQueueUntilItWidens) {
+TEST(SnapshotPacingTest, LowRateLinkGetsChainedSnapshotsAndNoQueueUntilItsRateRises) {
   LinkOptions link{
       .rtt_ms = 200, .downlink_kbit_s = measure_demand(200) * 0.8, .queue_ms = 1000, .nat = false};
   SessionCluster cluster(make_spec(kBallCount), 1);
@@ -152,7 +152,7 @@ TEST(SnapshotPacingTest, CapNeverTakesTheRateBelowTwenty) {
   EXPECT_GE(client.views.size() - view_count, 59);
 }
 
-TEST(SnapshotPacingTest, ChainedSnapshotThatOvertakesItsBaselineIsNotLost) {
+TEST(SnapshotPacingTest, ChainedSnapshotThatArrivesBeforeItsBaselineIsNotLost) {
   MatchSpec spec = make_spec(kBallCount / 4);
   spec.max_downlink_kbit_s = 160;
   SessionCluster cluster(spec, 1);
@@ -225,7 +225,7 @@ TEST(SnapshotPacingTest, ClientJoinsThroughAQueueOfOneDatagram) {
   EXPECT_LE(measure_view_ages(cluster, client, 5s).get_percentile(0.5), 1000);
 }
 
-TEST(SnapshotPacingTest, RepeatsOfEventsLeaveRoomForSnapshotsOnAThinLink) {
+TEST(SnapshotPacingTest, RepeatsOfEventsLeaveCapacityForSnapshotsOnALowRateLink) {
   SessionCluster cluster(make_spec(300, /*event_interval_ticks=*/1), 1);
   SessionClient& client =
       cluster.join_client("alice", {.rtt_ms = 200, .downlink_kbit_s = 160, .queue_ms = 300});
@@ -233,7 +233,7 @@ TEST(SnapshotPacingTest, RepeatsOfEventsLeaveRoomForSnapshotsOnAThinLink) {
   EXPECT_LE(measure_view_ages(cluster, client, 5s).get_percentile(0.5), 100 + 200);
 }
 
-TEST(SnapshotPacingTest, QueueDoesNotCreepOnAThinLinkWithoutLoss) {
+TEST(SnapshotPacingTest, QueueDoesNotCreepOnALowRateLinkWithoutLoss) {
   LinkOptions link = make_clean_link(200);
   link.downlink_kbit_s = measure_demand(200) * 0.8;
   link.queue_ms = 2000;
@@ -268,7 +268,7 @@ TEST(SnapshotPacingTest, LittleIsQueuedIntoAStallAndEachWorkingSecondHasTwentySn
   EXPECT_LE(measure_view_ages(cluster, client, 6s).get_percentile(0.9), 50 + 600);
 }
 
-TEST(SnapshotPacingTest, ClientHitchIsNotMistakenForAStallOfTheLink) {
+TEST(SnapshotPacingTest, ClientHitchIsNotClassifiedAsAStallOfTheLink) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice");
   client.is_frozen = true;

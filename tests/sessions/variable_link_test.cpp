@@ -64,7 +64,7 @@ TEST(VariableLinkTest, LossWithinAChainCostsNoEventAndLittleTime) {
   expect_complete_history(cluster, client);
 }
 
-TEST(VariableLinkTest, ThinLinkWithAShortQueueRecoversFromEachStall) {
+TEST(VariableLinkTest, LowRateLinkWithAShortQueueRecoversFromEachStall) {
   LinkOptions link = make_variable_link({{600, 0}, {4400, 35}}, 2);
   link.queue_ms = 100;
   SessionCluster cluster(make_spec(6000), 1);
@@ -74,7 +74,7 @@ TEST(VariableLinkTest, ThinLinkWithAShortQueueRecoversFromEachStall) {
   EXPECT_LE(measure_view_ages(cluster, client, 10s).get_percentile(0.5), 1000);
 }
 
-TEST(VariableLinkTest, LongerPathAfterAStallIsNotMistakenForABacklog) {
+TEST(VariableLinkTest, LongerPathAfterAStallIsNotClassifiedAsABacklog) {
   SessionCluster cluster(make_spec(500), 1);
   SessionClient& client = cluster.join_client("alice", make_stalling_link(0));
   cluster.run_for(6s);

@@ -44,7 +44,7 @@ TEST(AlwaysOnChecksTest, SilenceAfterTheExclusionFailsUnlessTheLinkCausesIt) {
       IsEmpty());
 }
 
-TEST(AlwaysOnChecksTest, AbortDoesNotExcuseSilenceBeforeItsCause) {
+TEST(AlwaysOnChecksTest, AbortDoesNotExemptSilenceBeforeItsCause) {
   const std::string faults = R"(fault = [
     { at_s = 0, action = "pause", target = "primary", duration_s = 3.5 },
     { at_s = 5, action = "power_loss", target = "all_nodes", duration_s = 0.5 }])";

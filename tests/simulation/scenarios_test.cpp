@@ -90,7 +90,7 @@ TEST(CellularScenarioTest, ViewLagStaysNearTheFloor) {
   expect_scenario_to_pass(std::move(scenario), kIsOptimized);
 }
 
-TEST(ThinLinkScenarioTest, NewPrimaryDoesNotFloodTheLink) {
+TEST(LowRateLinkScenarioTest, NewPrimaryDoesNotFloodTheLink) {
   Result<Scenario> scenario = read_scenario("failover");
   ASSERT_TRUE(scenario.is_ok());
   scenario->match.count = 1;
@@ -100,7 +100,7 @@ TEST(ThinLinkScenarioTest, NewPrimaryDoesNotFloodTheLink) {
   expect_scenario_to_pass(std::move(scenario), true);
 }
 
-TEST(ThinLinkScenarioTest, SlowJoinsCauseNoHandover) {
+TEST(LowRateLinkScenarioTest, SlowJoinsCauseNoHandover) {
   Result<Scenario> scenario = read_scenario("peak");
   ASSERT_TRUE(scenario.is_ok());
   scenario->match.count = 1;
@@ -110,7 +110,7 @@ TEST(ThinLinkScenarioTest, SlowJoinsCauseNoHandover) {
   expect_scenario_to_pass(std::move(scenario), true);
 }
 
-TEST(ThinLinkScenarioTest, SnapshotsThatExceedTheQueueArriveInShorterBursts) {
+TEST(LowRateLinkScenarioTest, SnapshotsThatExceedTheQueueArriveInShorterBursts) {
   Result<Scenario> scenario = read_scenario("peak");
   ASSERT_TRUE(scenario.is_ok());
   scenario->match.count = 1;

@@ -303,7 +303,7 @@ TEST(CodecPrivacyTest, PayloadsDoNotDependOnHiddenFields) {
   EXPECT_EQ(collect_payloads(2), collect_payloads(3));
 }
 
-TEST_F(CodecTest, CorruptPayloadChangesNoViewAndAsksForAFullSnapshot) {
+TEST_F(CodecTest, CorruptPayloadChangesNoViewAndRequestsAFullSnapshot) {
   deliver(std::nullopt);
   const World first_view = *decoder.get_newest_view();
   world.set(avatar, y, 12345);

@@ -97,7 +97,7 @@ TEST_F(LinkEstimatorTest, FirstDelayStepCountsAsAStallAtOnceButOnlyBriefly) {
   EXPECT_FALSE(has_frequent_stalls());
 }
 
-TEST_F(LinkEstimatorTest, NewTermForgetsTheStallsThatAStandbyMeasured) {
+TEST_F(LinkEstimatorTest, NewTermResetsTheStallsThatAStandbyMeasured) {
   run_for(1s);
   run_with(is_stalled_, 150ms);
   ASSERT_TRUE(has_frequent_stalls());

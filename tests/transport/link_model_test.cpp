@@ -158,7 +158,7 @@ TEST(LinkModelTest, IdealSenderHasTheKnownViewLagOnTheDefaultLink) {
   EXPECT_NEAR(lags_ms[lags_ms.size() * 999 / 1000], 93, 4);
 }
 
-TEST(LinkModelTest, IdealSenderMeetsTheOutagesOfTheDownlink) {
+TEST(LinkModelTest, IdealSenderIncludesTheOutagesOfTheDownlink) {
   LinkOptions options = make_clean_options();
   options.loss_percent = 30;
   LinkModel link(options, 1, kStartTime);

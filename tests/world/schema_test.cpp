@@ -25,7 +25,7 @@ struct ShipSchema {
 
 using Edit = std::function<void(ShipSchema&)>;
 
-TEST(SchemaTest, EachMistakeIsReportedWithItsTypeAndField) {
+TEST(SchemaTest, EachErrorIsReportedWithItsTypeAndField) {
   const std::vector<std::pair<Edit, std::string>> cases{
       {[](auto& s) { s.schema.add_type("ship"); }, R"(type "ship": the name is declared twice)"},
       {[](auto& s) { s.schema.add_int(s.ship, "x"); },
