@@ -142,7 +142,7 @@ std::vector<NodeSetting> make_general_settings() {
                    "After SIGTERM, the node exits by then even if replicas remain",
                    make_integer_parser(1, 86400, Duration(1s)), &NodeConfig::drain_timeout),
       make_setting("journal.quota_mib", "16384",
-                   "Above this size, the replay data of finished matches is deleted",
+                   "Above this size, the oldest replay data is deleted",
                    make_integer_parser(16, 1 << 30, kMebibyte), &NodeConfig::journal,
                    &JournalOptions::quota_bytes),
       make_setting("journal.min_free_mib", "256",
