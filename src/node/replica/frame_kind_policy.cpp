@@ -21,8 +21,6 @@ void FrameKindPolicy::select_kind(Frame& frame) {
     vote_count_ = 0;
     uses_state = !uses_state;
   }
-  static const bool input = getenv("TW_INPUT");
-  uses_state = uses_state && !input;
   frame.has_diverged = match_.has_diverged() || diverged_tick_ != 0;
   if (diverged_tick_ > full_state_tick_) {
     full_state_tick_ = frame.tick;

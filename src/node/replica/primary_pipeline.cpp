@@ -107,8 +107,7 @@ TimePoint PrimaryPipeline::poll_release_time() {
   if (!is_release_pending_) {
     return kNever;
   }
-  static const bool no_hold = getenv("TW_NOHOLD");
-  if (gateway_.is_highly_loaded() || no_hold) {
+  if (gateway_.is_highly_loaded()) {
     return context_.get_now();
   }
   const bool has_unsaved_events = count_events_through(replica_.get_replicated_tick()) >

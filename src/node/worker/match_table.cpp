@@ -238,11 +238,6 @@ TimePoint MatchTable::choose_match_start_time(const HostedMatch& new_match) cons
       tick_times.push_back(replica.get_tick_time(replica.get_last_tick()));
     }
   }
-  if (tick_times.empty() && getenv("TW_PHASE")) {
-    constexpr int kSlots[]{0, 6, 1, 7};
-    tick_times.push_back(
-        TimePoint(get_tick_offset(1, 60) * kSlots[context_.options.worker_index % 4] / 16));
-  }
   if (tick_times.empty()) {
     // A random phase keeps the first matches of different workers apart.
     tick_times.push_back(TimePoint(Duration(context_.io.get_entropy().draw_id() >> 32)));

@@ -60,13 +60,8 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
                                  {client_descriptors[0], POLLIN},
                                  {client_descriptors[1], POLLIN}}};
   const timespec timeout = to_timespec(std::min({deadline, client_poll_time, release_time}) - now);
-  static const bool spins = getenv("TW_SPIN");
-  const timespec zero{};
-  while (ppoll(entries.data(),
-               entries.size() - (is_polling_clients ? client_descriptors.size() : 0),
-               spins ? &zero : &timeout, nullptr) == 0 &&
-         spins && read_monotonic_clock() < std::min({deadline, client_poll_time, release_time})) {
-  }
+  ppoll(entries.data(), entries.size() - (is_polling_clients ? client_descriptors.size() : 0),
+        &timeout, nullptr);
   if (entries[1].revents != 0) {
     wakeup.reset();
   }

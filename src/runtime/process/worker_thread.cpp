@@ -16,18 +16,6 @@ constexpr Duration kCrashFlushTime = 30ms;
 constexpr Duration kLoadCrashReportTime = 300ms;
 
 std::atomic<bool> is_process_crashing = false;
-thread_local FILE* trace_file = nullptr;
-thread_local int trace_state = 0;
-thread_local TimePoint trace_sched, trace_released;
-void trace(int type, Duration value) {
-  if (!trace_file) {
-    return;
-  }
-  const std::int32_t record[3]{
-      static_cast<std::int32_t>(read_monotonic_clock().time_since_epoch() / 1ms), type,
-      static_cast<std::int32_t>(value / 1us)};
-  fwrite(record, sizeof record, 1, trace_file);
-}
 
 void consume_cpu_time(Duration duration) {
   for (const Duration end_time = read_thread_cpu_time() + duration;
@@ -123,14 +111,6 @@ void WorkerThread::complete_control_request(std::uint64_t request_id, ControlRes
 }
 
 void WorkerThread::record_tick_delay(TickStage stage, Duration delay) {
-  trace(static_cast<int>(stage), delay);
-  if (stage == TickStage::kStarted) {
-    trace_state = 1;
-    trace_sched = read_monotonic_clock() - delay;
-  }
-  if (stage == TickStage::kReleased) {
-    trace_released = read_monotonic_clock() - delay;
-  }
   const std::array lists{&report_.tick_start_delays, &report_.tick_replication_delays,
                          &report_.tick_release_delays};
   lists.at(static_cast<std::size_t>(stage))->push_back(delay);
@@ -147,9 +127,6 @@ void WorkerThread::record_work(WorkKind kind, std::size_t count) {
 void WorkerThread::run_loop(WorkerOptions options) {
   set_thread_name("worker-" + std::to_string(options.worker_index));
   minimize_timer_slack();
-  if (getenv("TW_TRACE")) {
-    trace_file = fopen((getenv("TW_TRACE") + std::to_string(options.worker_index)).c_str(), "w");
-  }
   const ThreadCrashHandler crash_handler([this] { handle_crash(); });
   watchdog_.emplace(options.failure_timeout,
                     GameWatchdog::Handlers{[this] { send_notice(&Worker::send_stall_notice); },
@@ -178,22 +155,9 @@ void WorkerThread::run_loop(WorkerOptions options) {
     } else if (readiness.has_client_input) {
       deliver_client_input();
     }
-    const TimePoint before_flush = read_monotonic_clock();
     network_.flush_output();
 
     const TimePoint now = read_monotonic_clock();
-    if (trace_state == 1) {
-      trace(9, before_flush - trace_sched);
-      trace(4, now - trace_sched);
-      trace_state = 2;
-    } else if (trace_state == 2) {
-      trace(5, now - trace_sched);
-      trace_state = 0;
-    }
-    if (trace_released != TimePoint()) {
-      trace(8, before_flush - trace_released);
-      trace(3, now - std::exchange(trace_released, {}));
-    }
     record_busy_time(now - std::exchange(start_time, now));
     publish_state(now);
     // Not earlier, or the journal thread could preempt the worker in the middle of a tick.
@@ -228,7 +192,6 @@ void WorkerThread::deliver_peer_input() {
     const auto datagrams = network_.receive_from_peers(read_monotonic_clock());
     const TimePoint now = read_monotonic_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
-      trace(datagram.bytes.size() > 400 ? 6 : 7, now - datagram.receive_time);
       worker_->handle_peer_datagram(datagram.source, datagram.bytes, now);
     }
   } while (network_.has_more_peer_input() &&
