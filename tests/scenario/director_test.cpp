@@ -505,6 +505,24 @@ TEST_F(DirectorTest, OnlyALaterOutageOfAWorkingPrimaryExcusesAClientThatNeverRes
   }
 }
 
+TEST_F(DirectorTest, HandoverToAnIsolatedStandbyExcusesOnlyAClientThatPlayedUntilThen) {
+  for (const auto& [last_play_time, failure_count] : {std::pair(2100ms, 1), {2900ms, 0}}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(
+        "[[fault]]\nat_s = 2\naction = 'drain'\n"
+        "[[fault]]\nat_s = 2.9\naction = 'isolate_from_clients'\ntarget = 'standby'",
+        {"cluster.standby_count=1"});
+    run_until(3s);
+    report_event(1, NodeEventKind::kPrimaryChanged);
+    run_until(5s);
+    send_notice({.kind = Kind::kResumeMissed,
+                 .interval = {kStartTime + 2s, kStartTime + 4s},
+                 .last_play_time = kStartTime + last_play_time});
+    EXPECT_EQ(finish_run().failures.size(), failure_count);
+  }
+}
+
 TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {
   for (const std::string reason : {"token_expired", "invalid_token"}) {
     now = kStartTime;

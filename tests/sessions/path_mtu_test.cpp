@@ -135,6 +135,26 @@ TEST(PathMtuTest, PlaysOnAPathBelow1200Bytes) {
   }
 }
 
+// The loss of the first view is known after one round trip.
+TEST(PathMtuTest, JoinOnASmallPathTakesOneMoreRoundTripWhateverTheCap) {
+  for (const int cap_kbit_s : {0, 80}) {
+    MatchSpec spec = make_spec(/*ball_count=*/200);
+    spec.max_downlink_kbit_s = cap_kbit_s;
+    const auto measure_join = [&](std::size_t mtu) {
+      SessionCluster cluster(spec, 1);
+      const TimePoint start_time = cluster.now;
+      const SessionClient& client = cluster.add_client("alice", make_link(mtu, /*rtt_ms=*/200));
+      while (client.views.empty() && cluster.now - start_time < 5s) {
+        cluster.run_for(10ms);
+      }
+      return to_milliseconds(cluster.now - start_time);
+    };
+    const double extra_time_ms = measure_join(800) - measure_join(1500);
+    EXPECT_GT(extra_time_ms, 150) << "the first view must exceed the path";
+    EXPECT_LT(extra_time_ms, 400) << cap_kbit_s;
+  }
+}
+
 TEST(PathMtuTest, RejoinKeepsASizeBelow1200BytesUntilAProbeRaisesIt) {
   SessionCluster cluster(make_spec(kBallCount), 1);
   const SessionClient& first_client = cluster.add_client("alice", make_link(796));

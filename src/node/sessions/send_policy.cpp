@@ -138,6 +138,11 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown) {
     return;
   }
+  if (std::exchange(max_shard_size_, link.max_shard_size) > link.max_shard_size &&
+      !has_had_baseline_) {
+    // The first view did not fit the path. Its bytes must not delay the next attempt.
+    reset_sent_tick();
+  }
   if (link.shard_loss_rate > kOverflowLossRate) {
     // The queue overflows. Small chained deltas would hide that their baseline never arrives.
     chain_.clear();

@@ -70,6 +70,7 @@ void FaultSchedule::handle_promotion(TrackedMatch& match, int node_index) {
     } else if (fault.action == FaultAction::kIsolateFromClients &&
                now < interval.start + kPrimaryFaultTimeout) {
       roster_.exclude_match(match, {now, interval.start + kPrimaryFaultTimeout});
+      match.stall_fault_times.push_back(now);
       expect_resume(match);
     }
   }

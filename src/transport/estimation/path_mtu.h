@@ -72,7 +72,12 @@ class PathMtu {
     std::uint8_t size_index = 0;
   };
 
-  [[nodiscard]] bool has_black_hole() const { return lost_sizes_.back() != 0; }
+  // One loss suffices while the base size is unconfirmed: a joining client with a low rate gets
+  // only about one large datagram per round trip, and has no view until one arrives.
+  [[nodiscard]] bool has_black_hole() const {
+    return lost_sizes_.back() != 0 || (size_index_ == kBaseIndex && !has_large_arrival_ &&
+                                       lost_sizes_.front() > kMinDatagramBytes);
+  }
   [[nodiscard]] const SentDatagram& get_log_entry(std::size_t offset) const {
     return log_[(log_start_ + offset) % kLogCapacity];
   }
