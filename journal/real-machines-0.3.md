@@ -20,10 +20,42 @@ is 0.5 ms lower. The pooled p99.9 of a run follows how late the bots themselves 
 
 Of the 8 ms above the ideal sender at the median, 3.3 to 3.7 pass on the server, and the largest part of that is simulation and the round trip to
 a standby. An idle round trip between these VMs is 1.2 to 1.5 ms. Releasing snapshots before replication would gain that, and [is rejected](af-xdp.md).
-What remains ours is the wait for an fsync (0.4 ms) and a tick with cold caches (about 1 ms). Neither was attacked, and together they would
-not reach 100 ms. Sending was not measured apart from the path.
+The next section splits that time further.
 
 The earlier target of "8 ms plus the p99 round trip between servers" is dropped, because our own load raised that round trip.
+
+## Where the 8 ms go, and four attempts on them
+
+3a9564a traces every tick on the primary, and has a switch for each attempt; cbca8e9 removes it. Four servers with 8 cores and four workers played
+40 full matches against seven bot machines, without a kill. The twelve runs took turns on the same VMs. Times are medians in ms, from the tick's scheduled time.
+
+| Build, two runs each | Tick starts | Frame is sent | Snapshots are encoded | A standby has answered | Released | Last snapshot is sent | View lag above the ideal sender's: p50 | p99.9 on the median bot machine |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | 0.11, 0.11 | 0.33, 0.33 | 0.77, 0.77 | 2.39, 2.61 | 2.71, 2.99 | 3.33, 3.59 | 7.2, 7.6 | 23.0, 10.8 |
+| Tick phases spread over the machine, not only the worker | 0.17, 0.11 | 0.41, 0.33 | 0.87, 0.77 | 3.71, 2.37 | 4.29, 2.69 | 4.91, 3.31 | 10.0, 7.6 | 66.0, 13.8 |
+| Input frames, which are smaller and need no delta | 0.21, 0.11 | 0.43, 0.31 | 0.93, 0.75 | 4.79, 2.45 | 5.35, 2.77 | 6.03, 3.39 | 11.8, 7.6 | 23.1, 14.7 |
+| Workers never sleep | 0.01, 0.01 | 0.21, 0.19 | 0.61, 0.57 | 2.79, 2.85 | 3.23, 3.33 | 3.87, 3.93 | 8.7, 7.7 | 31.7, 12.0 |
+| No wait for the fsync of events | 0.13, 0.09 | 0.37, 0.31 | 0.83, 0.73 | 2.87, 2.29 | 2.91, 2.31 | 3.53, 2.89 | 9.1, 6.2 | 12.0, 12.5 |
+| All four | 0.01, 0.01 | 0.17, 0.17 | 0.55, 0.53 | 2.29, 2.05 | 2.31, 2.07 | 2.89, 2.61 | 7.1, 6.3 | 18.8, 18.1 |
+
+The hosts were contended, most of all during the first six runs: the four servers lost 77 to 354 CPU seconds each to steal time. So the last column is noise,
+and only the columns up to the encoding resolve small differences.
+
+**The largest part is the round trip to a standby, 2.1 to 2.3 ms, and nearly all of it is the tunnel.** A frame waits 0.07 ms in the standby's socket, and the
+acknowledgement 0.07 ms in the primary's. The encoding is hidden behind it entirely. Time that our own code spends on the path is about 1.4 ms: 0.33 until the
+frame has left, 0.14 in the two sockets, 0.35 for fsyncs, 0.16 for sealing and 0.46 for `sendmmsg`, of which the average client waits half.
+
+- **Spreading the phases** was meant to keep frames from queueing in the tunnel behind another worker's snapshots. The round trip did not change.
+- **Input frames** halve the datagrams of that round trip, and did not change it either.
+- **Never sleeping** bounds what wake-ups and cold caches cost: 0.13 ms until the frame is sent, and 0.18 until the snapshots are encoded. The guess had been 1 ms.
+  The round trip grew by 0.3 ms, probably because the tunnel then has only half of the cores.
+- **Not waiting for the fsync** gains 0.35 ms on the server and about 1 ms at the median. It takes 97 to 100 datagrams per client and second instead of 85, which
+  is the trade that [event-timing.md](event-timing.md) decided the other way.
+
+All four together take about 0.7 ms off the server's 3.5, and the goal needs 5. None was kept. With no time spent in our code, these VMs would still add
+the round trip (2.0 ms), the way to the bots (about 3) and serialization on the player's link (1.1) to the ideal sender's 93.5 ms, before any stall of a host.
+
+A first series of seven runs was void, because the machines had rounded the common start time differently.
 
 ## 4,000 small matches
 
