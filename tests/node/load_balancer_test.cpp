@@ -194,6 +194,33 @@ TEST_F(LoadBalancerTest, BurstOfCreationsThatFillsAWorkerIsAnsweredGradually) {
   EXPECT_GT(response_times.back() - start_time, 250ms);
 }
 
+TEST_F(LoadBalancerTest, RepeatedCreationDoesNotOvertakeTheQueueOfABurst) {
+  start_matches({.node_count = 3}, 3, 1, 500us);
+  cluster->run_for(1s);
+  std::map<std::string, TimePoint> first_response_times;
+  const auto request_matches = [&] {
+    for (int index = 0; index < 24; ++index) {
+      MatchSpec spec = make_test_spec("burst-" + std::to_string(index));
+      spec.player_capacity = 64;
+      cluster->submit_request(index % 3, CreateMatchRequest{spec},
+                              [&, match_id = spec.match_id](const ControlResponse& response) {
+                                EXPECT_TRUE(response.status.is_ok())
+                                    << response.status.get_message();
+                                first_response_times.try_emplace(match_id, cluster->get_time());
+                              });
+    }
+  };
+  request_matches();
+  cluster->run_for(100ms);
+  request_matches();
+  cluster->run_for(300ms);
+  EXPECT_LT(first_response_times.size(), 20U);
+  cluster->run_for(4s);
+  EXPECT_EQ(first_response_times.size(), 24U);
+  EXPECT_EQ(get_stats(0).primary_count + get_stats(1).primary_count + get_stats(2).primary_count,
+            27U);
+}
+
 TEST_F(LoadBalancerTest, RateReturnsWithinASecondOfARefusal) {
   start_matches({.node_count = 3}, 9, 4);
   add_players({0, 1, 2}, 4);

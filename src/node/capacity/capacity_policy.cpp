@@ -78,16 +78,18 @@ void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& 
       std::min(plan.load_rate_limit, interpolate_rate(0, full_rate, std::max(queue_share, 0.5)));
 }
 
-// The headroom for the standbys of running matches ignores empty seats and the takeover reserve.
+// The headroom for standbys ignores the takeover reserve, or the slowest of three workers would
+// stop the creations of the other two. That for the standbys of running matches also ignores empty
+// seats.
 Headroom get_headroom(const CapacityInput& input, double committed_load) {
   const UnitCosts& costs = input.steady_costs;
   const double current_load = costs.project_load(input.current.hosted, kMinSnapshotRate);
   // The seats of an admitted match ignore the takeover reserve, unless filling all admitted seats
   // would exceed kMaxSeatLoad.
-  const bool is_overcommitted =
-      costs.project_load(input.promised.hosted, kMinSnapshotRate) > kMaxSeatLoad;
+  const double promised_load = costs.project_load(input.promised.hosted, kMinSnapshotRate);
+  const bool is_overcommitted = promised_load > kMaxSeatLoad;
   return {.new_work = committed_load < kFullLoad ? kMaxNewWorkLoad - committed_load : 0,
-          .new_standby = kMaxNewWorkLoad - committed_load,
+          .new_standby = kMaxNewWorkLoad - kMinReserve - promised_load,
           .seat = kMaxSeatLoad -
                   (is_overcommitted ? get_committed_load(costs, input.current) : current_load),
           .replacement_standby = kMaxSeatLoad - current_load,

@@ -63,6 +63,16 @@ void HostedMatch::create_match(std::uint64_t spec_hash,
   created_spec_hash_ = spec_hash;
   choose_start_time_ = std::move(choose_start_time);
   replica_.set_first_load(!loader_.has_loaded_level());
+  replica_.create_match(
+      {.build = spec_.build, .spec_hash = spec_hash, .standby_count = spec_.standby_count},
+      context_.get_now());
+  poll_replica();
+}
+
+void HostedMatch::load_match() {
+  if (is_closed_) {
+    return;
+  }
   loader_.start_match([this](Result<LoadedMatch> loaded) {
     has_load_failed_ = !loaded.is_ok();
     if (loaded.is_ok()) {
@@ -71,10 +81,6 @@ void HostedMatch::create_match(std::uint64_t spec_hash,
     replica_.finish_game_load(loaded.get_status(), context_.get_now());
     poll_replica();
   });
-  replica_.create_match(
-      {.build = spec_.build, .spec_hash = spec_hash, .standby_count = spec_.standby_count},
-      context_.get_now());
-  poll_replica();
 }
 
 void HostedMatch::await_creation(Callback<HostReplicaResponse> callback) {
@@ -412,9 +418,9 @@ bool HostedMatch::has_unsimulated_frame() const {
 void HostedMatch::select_next_task() {
   using Kind = MatchTask::Kind;
   const TimePoint now = context_.get_now();
-  // A tick that has been simulated is sent before any match starts another.
   if (pipeline_ && pipeline_->is_encode_pending()) {
-    next_task_ = {Kind::kEncode, now, TimePoint::min()};
+    next_task_ = {Kind::kEncode, std::min(replica_.get_tick_time(runner_->get_tick()), now),
+                  pipeline_->get_next_tick_time()};
     return;
   }
   const TimePoint deadline =
@@ -492,6 +498,9 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
 
 void HostedMatch::record_simulation_end() {
   simulation_time_ = context_.get_now();
+  if (pipeline_) {
+    pipeline_->record_tick_end();
+  }
   select_next_task();
 }
 

@@ -22,7 +22,8 @@ struct MatchTask {
 
   Kind kind = Kind::kNone;
   TimePoint due_time = kNever;
-  // Among the tasks that are due, the one with the earliest priority time runs first.
+  // Among the tasks that are due, the one with the earliest priority time runs first. An encode
+  // instead yields to overdue tasks until then; see TaskSelector.
   TimePoint priority_time = kNever;
 };
 
@@ -42,8 +43,11 @@ class HostedMatch final : private ReplicaHost {
 
   // Makes this a spare, which loads the game and then waits for its seed.
   void load_game();
-  // Makes this the first primary. `choose_start_time` staggers the match when it has been created.
+  // Makes this the first primary, which counts as loading from now on: follow with `load_match`.
+  // `choose_start_time` staggers the match when it has been created.
   void create_match(std::uint64_t spec_hash, std::function<TimePoint()> choose_start_time);
+  // Loads and starts the game of the first primary, unless its creation has failed meanwhile.
+  void load_match();
   // Calls `callback` with the outcome of the creation. Requires `is_primary`.
   void await_creation(Callback<HostReplicaResponse> callback);
   // True if this replica has created the match that has `spec_hash`, or is creating it.

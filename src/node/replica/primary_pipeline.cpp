@@ -69,11 +69,16 @@ Status PrimaryPipeline::run_tick() {
   return {};
 }
 
+// Timed from its tick's start, a round trip would include the cost of the game.
+void PrimaryPipeline::record_tick_end() {
+  if (is_encode_pending_) {
+    frame_timer_.start_round_trips(replica_, context_.get_now());
+  }
+}
+
 Result<std::size_t> PrimaryPipeline::encode_snapshots() {
   is_encode_pending_ = false;
   is_release_pending_ |= released_tick_ >= runner_.get_tick();
-  // The frame has just left. Timed from its tick's start, it would include the cost of the game.
-  frame_timer_.start_round_trips(replica_, context_.get_now());
   Result<std::size_t> snapshot_count = runner_.get_sessions().encode_snapshots(context_.get_now());
   if (snapshot_count.is_ok()) {
     context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);

@@ -22,6 +22,8 @@ class PrimaryPipeline {
 
   // After an error of either, the match cannot go on.
   Status run_tick();
+  // Call when the frame of `run_tick` has left.
+  void record_tick_end();
   // Returns the number of snapshots.
   Result<std::size_t> encode_snapshots();
   // Works in either role.

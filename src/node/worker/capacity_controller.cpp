@@ -7,10 +7,13 @@ namespace {
 
 // The time from a fall of the rate to its next rise, in which the costs at that rate are measured.
 constexpr Duration kRaiseDelay = 500ms;
-// A join costs as much as many snapshots, so a worker without spare capacity spreads a burst of new
-// matches. The delay stays well below the timeout of a creation.
-constexpr Duration kJoinInterval = 4ms;
-constexpr Duration kMaxJoinDelay = 1500ms;
+// The one-time work of a match, for its record, its seeds and its first code tables, and that of a
+// join, for its token, its handshake and its first snapshots.
+constexpr Duration kCreationCost = 10ms;
+constexpr Duration kJoinCost = 1500us;
+// A creation waits while the one-time work of earlier ones takes longer than the first constant.
+constexpr Duration kMaxCreationBurst = 200ms;
+constexpr Duration kMaxCreationDelay = 3500ms;
 // A smaller change of the rate limit is an event only if it is to or from an end of the range.
 constexpr int kMinReportedRateChange = 10;
 
@@ -163,11 +166,17 @@ bool CapacityController::admit_join(bool is_spectator) {
   return true;
 }
 
-TimePoint CapacityController::schedule_joins(const MatchSpec& spec) {
+// The one-time work of a match must fit in the time that it and the earlier matches leave unused at
+// the minimum rate.
+TimePoint CapacityController::schedule_creation(const MatchSpec& spec) {
   const TimePoint now = context_.get_now();
-  const TimePoint start_time =
-      plan_.spare_capacity > 0 ? now : std::clamp(join_end_time_, now, now + kMaxJoinDelay);
-  join_end_time_ = start_time + kJoinInterval * static_cast<int>(spec.player_capacity);
+  const TimePoint start_time = std::clamp(creation_end_time_, now + kMaxCreationBurst,
+                                          now + kMaxCreationBurst + kMaxCreationDelay) -
+                               kMaxCreationBurst;
+  const Duration cost = kCreationCost + kJoinCost * static_cast<int>(spec.player_capacity);
+  const double load = input_.steady_costs.project_load(input_.promised.hosted, kMinSnapshotRate);
+  creation_end_time_ = std::clamp(creation_end_time_, now, start_time + kMaxCreationBurst) +
+                       from_seconds(to_seconds(cost) / (1 - std::min(load, kMaxLoad)));
   return start_time;
 }
 

@@ -26,8 +26,9 @@ class CapacityController {
   // After either returns false, the snapshot rate is at its minimum.
   bool admit_replica(const ReplicaDescription& replica);
   bool admit_join(bool is_spectator);
-  // Returns when the backend should hear of a match that is created now. Its players then join.
-  TimePoint schedule_joins(const MatchSpec& spec);
+  // Returns when a match that has just been admitted may start loading. Its players join after
+  // that.
+  TimePoint schedule_creation(const MatchSpec& spec);
 
   // Unlike the rank of the last update, this includes the takeovers that have just been claimed.
   [[nodiscard]] StandbyRank get_takeover_rank() const;
@@ -57,8 +58,8 @@ class CapacityController {
   PeerProber prober_;
   LoadBalancer balancer_;
   TimePoint earliest_raise_time_ = TimePoint::min();
-  TimePoint backlog_start_time_ = kNever;       // Every tick since then has started late.
-  TimePoint join_end_time_ = TimePoint::min();  // Of the joins that have been scheduled.
+  TimePoint backlog_start_time_ = kNever;           // Every tick since then has started late.
+  TimePoint creation_end_time_ = TimePoint::min();  // Of the one-time work of all creations.
   int reported_rate_limit_ = kMaxSnapshotRateLimit;
 };
 

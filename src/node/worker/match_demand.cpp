@@ -14,6 +14,34 @@ bool is_leading(const HostedMatch& match) {
   return match.is_primary() || match.get_replica().is_candidate();
 }
 
+// In a burst, every worker is about to be asked for the standbys of the others' new primaries. This
+// worker expects as many as its own primaries still need.
+struct ExpectedStandbys {
+  double tick_count = 0;
+  Demand primaries;  // Of the matches that they will belong to.
+};
+
+ExpectedStandbys estimate_expected_standbys(const HostedMatches& matches) {
+  double missing_tick_count = 0;
+  double unplaced_tick_count = 0;
+  Demand new_primaries;
+  for (const auto& match : matches) {
+    const MatchSpec& spec = match->get_spec();
+    if (match->is_active()) {
+      missing_tick_count += spec.tick_rate * (is_leading(*match) ? spec.standby_count : -1);
+    }
+    if (match->get_replica().get_role() == ReplicaRole::kCreating) {
+      unplaced_tick_count += spec.tick_rate * spec.standby_count;
+      new_primaries.add_primary(spec.tick_rate, spec.player_capacity);
+    }
+  }
+  ExpectedStandbys expected{.tick_count = std::clamp(missing_tick_count, 0.0, unplaced_tick_count)};
+  if (expected.tick_count > 0) {
+    expected.primaries.add_demand(new_primaries, expected.tick_count / unplaced_tick_count);
+  }
+  return expected;
+}
+
 // The standbys of a match share the takeovers of its primary's machine. Returns this worker's
 // share, in whole matches of the mean size, for the machine where that is largest.
 Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
@@ -43,6 +71,10 @@ Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
       takeovers.add_demand(promotion, -1);
     }
   }
+  if (seats == SeatCounting::kReserved && machine_count > 0) {
+    takeovers.add_demand(estimate_expected_standbys(matches).primaries,
+                         1 / static_cast<double>(machine_count - 1));
+  }
   if (standby_count > 0) {
     takeovers.add_demand(promotions, std::ceil(max_share) / standby_count);
   }
@@ -60,8 +92,6 @@ std::size_t count_seats(const HostedMatch& match, SeatCounting seats) {
 
 Demand sum_demand(const HostedMatches& matches, SeatCounting seats) {
   Demand demand;
-  double required_standby_ticks = 0;  // By this worker's primaries, on other workers.
-  double unplaced_standby_ticks = 0;
   for (const auto& match : matches) {
     if (!match->is_active()) {
       continue;
@@ -69,19 +99,13 @@ Demand sum_demand(const HostedMatches& matches, SeatCounting seats) {
     const MatchSpec& spec = match->get_spec();
     if (is_leading(*match)) {
       demand.add_primary(spec.tick_rate, count_seats(*match, seats));
-      const int standby_ticks = spec.standby_count * spec.tick_rate;
-      required_standby_ticks += standby_ticks;
-      unplaced_standby_ticks +=
-          match->get_replica().get_role() == ReplicaRole::kCreating ? standby_ticks : 0;
     } else {
       demand.add_standby(spec.tick_rate);
     }
   }
-  // In a burst, every worker is about to be asked for the standbys of the others' new primaries. If
-  // all were full of primaries by then, every creation would fail.
+  // If all workers were full of primaries before their standbys arrive, every creation would fail.
   if (seats == SeatCounting::kReserved) {
-    demand.standby_ticks +=
-        std::clamp(required_standby_ticks - demand.standby_ticks, 0.0, unplaced_standby_ticks);
+    demand.standby_ticks += estimate_expected_standbys(matches).tick_count;
   }
   return demand;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/worker/task_selector.h"
 #include "node/worker/tick_schedule.h"
 
 namespace tickwire {
@@ -15,6 +16,8 @@ constexpr double kLastResortScore = 1e6;
 // A slow machine ranks behind every worker that is not overloaded.
 constexpr double kSlowMachineScore = 100;
 constexpr Duration kCalibrationTimeout = 1500ms;
+// A task that has waited for this and one tick of another match runs before pending encodes.
+constexpr Duration kMaxTaskLateness = 2ms;
 
 }  // namespace
 
@@ -160,14 +163,14 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
     match.create_match(replica.spec_hash,
                        [this, &match] { return choose_match_start_time(match); });
     capacity_.update_demand();
-    await_creation(match, [this, respond, time = capacity_.schedule_joins(replica.spec)](
-                              const HostReplicaResponse& response) {
-      if (time <= context_.get_now() || !response.status.is_ok()) {
-        respond(response);
-      } else {
-        context_.scheduler.run_at(time, [=] { respond(response); });
-      }
-    });
+    // The record does not exist before the load, so a repeated request has to wait for it too.
+    context_.scheduler.run_at(capacity_.schedule_creation(replica.spec),
+                              [this, id = match.get_id()] {
+                                if (HostedMatch* const creator = find_replica(id)) {
+                                  creator->load_match();
+                                }
+                              });
+    await_creation(match, respond);
   } else {
     match.load_game();
     capacity_.update_demand();
@@ -268,20 +271,20 @@ bool MatchTable::run_next_task() {
     capacity_.get_prober().start_round();
     return true;
   }
-  HostedMatch* next = nullptr;
+  TaskSelector<HostedMatch> selector(
+      now, kMaxTaskLateness + from_seconds(get_cost_model().get_recent_costs().primary_tick));
   for (const auto& match : matches_) {
-    const MatchTask& task = match->get_next_task();
-    if (task.due_time <= now &&
-        (next == nullptr || task.priority_time < next->get_next_task().priority_time)) {
-      next = match.get();
-    }
+    selector.add_task(match->get_next_task(), match.get());
   }
+  HostedMatch* const next = selector.get_next_owner();
   if (next == nullptr) {
     return false;
   }
   if (next->get_next_task().kind == MatchTask::Kind::kTick) {
     ++primary_tick_count_;
-    capacity_.prepare_tick(next->get_next_task().due_time, next->get_spec().tick_rate);
+    capacity_.prepare_tick(
+        std::min(next->get_next_task().due_time, selector.get_oldest_encode_time()),
+        next->get_spec().tick_rate);
   }
   task_start_time_ = now;
   task_match_ = next;
