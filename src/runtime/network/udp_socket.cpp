@@ -6,11 +6,14 @@
 #include <cstring>
 #include <optional>
 
+#include "common/prefetch.h"
+
 namespace tickwire {
 namespace {
 
 // A GSO message holds at most 64 segments and 65,507 bytes.
 constexpr std::size_t kMaxSegmentCount = 65507 / kMaxDatagramBytes;
+constexpr std::size_t kPrefetchDistanceBytes = 2 * kMaxDatagramBytes;
 // A kernel timestamp is on the wall clock. A greater age means that the clock has stepped.
 constexpr Duration kMaxDatagramAge = 10s;
 
@@ -216,6 +219,10 @@ std::span<std::byte> SendBatch::add_datagram(const Address& destination, std::si
   payload_size_ += size;
   if (payload_size_ > payload_.size()) {
     payload_.resize(2 * payload_size_);
+  }
+  // The buffer has left the cache since the last tick, and the cipher would wait for it.
+  if (payload_size_ + kPrefetchDistanceBytes <= payload_.size()) {
+    prefetch_bytes(&payload_[payload_size_ - size + kPrefetchDistanceBytes], size);
   }
   return std::span(payload_).subspan(payload_size_ - size, size);
 }
