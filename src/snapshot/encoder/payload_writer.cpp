@@ -33,11 +33,17 @@ HWY_INLINE ConstMaskSpan compute_mask(std::size_t block_count, MaskBuffer& buffe
   return {buffer.data(), block_count};
 }
 
-Piece* append_header(const PayloadRequest& request, Piece* output) {
+Piece* append_header(const PayloadRequest& request, WriterScratch& scratch, Piece* output) {
   const ClientView& view = request.view;
   *output++ = make_piece(view.checksum, kChecksumBits);
-  output = request.codebook.append_changes(view.age == 0 ? 0 : request.world.get_tick() - view.age,
-                                           output);
+  if (request.previous_view != nullptr && request.previous_view->age == view.age) {
+    output = std::copy(scratch.table_changes.begin(), scratch.table_changes.end(), output);
+  } else {
+    Piece* const first =
+        std::exchange(output, request.codebook.append_changes(
+                                  view.age == 0 ? 0 : request.world.get_tick() - view.age, output));
+    scratch.table_changes.assign(first, output);
+  }
   const Viewer& viewer = request.world.get_viewer(view.viewer);
   const bool is_changed = viewer != request.get_baseline_viewer();
   *output++ = make_piece(is_changed ? 1 : 0, 1);
@@ -258,7 +264,7 @@ std::size_t assemble_payload(const PayloadRequest& request, bool holds_previous,
     static_assert(kChecksumBits == 8 * sizeof request.view.checksum);
     std::memcpy(output, &request.view.checksum, sizeof request.view.checksum);
   } else {
-    Piece* end = append_objects(request, scratch, append_header(request, pieces));
+    Piece* end = append_objects(request, scratch, append_header(request, scratch, pieces));
     scratch.object_bit_count = write_pieces({pieces, end}, output);
   }
   std::byte* const last_byte = output + scratch.object_bit_count / 8;

@@ -27,6 +27,7 @@ struct WriterScratch {
   SubsetScratch subset;
   IndexBuffer addition_kinds;
   std::array<SharedRecords::Addition, std::tuple_size_v<IndexBuffer>> selected_additions;
+  std::vector<Piece> table_changes;  // Since the baseline of the previous payload.
   UninitializedBuffer<Piece> pieces;
   UninitializedBuffer<std::byte> bytes;
   std::size_t object_bit_count = 0;  // Up to the end of the additions of the payload in `bytes`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "snapshot/format/codebook.h"
 
@@ -173,19 +174,39 @@ struct Spread {
   std::int64_t midrange = 0;
 };
 
+// Returns the element that sorting would put at `rank`, which is between `low` and `high`. A
+// bisection by vectorized counts is several times faster than the branches of std::nth_element.
+std::int32_t find_by_rank(std::span<const std::int32_t> values, std::size_t rank, std::int32_t low,
+                          std::int32_t high) {
+  while (low < high) {
+    const std::int32_t pivot = std::midpoint(low, high);
+    std::int32_t count = 0;
+    for (const std::int32_t value : values) {
+      count += value > pivot ? 1 : 0;
+    }
+    const bool is_above = static_cast<std::size_t>(count) >= values.size() - rank;
+    low = is_above ? pivot + 1 : low;
+    high = is_above ? high : pivot;
+  }
+  return low;
+}
+
 Spread measure_spread(const Sample& sample, const Predictor& predictor) {
-  SampleArray<std::int32_t> storage{};
+  SampleArray<std::int32_t> storage;
   const std::span remainders = std::span(storage).first(sample.count);
+  std::int32_t min = INT32_MAX;
+  std::int32_t max = INT32_MIN;
   for (std::size_t index = 0; index < sample.count; ++index) {
     remainders[index] = sample.get_remainder(predictor, index);
+    min = std::min(min, remainders[index]);
+    max = std::max(max, remainders[index]);
   }
-  const auto [min, max] = std::ranges::minmax(remainders);
-  const auto quarter = static_cast<std::ptrdiff_t>(sample.count / 4);
-  const auto middle = remainders.begin() + 2 * quarter;
-  std::nth_element(remainders.begin(), middle, remainders.end());
-  std::nth_element(remainders.begin(), middle - quarter, middle);
-  std::nth_element(middle + 1, middle + quarter, remainders.end());
-  return {*middle, std::int64_t{middle[quarter]} - middle[-quarter], (std::int64_t{min} + max) / 2};
+  const std::size_t quarter = sample.count / 4;
+  const std::int32_t median = find_by_rank(remainders, 2 * quarter, min, max);
+  return {median,
+          std::int64_t{find_by_rank(remainders, 3 * quarter, median, max)} -
+              find_by_rank(remainders, quarter, min, median),
+          (std::int64_t{min} + max) / 2};
 }
 
 // A least-squares slope over the samples that `start` predicts well.
