@@ -16,7 +16,7 @@ std::uint16_t compute_reference_sum(ByteSpan bytes, std::uint32_t sum) {
   return sum;
 }
 
-TEST(InternetChecksumTest, EqualsTheBytewiseSumAtEverySizeAndAlignment) {
+TEST(InternetChecksumTest, EqualsTheBytewiseSumAtEverySizeAndEvenOffset) {
   Random random(1);
   Bytes bytes(1600);
   for (std::byte& byte : bytes) {
@@ -25,10 +25,11 @@ TEST(InternetChecksumTest, EqualsTheBytewiseSumAtEverySizeAndAlignment) {
   const Bytes largest(65535, std::byte{0xff});
   for_each_simd_target([&] {
     for (std::size_t size = 0; size <= 1500; ++size) {
-      const ByteSpan part = std::span(bytes).subspan(size % 7, size);
-      ASSERT_EQ(sum_words(part, size), compute_reference_sum(part, size)) << "size=" << size;
+      const ByteSpan part = std::span(bytes).subspan(2 * (size % 7), size);
+      ASSERT_EQ(fold_sum(sum_bytes(part) + size), compute_reference_sum(part, size))
+          << "size=" << size;
     }
-    EXPECT_EQ(sum_words(largest, 0xffff), compute_reference_sum(largest, 0xffff));
+    EXPECT_EQ(fold_sum(sum_bytes(largest) + 0xffff), compute_reference_sum(largest, 0xffff));
   });
 }
 

@@ -9,17 +9,31 @@
 HWY_BEFORE_NAMESPACE();
 namespace tickwire::HWY_NAMESPACE {
 
-// Returns the sum of the 16-bit words of `bytes`, whose size is a multiple of 64.
-std::uint32_t sum_blocks(ByteSpan bytes) {
-  UnsignedVector low_sums = broadcast(0);
-  UnsignedVector high_sums = broadcast(0);
-  const std::size_t step = hn::Lanes(UnsignedTag()) * sizeof(std::uint32_t);
-  for (std::size_t offset = 0; offset < bytes.size(); offset += step) {
-    const UnsignedVector pairs = load_words(reinterpret_cast<const std::int32_t*>(&bytes[offset]));
-    low_sums = low_sums + (pairs & broadcast(UINT16_MAX));
-    high_sums = high_sums + hn::ShiftRight<16>(pairs);
+constexpr std::size_t kMaxVectorBytes = 64;
+
+// Requires an even size of at least kMaxVectorBytes. The last vector overlaps the one before it, so
+// that no loop over a remainder is mispredicted.
+std::uint32_t sum_vectors(ByteSpan bytes) {
+  const hn::CappedTag<std::uint16_t, kMaxVectorBytes / 2> tag;
+  const hn::CappedTag<std::uint32_t, kMaxVectorBytes / 4> sum_tag;
+  const auto* const words = reinterpret_cast<const std::uint16_t*>(bytes.data());
+  auto sums = hn::Zero(sum_tag);
+  const auto add_words = [&](hn::Vec<decltype(tag)> vector) HWY_ATTR {
+#if HWY_TARGET == HWY_SCALAR
+    sums = sums + hn::PromoteTo(sum_tag, vector);
+#else
+    const auto pairs = hn::BitCast(sum_tag, vector);
+    sums = sums + ((pairs & hn::Set(sum_tag, UINT16_MAX)) + hn::ShiftRight<16>(pairs));
+#endif
+  };
+  const std::size_t last_index = bytes.size() / 2 - hn::Lanes(tag);
+  std::size_t index = 0;
+  for (; index < last_index; index += hn::Lanes(tag)) {
+    add_words(hn::LoadU(tag, words + index));
   }
-  return sum_lanes(low_sums + high_sums);
+  add_words(
+      hn::IfThenZeroElse(hn::FirstN(tag, index - last_index), hn::LoadU(tag, words + last_index)));
+  return hn::GetLane(hn::SumOfLanes(sum_tag, sums));
 }
 
 }  // namespace tickwire::HWY_NAMESPACE
@@ -28,25 +42,16 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tickwire {
 
-HWY_EXPORT(sum_blocks);
+HWY_EXPORT(sum_vectors);
 
-std::uint16_t sum_words(ByteSpan bytes, std::uint64_t sum) {
-  if (const std::size_t size = bytes.size() / 64 * 64; size != 0) {
-    sum += HWY_DYNAMIC_DISPATCH(sum_blocks)(bytes.first(size));
-    bytes = bytes.subspan(size);
+std::uint64_t sum_bytes(ByteSpan bytes) {
+  if (bytes.size() < HWY_NAMESPACE::kMaxVectorBytes) {
+    std::array<std::byte, HWY_NAMESPACE::kMaxVectorBytes> padded{};
+    std::copy(bytes.begin(), bytes.end(), padded.begin());
+    return sum_header(padded);
   }
-  for (std::uint32_t pair = 0; bytes.size() >= sizeof pair; bytes = bytes.subspan(sizeof pair)) {
-    std::memcpy(&pair, bytes.data(), sizeof pair);
-    sum += pair;
-  }
-  for (std::size_t index = 0; index < bytes.size(); ++index) {
-    sum += std::to_integer<std::uint64_t>(bytes[index]) << 8 * index;
-  }
-  // Four folds reduce any 64-bit sum, and take no branch.
-  for (const int bit_count : {32, 16, 16, 16}) {
-    sum = (sum & ((std::uint64_t{1} << bit_count) - 1)) + (sum >> bit_count);
-  }
-  return sum;
+  return HWY_DYNAMIC_DISPATCH(sum_vectors)(bytes.first(bytes.size() / 2 * 2)) +
+         bytes.size() % 2 * std::to_integer<std::uint64_t>(bytes.back());
 }
 
 }  // namespace tickwire

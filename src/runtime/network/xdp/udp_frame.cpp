@@ -42,7 +42,7 @@ ByteSpan get_ip_pair(ByteSpan frame) {
 }
 
 std::uint16_t sum_pseudo_header(ByteSpan frame, std::size_t udp_bytes) {
-  return sum_words(get_ip_pair(frame), htons(IPPROTO_UDP) + htons(udp_bytes));
+  return fold_sum(sum_header(get_ip_pair(frame)) + htons(IPPROTO_UDP) + htons(udp_bytes));
 }
 
 IpAddress load_ip(ByteSpan bytes) {
@@ -71,7 +71,7 @@ void write_frame_headers(std::span<std::byte> frame, const FrameRoute& route,
     header.protocol = IPPROTO_UDP;
     std::memcpy(&header.saddr, &route.source_ip[kIpv4Offset], sizeof header.saddr);
     std::memcpy(&header.daddr, &destination.ip[kIpv4Offset], sizeof header.daddr);
-    header.check = ~sum_words(std::as_bytes(std::span(&header, 1)));
+    header.check = ~fold_sum(sum_header(std::as_bytes(std::span(&header, 1))));
     store_value(frame, kEthernetHeaderBytes, header);
   } else {
     ip6_hdr header{};
@@ -92,7 +92,7 @@ void write_frame_headers(std::span<std::byte> frame, const FrameRoute& route,
 
 void write_udp_checksum(std::span<std::byte> frame) {
   const std::span<std::byte> udp = frame.subspan(get_udp_offset(frame));
-  const std::uint16_t checksum = ~sum_words(udp, sum_pseudo_header(frame, udp.size()));
+  const std::uint16_t checksum = ~fold_sum(sum_bytes(udp) + sum_pseudo_header(frame, udp.size()));
   // 0 would mean that there is no checksum.
   store_value<std::uint16_t>(udp, offsetof(udphdr, check), checksum == 0 ? 0xffff : checksum);
 }
@@ -104,14 +104,15 @@ std::optional<ReceivedDatagram> parse_frame(std::span<std::byte> frame) {
   const auto header = load_value<udphdr>(frame, udp_offset);
   const std::size_t udp_bytes = ntohs(header.len);
   if (udp_bytes < sizeof header || udp_bytes > frame.size() - udp_offset ||
-      (is_ipv4 && sum_words(frame.subspan(kEthernetHeaderBytes, sizeof(iphdr))) != kValidSum)) {
+      (is_ipv4 &&
+       fold_sum(sum_header(frame.subspan(kEthernetHeaderBytes, sizeof(iphdr)))) != kValidSum)) {
     return std::nullopt;
   }
   const std::span<std::byte> udp = frame.subspan(udp_offset, udp_bytes);
   // A virtual device passes on what the sender left for checksum offload: the pseudo-header's sum.
   const std::uint16_t pseudo_sum = sum_pseudo_header(frame, udp_bytes);
   if (!(is_ipv4 && header.check == 0) && header.check != pseudo_sum &&
-      sum_words(udp, pseudo_sum) != kValidSum) {
+      fold_sum(sum_bytes(udp) + pseudo_sum) != kValidSum) {
     return std::nullopt;
   }
   const ByteSpan ips = get_ip_pair(frame);
