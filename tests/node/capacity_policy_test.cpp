@@ -41,6 +41,7 @@ struct PlanCase {
   double empty_match_count = 0;
   double takeover_count = 0;
   bool is_slow = false;
+  bool has_creation_burst = false;
   int expected_rate = kFullRate;
   bool admits_new_work = true;
   bool admits_seats = true;
@@ -109,6 +110,14 @@ TEST(CapacityPolicyTest, PlansRateAdmissionAndHandover) {
        .admits_new_work = false,
        .admits_seats = false,
        .expected_reason = kHighLoad},
+      {.name = "unless the joins of a burst have raised the costs",
+       .match_count = 16,
+       .empty_match_count = 4,
+       .takeover_count = 8,
+       .has_creation_burst = true,
+       .expected_rate = 20,
+       .admits_new_work = false,
+       .expected_reason = kHighLoad},
       {.name = "heavy game", .costs = kHeavyGame, .match_count = 3, .takeover_count = 2},
       {.name = "heavy game that fits but fills the worker",
        .costs = kHeavyGame,
@@ -123,6 +132,7 @@ TEST(CapacityPolicyTest, PlansRateAdmissionAndHandover) {
     CapacityInput input = make_input(test.costs, test.match_count, test.takeover_count);
     input.promised.hosted.add_demand(make_matches(test.empty_match_count));
     input.is_slow = test.is_slow;
+    input.has_creation_burst = test.has_creation_burst;
     const CapacityPlan plan = plan_capacity(input);
     EXPECT_EQ(plan.snapshot_rate_limit, test.expected_rate);
     EXPECT_EQ(plan.headroom.new_work > 0, test.admits_new_work);

@@ -245,6 +245,18 @@ TEST_F(LoadBalancerTest, WorkersThatCannotKeepTheMinimumRateKeepTheirPrimaries) 
   EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
+TEST_F(LoadBalancerTest, WorkerAtTheMinimumRateTakesNoPrimaryFromAnOverloadedOne) {
+  start_matches({.node_count = 3}, 24, 4);
+  add_players({0, 1, 2}, 4);
+  cluster->run_for(3s);
+  ASSERT_EQ(get_stats(1).snapshot_rate_limit, kMinSnapshotRate);
+  ASSERT_LT(get_stats(1).load, 0.8);
+  set_tick_cost({0}, 600us);
+  cluster->run_for(6s);
+  EXPECT_GT(get_stats(0).load, kMaxLoad);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+}
+
 struct FullCluster {
   ClusterSection layout;
   int match_count = 0;

@@ -87,7 +87,7 @@ Headroom get_headroom(const CapacityInput& input, double committed_load) {
   // The seats of an admitted match ignore the takeover reserve, unless filling all admitted seats
   // would exceed kMaxSeatLoad.
   const double promised_load = costs.project_load(input.promised.hosted, kMinSnapshotRate);
-  const bool is_overcommitted = promised_load > kMaxSeatLoad;
+  const bool is_overcommitted = promised_load > kMaxSeatLoad && !input.has_creation_burst;
   return {.new_work = committed_load < kFullLoad ? kMaxNewWorkLoad - committed_load : 0,
           .new_standby = kMaxNewWorkLoad - kMinReserve - promised_load,
           .seat = kMaxSeatLoad -

@@ -22,6 +22,8 @@ struct CapacityInput {
   UnitCosts steady_costs;
   Workload current;
   Workload promised;  // Adds the seats of new matches whose players have not joined yet.
+  // The players of a burst of new matches are still joining, which raises even the steady costs.
+  bool has_creation_burst = false;
   // From PeerDelay.
   Duration queue_delay{};
   bool is_congested = false;

@@ -74,6 +74,7 @@ void CapacityController::prepare_tick(TimePoint scheduled_time, int tick_rate) {
 
 void CapacityController::update_plan() {
   const TimePoint now = context_.get_now();
+  input_.has_creation_burst = now < creation_end_time_;
   input_.queue_delay = context_.peer_delay.get_queue_delay(now);
   input_.is_congested = context_.peer_delay.is_congested(now);
   input_.is_slow = context_.peer_delay.is_slow();

@@ -114,7 +114,8 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
 }
 
 // The receiver must keep the full rate, because moving clients between two lowered rates gains
-// little. With `offer.is_at_min_rate`, it only needs capacity at the minimum rate.
+// little. With `offer.is_at_min_rate`, it only needs capacity at the minimum rate, unless it is at
+// that rate already.
 bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const TimePoint now = context_.get_now();
   const HostedMatch* const match = find_replica(matches_, offer.standby_id);
@@ -127,7 +128,8 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   // worker's cost exceeds the sender's.
   const double load = std::max(
       get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate), offer.moved_load);
-  return offer.is_at_min_rate ? load <= plan_.headroom.replacement_standby
+  return offer.is_at_min_rate ? plan_.load_rate_limit > kMinSnapshotRate &&
+                                    load <= plan_.headroom.replacement_standby
                               : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
                                     plan_.reserved_load + load <= offer.max_successor_load;
 }
