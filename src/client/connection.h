@@ -23,7 +23,7 @@ struct ConnectionConfig {
 struct ReceivedSnapshot {
   Tick tick = 0;
   std::optional<Tick> baseline_tick;
-  bool is_chained = false;  // The server did not know that this client has the baseline.
+  bool is_chained = false;  // The client had not acknowledged the baseline when this was sent.
   // The state at `tick` includes every input and command of this player up to this one.
   InputSequence last_applied_input = 0;
   Term term = 0;
@@ -46,8 +46,8 @@ class ClientConnection {
   // invalid datagram is counted and changes no other state. `now` is best the time of arrival.
   std::optional<ReceivedSnapshot> handle_datagram(const Address& source, ByteSpan datagram,
                                                   TimePoint now);
-  // Returns a snapshot that arrived before its baseline, which was returned last. Call it after
-  // each snapshot until it returns nullopt.
+  // Returns a buffered snapshot whose baseline is the snapshot that was returned last. Call it
+  // after each snapshot until it returns nullopt.
   std::optional<ReceivedSnapshot> poll_held_snapshot();
   // Names the newest tick that the decoder retains as a baseline. Nullopt asks for a full snapshot.
   void acknowledge_baseline(std::optional<Tick> tick);

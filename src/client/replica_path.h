@@ -22,8 +22,9 @@ class ReplicaPath {
 
   // `source` is one of the replica's addresses.
   Delivery receive(const Address& source, ByteSpan datagram, TimePoint now);
-  // Adds the report and the path response to `message`, and sends it. While requests for a reply
-  // have none, it also goes to the replica's other address, and the first to answer is kept.
+  // Adds the report and the path response to `message`, and sends it. While a request for a reply
+  // is unanswered, it also goes to the replica's other address. The address that answers first is
+  // kept.
   void send(ClientMessage message, DatagramSink& sink, TimePoint now);
 
   // Makes the next datagram due at once. Each one answers `challenge` until the replica sends
@@ -60,7 +61,7 @@ class ReplicaPath {
   bool is_confirmed_ = false;
   int unanswered_count_ = 0;
   ReplicaAddress replica_;             // Its `address` is the one in use.
-  TimePoint alternate_time_ = kNever;  // From then on, the other address is tried too.
+  TimePoint alternate_time_ = kNever;  // After this time, the other address is tried too.
 
   PacketCipher cipher_;
   Reassembler reassembler_;

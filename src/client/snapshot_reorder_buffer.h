@@ -1,4 +1,4 @@
-// Keeps the chained snapshots that have overtaken their baseline, until that arrives.
+// Buffers the chained snapshots that arrive before their baseline.
 #pragma once
 
 #include <vector>

@@ -5,7 +5,7 @@
 
 namespace tickwire {
 
-// As in Address. For a local address, all zeros leave the choice to the routing table.
+// The same format as Address::ip. As a local address, all zeros lets the routing table choose.
 using IpAddress = decltype(Address::ip);
 
 // Collects outgoing datagrams. The owner of the socket sends them after the current call returns.

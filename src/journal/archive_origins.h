@@ -1,5 +1,6 @@
-// Which configuration store each archive file of a data directory belongs to. The content of any
-// other store, such as one behind a wrong `etcd.key_prefix`, proves nothing about that file.
+// Records the store to which each archive file of a data directory belongs. A file must not be
+// deleted or restored by the content of another store, such as one behind a wrong
+// `etcd.key_prefix`.
 #pragma once
 
 #include <map>
@@ -11,12 +12,12 @@
 
 namespace tickwire {
 
-// Random, and never 0. A store that has been emptied gets another.
+// Random, and never 0. A store that has been emptied gets a new id.
 using StoreId = std::uint64_t;
 
 struct StoreAttachment {
   StoreId store_id = 0;
-  // Decides whether the files of release 0.2.0, which recorded no store, belong to this one.
+  // If set, the files of release 0.2.0, which recorded no store, are attributed to this store.
   bool has_own_keys = false;
   std::vector<std::string> match_ids;  // Of the archive files from earlier runs.
 };
@@ -33,7 +34,7 @@ struct ArchiveOrigins {
 };
 
 [[nodiscard]] Bytes encode_archive_origins(const ArchiveOrigins& origins);
-// If `bytes` is corrupt, every file belongs to a store that does not exist.
+// If `bytes` is corrupt, the result attributes every file to a store that does not exist.
 [[nodiscard]] ArchiveOrigins decode_archive_origins(ByteSpan bytes);
 
 }  // namespace tickwire

@@ -23,8 +23,8 @@ class ArchiveStore {
 
   // Writes a copy of every replica that earlier runs did not close. Repeat it after an error.
   Result<ArchiveRecovery> recover_copies();
-  // Makes it durable that further copies belong to the store of `attachment`, and returns the
-  // stores of the earlier ones. Repeat it after an error.
+  // Durably records that new copies belong to the store of `attachment`, and returns the stores of
+  // the existing copies. Repeat the call after an error.
   Result<ArchiveOrigins> attach_to_store(const StoreAttachment& attachment);
 
   // `file_id` must differ from that of every other scratch file that exists, and from 0.
@@ -36,15 +36,15 @@ class ArchiveStore {
   [[nodiscard]] Result<EventLog> read_journaled_events(const std::string& match_id,
                                                        ReplicaId replica_id) const;
 
-  // Makes the archive in `file` the match's durable copy, unless that is as new and intact, and
-  // removes `file`. Returns kDataLoss if it is corrupt or of another match. Changes nothing if the
-  // existing copy cannot be read.
+  // Installs the archive in `file` as the match's durable copy, unless the existing copy is intact
+  // and at least as new, and removes `file`. Returns kDataLoss if `file` is corrupt or of another
+  // match. Changes nothing if the existing copy cannot be read.
   Status commit_copy(const std::string& match_id, ScratchFile& file);
-  // For a match whose id another match has taken: turns `file` into one that no node reads or
-  // deletes, and returns its path.
+  // For a match whose id has been reused: renames `file` to an orphaned file, which no node reads
+  // or deletes, and returns its path.
   Result<std::string> commit_orphaned_copy(const std::string& match_id, ReplicaId replica_id,
                                            ScratchFile& file);
-  // Turns the copy into such a file.
+  // Renames the existing copy of `summary` to an orphaned file, and returns its path.
   Result<std::string> orphan_copy(const ArchiveSummary& summary);
   [[nodiscard]] Result<ArchiveReader> open_copy(const std::string& match_id) const;
   // Reads the whole copy. A corrupt one is renamed to *.corrupt, and kDataLoss is returned.

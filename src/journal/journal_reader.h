@@ -27,7 +27,7 @@ struct TickVersion {
   bool operator==(const TickVersion&) const = default;
 };
 
-// Called while a log is read into `events`. It may store and then drop them, to bound the memory.
+// Called while a log is read into `events`. It may write them out and drop them, to bound memory.
 using EventDrain = std::function<Status(EventLog& events)>;
 
 struct FrameEntry {

@@ -45,8 +45,8 @@ class JournalWriter {
   // An error after a failed commit, and while the disk is short of space.
   [[nodiscard]] const Status& get_health() const { return health_; }
   [[nodiscard]] bool is_healthy() const { return health_.is_ok(); }
-  // True while an open replica keeps the oldest segment from being deleted for space. A new start
-  // record of that replica releases it.
+  // True while disk space is low and an open replica prevents the deletion of the oldest segment. A
+  // new start record of that replica releases the segment.
   [[nodiscard]] bool needs_trim() const { return needs_trim_; }
   // The segments in which earlier runs may have left replicas open. See kEarlierRunsId.
   [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }

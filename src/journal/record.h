@@ -1,7 +1,7 @@
 // The records that a replica appends to its node's journal: one start, then frames in tick order
-// with saved ticks between them, and one close. History records follow a start whose checkpoint
-// lacks the older events. A later start supersedes the replica's earlier records, and has its
-// history before it.
+// with saved ticks between them, and one close. If the start's checkpoint lacks the older events,
+// history records follow it. A later start supersedes the replica's earlier records, and its
+// history records precede it.
 #pragma once
 
 #include <optional>
@@ -55,8 +55,8 @@ struct ReplicaCloseRecord {
   TICKWIRE_FIELDS(kind, reason)
 };
 
-// Events that precede the first of the start record's checkpoint. These records are in order, from
-// sequence 1 on, and a log counts only once it has them all.
+// Events that precede those in the start record's checkpoint. These records are in order, from
+// sequence 1 on. A log is valid only once it has all of them.
 struct EventHistoryRecord {
   EventSequence first_sequence = 0;
   EventSequence end_sequence = 0;

@@ -1,4 +1,4 @@
-// A file of the journal directory that no later run needs.
+// A temporary file in the journal directory. Later runs of the node delete it.
 #pragma once
 
 #include <memory>
@@ -8,8 +8,8 @@
 
 namespace tickwire {
 
-// Is created by its first append. It is synced now and then, because the kernel would otherwise
-// write all of it back at once, ahead of the journal's next fsync.
+// The first append creates the file. It is synced periodically, because the kernel would otherwise
+// write all of it back at once, and delay the journal's next fsync.
 class ScratchFile {
  public:
   // `files` must outlive the object. `run_id` differs from that of the node's earlier runs, and
@@ -19,7 +19,7 @@ class ScratchFile {
   // After an error, the bytes since the last `sync` may be lost and later calls fail.
   Status append(ByteSpan bytes);
   Status sync();
-  // Leaves an empty file, without an error.
+  // Deletes the file, and resets this object to empty.
   void remove();
 
   [[nodiscard]] const std::string& get_name() const { return name_; }

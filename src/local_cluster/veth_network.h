@@ -1,5 +1,5 @@
 // Two private network namespaces, for servers and for players, joined by one veth link per node.
-// Unlike loopback, where a sender does the receiver's work, each side pays for its own packets.
+// Each side's CPU time covers only its own packets; on loopback, a sender does the receiver's work.
 #pragma once
 
 #include <memory>

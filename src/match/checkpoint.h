@@ -35,7 +35,7 @@ struct Checkpoint {
   TICKWIRE_FIELDS(header, compressed_events, compressed_state, first_event)
 };
 
-// A checkpoint before its compression, which any thread may do.
+// An uncompressed checkpoint. Any thread may compress it.
 struct CheckpointContent {
   CheckpointHeader header;
   EventLog events;

@@ -12,7 +12,7 @@ namespace tickwire {
 inline constexpr std::size_t kMaxEventLogBytes = std::size_t{256} << 20;
 
 // Grows in chunks, so appending never copies old events, and a payload span stays valid until its
-// event is dropped. Not thread-safe, also for reading, but a slice may go to another thread.
+// event is dropped. Not thread-safe, even for reads, but a slice may be passed to another thread.
 class EventLog {
  public:
   EventLog() : EventLog(1) {}
@@ -28,17 +28,17 @@ class EventLog {
   // Uses the group membership at the time of emission. Seats are reused, so a session receives
   // only the events from its Seat::first_event on.
   [[nodiscard]] bool is_in_audience(EventSequence sequence, PlayerIndex viewer) const;
-  // Returns the number of events with a tick of at most `tick`: the sequence of the last of them.
-  // All events before the first count.
+  // Returns the sequence number of the last event with a tick of at most `tick`. Dropped events are
+  // counted regardless of their tick.
   [[nodiscard]] EventSequence count_events_through(Tick tick) const;
-  // No event of `viewer`'s audience lies between the result and the first sequence.
+  // Returns an upper bound for the last dropped event in `viewer`'s audience.
   [[nodiscard]] EventSequence get_last_dropped_sequence(PlayerIndex viewer) const;
   // The memory that the appended events take, or took before they were dropped.
   [[nodiscard]] std::size_t get_total_bytes() const { return total_bytes_; }
   // Returns the start of the newest whole chunks that together take at least `byte_count`.
   [[nodiscard]] EventSequence find_tail_start(std::size_t byte_count) const;
-  // Returns the end of the events from `first` on, at least one and at most up to `end`, whose
-  // saved form takes about `byte_count`.
+  // Returns the end of a batch that starts at `first` and whose saved form takes about `byte_count`
+  // bytes. The batch has at least one event, and ends at `end` at the latest.
   [[nodiscard]] EventSequence find_batch_end(EventSequence first, EventSequence end,
                                              std::size_t byte_count) const;
 
@@ -71,7 +71,7 @@ class EventLog {
   struct Chunk {
     EventSequence first_sequence = 0;
     std::vector<Entry> entries;
-    Bytes data;  // It never grows past its first capacity.
+    Bytes data;  // Never reallocated, so spans into it stay valid.
   };
 
   [[nodiscard]] std::size_t find_chunk_index(EventSequence sequence) const;

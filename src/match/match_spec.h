@@ -29,8 +29,8 @@ struct MatchSpec {
   bool operator==(const MatchSpec&) const = default;
 };
 
-// The last fixed field is a set of flags, one of which announces `max_downlink_kbit_s`. A spec
-// without a cap therefore has the encoding, and the hash, that version 1 of each format stores.
+// The last fixed field is a set of flags, one of which says that `max_downlink_kbit_s` follows. So
+// a spec without a cap has the same encoding and hash as in version 1 of each format.
 template <>
 struct Serializer<MatchSpec> {
   static void write(ByteWriter& writer, const MatchSpec& spec);

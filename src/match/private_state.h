@@ -11,8 +11,8 @@ class PrivateState {
   [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
   void set_bytes(ByteSpan bytes) { bytes_.assign(bytes.begin(), bytes.end()); }
 
-  // Appends the change to `bytes` to `delta`, which is nothing if they are equal, and keeps a copy
-  // of them. Unless `has_baseline`, the delta does not depend on the previous bytes.
+  // Appends the difference from the previous bytes to `bytes` to `delta`, or nothing if they are
+  // equal, and stores a copy of `bytes`. Without `has_baseline`, the delta is self-contained.
   void write_delta(ByteSpan bytes, bool has_baseline, Bytes& delta);
   // Returns false if `delta` is malformed, or gives more than kMaxSavedStateBytes.
   [[nodiscard]] bool apply_delta(ByteSpan delta);
@@ -21,8 +21,8 @@ class PrivateState {
   // The first byte of a delta. A zstd frame follows it.
   enum class Encoding : std::uint8_t {
     kStandalone,
-    // The exclusive or with the previous bytes, by byte of each 32-bit word. The high bytes of
-    // floats that change slowly then form runs of zeros.
+    // The XOR with the previous bytes, transposed into the four byte planes of 32-bit words. The
+    // high bytes of slowly changing floats then form runs of zeros.
     kXorPlanes,
     // The previous bytes are zstd's prefix. For data that moves, as after an erase from a vector.
     kPrefix,

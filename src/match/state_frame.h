@@ -25,8 +25,9 @@ class StateFrameCodec {
   // is too large.
   void record_full_state(Frame& frame) const;
 
-  // Both commit the tick. They return kDataLoss if `frame` does not fit the state, which is then
-  // incomplete. The second replaces the whole state but the events and the previous state hash.
+  // Both commit the tick. They return kDataLoss if `frame` cannot be applied, which leaves the
+  // state incomplete. `apply_full_state` replaces everything except the events and the previous
+  // state hash.
   Status apply_change(const Frame& frame);
   Status apply_full_state(const Frame& frame);
 

@@ -5,10 +5,10 @@
 
 namespace tickwire::replication {
 
-// The first standby claims the match unless the second reports a lower rank. The second then claims
-// it unless its rank has risen past the first's, and otherwise the first claims it after all.
-// A claim counts towards its worker's load at once, and each standby decides with its own current
-// load, so the simultaneous takeovers of a failed machine spread over the workers.
+// The first standby claims the match, unless the second reports a lower rank. In that case the
+// second claims it, or declines if its rank has meanwhile risen above the first's; the first then
+// claims it. A claim counts towards its worker's load at once, and each standby uses its current
+// load, so the simultaneous takeovers after a machine's failure spread over the workers.
 class CandidateSelection {
  public:
   explicit CandidateSelection(bool is_first_standby) : is_first_standby_(is_first_standby) {}

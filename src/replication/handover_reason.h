@@ -6,12 +6,12 @@
 namespace tickwire {
 
 enum class HandoverReason : std::uint8_t {
-  // The primary finds these itself.
+  // The primary detects these four.
   kDiverged,
   kLeaving,
   kSlowDisk,
   kClientsUnreachable,
-  // Its worker requests these, and names the successor.
+  // The primary's worker requests these three, and names the successor.
   kSlowMachine,
   kOverload,
   kHighLoad,

@@ -53,7 +53,7 @@ class RoleMachine {
 
   void update_role(TimePoint now);
   void handle_store_result(const Result<StoredConfig>& stored, TimePoint now);
-  // Returns nullptr unless the role is kEmpty and `sender` is the first seeder that it has heard.
+  // Returns nullptr unless the role is kEmpty and `sender` is the first seeder to contact it.
   Empty* accept_seeder(const ReplicaEndpoint& sender, Revision revision, TimePoint now);
   void send_seed_status(const ReplicaEndpoint& seeder);
   void handle_seed_chunk(const ReplicaEndpoint& sender, Revision revision,
@@ -68,8 +68,8 @@ class RoleMachine {
   void lead(const MatchConfig& previous, bool is_own_proposal, TimePoint now);
   void follow(const MatchConfig& previous, TimePoint now);
   void finish(bool is_own_proposal, TimePoint now);
-  // For a match whose record no longer says what has become of it. This replica may hold one of
-  // the last copies of saved events, so it must not be discarded.
+  // Finishes a match whose record has been lost or replaced. This replica may hold one of the last
+  // copies of saved events, so it is not discarded.
   void finish_without_record(std::string reason, TimePoint now);
   void discard(Status reason, TimePoint now);
   [[nodiscard]] bool may_be_listed_later();

@@ -40,8 +40,8 @@ struct ClusterSection {
 enum class GameVariant : std::uint8_t {
   kUnchanged,
   kSelfChecking,      // As deterministic as the game.
-  kNondeterministic,  // No two instances simulate alike, and `restore` loses some saved bytes.
-  kMisdeclared,       // Keeps the game's declaration, but its standbys diverge.
+  kNondeterministic,  // Instances diverge, and `restore` drops some saved bytes.
+  kMisdeclared,       // Declared as the game is, but its standbys diverge.
 };
 
 // Conditions that only `sim` creates.

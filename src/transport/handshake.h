@@ -36,7 +36,7 @@ struct ReplicaAddress {
   [[nodiscard]] bool has_address(const Address& other) const {
     return other == address || other == alternate_address;
   }
-  // Makes `address` the one of the IP family of `example`, if the replica has one.
+  // Sets `address` to the replica's address in the IP family of `example`, if it has one.
   void prefer_family_of(const Address& example) {
     if (alternate_address && address.is_ipv4() != example.is_ipv4()) {
       std::swap(address, *alternate_address);

@@ -66,7 +66,7 @@ class PacketCipher {
   [[nodiscard]] OpenedPacket open(ByteSpan datagram, std::span<std::byte> output);
   // Refuses `number` from now on. Returns true if it is the highest so far.
   bool accept(PacketNumber number);
-  // Returns a bit for each of the packets before `number` that was accepted, the nearest lowest.
+  // Returns a mask in which bit i is set if packet `number - 1 - i` was accepted.
   [[nodiscard]] std::uint16_t get_received_mask(PacketNumber number) const;
 
   void prefetch_for_seal() const { send_cipher_.prefetch(kMaxDatagramBytes); }

@@ -10,8 +10,8 @@
 
 namespace tickwire {
 
-// Has one socket per IP family, which the next datagram opens whenever it is closed. Without a
-// route for IPv4, it reaches IPv4 addresses through NAT64, and its caller sees no difference.
+// Has one socket per IP family, and reopens a closed one for the next datagram. Without a route for
+// IPv4, it transparently reaches IPv4 addresses through NAT64.
 class ClientSocket {
  public:
   using Datagram = NativeSocket::Datagram;

@@ -19,7 +19,7 @@ class NativeSocket {
     ByteSpan payload;
   };
   enum class SendOutcome : std::uint8_t {
-    kDone,  // Sent, or lost for a passing reason.
+    kDone,  // Sent, or dropped because of a transient error.
     kUnreachable,
     kInvalidated,
   };
@@ -34,14 +34,14 @@ class NativeSocket {
   void close();
   // Requires an open socket.
   SendOutcome send(const Address& destination, ByteSpan payload);
-  // The payload points into `buffer`, and is cut to its size.
+  // The payload points into `buffer`, and is truncated to its size.
   std::optional<Datagram> receive(std::span<std::byte> buffer);
 
   // Returns when one of the open ones among `sockets` can receive, after `timeout`, or at a signal.
   static void wait_for_input(std::span<NativeSocket, 2> sockets, Duration timeout);
 
  private:
-  // Closes the socket and returns true if `error` means that it is of no further use.
+  // Closes the socket and returns true if `error` means that the socket is unusable.
   bool handle_invalidation(int error);
 
   bool is_ipv4_;

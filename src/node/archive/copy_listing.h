@@ -7,11 +7,11 @@
 
 namespace tickwire {
 
-// The store under which a copy was written.
+// How the store under which a copy was written relates to the current store.
 enum class CopyOrigin : std::uint8_t {
   kThisStore,
-  kOtherStore,    // This one has the node's keys, so it may replace one that was lost.
-  kOtherCluster,  // This one has other keys.
+  kOtherStore,    // The current store has this node's keys, so it may replace a lost store.
+  kOtherCluster,  // The current store has other cluster keys.
 };
 
 struct ListingOutcome {
@@ -19,14 +19,14 @@ struct ListingOutcome {
     kListed,    // `record` lists the copy.
     kWritten,   // `record` is the one after a write, whether or not its comparison held.
     kObsolete,  // The result is acknowledged, or the match has gone on without the copy.
-    kForeign,   // The store is not the one of the copy's match.
+    kForeign,   // The copy's match belongs to another store.
     kUnknown,   // Ask again after `retry_delay`.
   };
 
   Kind kind = Kind::kUnknown;
   StoredConfig record;
   Duration retry_delay{};
-  std::string_view proof;  // For kObsolete. A literal.
+  std::string_view proof;  // For kObsolete: a string literal with the reason.
 };
 
 // Lists the copy with `summary` in the record, which it reads unless `known_record` is given, and

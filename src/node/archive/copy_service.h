@@ -15,7 +15,7 @@ class CopyService {
     Callback<bool> respond;
     std::uint64_t file_id = 0;
     std::uint64_t offset = 0;  // Of the next chunk.
-    // The archive thread uses these two while its task runs.
+    // The archive thread owns `unwritten_bytes` and `file` while its task runs.
     Bytes unwritten_bytes{};
     std::optional<ScratchFile> file{};
   };

@@ -26,7 +26,7 @@ struct ExpiredRecord {
 // Makes one attempt per record.
 void delete_expired_records(WorkerContext& context, std::vector<ExpiredRecord> records);
 
-// What a store says about a match that has no record.
+// The evidence that the missing record of a match was deleted, and not lost.
 enum class DeletionEvidence : std::uint8_t {
   kNone,
   // If the match was in this store, then `delete_expired_records` has deleted its record.
@@ -34,7 +34,7 @@ enum class DeletionEvidence : std::uint8_t {
   kByReplicaId,  // The match was in this store, and its record was deleted.
 };
 
-// The error is kUnavailable.
+// Passes kUnavailable to `callback` if the store does not answer.
 void find_deletion_evidence(WorkerContext& context, const ArchiveSummary& summary,
                             const Callback<Result<DeletionEvidence>>& callback);
 

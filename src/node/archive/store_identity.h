@@ -1,4 +1,4 @@
-// Tells this cluster's store from that of another cluster, and from one that has been emptied.
+// Distinguishes this cluster's store from the store of another cluster, and from an emptied one.
 // journal/store-identity.md has the alternatives.
 #pragma once
 

@@ -7,14 +7,15 @@
 namespace tickwire {
 namespace {
 
-// The recent cost is the median of this many samples, and the steady cost is the lower quartile of
-// that many.
+// The recent cost is the median of kRecentSampleCount samples, and the steady cost is the lower
+// quartile of kSteadySampleCount samples.
 constexpr std::size_t kRecentSampleCount = 7;
 constexpr std::size_t kSteadySampleCount = 20;
 // The first samples of any cost are mostly one-time work on cold memory.
 constexpr std::size_t kCalibrationSampleCount = 3;
-// Work that takes a smaller share of the time consists mostly of fixed costs, such as wake-ups and
-// cold caches, which more of it would not multiply. Its samples tend to the default cost.
+// An activity with a lower load than this consists mostly of fixed costs, such as wake-ups and
+// cache misses, which do not scale with its units. Its samples are weighted towards the default
+// cost.
 constexpr double kMinRepresentativeLoad = 0.1;
 
 // Returns the quantile of the newest `max_count` samples, rounded down to a sample.
@@ -46,7 +47,8 @@ void CostModel::update(const Demand& demand, TimePoint now) {
     return;
   }
   get_meter(Activity::kClientInput).unit_count = demand.count_session_ticks() * elapsed_seconds;
-  // The time of an activity without units, such as junk datagrams without sessions, is other work.
+  // The time of an activity with a `unit_count` of 0, such as invalid datagrams on a worker without
+  // sessions, counts as other work.
   double other_seconds = to_seconds(busy_time_);
   for (const Meter& meter : meters_) {
     other_seconds -= meter.unit_count > 0 ? meter.seconds : 0;
@@ -71,13 +73,13 @@ void CostModel::update(const Demand& demand, TimePoint now) {
 }
 
 void CostModel::take_sample(Meter& meter, double elapsed_seconds) {
-  // A tick has no fixed costs to share with other ticks.
+  // Ticks share no fixed costs, so their samples have full weight at any load.
   const bool is_tick =
       meter.cost == &UnitCosts::primary_tick || meter.cost == &UnitCosts::standby_tick;
   const double weight =
       is_tick ? 1 : std::min(meter.seconds / elapsed_seconds / kMinRepresentativeLoad, 1.0);
-  // Ticks are cold only briefly, and new matches wait for their cost. The first joins last longer,
-  // so the other costs start with default samples, which the steady cost follows for a second.
+  // Tick costs settle quickly, and new matches wait for their calibration. The other costs are
+  // inflated by the first joins for longer, so they start with samples of the default cost.
   if (meter.samples.empty() && !is_tick) {
     meter.samples.assign(kCalibrationSampleCount, UnitCosts().*meter.cost);
   }

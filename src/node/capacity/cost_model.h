@@ -13,8 +13,8 @@ namespace tickwire {
 struct UnitCosts {
   double primary_tick = 100e-6;
   double standby_tick = 50e-6;
-  double snapshot = 10e-6;      // To encode and send it.
-  double session_tick = 2e-6;   // To receive what one client sends per tick.
+  double snapshot = 10e-6;      // Encoding and sending one snapshot.
+  double session_tick = 2e-6;   // Receiving one client's input for one tick.
   double replica_tick = 20e-6;  // All other work, such as replication, per tick of either role.
 
   // Returns the share of the worker's time that `demand` takes at `rate_limit`.
@@ -24,7 +24,7 @@ struct UnitCosts {
 enum class Activity : std::uint8_t { kPrimaryTick, kStandbyTick, kSnapshots, kClientInput };
 
 // Each update interval yields one sample of each cost. The costs are quantiles of those samples, so
-// one-time work, such as a wave of joins or of seeds, is not multiplied by the demand. Reads no
+// one-time work, such as a burst of joins or checkpoints, is not multiplied by the demand. Reads no
 // clock.
 class CostModel {
  public:
@@ -42,19 +42,19 @@ class CostModel {
   // Call every kUpdateInterval while there is work. `demand` is what the worker does now.
   void update(const Demand& demand, TimePoint now);
 
-  // What work has cost in the last moments, including one-time work that goes on.
+  // The median of the latest samples. It includes one-time work that lasts for most of them.
   [[nodiscard]] const UnitCosts& get_recent_costs() const { return recent_costs_; }
-  // What it costs without one-time work. No cost is above the recent one.
+  // The costs without one-time work. None exceeds its recent cost.
   [[nodiscard]] const UnitCosts& get_steady_costs() const { return steady_costs_; }
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
-  // The busy share of about the last second.
+  // The fraction of about the last second in which the worker was not waiting.
   [[nodiscard]] double get_measured_load() const { return measured_load_; }
 
  private:
   struct Meter {
     double UnitCosts::* cost = nullptr;
-    double seconds = 0;  // Both since the last update.
+    double seconds = 0;  // This and `unit_count` accumulate between two updates.
     double unit_count = 0;
     std::deque<double> samples{};  // From the newest to the oldest.
   };

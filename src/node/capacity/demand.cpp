@@ -9,7 +9,7 @@ void Demand::add_primary(int tick_rate, std::size_t session_count) {
   add_sessions(tick_rate, session_count);
 }
 
-// A request is weighed before its spec is validated, so `tick_rate` may be out of range.
+// A request's demand is computed before its spec is validated, so `tick_rate` may be out of range.
 void Demand::add_sessions(int tick_rate, std::size_t session_count) {
   session_counts[std::clamp(tick_rate, kMinTickRate, kMaxTickRate)] +=
       static_cast<double>(session_count);

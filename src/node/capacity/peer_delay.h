@@ -23,21 +23,21 @@ class PeerDelay {
   // passed while the acknowledgement waited for this worker to finish a task.
   void add_frame_sample(std::string_view machine, Duration round_trip, Duration read_delay,
                         TimePoint now);
-  // Takes the time until the first answer to a round of probes, and the answering peer's latest
-  // such time.
+  // `latency` is the time until the first answer to a round of probes. `peer_latency` is the same
+  // measurement by the peer that answered.
   void add_probe_sample(Duration latency, Duration peer_latency, TimePoint now);
   // Reports a round of probes without an answer within `timeout`.
   void add_probe_timeout(Duration timeout, TimePoint now);
-  // After a handover, the slowness must show again before the next one.
+  // Halves the slowness score, so that the next handover needs new samples.
   void record_handover();
   // Call about ten times a second.
   void update(TimePoint now);
 
-  // The delay in this machine's own network. It decays after a queue has drained, so that whatever
-  // has drained it is withdrawn gradually.
+  // The queueing delay in this machine's own network. It decays exponentially after the queue has
+  // drained, so that the snapshot rate rises gradually.
   [[nodiscard]] Duration get_queue_delay(TimePoint now) const;
-  // True during a local queue, and before one is confirmed: while all frames that are acknowledged
-  // are late. Messages that are lost then say nothing about a peer.
+  // True during a local queue, and also before it is confirmed, while all acknowledged frames are
+  // late. Message loss in that time does not indicate a peer's failure.
   [[nodiscard]] bool has_queue(TimePoint now) const;
   // True during a local queue and for a time that grows with the frequency of queues.
   [[nodiscard]] bool is_congested(TimePoint now) const {
@@ -45,8 +45,8 @@ class PeerDelay {
   }
   [[nodiscard]] std::uint64_t get_queue_count() const { return queue_count_; }
   [[nodiscard]] bool is_slow() const { return is_slow_; }
-  // Outlasts `is_slow`, so that a worker that has recovered by handing matches over does not take
-  // the same load again.
+  // Stays true for a while after `is_slow`, so that a worker that has recovered by handing matches
+  // over does not accept the same load again.
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
   // True while more probes are needed to confirm or refute a suspicion of slowness.
   [[nodiscard]] bool needs_probes(TimePoint now) const {
@@ -54,10 +54,12 @@ class PeerDelay {
   }
 
  private:
-  // The minimum of a window of samples, as in CoDel, so that a stall or a loss is no queue.
+  // Tracks the minimum delay in a window of samples, as CoDel does, so that a single stall or loss
+  // does not count as a queue.
   struct Peer {
     Duration base_round_trip = Duration::max();
-    Duration standing_delay{};  // Above the base, throughout the last window and since.
+    // The minimum excess over `base_round_trip` since the start of the last window.
+    Duration standing_delay{};
     TimePoint sample_time;
     TimePoint last_undelayed_time;
     TimePoint window_start_time;
@@ -73,18 +75,18 @@ class PeerDelay {
   std::map<std::string, Peer, std::less<>> peers_;  // By machine.
 
   bool is_queue_standing_ = false;
-  TimePoint queue_time_ = TimePoint::min();  // When a queue last stood.
+  TimePoint queue_time_ = TimePoint::min();  // When a queue was last detected.
   Duration peak_queue_delay_{};              // At `queue_time_`.
   Duration congestion_hold_{};
   std::uint64_t queue_count_ = 0;
 
-  double slowness_score_ = 0;                // Of slowness, in units of the latency limit.
-  TimePoint score_time_ = TimePoint::min();  // Of the last sample.
+  double slowness_score_ = 0;  // The cumulative excess latency, in units of the latency limit.
+  TimePoint score_time_ = TimePoint::min();  // The time of the score's last sample.
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
   int probe_sample_count_ = 0;  // Up to the length of the mean.
   bool is_slow_ = false;
-  TimePoint slow_time_ = TimePoint::min();  // Of the last sample with enough evidence.
+  TimePoint slow_time_ = TimePoint::min();  // The last sample at which `is_slow_` was set.
 };
 
 }  // namespace tickwire

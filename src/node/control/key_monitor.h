@@ -24,7 +24,7 @@ class KeyMonitor {
   void handle_forged_datagram(const Address& source, ByteSpan datagram);
   // True after the first check, unless the last found a mismatch.
   [[nodiscard]] bool are_keys_accepted() const { return are_keys_accepted_; }
-  // Absent until the first check has finished: the nodes with other keys in the last one.
+  // Returns the number of nodes that had other keys in the last check, or nullopt before the first.
   [[nodiscard]] std::optional<std::size_t> get_rejection_count() const { return rejection_count_; }
   // True if `worker` has sent a datagram with other keys since `time`, and so was running.
   [[nodiscard]] bool has_other_keys(WorkerId worker, TimePoint time) const;
@@ -47,8 +47,9 @@ class KeyMonitor {
   WorkerRegistration& registration_;
   WorkerDirectory& directory_;
   RateLimiter<1000, 1000> rejection_limiter_;
-  std::map<WorkerId, Probe> probes_;              // Of the running check.
-  std::map<WorkerId, TimePoint> mismatch_times_;  // Of the last such datagram.
+  std::map<WorkerId, Probe> probes_;  // Of the running check.
+  // The time of each worker's last datagram with other keys.
+  std::map<WorkerId, TimePoint> mismatch_times_;
   std::optional<std::size_t> rejection_count_;
   std::size_t pending_probe_count_ = 0;
   TimePoint next_check_time_ = TimePoint::min();

@@ -12,7 +12,7 @@
 
 namespace tickwire {
 
-// The answer from a match's last frame until its record says that it has ended.
+// The error for requests between a match's last frame and the write of its end to the record.
 [[nodiscard]] Status make_unrecorded_end_error(std::string_view match_id);
 
 class BackendQueue {

@@ -1,6 +1,6 @@
-// Times the release of a tick with events. It is replicated shortly before it is saved, and sending
-// its snapshots at the first moment and its events at the second takes two datagrams per client. So
-// the snapshots wait for the save if that is usually quick. See journal/event-timing.md.
+// Delays the snapshots of a tick with events until the tick is saved, if saves are usually fast.
+// Snapshots may leave when a tick is replicated, and events only when it is saved, so sending each
+// at once would take two datagrams per client. journal/event-timing.md has the measurements.
 #pragma once
 
 #include <cmath>

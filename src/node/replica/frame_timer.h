@@ -10,7 +10,7 @@ namespace tickwire {
 
 class FrameTimer {
  public:
-  // Call when the newest frame has left.
+  // Call when the newest frame has been sent.
   void start_round_trips(const Replica& replica, TimePoint now) {
     const std::vector<ReplicaEndpoint>& standbys = replica.get_config().standbys;
     for (std::size_t index = 0; index < standbys.size(); ++index) {

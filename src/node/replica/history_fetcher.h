@@ -47,11 +47,11 @@ class HistoryFetcher {
   ReplicaJournal& journal_;
   Handlers handlers_;
   std::size_t source_index_ = 0;
-  int failure_count_ = 0;  // Since the last batch.
+  int failure_count_ = 0;  // Failed requests since the last batch.
   std::size_t batch_bytes_;
   Duration timeout_;
   Tick saved_tick_ = 0;
-  TimePoint stall_time_ = TimePoint::min();  // From then on the requests are not paced.
+  TimePoint stall_time_ = TimePoint::min();  // Requests are not paced after this time.
   // Callbacks hold a weak reference, because they may outlive this object.
   std::shared_ptr<HistoryFetcher*> self_ = std::make_shared<HistoryFetcher*>(this);
 };

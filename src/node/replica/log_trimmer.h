@@ -1,5 +1,5 @@
-// Lets the journal delete the old frames of a live replica, by starting its log again: first a copy
-// of the older events, and then a checkpoint, which supersedes the earlier records.
+// Lets the journal delete the old frames of a live replica. It appends a copy of the older events
+// and then a checkpoint, which together supersede the replica's earlier records.
 #pragma once
 
 #include "node/replica/match_runner.h"
@@ -11,7 +11,7 @@ class LogTrimmer {
   // Both references must outlive the trimmer.
   LogTrimmer(WorkerContext& context, MatchRunner& runner);
 
-  // Does the next step, if the journal is short of space. Call it at least once per tick.
+  // Runs the next step if the journal is low on space. Call it at least once per tick.
   void poll(Tick saved_tick);
 
  private:

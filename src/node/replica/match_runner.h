@@ -28,10 +28,10 @@ class MatchRunner {
 
   // Follows a frame that a primary produced. After an error the replica has diverged.
   Status apply_frame(ByteSpan frame_bytes);
-  // These two are those of Match.
+  // These two forward to the functions of Match with the same names.
   Status recover_frame(ByteSpan frame_bytes);
   MatchSetup replace_game(MatchSetup setup) { return match_->replace_game(std::move(setup)); }
-  // True if following a frame like the last one runs the game.
+  // True if applying a frame of the last frame's kind runs the game.
   [[nodiscard]] bool is_simulating() const;
 
   // Removes `player` in the next frame, before the game sees another of its inputs.

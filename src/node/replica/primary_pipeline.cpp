@@ -69,7 +69,7 @@ Status PrimaryPipeline::run_tick() {
   return {};
 }
 
-// Timed from its tick's start, a round trip would include the cost of the game.
+// Round trips start here, and not at the tick's start, so that they exclude the game's step.
 void PrimaryPipeline::record_tick_end() {
   if (is_encode_pending_) {
     frame_timer_.start_round_trips(replica_, context_.get_now());

@@ -22,7 +22,7 @@ class PrimaryPipeline {
 
   // After an error of either, the match cannot go on.
   Status run_tick();
-  // Call when the frame of `run_tick` has left.
+  // Call when the frame of `run_tick` has been sent.
   void record_tick_end();
   // Returns the number of snapshots.
   Result<std::size_t> encode_snapshots();

@@ -16,7 +16,7 @@ class ReplicaEvents {
   // `match` must outlive this object.
   ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match);
 
-  // True once a seed may leave out events.
+  // True if the events have grown so large that a seed may omit the older ones.
   [[nodiscard]] bool exceeds_seed() const;
   // True if `move_to_spool` has work. Cheap.
   [[nodiscard]] bool is_move_due() const;
@@ -43,7 +43,7 @@ class ReplicaEvents {
   // These three require `!has_history()`. The range is the part that is missing.
   [[nodiscard]] std::pair<EventSequence, EventSequence> get_missing_range() const;
   void append_history(const EventLog& events);
-  // True while the spool is so far behind that more history would only fill the memory.
+  // True while the spool's backlog is so large that fetching more history would only use memory.
   [[nodiscard]] bool is_spool_behind() const;
 
   // Only tasks of the archive thread may use the result.
@@ -64,7 +64,7 @@ class ReplicaEvents {
 
   WorkerContext& context_;
   Match& match_;
-  std::optional<EventLog> history_;  // The part that has arrived, while another is missing.
+  std::optional<EventLog> history_;  // The part of the history that has arrived so far.
   std::shared_ptr<EventSpool> spool_;
   std::shared_ptr<SpoolProgress> progress_ = std::make_shared<SpoolProgress>();
   TimePoint next_move_time_ = TimePoint::min();

@@ -14,15 +14,15 @@ class ReplicaJournal {
   ReplicaJournal(WorkerContext& context, ReplicaId replica_id)
       : context_(context), replica_id_(replica_id) {}
 
-  // `checkpoint` is the state at `tick`. The other functions require this call. If it
-  // `lacks_history`, no tick is durable before the last record of `append_history` is.
+  // `checkpoint` is the state at `tick`. The other functions require this call. If `lacks_history`
+  // is set, no tick counts as durable until the last record of `append_history` is durable.
   void append_start(ByteSpan checkpoint, Tick tick, bool lacks_history);
   void append_history(const EventHistoryRecord& record, bool is_last);
   [[nodiscard]] std::size_t count_undurable_history_records() const {
     return undurable_history_records_.size();
   }
-  // These two start the log again. The first returns the record's number. `checkpoint` is the state
-  // at get_last_tick(), and has the events after the copied ones.
+  // These two are the steps of a LogTrimmer. The first returns the record's number. `checkpoint` is
+  // the state at get_last_tick(), and has the events after the copied ones.
   std::uint64_t append_copied_history(EventSequence first, EventSequence end, ByteSpan events);
   void append_checkpoint(ByteSpan checkpoint);
   // Appends the frame of get_last_tick() + 1. `is_urgent` if an event or the end waits for it.
@@ -50,7 +50,7 @@ class ReplicaJournal {
   Tick recorded_saved_tick_ = 0;
   std::vector<PendingTick> pending_ticks_;
   bool lacks_history_ = false;
-  std::vector<std::uint64_t> undurable_history_records_;  // Their numbers.
+  std::vector<std::uint64_t> undurable_history_records_;  // Record numbers.
   std::vector<Tick> unsaved_urgent_ticks_;
 };
 

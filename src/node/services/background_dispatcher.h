@@ -9,8 +9,7 @@
 
 namespace tickwire {
 
-// Holds the id of a task. Its destruction cancels the continuation of a task. The task itself runs
-// to its end.
+// Holds the id of a task. Destroying the handle cancels the continuation, but not the task.
 using BackgroundHandle = std::shared_ptr<const std::uint64_t>;
 
 // Tasks run concurrently, and complete in any order.

@@ -11,7 +11,7 @@ namespace tickwire {
 // spaced, so that each takes several matches' events (journal/journal-sync.md).
 class CommitPacer {
  public:
-  // A busy worker sends events with the next tick, so they need only be saved by then.
+  // A highly loaded worker sends events with the next tick, so they need only be saved by then.
   void set_highly_loaded(bool is_highly_loaded) {
     spacing_ = is_highly_loaded ? kHighLoadSpacing : kSpacing;
   }

@@ -61,7 +61,8 @@ struct WorkerContext {
   CommitPacer commit_pacer;
   PeerDelay peer_delay;
   bool has_tick_backlog = false;  // The running tick should skip its snapshots.
-  Duration last_task_duration{};  // For which datagrams may have waited to be read.
+  // An upper bound for the time that a datagram has waited to be read.
+  Duration last_task_duration{};
   // The frame of the running task. All replicas share it, so that it stays in the cache.
   struct {
     Frame frame;
@@ -70,8 +71,9 @@ struct WorkerContext {
   } scratch;
   std::uint64_t journal_record_count = 0;
   JournalProgress journal_progress;
-  TimePoint next_trim_time = TimePoint::min();  // Of the checkpoint of any LogTrimmer.
-  // Until then placement prefers other workers, because a game took long to fail its load here.
+  // The earliest time for the next checkpoint of any LogTrimmer.
+  TimePoint next_trim_time = TimePoint::min();
+  // Set after a slow, failed game load on this worker. Placement prefers other workers until then.
   TimePoint load_failure_end_time = TimePoint::min();
   std::set<std::uint64_t> loaded_levels;  // See GameLoader::has_loaded_level.
 };

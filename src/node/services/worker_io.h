@@ -24,7 +24,7 @@ enum class WorkKind : std::uint8_t {
 // What a background task does, from which the simulator derives its duration.
 enum class BackgroundWork : std::uint8_t { kGameLoad, kCheckpoint, kDestruction };
 
-// A primary reports how long after a tick's scheduled time it reaches each of these.
+// A primary reports the delay from a tick's scheduled time to each of these stages.
 enum class TickStage : std::uint8_t { kStarted, kReplicated, kReleased };
 
 struct JournalProgress {
@@ -46,7 +46,7 @@ class WorkerIo {
   virtual DatagramSink& get_peer_sink() = 0;
   virtual EntropySource& get_entropy() = 0;
   virtual WallTime get_wall_time() = 0;
-  // The clock that the `now` of each call into the Worker is from.
+  // Reads the clock that supplies the `now` argument of the Worker's functions.
   virtual TimePoint read_clock() = 0;
 
   // Answered through Worker::handle_store_response.
@@ -63,7 +63,7 @@ class WorkerIo {
   // Worker::handle_background_completion.
   virtual void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                       std::function<void()> task) = 0;
-  // Returns the time for which that task has been runnable without a core.
+  // Returns the time for which the task has been runnable but not running.
   virtual Duration read_background_cpu_wait(std::uint64_t /*task_id*/) { return {}; }
   virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
 

@@ -22,7 +22,8 @@ struct WorkerOptions {
   // A record outlives its acknowledgement by this time, so that a late create request cannot start
   // the match again.
   Duration record_retention = 24h;
-  // A replica keeps at least this much of its newest events in memory, and its seeds hold as much.
+  // A replica keeps at least this many bytes of its newest events in memory and in the checkpoints
+  // that it sends to new standbys.
   std::size_t min_resident_event_bytes = std::size_t{256} << 10;
   bool allows_fault_injection = false;
   CrashHook crash_hook;  // Optional.

@@ -19,12 +19,13 @@ class SnapshotSizes {
 
  private:
   double acknowledged_ = 0;
-  double chained_share_ = 0.25;  // Of `acknowledged_`, at an age of 1.
+  // The size of a chained delta of age 1, divided by `acknowledged_`.
+  double chained_share_ = 0.25;
 };
 
-// Returns the least distance in ticks from any snapshot to a chained one, or 0 for no chained
-// snapshots, with the lowest expected view lag. Acknowledged deltas take what the chained ones
-// leave of `bytes_per_tick`. Snapshots are at least `min_interval` ticks apart, and at most
+// Returns the minimum number of ticks from any snapshot to the next chained one that gives the
+// lowest expected view lag, or 0 if no chained snapshots should be sent. Acknowledged deltas use
+// the rest of `bytes_per_tick`. Snapshots are at least `min_interval` ticks apart, and at most
 // `max_interval` if any choice allows that.
 [[nodiscard]] Tick choose_chain_interval(const SnapshotSizes& sizes, const LinkState& link,
                                          double bytes_per_tick, Tick min_interval,

@@ -52,8 +52,8 @@ class ClientGateway {
   // The same for each of `datagrams`, with the cache misses overlapped.
   void handle_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
 
-  // A send to each client costs as much as a third of a match tick. While the worker is busy, saved
-  // events therefore wait for the next tick's datagrams.
+  // A send to each client costs as much as a third of a match tick. So while the worker is highly
+  // loaded or its network is congested, saved events wait for the next tick's datagrams.
   void set_highly_loaded(bool is_highly_loaded);
   [[nodiscard]] bool is_highly_loaded() const;
   // While the machine's network is congested, clients are asked to send fewer datagrams.

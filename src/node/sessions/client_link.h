@@ -22,10 +22,10 @@ class ClientLink {
   // the packet is the client's newest.
   bool accept(const OpenedPacket& packet, const ClientMessage& message, const Address& source,
               TimePoint receive_time);
-  // Requires that the client has shown that it receives at `address`.
-  // It has sent to `local_ip`.
+  // Requires that `address` has been validated. `local_ip` is the address to which the client
+  // sends.
   void set_address(const Address& address, const IpAddress& local_ip);
-  // Its datagrams leave from the local address that the client uses.
+  // Returns a sink that sends from the local address to which the client sends.
   [[nodiscard]] DatagramSink& get_sink() const {
     return gateway_.io.get_client_sink().select_source(local_ip_);
   }
@@ -53,7 +53,7 @@ class ClientLink {
   [[nodiscard]] bool has_unsent_shards() const {
     return transfer_.next_index < transfer_.shard_count;
   }
-  // The client reports up to `report_delay` later than it would with a datagram in each tick.
+  // `report_delay` is the extra delay of the client's reports if it does not send in every tick.
   [[nodiscard]] LinkState get_state(Duration report_delay, TimePoint now) const;
   [[nodiscard]] const std::optional<Address>& get_address() const { return address_; }
   // Returns the largest UDP payload that the path carries now.
@@ -86,7 +86,7 @@ class ClientLink {
   void send_burst(ByteSpan payload, bool ignores_budget, TimePoint now);
   // Accounts for the datagram that was sealed last.
   void record_send(std::size_t size, TimePoint now);
-  // The same, except for the path's MTU.
+  // As `record_send`, but does not inform `path_mtu_`.
   void charge_datagram(std::size_t size, TimePoint now);
 
   GatewayState& gateway_;
@@ -95,7 +95,8 @@ class ClientLink {
   TimePoint send_time_;
   TimePoint message_idle_time_;
   double max_rate_;
-  TimePoint cap_idle_time_;  // When `max_rate_` will have paid for all that was sent.
+  // The time at which everything sent so far would have drained at `max_rate_`.
+  TimePoint cap_idle_time_;
   Transfer transfer_;
   SendBudget budget_;
   BurstLimit burst_limit_;

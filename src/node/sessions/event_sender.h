@@ -15,10 +15,10 @@ namespace tickwire {
 // A client that has not acknowledged an event of this age is disconnected.
 inline constexpr Duration kMaxEventBacklogAge = std::chrono::seconds(30);
 
-// Which of the events that have been sent before a tail leaves out.
+// Limits on the already sent events that a tail repeats.
 struct RepeatLimits {
-  Tick first_tick = 0;  // Those of earlier ticks.
-  // All of them, if the tail has at most this size only without them.
+  Tick first_tick = 0;  // Events of earlier ticks are not repeated.
+  // No event is repeated if that is necessary and sufficient to keep the tail within this size.
   std::size_t max_tail_size = SIZE_MAX;
 };
 

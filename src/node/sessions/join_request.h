@@ -21,7 +21,7 @@ struct JoinRequest {
   std::uint64_t client_build_hash = 0;
   bool is_search = false;
   Aead handshake_cipher;
-  IpAddress local_ip{};  // To which the client has sent it.
+  IpAddress local_ip{};  // The destination address of the client's datagram.
 };
 
 }  // namespace tickwire

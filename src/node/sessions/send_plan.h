@@ -25,7 +25,7 @@ struct SnapshotPlan {
 struct SentSnapshot {
   std::size_t payload_size = 0;
   std::size_t byte_count = 0;    // Of all shards, with IP and UDP headers.
-  PacketNumber last_packet = 0;  // The least number that the last shard can have.
+  PacketNumber last_packet = 0;  // A lower bound for the last shard's packet number.
 };
 
 enum class BlockMode : std::uint8_t {
@@ -44,10 +44,11 @@ struct EventPlan {
 struct SendPlan {
   std::optional<SnapshotPlan> snapshot;
   EventPlan events;
-  bool is_probe_due = false;      // A datagram must leave, even if it has no snapshot and no event.
-  bool is_uplink_active = false;  // The link status, which tells the client so, may be sent.
+  bool is_probe_due = false;  // Send a datagram even if it has no snapshot and no event.
+  // The client's datagrams arrive, so a link status may confirm that.
+  bool is_uplink_active = false;
   bool allows_path_search = false;  // The path may be probed for a larger MTU.
-  bool is_link_limited = false;     // A higher rate of the budget would have allowed more.
+  bool is_link_limited = false;     // A higher budget rate would have allowed more to be sent.
 };
 
 }  // namespace tickwire

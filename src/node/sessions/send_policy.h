@@ -19,7 +19,7 @@ class SendPolicy {
   SendPolicy(const SessionContext& context, Tick join_tick)
       : context_(context), join_tick_(join_tick) {}
 
-  // Takes the client's acknowledged tick. Ignores one from before the session, when the seat's view
+  // Sets the client's acknowledged tick. Ignores a tick before `join_tick`, when the seat's view
   // was another player's.
   void set_baseline(std::optional<Tick> tick);
   [[nodiscard]] std::optional<Tick> get_baseline() const { return baseline_; }
@@ -45,17 +45,17 @@ class SendPolicy {
 
  private:
   void plan_snapshot(const TickHistory& history, const LinkState& link, SendPlan& plan);
-  // Returns the snapshot to send if there is room for it.
+  // Returns the snapshot to send if the allowance permits it.
   [[nodiscard]] SnapshotPlan choose_preferred_snapshot(const TickHistory& history,
                                                        const LinkState& link) const;
   [[nodiscard]] std::optional<Tick> choose_variable_link_baseline(const LinkState& link) const;
   // Returns the bytes per tick that the snapshots may take.
   [[nodiscard]] double get_allowance(const LinkState& link, bool is_recovery) const;
-  // Returns the debt beyond which no chained snapshot is sent either.
+  // Returns the deficit, in bytes, above which chained snapshots are skipped too.
   [[nodiscard]] double get_max_deficit() const;
   // True until the client acknowledges the newest recovery snapshot, or a later one.
   [[nodiscard]] bool is_recovering() const { return recovery_tick_ > baseline_; }
-  // Returns false if the worker's rate limit, or the link's flow, leaves no room for this tick.
+  // Returns false if the worker's rate limit or `link.flow` requires skipping this tick.
   [[nodiscard]] bool is_snapshot_due(const LinkState& link) const;
   [[nodiscard]] bool is_recovery_early(const LinkState& link, const SnapshotPlan& plan) const;
   // True if a recovery snapshot is in flight that takes long at `rate`.
@@ -78,7 +78,7 @@ class SendPolicy {
   std::size_t max_shard_size_ = 0;  // Of the link at `planned_tick_`.
   Tick full_tail_tick_ = 0;         // When the old events were last repeated.
   // In bytes, as sent.
-  double deficit_ = 0;  // Beyond the allowance of the ticks so far.
+  double deficit_ = 0;  // The excess over the accumulated allowance.
   double recovery_bytes_ = 0;
   double mean_snapshot_bytes_ = 0;  // Of all but recovery snapshots.
   SnapshotSizes sizes_;

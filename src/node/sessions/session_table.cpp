@@ -362,8 +362,8 @@ void SessionTable::create_sessions(TimePoint now) {
     }
     std::optional<std::size_t> small_size_index;
     if (player < sessions_.size() && sessions_[player]) {
-      // A restarted client usually has the same path. A size below the base takes a second to
-      // discover, and is safe on any other path.
+      // A restarted client usually has the same path. Keep a datagram size below
+      // kBaseDatagramBytes: it takes a second to discover, and is safe on any other path.
       if (const std::size_t size_index = sessions_[player]->get_datagram_size_index();
           kDatagramSizes[size_index] < kBaseDatagramBytes) {
         small_size_index = size_index;

@@ -16,8 +16,7 @@ class CapacityController {
   void update();
   // Call when a replica has been added, so that a burst of requests cannot overshoot.
   void update_demand();
-  // Call before each tick, because a queue of ticks or of datagrams cannot wait for the next
-  // update.
+  // Call before each tick. Reacts to late ticks and network queues sooner than `update` would.
   void prepare_tick(TimePoint scheduled_time, int tick_rate);
 
   // Returns the load that `replica` would add at the full rate.

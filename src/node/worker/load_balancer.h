@@ -1,4 +1,4 @@
-// Hands a primary over when the capacity plan asks for it, to a standby whose worker has room.
+// Hands a primary over when the capacity plan requests it, to a standby with enough capacity.
 #pragma once
 
 #include <map>
@@ -16,7 +16,8 @@ struct OfferPrimaryRequest {
   ReplicaId standby_id = 0;
   // Set if the sender cannot keep the minimum snapshot rate.
   bool is_at_min_rate = false;
-  // What the handover would move, by the sender's costs: at the minimum rate or else at the full.
+  // The load that the handover would move, by the sender's costs. It is at the minimum rate if
+  // `is_at_min_rate`, and otherwise at the full rate.
   double moved_load = 0;
   double max_successor_load = 0;  // From the sender's plan.
   TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load)

@@ -42,8 +42,9 @@ ExpectedStandbys estimate_expected_standbys(const HostedMatches& matches) {
   return expected;
 }
 
-// The standbys of a match share the takeovers of its primary's machine. Returns this worker's
-// share, in whole matches of the mean size, for the machine where that is largest.
+// Returns the demand that the failure of one other machine would add to this worker, for the
+// machine where it is largest. Each standby of a match is equally likely to take over, and the
+// result is rounded up to whole matches of the mean size.
 Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
                           std::size_t machine_count) {
   Demand takeovers;

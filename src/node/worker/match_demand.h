@@ -1,4 +1,4 @@
-// What the replicas on a worker demand of it, now and once their promises come due.
+// Sums the demand of a worker's replicas, with their occupied or with their admitted seats.
 #pragma once
 
 #include "node/capacity/capacity_policy.h"

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
-// A cordoned worker, or one whose game fails to load, gets a replica only if no other has room.
+// A cordoned worker, or one whose game fails to load, gets a replica only if all others are full.
 constexpr double kLastResortScore = 1e6;
 // A slow machine ranks behind every worker that is not overloaded.
 constexpr double kSlowMachineScore = 100;
@@ -99,7 +99,8 @@ LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
           .score = get_placement_score(replica)};
 }
 
-// Declining instead would send a whole burst of requests to the first worker that is calibrated.
+// Queues the request for a primary until the cost model is calibrated, or until `deadline`.
+// Declining it would send a whole burst of requests to the first calibrated worker.
 void MatchTable::host_after_calibration(const HostReplicaRequest& request,
                                         const Callback<HostReplicaResponse>& respond,
                                         TimePoint deadline) {

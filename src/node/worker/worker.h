@@ -64,7 +64,7 @@ class Worker {
   // allocates for a peer that this worker has not sent to.
   void send_exit_notice();
   // Call when a task of BackgroundWork::kGameLoad has crashed, some milliseconds before the process
-  // ends. It fails the creation of that match, so that no other node tries it.
+  // ends. Fails the creation of that match, so that no other node loads it.
   void handle_background_crash(std::uint64_t task_id);
 
   [[nodiscard]] WorkerStats get_stats() const;

@@ -1,4 +1,4 @@
-// Keeps a running node's journal where its next run and the tools will look for it.
+// Restores a running node's journal files if they are deleted, moved or replaced.
 #pragma once
 
 #include <array>
@@ -10,9 +10,9 @@
 
 namespace tickwire {
 
-// A write to a deleted file succeeds, and its data is gone when the file is closed. So this class
-// keeps open the segments that open replicas need, and copies them back if they leave their paths.
-// Not thread-safe.
+// A write to a deleted file succeeds, but its data is lost when the file is closed. So this class
+// keeps a descriptor of each segment that an open replica needs, and copies the segment back if its
+// path no longer refers to it. Not thread-safe.
 class JournalGuard {
  public:
   // Creates both directories, and locks them for as long as the result exists. Returns

@@ -35,7 +35,7 @@ void JournalThread::run_loop() {
     for (JournalQueue& queue : queues_) {
       collect_records(queue);
     }
-    // An idle node must also notice that its disk has filled or its directory is gone.
+    // An idle node must also detect a full disk or a missing directory.
     const TimePoint now = read_monotonic_clock();
     const bool is_check_due = now >= next_check_time || is_last_commit;
     next_check_time = is_check_due ? now + kBackgroundCommitInterval : next_check_time;

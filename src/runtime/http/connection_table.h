@@ -7,8 +7,8 @@
 
 namespace tickwire {
 
-// Holds the connections that wait for their client to send or to read. Those whose last request
-// had a credential are counted apart from the others. Not thread-safe.
+// Holds the connections that are waiting for their client to send or to read. Authenticated and
+// unauthenticated connections have separate limits. Not thread-safe.
 class ConnectionTable {
  public:
   static constexpr unsigned kMaxWaitingCount = 1024;  // Of each kind.

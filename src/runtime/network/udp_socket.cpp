@@ -259,9 +259,9 @@ void SendBatch::prepare_headers(int family) {
   }
 }
 
-// EIO and EINVAL can mean that GSO is refused, that the destination is bad, or that a segment
-// exceeds the device's MTU. Only the first case lets all segments leave one by one, so the others
-// cannot disable GSO.
+// EIO and EINVAL can mean that GSO is refused, that the destination is invalid, or that a segment
+// exceeds the device's MTU. The segments are resent one by one, and GSO is disabled only if all of
+// them succeed, which identifies the first case.
 void SendBatch::handle_send_error(const UdpSocket& socket, std::size_t message_index) {
   const Message& message = messages_[message_index];
   std::size_t sent_count = 0;

@@ -10,9 +10,9 @@
 
 namespace tickwire {
 
-// A timer interrupts a task that is old, several times per failure timeout. Time counts in
-// handled interruptions, so a pause of the thread, the process or the machine counts once at most.
-// Use it only on the constructing thread.
+// A timer interrupts a long-running task several times per failure timeout. Time is measured in
+// handled interrupts, so a pause of the thread, the process or the machine counts once at most. Use
+// it only on the constructing thread.
 class GameWatchdog {
  public:
   // Both run in a signal handler that has interrupted Match::is_executing_on_this_thread.

@@ -14,7 +14,7 @@ struct NodeConditions {
   bool blocks_cluster_output = false;
   bool blocks_client_input = false;
   bool blocks_client_output = false;
-  // Of the cluster, it reaches only other partitioned nodes. Only a simulated node reads it.
+  // The node reaches only other partitioned nodes. Only the simulator reads this.
   bool is_partitioned = false;
   bool is_disk_full = false;     // Journal writes fail with ENOSPC.
   bool fails_game_load = false;  // Only a simulated node reads it: create_match returns an error.

@@ -12,7 +12,7 @@ constexpr int kMaxBatchesPerDelivery = 32;
 constexpr Duration kMaxValidBusyTime = 50ms;
 // After a crash, the time that the other threads get to write the last report and its log lines.
 constexpr Duration kCrashFlushTime = 30ms;
-// After a crash in a level load, the time that its worker gets to wake up and fail the creation.
+// After a level load has crashed, its worker has this long to fail the creation.
 constexpr Duration kLoadCrashReportTime = 300ms;
 
 std::atomic<bool> is_process_crashing = false;
@@ -179,8 +179,9 @@ void WorkerThread::run_loop(WorkerOptions options) {
   watchdog_.reset();
 }
 
-// A backlog is read whole, so that no timeout overtakes a message. A socket that is still not empty
-// then is flooded, and until it has been emptied, it gets only one batch before each due task.
+// A backlog is read completely before timers run, so that no timeout fires for a message that has
+// arrived. A socket that kMaxBatchesPerDelivery batches do not empty counts as flooded; until it is
+// empty, only one batch is read before each due task.
 bool WorkerThread::can_read_batch(int batch_count, bool is_flooded) const {
   return batch_count < kMaxBatchesPerDelivery &&
          (!is_flooded || worker_->get_next_deadline() > read_monotonic_clock());

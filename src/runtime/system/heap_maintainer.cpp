@@ -14,7 +14,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kScanInterval = 500ms;
-// Fewer page faults since the last scan have not filled a further range.
+// With fewer page faults since the last scan, no further range can have become resident enough.
 constexpr std::int64_t kMinFaultCount = 128;
 // A larger mapping is a sparse reservation, such as a sanitizer's, and would take long to scan.
 constexpr std::uintptr_t kMaxMappingBytes = std::uintptr_t{64} << 30;

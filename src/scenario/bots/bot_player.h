@@ -42,7 +42,7 @@ class BotPlayer final : private ClientListener {
 
  private:
   enum class InputPhase : std::uint8_t { kPlaying, kDraining, kDrained };
-  // A fault of a cluster that someone else runs, which shows only as a change of the primary.
+  // A fault in an external cluster, which is visible only as a change of the primary.
   struct ExternalFault {
     TimePoint start_time;
     TimePoint primary_change_time;

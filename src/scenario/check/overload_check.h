@@ -1,4 +1,4 @@
-// The order of promise 5: a node lowers its snapshot rate to the minimum before it refuses.
+// Checks that a node lowers its snapshot rate to the minimum before it refuses work.
 #pragma once
 
 #include "scenario/runner/run_state.h"

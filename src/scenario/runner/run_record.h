@@ -71,7 +71,7 @@ struct FailoverGap {
   TICKWIRE_FIELDS(term, duration)
 };
 
-// What becomes a figure only together with the replay, or with the director's record.
+// Raw times, from which statistics are derived together with the replay or the DirectorRecord.
 struct ClientTiming {
   std::string link_name;
   Duration base_delay{};

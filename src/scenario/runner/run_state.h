@@ -75,7 +75,7 @@ struct TrackedClient {
   State state = State::kAwaitingToken;
   std::vector<PlayerCommand> queued_commands{};  // Sent once the client has started.
   std::vector<TimeInterval> blackouts{};
-  TimeInterval play_interval{kNever, kNever};  // From its first view until it is gone.
+  TimeInterval play_interval{kNever, kNever};  // From its first view until it disconnects.
   std::vector<TimeInterval> minimum_rate_intervals{};
   TimePoint resume_deadline = TimePoint::min();  // After a rebind or restart.
   bool is_leaving = false;

@@ -1,5 +1,5 @@
-// Wraps any game in one that is hard to replicate, and that checks from the inside what a failover
-// must preserve.
+// Wraps any game in one that stresses replication, and that verifies the state that a failover must
+// preserve.
 #pragma once
 
 #include <mutex>
@@ -9,9 +9,9 @@
 
 namespace tickwire {
 
-// The wrapper keeps a ledger in its private state: the next input of each seat, and the tick, the
-// World and the random generator that belong to it. It reports an input or a tick that it gets
-// twice or never, a restored state that does not fit the ledger, and the reuse of an instance.
+// The wrapper keeps a shadow state in its private state: each seat's next input sequence number,
+// the tick, the World's hash and the random state. It reports a duplicate or missing input or tick,
+// a restored state that differs from the shadow state, and the reuse of an instance.
 class SelfCheckingGame {
  public:
   // `game` must outlive this object. With GameVariant::kUnchanged, nothing is wrapped.

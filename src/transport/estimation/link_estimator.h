@@ -55,7 +55,7 @@ class LinkEstimator {
   void prefetch_round_trip_time() const { prefetch_object(round_trip_time_); }
   // Tells whether the link carries all that the server wants to send.
   void set_has_spare_capacity(bool has_room) { has_spare_capacity_ = has_room; }
-  // Tells the usual capacity of the link in bytes per second, or 0 if it is unknown.
+  // Sets the usual capacity of the link in bytes per second, or 0 if it is unknown.
   void set_capacity(double capacity) { capacity_ = capacity; }
   // Takes the delay of the last sample for the base delay: the path has become longer.
   void rebase();

@@ -18,7 +18,7 @@ enum class LinkFlow : std::uint8_t {
   kClear,
   kBacklogged,  // Datagrams wait in the link's queue. A steady link skips this state.
   kSilent,      // Reports are overdue for longer than a usual outage.
-  kDown,        // For so long that only small probes are worth sending.
+  kDown,        // Reports are overdue for so long that only small probes are sent.
 };
 
 // Rates are in bytes per second, and include IP and UDP headers.
@@ -27,22 +27,22 @@ struct LinkState {
   LinkFlow flow = LinkFlow::kClear;
   bool has_low_loss = true;      // Few datagrams are lost, and none in bursts.
   bool is_lossless = true;       // Hardly any of the last few hundred datagrams was lost.
-  bool was_interrupted = false;  // Nothing arrives, or nothing did until a moment ago.
+  bool was_interrupted = false;  // The link is in an outage, or has just left one.
   Duration round_trip_time{};    // 0 until it is measured.
-  Duration flight_time{};        // Of the oldest datagram without a report.
+  Duration flight_time{};        // The age of the oldest datagram without a report.
   Duration silence{};            // For how long a report has been overdue.
   PacketNumber reported_packet = 0;
   double loss_rate = 0;
-  double shard_loss_rate = 0;  // Excludes outages, which take all shards of a snapshot together.
+  double shard_loss_rate = 0;  // Excludes outages, which drop all shards of a snapshot together.
 
-  // The remaining fields are the send budget's and the sender's.
-  double rate = 0;            // At which the modelled queue drains.
-  double usable_rate = 0;     // At which no queue is expected. At most `rate`.
+  // SendBudget and ClientLink fill the remaining fields.
+  double rate = 0;            // The rate at which the modelled queue drains.
+  double usable_rate = 0;     // The rate at which no queue is expected. At most `rate`.
   double mean_rate = 0;       // Of `rate`, over the last few samples.
   double long_term_rate = 0;  // Over the last few seconds.
   Duration idle_time{};       // Since the last datagram was sent.
   std::size_t max_shard_size = 0;
-  PacketNumber last_shard_packet = 0;  // The least number that the last unsent shard can have.
+  PacketNumber last_shard_packet = 0;  // A lower bound for the last unsent shard's number.
   bool has_queue = false;              // The modelled queue is longer than one tick.
   bool has_event_backlog = false;
   bool has_message_credit = true;  // Datagrams without a snapshot have not used up their share.

@@ -53,8 +53,8 @@ class PathMtu {
   void assume_size_index(std::size_t size_index);
 
  private:
-  // This many lost datagrams, with no arrival of an equal or larger one since, suggest a black
-  // hole.
+  // A black hole is suspected after this many losses without the arrival of an equal or larger
+  // datagram.
   static constexpr std::size_t kBlackHoleLossCount = 3;
   static constexpr std::size_t kLogCapacity = 32;
   static constexpr std::uint8_t kBaseIndex = 2;
@@ -95,8 +95,9 @@ class PathMtu {
   bool has_large_payloads_ = false;
   // A datagram that requires the base size has arrived, or the size was assumed.
   bool has_large_arrival_ = false;
-  std::uint8_t search_failure_count_ = 0;        // Of probes above the size, since it changed.
-  std::uint8_t confirmation_failure_count_ = 0;  // Of probes of the size, in this black hole.
+  std::uint8_t search_failure_count_ = 0;  // Failed probes above the current size since it changed.
+  // Failed probes of the current size in this black hole.
+  std::uint8_t confirmation_failure_count_ = 0;
   std::uint8_t log_start_ = 0;
   std::uint8_t log_count_ = 0;
   std::optional<Probe> probe_;  // In flight.
@@ -105,7 +106,7 @@ class PathMtu {
   std::array<std::uint16_t, kBlackHoleLossCount> lost_sizes_{};
   TimePoint search_time_ = kNever;  // Until the first report.
   TimePoint confirmation_time_;
-  TimePoint small_probe_time_ = TimePoint::min();  // The earliest for the next.
+  TimePoint small_probe_time_ = TimePoint::min();  // The earliest time for the next small probe.
   // A queue of the datagrams without a report. While it is full, further ones are not recorded.
   std::array<SentDatagram, kLogCapacity> log_{};
 };

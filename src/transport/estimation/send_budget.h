@@ -21,8 +21,8 @@ class SendBudget {
   static constexpr double kInitialRate = 250'000;  // In bytes per second.
   // Snapshots leave only at ticks, so the model keeps about one tick of unused capacity.
   static constexpr Duration kBurstTime = 16ms;
-  // Events are repeated between snapshots only within this share of the rate. On a thin link, the
-  // repeats would otherwise leave no room for snapshots, and grow with the queue that they cause.
+  // Event repeats between snapshots use at most this fraction of the rate. On a slow link they
+  // would otherwise displace the snapshots, and grow with the queue that they cause.
   static constexpr double kMessageShare = 0.2;
 
   // Starts from a rate that another replica has measured, if that is below kInitialRate.

@@ -24,7 +24,7 @@ constexpr std::uint32_t kReceiveBatchCapacity = 64;
 // A free frame has left the cache since its last use, so it is prefetched this many frames ahead.
 constexpr int kFramePrefetchDistance = 2;
 constexpr std::uint32_t kMaxFrameBytes = kEthernetHeaderBytes + 1500;
-// The kernel releases the queue of a process that has ended asynchronously.
+// The kernel releases a terminated process's queue asynchronously, so binding is retried.
 constexpr Duration kBindTimeout = 2s;
 constexpr Duration kBindRetryInterval = 10ms;
 
@@ -122,7 +122,8 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
     if (!pending_frames_.empty()) {
       submit_frames();
     }
-    // In copy mode, one call sends 32 frames. What a busy device refuses waits for the next flush.
+    // In copy mode, one call sends 32 frames. Frames that the device refuses wait for the next
+    // flush.
     for (std::uint32_t previous_count = 0, free_count = 0;
          (free_count = xsk_prod_nb_free(&xdp_.send_ring, kRingSize)) < kRingSize &&
          free_count != previous_count && xsk_ring_prod__needs_wakeup(&xdp_.send_ring) != 0;
