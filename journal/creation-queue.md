@@ -23,3 +23,18 @@ The reads of the store's identity at the start were probably enough to enter it 
 
 The longer wait was kept alone, since the other rule would delay the restoration of a deleted record. A spare still reads at once
 if its seeder falls silent. Only a creator that sends but hears nothing is noticed later, before any player has joined.
+
+## A priority instead of the timer
+
+The 2 s are a special case, so `ConfigChannel::refresh` was given a priority instead: the spares of a creation read after the usual
+300 ms, but at the priority of a sweep unless their seeder is silent. The same model, simulated, with seed 71 and seeds 1 to 199:
+
+| Variant | Runs with a late resume | Median of the longest takeover gaps, ms |
+| --- | --- | --- |
+| Neither (seeds 71 and 1 to 39) | 34 of 40 runs failed a check | 3,064 |
+| **The timer** | 5 of 200 | 1,297 |
+| The priority | 11 of 200 | 1,306 |
+
+The medians of the last two rows are those of seeds 40 to 199. The difference in late resumes is small enough to be chance, but the priority
+gained nothing, and it needs the same test for a creation as the timer does. So the timer stays. Neither removes every late resume: with the timer,
+seeds 110, 119, 125 and 131 are among those that have one.
