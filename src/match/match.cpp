@@ -353,6 +353,10 @@ Status Match::call_game_code(const std::function<void()>& function) const {
   return status;
 }
 
+const std::map<TypeId, std::size_t>& Match::get_capacities() const {
+  return parts_->simulation.get_setup().capacities;
+}
+
 const MatchSpec& Match::get_spec() const { return parts_->state.header.spec; }
 
 Tick Match::get_tick() const { return parts_->state.header.tick; }

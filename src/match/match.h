@@ -22,6 +22,7 @@ class Match {
                                                MatchSetup setup);
   // Returns kDataLoss if `checkpoint` is corrupt, and kFailedPrecondition if it is of another build
   // or schema. The spec is in the checkpoint. The game stays unused until a tick is simulated.
+  // If `setup.game` is null, the game is outdated until `replace_game`.
   static Result<std::unique_ptr<Match>> load(const GameDefinition& game, ByteSpan checkpoint,
                                              MatchSetup setup);
   // These two call create_match_setup, which may take seconds.
@@ -62,6 +63,8 @@ class Match {
   // `can_replace_game()`.
   MatchSetup replace_game(MatchSetup setup);
   [[nodiscard]] bool is_deterministic() const;
+  // MatchSetup::capacities, which is all that applying state frames needs of `create_match`.
+  [[nodiscard]] const std::map<TypeId, std::size_t>& get_capacities() const;
 
   // Returns the whole state, compressed, with all events so far. Equal states give equal bytes.
   [[nodiscard]] Result<Bytes> save_checkpoint() const;

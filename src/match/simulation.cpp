@@ -29,7 +29,10 @@ ViewerMask select_group_members(const World& world, GroupId group) {
 }  // namespace
 
 Simulation::Simulation(MatchState& state, MatchSetup setup)
-    : state_(state), setup_(std::move(setup)), log_(state.header.spec.tick_rate) {}
+    : state_(state),
+      setup_(std::move(setup)),
+      game_status_(setup_.game ? GameStatus::kUnused : GameStatus::kOutdated),
+      log_(state.header.spec.tick_rate) {}
 
 Status Simulation::start_game() {
   outputs_.first_event = state_.events.get_next_sequence();

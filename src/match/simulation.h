@@ -15,7 +15,7 @@ namespace tickwire {
 enum class GameStatus : std::uint8_t {
   kUnused,    // The instance has not run, so it can be restored.
   kCurrent,   // It has simulated the match's last tick.
-  kOutdated,  // The match has advanced without it.
+  kOutdated,  // The match has advanced without it, or there is no instance yet.
 };
 
 // Functions that call the game pass its exceptions on. One tick is: begin_tick, apply_seat_change
@@ -88,7 +88,7 @@ class Simulation final : public TickContext {
 
   MatchState& state_;
   MatchSetup setup_;
-  GameStatus game_status_ = GameStatus::kUnused;
+  GameStatus game_status_;
   GameLog log_;
 
   // Of the tick in progress.

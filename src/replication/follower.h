@@ -26,6 +26,8 @@ class Follower {
 
   // Starts from a seed instead, which is cut at the simulated tick once both games are loaded.
   void start_seeding() { phase_ = Phase::kQuerying; }
+  // Has the seed cut while the follower still loads its game, because the match is waiting for it.
+  void skip_game_load() { skips_game_load_ = true; }
   // Answers ReplicaHost::create_seed.
   void send_seed(Bytes seed);
   // Forgets what was acknowledged in the previous term. In term 0, only heartbeats are sent.
@@ -99,6 +101,7 @@ class Follower {
   ReplicaState* state_;
   ReplicaEndpoint endpoint_;
   Phase phase_ = Phase::kStreaming;
+  bool skips_game_load_ = false;
   Status load_status_;
   std::optional<SeedSender> seed_sender_;
   LogPosition seed_position_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/error.h"
+
 namespace tickwire::replication {
 namespace {
 
@@ -120,6 +122,12 @@ void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& pred
     if (!follower.get_load_status().is_ok()) {
       load_failures_.push_back(
           {follower.get_endpoint().worker.node, follower.get_load_status(), now});
+    } else if (follower.get_progress().health.has_load_failed) {
+      const std::string& node = follower.get_endpoint().worker.node;
+      load_failures_.push_back(
+          {node,
+           make_error(StatusCode::kUnavailable, R"(the game failed to load on node "{}")", node),
+           now});
     } else if (!follower.is_fit()) {
       exclude_worker(follower.get_endpoint().worker.id, now);
     }

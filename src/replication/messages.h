@@ -44,6 +44,7 @@ struct StandbyHealth {
   bool is_diverged = false;  // Permanently.
   Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
   bool is_game_outdated = false;
+  bool has_load_failed = false;  // The cause of `is_diverged`.
   // See Replica::set_history_missing. The second means that it has been missing for long.
   bool lacks_history = false;
   bool is_history_late = false;
@@ -53,8 +54,9 @@ struct StandbyHealth {
   bool is_missing_clients = false;  // It could not send to every client at once.
   StandbyRank rank;
 
-  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, lacks_history, is_history_late,
-                  is_leaving, is_lagging, is_probed_by_clients, is_missing_clients, rank)
+  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, has_load_failed, lacks_history,
+                  is_history_late, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
+                  rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

@@ -93,6 +93,11 @@ void Reconfiguration::update_spares(TimePoint now) {
            });
   };
   followers_.remove_spares(is_unusable, now);
+  if (std::ranges::none_of(followers_, [&](const Follower& follower) {
+        return followers_.is_listed(follower) && follower.is_promotable();
+      })) {
+    std::ranges::for_each(followers_, &Follower::skip_game_load);
+  }
   const auto lacks_followers = [&](auto predicate) {
     return std::ranges::count_if(followers_, predicate) < state_.config.standby_count;
   };
@@ -143,9 +148,10 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
   select([&](const Follower& follower) {
     return followers_.is_listed(follower) && follower.is_fit();
   });
-  // A spare displaces a working standby only once its own disk has proved to work.
+  // A spare displaces a working standby only once its disk and its game have proved to work.
   select([&](const Follower& follower) {
-    return is_ready_spare(follower, now) && follower.get_progress().durable_tick > 0;
+    return is_ready_spare(follower, now) && follower.get_progress().durable_tick > 0 &&
+           !follower.get_progress().health.is_game_outdated;
   });
   // A standby that is leaving waits for its replacement, unless no worker takes one.
   const bool awaits_replacement = followers_.get_search_status().is_ok();
@@ -158,7 +164,8 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
             std::ranges::all_of(selection, lacks_history));
   });
   select([&](const Follower& follower) {
-    return is_ready_spare(follower, now) && !lacks_history(follower.get_endpoint());
+    return is_ready_spare(follower, now) && !lacks_history(follower.get_endpoint()) &&
+           (selection.empty() || !follower.get_progress().health.is_game_outdated);
   });
   select([&](const Follower& follower) {
     return selection.empty() && followers_.is_listed(follower) && !follower.is_lost();

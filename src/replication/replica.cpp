@@ -149,6 +149,7 @@ void Replica::set_diverged(std::string_view detail, TimePoint now) {
 }
 
 void Replica::set_game_failed(std::string_view detail, TimePoint now) {
+  implementation_->get_state().has_load_failed = true;
   implementation_->record_divergence(detail, /*awaits_full_state=*/false, now,
                                      /*reports_event=*/false);
 }

@@ -76,8 +76,9 @@ class Replica {
   // If true, `create_match` places no standby before `finish_game_load`.
   void set_first_load(bool is_first_load);
 
-  // Reports that the host has an instance of the game, which in kCreating is at tick 0. No seed is
-  // cut before both of its replicas have one. After an error the replica ends in kDiscarded.
+  // Reports that the host has an instance of the game, which in kCreating is at tick 0. A seed
+  // waits for that, unless the match has no other standby. After an error the replica ends in
+  // kDiscarded; one that has its seed needs `set_game_failed` as well.
   void finish_game_load(Status status, TimePoint now);
   // Answers ReplicaHost::create_seed.
   void provide_seed(ReplicaId spare_id, Bytes seed, TimePoint now);
@@ -118,14 +119,14 @@ class Replica {
   // Reports that a frame could not be reproduced. The host stops simulating and reading frames; the
   // replica is replaced and never runs a tick.
   void set_diverged(std::string_view detail, TimePoint now);
-  // The same for a game that failed to load again, which the host has reported already.
+  // The same for a game that failed to load, which the host has reported already.
   void set_game_failed(std::string_view detail, TimePoint now);
   // As `set_diverged` on a standby, but it keeps its frames and asks the primary for one with the
   // full state. It can lead again after a `set_simulated_tick` with a later tick.
   void request_full_state(std::string_view detail, TimePoint now);
   // Returns the latest tick at which a follower of this primary has done that, or 0 if none waits.
   [[nodiscard]] Tick get_diverged_tick() const;
-  // Reports that the host must load the game again before it can run a tick. Meanwhile a handover
+  // Reports that the host must load the game before it can run a tick. Meanwhile a handover
   // avoids this replica, and a takeover prefers the other standby.
   void set_game_outdated(bool is_outdated);
   // Reports whether the host still lacks events that precede its seed. Meanwhile it reports no

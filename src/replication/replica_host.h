@@ -62,7 +62,7 @@ class ReplicaHost {
   // Captures a checkpoint at the simulated tick now, and passes it to Replica::provide_seed later.
   virtual void create_seed(ReplicaId spare_id) = 0;
   // Restores and journals the seed of `tick`, and then calls Replica::finish_seed_load. Called at
-  // most once, after Replica::finish_game_load.
+  // most once. The game may still be loading: see Replica::set_game_outdated.
   virtual void load_seed(Bytes seed, Tick tick) = 0;
 
   // Delivers the hints that the primary passed to `append_frame` with the frame of `tick`, which

@@ -76,7 +76,8 @@ class ReplicaState {
   std::uint64_t schedule_version = 0;
 
   bool has_loaded_game = false;
-  bool is_first_load = false;  // See Replica::set_first_load.
+  bool has_load_failed = false;  // See Replica::set_game_failed.
+  bool is_first_load = false;    // See Replica::set_first_load.
   bool is_diverged = false;
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;

@@ -222,7 +222,7 @@ void RoleMachine::handle_seed_chunk(const ReplicaEndpoint& sender, Revision revi
     return;
   }
   Empty* const empty = accept_seeder(sender, revision, now);
-  if (empty == nullptr || !state_.has_loaded_game) {
+  if (empty == nullptr || !empty->load_status.is_ok()) {
     return;
   }
   const bool was_complete = empty->seed.is_complete();

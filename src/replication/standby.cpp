@@ -118,7 +118,10 @@ void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
 AckMessage Standby::make_ack(Term term, TimePoint now) const {
   const Tick last_tick = state_.log.get_last_tick();
   const Tick known_tick = std::max(last_tick, reported_replicated_tick_);
-  const bool is_lagging = known_tick - state_.simulated_tick > state_.count_ticks(kMaxLag) ||
+  // Input frames wait in the log until the game has loaded.
+  const Tick current_tick =
+      state_.is_game_outdated && !state_.is_diverged ? last_tick : state_.simulated_tick;
+  const bool is_lagging = known_tick - current_tick > state_.count_ticks(kMaxLag) ||
                           state_.unsynced_events.is_overdue(now);
   return {
       .term = term,
@@ -129,6 +132,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
       .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
                  .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
                  .is_game_outdated = state_.is_game_outdated,
+                 .has_load_failed = state_.has_load_failed,
                  .lacks_history = state_.history_start_time.has_value(),
                  .is_history_late = now - state_.history_start_time.value_or(now) > kMaxHistoryWait,
                  .is_leaving = state_.is_leaving,

@@ -247,7 +247,10 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
     spares_.search_spare(peer_ ? &peer_->endpoint : nullptr, now);
     return nullptr;
   }
-  const Follower& spare = *spares_.begin();
+  Follower& spare = *spares_.begin();
+  if (!peer_) {
+    spare.skip_game_load();
+  }
   const StandbyHealth& health = spare.get_progress().health;
   const bool is_usable = !health.lacks_history || (health.is_history_late && !peer_);
   return spare.is_responsive(now) && is_usable ? &spare : nullptr;

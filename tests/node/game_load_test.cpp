@@ -17,7 +17,12 @@ class GameLoadTest : public ClusterTest {
       if (info.match_id == "no-such-map") {
         return Status(StatusCode::kInvalidArgument, "no map is named dust");
       }
-      return create_setup(info);
+      Result<MatchSetup> setup = create_setup(info);
+      setup->is_deterministic = is_deterministic.value_or(setup->is_deterministic);
+      if (adds_capacity) {
+        setup->capacities[TypeId{0}] = 77;
+      }
+      return setup;
     };
   }
 
@@ -53,6 +58,36 @@ class GameLoadTest : public ClusterTest {
     return call<MatchStatus>(GetMatchRequest{match_id}, node_index).summary;
   }
 
+  // Later loads take `load_time`.
+  MatchSummary start_match_with_one_standby(Duration load_time = kLoadTime) {
+    players.clear();
+    events.clear();
+    start_cluster({.cluster = {.node_count = 5}});
+    MatchSpec spec = make_test_spec("m");
+    spec.standby_count = 1;
+    const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    join_match({"m", "alice"});
+    cluster->run_for(2s);
+    set_all_conditions({.extra_load_cost = load_time});
+    return match;
+  }
+
+  // Runs the cluster for `duration`.
+  Duration measure_longest_view_gap(Duration duration) {
+    const Client& client = players.back().get_client();
+    Duration longest_gap{};
+    for (const TimePoint end_time = cluster->get_time() + duration;
+         cluster->get_time() < end_time;) {
+      const TimePoint start_time = cluster->get_time();
+      const Tick tick = client.get_view().get_tick();
+      cluster->run_until([&] { return client.get_view().get_tick() > tick; }, duration);
+      longest_gap = std::max(longest_gap, cluster->get_time() - start_time);
+    }
+    return longest_gap;
+  }
+
+  std::optional<bool> is_deterministic;
+  bool adds_capacity = false;
   int load_count = 0;
   std::size_t request_count = 0;
   std::vector<ControlResponse> responses;
@@ -145,23 +180,68 @@ TEST_F(GameLoadTest, MatchPlaysWhileItsReplacementStandbyLoads) {
   EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 3);
 }
 
-TEST_F(GameLoadTest, ClientsOutlastTheLoadOfAnOnlyStandby) {
-  for (const bool kills_primary : {false, true}) {
-    players.clear();
-    start_cluster({.cluster = {.node_count = 3}});
-    MatchSpec spec = make_test_spec("m");
-    spec.standby_count = 1;
-    const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
-    const Client& client = join_match({"m", "alice"}).get_client();
-    cluster->run_for(1s);
-    set_all_conditions({.extra_load_cost = kLoadTime + 2s});
+TEST_F(GameLoadTest, MatchPlaysAndSavesWhileItsOnlyStandbyLoads) {
+  for (const int variant : {0, 1, 2, 3}) {
+    SCOPED_TRACE(variant);
+    const bool kills_primary = variant % 2 == 0;
+    is_deterministic = variant < 2;  // Its standby keeps input frames until it has loaded.
+    const MatchSummary match = start_match_with_one_standby();
+    const int api_node = find_uninvolved_node(match);
     cluster->find_node((kills_primary ? match.primary : match.standbys[0]).worker.node).kill();
-    cluster->run_for(kLoadTime + 3s);
-    const Tick resumed_tick = client.get_view().get_tick();
-    cluster->run_for(1s);
-    EXPECT_GT(client.get_view().get_tick(), resumed_tick + 50)
-        << kills_primary << " " << to_string(client.get_disconnect_reason());
+    EXPECT_LT(measure_longest_view_gap(kLoadTime - 1s), 250ms);
+    const MatchStatus status = call<MatchStatus>(GetMatchRequest{"m"}, api_node);
+    EXPECT_GT(status.progress->saved_tick + 60, status.progress->replicated_tick);
+
+    EXPECT_LT(measure_longest_view_gap(2s), 100ms);
+    EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 2);
+    cluster->find_node(status.summary.primary.worker.node).kill();
+    EXPECT_LT(measure_longest_view_gap(2s), 250ms);
+    EXPECT_EQ(count_events(NodeEventKind::kStandbyDiverged), 0);
   }
+}
+
+TEST_F(GameLoadTest, StandbyThatLosesItsPrimaryDuringItsLoadTakesOverAfterwards) {
+  const MatchSummary match = start_match_with_one_standby(kLoadTime + 3s);
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(1s);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(kLoadTime + 3s);
+  EXPECT_LT(measure_longest_view_gap(1s), 100ms)
+      << to_string(players.back().get_client().get_disconnect_reason());
+}
+
+TEST_F(GameLoadTest, MatchEndsWhileItsOnlyStandbyLoads) {
+  const MatchSummary match = start_match_with_one_standby();
+  const int api_node = find_uninvolved_node(match);
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(2s);
+  const Tick last_tick = call<AppliedTick>(EndMatchRequest{"m"}, api_node).tick;
+  cluster->run_for(1s);
+  cluster->find_node(match.primary.worker.node).kill();
+  EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, api_node).last_tick, last_tick);
+}
+
+TEST_F(GameLoadTest, OnlyStandbyWhoseLoadFailsLateIsReplacedOnAnotherNode) {
+  const MatchSummary match = start_match_with_one_standby(/*load_time=*/1s);
+  const int api_node = find_uninvolved_node(match);
+  set_all_conditions({.fails_game_load = true, .extra_load_cost = 1s});
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(500ms);
+  const std::string failing_node = get_summary("m", api_node).standbys.at(0).worker.node;
+  set_all_conditions({.extra_load_cost = 1s});
+  EXPECT_LT(measure_longest_view_gap(3s), 250ms);
+  EXPECT_EQ(count_events(NodeEventKind::kGameLoadFailed), 1);
+  EXPECT_NE(get_summary("m", api_node).standbys.at(0).worker.node, failing_node);
+}
+
+TEST_F(GameLoadTest, StandbyWhoseGameHasOtherCapacitiesIsNotListed) {
+  start_cluster({.cluster = {.node_count = 4}});
+  const MatchSummary match = create_match("m");
+  adds_capacity = true;
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(1s);
+  EXPECT_GT(count_events(NodeEventKind::kStandbyDiverged), 0);
+  EXPECT_EQ(get_summary("m", find_uninvolved_node(match)).standbys.size(), 1U);
 }
 
 TEST_F(GameLoadTest, NodeThatCannotLoadIsReportedAndAvoided) {

@@ -42,13 +42,19 @@ bool FrameFollower::needs_unused_game() const {
 
 void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
   const bool is_needed = !has_failed_ && needs_unused_game();
-  if (setup.is_ok()) {
-    context_.background.destroy(is_needed ? runner_.replace_game(*std::move(setup))
-                                          : *std::move(setup));
-    report_progress();
-  } else if (is_needed) {
+  if (is_needed && !setup.is_ok()) {
     stop_following();
     replica_.set_game_failed(setup.get_status().get_message(), context_.get_now());
+  } else if (is_needed && setup->capacities != runner_.get_match().get_capacities()) {
+    stop_following();
+    replica_.set_diverged("create_match returned other MatchSetup::capacities than on the primary",
+                          context_.get_now());
+  } else if (is_needed) {
+    *setup = runner_.replace_game(*std::move(setup));
+    report_progress();
+  }
+  if (setup.is_ok() && setup->game) {
+    context_.background.destroy(*std::move(setup));
   }
 }
 

@@ -21,6 +21,8 @@ class FrameFollower {
 
   // Call whenever the replica may have changed.
   void poll();
+  // Installs the instance if the match needs one. Requires that the replica has its seed.
+  void handle_loaded_game(Result<MatchSetup> setup);
   // True if `apply_next_frame` would advance the match.
   [[nodiscard]] bool has_applicable_frame() const;
   void apply_next_frame();
@@ -36,7 +38,6 @@ class FrameFollower {
  private:
   [[nodiscard]] FrameKind get_frame_kind(Tick tick) const;
   [[nodiscard]] bool needs_unused_game() const;
-  void handle_loaded_game(Result<MatchSetup> setup);
   Status recover_state();
   void report_progress();
   void stop_following();

@@ -98,18 +98,13 @@ void GameLoader::start_match(Callback<Result<LoadedMatch>> callback) {
   run_task(BackgroundWork::kGameLoad, start, add_failure_report(std::move(callback)));
 }
 
-void GameLoader::restore_match(MatchSetup setup, Bytes seed, Tick tick,
-                               Callback<Result<LoadedMatch>> callback) {
-  auto restore = [&game = context_.game, instance = std::make_shared<MatchSetup>(std::move(setup)),
-                  spec = spec_, seed = std::move(seed), tick]() mutable -> Result<LoadedMatch> {
-    Result<std::unique_ptr<Match>> match = Match::load(game, seed, std::move(*instance));
-    TICKWIRE_RETURN_IF_ERROR(match);
-    if ((*match)->get_tick() != tick || (*match)->get_spec() != spec) {
-      return make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
-    }
-    return LoadedMatch{*std::move(match), std::move(seed)};
-  };
-  run_task(BackgroundWork::kCheckpoint, std::move(restore), std::move(callback));
+void GameLoader::load_seed(Bytes seed, Tick tick, Callback<Result<LoadedMatch>> callback) {
+  run_task(
+      BackgroundWork::kCheckpoint,
+      [&game = context_.game, spec = spec_, seed = std::move(seed), tick] {
+        return decode_seed(game, spec, seed, tick);
+      },
+      std::move(callback));
 }
 
 }  // namespace tickwire

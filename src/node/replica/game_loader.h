@@ -1,16 +1,11 @@
-// Runs the calls of one replica that may take seconds on background threads: create_match, and the
-// start or the restoration of the match.
+// Runs the calls of one replica that may take seconds on background threads: create_match, the
+// start of the match, and the decoding of a seed.
 #pragma once
 
-#include "match/match.h"
+#include "node/replica/seed.h"
 #include "node/services/worker_context.h"
 
 namespace tickwire {
-
-struct LoadedMatch {
-  std::unique_ptr<Match> match;
-  Bytes checkpoint;  // Of `match`.
-};
 
 // One call runs at a time; a new one cancels the last. Each callback runs once, after the call has
 // returned and unless the loader has been destroyed. It gets an error after kMaxGameLoadTime.
@@ -24,9 +19,8 @@ class GameLoader {
   void start_load(Callback<Result<MatchSetup>> callback);
   // Creates an instance and runs Game::start.
   void start_match(Callback<Result<LoadedMatch>> callback);
-  // Restores `seed`, the checkpoint of `tick`, into an instance from `start_load`.
-  void restore_match(MatchSetup setup, Bytes seed, Tick tick,
-                     Callback<Result<LoadedMatch>> callback);
+  // Decodes the seed of `tick` into a match that has no game instance yet.
+  void load_seed(Bytes seed, Tick tick, Callback<Result<LoadedMatch>> callback);
 
   void cancel() { handle_.reset(); }
   [[nodiscard]] bool is_loading() const { return handle_ != nullptr; }

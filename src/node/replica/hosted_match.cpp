@@ -48,10 +48,14 @@ HostedMatch::HostedMatch(WorkerContext& context, ClientGateway& gateway, WorkerD
 
 void HostedMatch::load_game() {
   loader_.start_load([this](Result<MatchSetup> setup) {
-    if (setup.is_ok()) {
-      unused_game_ = std::move(*setup);
-    }
     replica_.finish_game_load(setup.get_status(), context_.get_now());
+    if (follower_) {
+      follower_->handle_loaded_game(std::move(setup));
+    } else if (setup.is_ok()) {
+      unused_game_ = std::move(*setup);
+    } else {
+      seed_loader_.cancel();
+    }
     poll_replica();
   });
 }
@@ -210,9 +214,10 @@ void HostedMatch::create_seed(ReplicaId spare_id) {
   context_.io.record_work(WorkKind::kCheckpoint, 1);
   seed_tasks_[spare_id] = context_.background.submit(
       BackgroundWork::kCheckpoint,
-      [content = runner_->get_match().capture_checkpoint(
+      [capacities = runner_->get_match().get_capacities(),
+       content = runner_->get_match().capture_checkpoint(
            runner_->get_events().find_seed_start(replica_.get_saved_tick()))] {
-        return content.is_ok() ? encode_checkpoint(*content) : Bytes();
+        return content.is_ok() ? encode_seed(*content, capacities) : Bytes();
       },
       [this, spare_id](Bytes seed) {
         seed_tasks_.erase(spare_id);
@@ -222,21 +227,23 @@ void HostedMatch::create_seed(ReplicaId spare_id) {
 }
 
 void HostedMatch::load_seed(Bytes seed, Tick tick) {
-  loader_.restore_match(*std::exchange(unused_game_, std::nullopt), std::move(seed), tick,
-                        [this](Result<LoadedMatch> loaded) {
-                          if (loaded.is_ok()) {
-                            start_runner(std::move(*loaded));
-                            report_node_event(NodeEventKind::kStandbySeeded, {}, {id_});
-                          } else {
-                            report_node_event(NodeEventKind::kStandbyDiverged,
-                                              loaded.get_status().get_message());
-                          }
-                          replica_.finish_seed_load(loaded.get_status(), context_.get_now());
-                          if (runner_ && !runner_->get_events().has_history()) {
-                            start_history_fetch();
-                          }
-                          poll_replica();
-                        });
+  seed_loader_.load_seed(std::move(seed), tick, [this](Result<LoadedMatch> loaded) {
+    if (loaded.is_ok()) {
+      start_runner(std::move(*loaded));
+      report_node_event(NodeEventKind::kStandbySeeded, {}, {id_});
+    } else {
+      report_node_event(NodeEventKind::kStandbyDiverged, loaded.get_status().get_message());
+    }
+    replica_.set_game_outdated(true);
+    replica_.finish_seed_load(loaded.get_status(), context_.get_now());
+    if (runner_ && unused_game_) {
+      follower_->handle_loaded_game(*std::exchange(unused_game_, std::nullopt));
+    }
+    if (runner_ && !runner_->get_events().has_history()) {
+      start_history_fetch();
+    }
+    poll_replica();
+  });
 }
 
 void HostedMatch::start_history_fetch() {
@@ -293,7 +300,6 @@ void HostedMatch::poll_replica() {
     journal_new_frames();
     trimmer_->poll(replica_.get_saved_tick());
     update_replica_list();
-    runner_->get_sessions().set_awaiting_standby(replica_.is_loading_game());
     if (ReplicaEvents& events = runner_->get_events(); events.is_move_due()) {
       events.move_to_spool(replica_.get_saved_tick(),
                            runner_->get_sessions().find_acknowledged_end());
@@ -375,6 +381,7 @@ void HostedMatch::close_discarded_log() {
 void HostedMatch::close() {
   is_closed_ = true;
   loader_.cancel();
+  seed_loader_.cancel();
   seed_tasks_.clear();
   if (unused_game_) {
     context_.background.destroy(std::exchange(unused_game_, std::nullopt));

@@ -41,7 +41,7 @@ class HostedMatch final : private ReplicaHost {
               ArchiveManager& archives, MatchSpec spec,
               std::function<StandbyRank()> get_worker_rank);
 
-  // Makes this a spare, which loads the game and then waits for its seed.
+  // Makes this a spare, which loads the game and waits for its seed.
   void load_game();
   // Makes this the first primary, which counts as loading from now on: follow with `load_match`.
   // `choose_start_time` staggers the match when it has been created.
@@ -151,6 +151,7 @@ class HostedMatch final : private ReplicaHost {
   MatchSpec spec_;
   Replica replica_;
   GameLoader loader_{context_, spec_};
+  GameLoader seed_loader_{context_, spec_};           // The seed may arrive while the game loads.
   std::optional<MatchSetup> unused_game_;             // From the end of `load_game` until the seed.
   std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // By spare.
   StandbyBatch batch_;

@@ -163,10 +163,6 @@ void MatchSessions::handle_timeout(TimePoint now) {
   }
 }
 
-void MatchSessions::set_awaiting_standby(bool is_awaiting) {
-  implementation_->context.is_awaiting_standby = is_awaiting;
-}
-
 void MatchSessions::set_snapshot_rate_limit(int snapshots_per_second) {
   SessionContext& context = implementation_->context;
   context.snapshot_rate_limit =

@@ -64,10 +64,6 @@ class MatchSessions {
   // Limits each client to `snapshots_per_second`, which is raised to 20 if it is lower.
   void set_snapshot_rate_limit(int snapshots_per_second);
 
-  // Primary: while a new standby loads the game, the ticks may stop for longer than the clients'
-  // timeout, so their probes are answered as on a standby.
-  void set_awaiting_standby(bool is_awaiting);
-
   // Refuses joins, delivers the events that `release` has reported as saved, and then disconnects
   // each client with `reason`, kMatchEnded or kMatchAborted. Works in either role. Afterwards, only
   // the timer functions need to be called.

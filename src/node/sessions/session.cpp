@@ -133,9 +133,7 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
   if (link_.accept(packet, *message, source, receive_time)) {
     handle_progress(*message, now);
   }
-  const bool is_stalled_by_load =
-      context_.is_awaiting_standby && !ending_ && now - link_.get_send_time() >= 1s;
-  if ((!context_.is_primary() || is_stalled_by_load) && link_.get_address() == source) {
+  if (!context_.is_primary() && link_.get_address() == source) {
     answer_on_standby(*message, now);
   }
   return DatagramFault::kNone;

@@ -47,7 +47,6 @@ struct SessionContext {
   ReplicaList replicas;
   std::uint16_t replica_list_hash = 0;
   Tick replicated_tick = 0;
-  bool is_awaiting_standby = false;   // Primary: a new standby is loading the game.
   EventSequence saved_event_end = 1;  // The events below it are saved.
 };
 

@@ -175,19 +175,38 @@ bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoi
   return !cause_interval.is_empty() && has_abort_cause(state, match, cause_interval);
 }
 
-// A match that is down to one replica stalls until a new standby has loaded the game.
+// A replica may load the game when it becomes a standby, after its seed or after a handover.
+bool has_become_standby_since(const TrackedMatch& match, ReplicaId id, TimePoint time) {
+  for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
+    const Members replicas = configuration.replicas;
+    const auto member = std::ranges::find(replicas, id, &PlacedReplica::id);
+    if (member == replicas.end() || member == replicas.begin()) {
+      return true;
+    }
+    if (configuration.time <= time) {
+      break;
+    }
+  }
+  return false;
+}
+
+// A takeover waits if the primary fails while each remaining standby is still loading the game.
 bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
                                const TimeInterval& interval) {
   const Duration load_time = from_milliseconds(state.scenario.match.extra_load_cost_ms);
-  const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout + load_time);
-  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
-    return replicas.size() == 2 && std::ranges::any_of(replicas, [&](const PlacedReplica& replica) {
-             return part.overlaps_any(list_hits(state, replica, disables_replicas));
+  const auto has_no_loaded_replica = [&](Members replicas, const TimeInterval& part) {
+    const auto is_disabled = [&](const PlacedReplica& replica) {
+      return part.overlaps_any(list_hits(state, replica, disables_replicas));
+    };
+    return !replicas.empty() && is_disabled(replicas.front()) &&
+           std::ranges::all_of(replicas.subspan(1), [&](const PlacedReplica& standby) {
+             return is_disabled(standby) ||
+                    has_become_standby_since(match, standby.id, interval.start - load_time);
            });
   };
   return load_time >= kMinExemptLoadTime &&
-         (holds_in_any_configuration_or_proposal(match, extended, is_hit) ||
-          has_two_hits(state, match, extended, disables_replicas));
+         holds_in_any_configuration_or_proposal(match, extend_start(interval, kPrimaryFaultTimeout),
+                                                has_no_loaded_replica);
 }
 
 // True if no design could have kept the match playing during `interval`. Without the store's

@@ -1,0 +1,49 @@
+#include "node/replica/seed.h"
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+struct TypeCapacity {
+  std::uint8_t type_index = 0;
+  std::size_t capacity = 0;
+  TICKWIRE_FIELDS(type_index, capacity)
+};
+
+struct Seed {
+  std::vector<TypeCapacity> capacities;
+  Bytes checkpoint;
+  TICKWIRE_FIELDS(capacities, checkpoint)
+};
+
+}  // namespace
+
+Bytes encode_seed(const CheckpointContent& content,
+                  const std::map<TypeId, std::size_t>& capacities) {
+  Seed seed{.checkpoint = encode_checkpoint(content)};
+  for (const auto& [type, capacity] : capacities) {
+    seed.capacities.push_back({type.index, capacity});
+  }
+  return serialize(seed);
+}
+
+Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spec, ByteSpan seed,
+                                Tick tick) {
+  Seed decoded;
+  if (!deserialize(seed, decoded)) {
+    return make_error(StatusCode::kDataLoss, "the seed of tick {} is malformed", tick);
+  }
+  MatchSetup setup;
+  for (const auto& [type_index, capacity] : decoded.capacities) {
+    setup.capacities[TypeId{type_index}] = capacity;
+  }
+  Result<std::unique_ptr<Match>> match = Match::load(game, decoded.checkpoint, std::move(setup));
+  TICKWIRE_RETURN_IF_ERROR(match);
+  if ((*match)->get_tick() != tick || (*match)->get_spec() != spec) {
+    return make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
+  }
+  return LoadedMatch{*std::move(match), std::move(decoded.checkpoint)};
+}
+
+}  // namespace tickwire

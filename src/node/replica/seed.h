@@ -1,0 +1,22 @@
+// The state from which a new replica starts: a checkpoint, and the layout of the World, so that the
+// replica can follow the match while it still loads the game.
+#pragma once
+
+#include "match/match.h"
+
+namespace tickwire {
+
+struct LoadedMatch {
+  std::unique_ptr<Match> match;
+  Bytes checkpoint;  // Of `match`.
+};
+
+// `capacities` is from Match::get_capacities.
+[[nodiscard]] Bytes encode_seed(const CheckpointContent& content,
+                                const std::map<TypeId, std::size_t>& capacities);
+
+// Returns a match without a game instance, or kDataLoss unless `seed` is of `spec` at `tick`.
+Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spec, ByteSpan seed,
+                                Tick tick);
+
+}  // namespace tickwire
