@@ -89,7 +89,7 @@ void print_export(const MatchExport& output, const Schema* schema,
   const EventSequence event_count = output.events.get_next_sequence() - 1;
   if (prints_json) {
     Json header = JsonMapper::write(MatchResult{.result = summary.result});
-    for (const char* name : {"phase", "end_reason", "missing_nodes"}) {
+    for (const char* name : {"phase", "end_reason", "missing_nodes", "may_lack_events"}) {
       header.erase(name);
     }
     header.update({{"last_tick", summary.position.tick},

@@ -62,6 +62,11 @@ class Follower {
   // When this primary added it to the configuration, or the distant past.
   [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
+  [[nodiscard]] std::uint64_t get_sent_sequence() const { return sequence_; }
+  // True if it has answered a message after `sequence`, which is of this term, without a seal.
+  [[nodiscard]] bool has_accepted_after(std::uint64_t sequence) const {
+    return answered_sequence_ > sequence && !progress_.seal_time;
+  }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
   // True if its answer is half a failure timeout late.
   [[nodiscard]] bool is_overdue() const { return is_overdue_; }

@@ -14,6 +14,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr int kFormatVersion = 1;
+constexpr int kClaimFormatVersion = 1;
 constexpr std::size_t kMaxRecordBytes = 16384;
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 53;  // Exact in every JSON reader.
 constexpr std::array<std::string_view, 3> kPhaseNames{"running", "ended", "aborted"};
@@ -44,11 +45,14 @@ Json format_endpoint(const ReplicaEndpoint& endpoint) {
   return object;
 }
 
+Json format_position(LogPosition position) {
+  return {{"last_term", position.term}, {"last_tick", position.tick}};
+}
+
 Json format_archive_copies(const std::vector<ArchiveCopy>& copies) {
   Json array = Json::array();
   for (const auto& [worker, position] : copies) {
-    array.emplace_back(format_worker(worker))
-        .update({{"last_term", position.term}, {"last_tick", position.tick}});
+    array.emplace_back(format_worker(worker)).update(format_position(position));
   }
   return array;
 }
@@ -116,6 +120,10 @@ ReplicaEndpoint parse_endpoint(const Json& object) {
   return {parse_id(object, "replica_id"), parse_worker(object)};
 }
 
+LogPosition parse_position(const Json& object) {
+  return {parse_counter(object, "last_term"), parse_counter(object, "last_tick")};
+}
+
 MatchConfig parse_record(const Json& record) {
   if (const std::uint64_t version = parse_counter(record, "version"); version != kFormatVersion) {
     throw std::invalid_argument(
@@ -140,8 +148,10 @@ MatchConfig parse_record(const Json& record) {
   }
   record.at("is_result_acknowledged").get_to(config.is_result_acknowledged);
   for (const Json& copy : record.value("archive_copies", Json::array_t())) {
-    config.archive_copies.push_back(
-        {parse_worker(copy), {parse_counter(copy, "last_term"), parse_counter(copy, "last_tick")}});
+    config.archive_copies.push_back({parse_worker(copy), parse_position(copy)});
+  }
+  if (record.contains("complete_position")) {
+    config.complete_position = parse_position(record.at("complete_position"));
   }
   return config;
 }
@@ -173,6 +183,22 @@ std::string get_match_key(std::string_view match_id) {
   return std::string(kMatchKeyPrefix).append(match_id);
 }
 
+std::string get_claim_key(std::string_view match_id) {
+  return std::string("claims/").append(match_id);
+}
+
+std::string format_claim(const MatchConfig& config) {
+  return Json{{"version", kClaimFormatVersion}, {"attempt_id", format_id(config.attempt_id)}}
+      .dump();
+}
+
+Status make_missing_record_error(std::string_view match_id) {
+  return make_error(StatusCode::kUnavailable,
+                    R"(the record of match "{}" has been deleted from etcd, and no node has )"
+                    R"(restored it yet; the key "{}" reserves its id)",
+                    match_id, get_claim_key(match_id));
+}
+
 Status validate_match_config(const MatchConfig& config) {
   if (config.term == 0 || config.term > kMaxCounter || config.min_tick > kMaxCounter ||
       config.phase > MatchPhase::kAborted) {
@@ -200,21 +226,24 @@ std::string format_match_config(const MatchConfig& config) {
   for (const ReplicaEndpoint& standby : config.standbys) {
     standbys.push_back(format_endpoint(standby));
   }
-  const Json record{{"version", kFormatVersion},
-                    {"build", config.build},
-                    {"spec_hash", format_id(config.spec_hash)},
-                    {"standby_count", config.standby_count},
-                    {"term", config.term},
-                    {"primary", format_endpoint(config.primary)},
-                    {"standbys", standbys},
-                    {"min_tick", config.min_tick},
-                    {"attempt_id", format_id(config.attempt_id)},
-                    {"phase", to_string(config.phase)},
-                    {"end_reason", config.end_reason.substr(0, kMaxEndReasonBytes)},
-                    {"end_time_ms", format_time(config.end_time)},
-                    {"is_result_acknowledged", config.is_result_acknowledged},
-                    {"acknowledgement_time_ms", format_time(config.acknowledgement_time)},
-                    {"archive_copies", format_archive_copies(config.archive_copies)}};
+  Json record{{"version", kFormatVersion},
+              {"build", config.build},
+              {"spec_hash", format_id(config.spec_hash)},
+              {"standby_count", config.standby_count},
+              {"term", config.term},
+              {"primary", format_endpoint(config.primary)},
+              {"standbys", standbys},
+              {"min_tick", config.min_tick},
+              {"attempt_id", format_id(config.attempt_id)},
+              {"phase", to_string(config.phase)},
+              {"end_reason", config.end_reason.substr(0, kMaxEndReasonBytes)},
+              {"end_time_ms", format_time(config.end_time)},
+              {"is_result_acknowledged", config.is_result_acknowledged},
+              {"acknowledgement_time_ms", format_time(config.acknowledgement_time)},
+              {"archive_copies", format_archive_copies(config.archive_copies)}};
+  if (config.complete_position) {
+    record["complete_position"] = format_position(*config.complete_position);
+  }
   // An end reason may quote a game's exception, which need not be UTF-8.
   return record.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -63,6 +63,9 @@ struct MatchConfig {
   WallTime end_time;
   bool is_result_acknowledged = false;  // The backend has allowed the deletion of the copies.
   std::vector<ArchiveCopy> archive_copies;
+  // Of an aborted match: a copy that reaches this position has every saved event. Known only if
+  // the last primary has outlived the match.
+  std::optional<LogPosition> complete_position;
   WallTime acknowledgement_time;  // Only in the store, not in messages.
 
   // Returns the standby with `id`, or nullptr.
@@ -70,11 +73,19 @@ struct MatchConfig {
   [[nodiscard]] bool has_member(ReplicaId id) const;
 
   TICKWIRE_FIELDS(build, spec_hash, standby_count, term, primary, standbys, min_tick, attempt_id,
-                  phase, end_reason, end_time, is_result_acknowledged, archive_copies)
+                  phase, end_reason, end_time, is_result_acknowledged, archive_copies,
+                  complete_position)
   bool operator==(const MatchConfig&) const = default;
 };
 
 [[nodiscard]] std::string get_match_key(std::string_view match_id);
+// A match's claim exists from its creation until its result is acknowledged. Every write by which a
+// replica creates the record compares and rewrites it, and so commits at most once, even if the
+// record is deleted in between. Its value is the `attempt_id` of the last such write.
+[[nodiscard]] std::string get_claim_key(std::string_view match_id);
+[[nodiscard]] std::string format_claim(const MatchConfig& config);
+// Returns kUnavailable, for a match that has a claim but no record.
+[[nodiscard]] Status make_missing_record_error(std::string_view match_id);
 
 // Returns kDataLoss unless the values are in range and the members are distinct.
 Status validate_match_config(const MatchConfig& config);

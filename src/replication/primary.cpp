@@ -74,7 +74,13 @@ bool Primary::can_append_frame() const {
   const LogPosition last = state_.log.get_last_position();
   return state_.simulated_tick == last.tick && !last.is_final && !state_.is_diverged &&
          !abort_reason_ && !handover_.is_active() && !is_replication_window_full(state_) &&
-         !is_fenced_by_seal() && !are_all_followers_unreachable();
+         !is_fenced_by_seal() && !are_all_followers_unreachable() && !is_finishing();
+}
+
+// After the loss of the record, an abort can replace a handover that may have committed.
+bool Primary::is_finishing() const {
+  const MatchConfig* const proposal = state_.store.get_proposal();
+  return proposal != nullptr && proposal->phase != MatchPhase::kRunning;
 }
 
 bool Primary::has_following_standby() const {
@@ -153,11 +159,12 @@ bool Primary::has_promotable_standby() const {
   });
 }
 
+// An earlier primary may have saved the events up to min_tick.
 bool Primary::has_durable_standby() const {
+  const Tick last_saved_event_tick =
+      std::min(std::max(state_.saved_tick, state_.config.min_tick), state_.get_last_event_tick());
   return state_.config.standby_count == 0 ||
-         std::ranges::any_of(followers_, [&](const Follower& follower) {
-           return followers_.is_listed(follower) && follower.get_progress().durable_tick > 0;
-         });
+         get_twice_durable_tick(state_, followers_) >= std::max<Tick>(last_saved_event_tick, 1);
 }
 
 Tick Primary::get_diverged_tick() const {

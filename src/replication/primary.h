@@ -35,6 +35,7 @@ class Primary {
   [[nodiscard]] bool has_following_standby() const;
   [[nodiscard]] bool is_fenced_by_seal() const;
   [[nodiscard]] bool are_all_followers_unreachable() const;
+  [[nodiscard]] bool is_finishing() const;
   void record_listings(const MatchConfig& previous, TimePoint now);
   void propose_finish_if_due(TimePoint now);
   void check_for_successor(TimePoint now);

@@ -1,27 +1,37 @@
 // What a replica does when the store has lost the record of its running match.
 #pragma once
 
-#include <optional>
+#include <map>
 
-#include "replication/replica_state.h"
+#include "replication/follower_set.h"
 
 namespace tickwire::replication {
 
-// No proposal can commit while the key is missing. So a primary that replicates a tick after it has
-// seen the loss was not replaced before, and may write its configuration again. Any member may
-// write a final one: the last frame is saved, or the match cannot continue without a takeover.
+// No proposal can commit while the key is missing, and a takeover seals every standby. So a primary
+// that a standby still follows after it has seen the loss was not replaced before, and may write
+// its configuration again. Any member may write a final one: the last frame is saved, or the match
+// cannot continue without a takeover.
 class RecordRecovery {
  public:
   // Call after each answer that the key is missing. Returns false if the match has stopped and this
   // replica, which is not a member, cannot write the record.
-  bool handle_missing_key(ReplicaState& state, TimePoint now);
+  bool handle_missing_key(ReplicaState& state, const FollowerSet& followers, TimePoint now);
+  // Call whenever a primary may have received an acknowledgement.
+  void restore_if_still_primary(ReplicaState& state, const FollowerSet& followers,
+                                TimePoint now) const;
 
  private:
   struct Loss {
     Revision revision = 0;
-    Tick last_tick = 0;
+    Revision claim_revision = 0;
     TimePoint time;
+    // Of the last message to each follower before the loss was seen.
+    std::map<ReplicaId, std::uint64_t> sequences;
   };
+
+  // True if one of `replicas` has accepted a message of this term that was sent after the loss.
+  [[nodiscard]] bool is_followed_by_any(std::span<const ReplicaEndpoint> replicas,
+                                        const FollowerSet& followers) const;
 
   Loss loss_;  // As first seen.
 };

@@ -30,7 +30,7 @@ ReplicaState::ReplicaState(ReplicaOptions replica_options, ReplicaHost& replica_
                            TimePoint now)
     : options(std::move(replica_options)),
       host(replica_host),
-      store(get_match_key(options.match_id), store_client, std::move(store_listener)),
+      store(options.match_id, store_client, std::move(store_listener)),
       pause_detector(options.failure_timeout),
       release_time(now),
       start_time(now) {

@@ -55,6 +55,7 @@ void RoleMachine::update(TimePoint now) {
 void RoleMachine::update_role(TimePoint now) {
   if (Primary* const primary = get_primary()) {
     primary->update(now);
+    record_recovery_.restore_if_still_primary(state_, followers_, now);
   } else if (Standby* const standby = get_standby()) {
     standby->update(now);
     if (standby->is_abandoned(now)) {
@@ -118,12 +119,14 @@ void RoleMachine::finish_seed_load(Status status, TimePoint now) {
 void RoleMachine::handle_store_result(const Result<StoredConfig>& stored, TimePoint now) {
   if (stored.is_ok()) {
     adopt_config(stored->config, stored->revision, now);
+  } else if (stored.get_status().get_code() == StatusCode::kFailedPrecondition && !is_final()) {
+    discard({StatusCode::kUnavailable, stored.get_status().get_message()}, now);
   } else if (stored.get_status().get_code() == StatusCode::kDataLoss && !is_final()) {
     if (!state_.store.is_key_missing()) {
       // Revisions have been reused, so no later one can be trusted to be newer.
       state_.host.report_event(ReplicaEventKind::kRecordLost, stored.get_status().get_message());
       finish_without_record(kLostRecordEndReason, now);
-    } else if (!record_recovery_.handle_missing_key(state_, now)) {
+    } else if (!record_recovery_.handle_missing_key(state_, followers_, now)) {
       finish_without_record(kLostRecordEndReason, now);
     }
   }

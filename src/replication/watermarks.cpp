@@ -24,20 +24,6 @@ Tick get_highest_acknowledged_tick(const FollowerSet& followers,
   return tick;
 }
 
-// Members are on distinct machines, so the second highest durable tick is on two machines.
-Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers) {
-  Tick highest_tick = state.durable_tick;
-  Tick second_highest_tick = 0;
-  for (const Follower& follower : followers) {
-    if (followers.is_listed(follower)) {
-      const Tick tick = follower.get_progress().durable_tick;
-      second_highest_tick = std::max(second_highest_tick, std::min(highest_tick, tick));
-      highest_tick = std::max(highest_tick, tick);
-    }
-  }
-  return second_highest_tick;
-}
-
 Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
   const FrameLog& log = state.log;
   const Tick limit = std::max(state.replicated_tick, log.get_start().tick);
@@ -57,6 +43,20 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
 }
 
 }  // namespace
+
+// Members are on distinct machines, so the second highest durable tick is on two machines.
+Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers) {
+  Tick highest_tick = state.durable_tick;
+  Tick second_highest_tick = 0;
+  for (const Follower& follower : followers) {
+    if (followers.is_listed(follower)) {
+      const Tick tick = follower.get_progress().durable_tick;
+      second_highest_tick = std::max(second_highest_tick, std::min(highest_tick, tick));
+      highest_tick = std::max(highest_tick, tick);
+    }
+  }
+  return second_highest_tick;
+}
 
 void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
                         std::span<const ReplicaEndpoint> next_standbys, TimePoint now) {

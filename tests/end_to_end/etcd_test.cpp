@@ -11,6 +11,24 @@ namespace {
 
 using Kind = StoreRequest::Kind;
 
+std::vector<StoreEntry> list_all_entries(StoreResponse response) {
+  std::ranges::move(response.other_entries, std::back_inserter(response.entries));
+  return response.entries;
+}
+
+void add_random_guards(StoreRequest& request, std::span<const std::string> keys, MemoryStore& model,
+                       Random& random) {
+  for (const std::string& key : keys) {
+    if (key != request.key && random.draw_bool(0.3)) {
+      const Revision revision = model.execute({.key = key}).get_revision();
+      request.guards.push_back({key, random.draw_bool(0.7) ? revision : 0});
+    }
+    if (key != request.key && random.draw_bool(0.2)) {
+      request.companion = {key, random.draw_bool(0.5) ? std::optional(key) : std::nullopt};
+    }
+  }
+}
+
 // The parameter enables TLS, and so selects gRPC instead of the JSON gateway.
 class EtcdTest : public DirectoryTest, public testing::WithParamInterface<bool> {
  protected:
@@ -37,7 +55,7 @@ class EtcdTest : public DirectoryTest, public testing::WithParamInterface<bool> 
   std::vector<StoreEntry> execute(const StoreRequest& request) {
     StoreResponse response;
     EXPECT_TRUE(wait_until([&] { return (response = submit(request).get()).is_answered; }));
-    return response.entries;
+    return list_all_entries(response);
   }
 
   TlsClientOptions tls;
@@ -54,7 +72,7 @@ TEST_P(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
   std::vector<Revision> etcd_revisions{0};  // By the model's revision.
   const std::array<std::string, 4> keys{"a", "a/b", std::string("b\0\xfb\xff", 4), "c"};
   Random random(1);
-  for (int step = 0; step < 300; ++step) {
+  for (int step = 0; step < 600; ++step) {
     StoreRequest request{.kind = static_cast<Kind>(random.draw_int(0, 3)),
                          .key = keys.at(random.draw_int(0, 3)),
                          .value = std::string(random.draw_int(0, 5), static_cast<char>(step)),
@@ -64,8 +82,14 @@ TEST_P(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
     const auto own = model.execute({.key = request.key}).entries;
     const auto& compared = random.draw_bool(0.5) ? own : current;
     request.expected_revision = compared.empty() ? 0 : compared[0].revision;
-    const std::vector<StoreEntry> expected = model.execute(request).entries;
+    if (request.kind != Kind::kList) {
+      add_random_guards(request, keys, model, random);
+    }
+    const std::vector<StoreEntry> expected = list_all_entries(model.execute(request));
     request.expected_revision = etcd_revisions.at(request.expected_revision);
+    for (KeyRevision& guard : request.guards) {
+      guard.revision = etcd_revisions.at(guard.revision);
+    }
     const std::vector<StoreEntry> actual = execute(request);
 
     ASSERT_EQ(actual.size(), expected.size()) << "step " << step;
@@ -76,6 +100,16 @@ TEST_P(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
                                                     etcd_revisions[expected[index].revision]));
     }
   }
+}
+
+TEST_P(EtcdTest, AcceptsTheLargestNumberOfGuards) {
+  start_etcd(1, kTestTimeout);
+  StoreRequest request{Kind::kCompareAndSwap, "key", "value", 0};
+  while (request.guards.size() < kMaxGuardCount) {
+    request.guards.push_back({std::to_string(request.guards.size())});
+  }
+
+  EXPECT_EQ(execute(request).at(0).value, "value");
 }
 
 TEST_P(EtcdTest, ExactlyOneOfManyConcurrentWritersWins) {

@@ -44,7 +44,9 @@ void fuzz_etcd_reply(FuzzedDataProvider& input) {
                   .body = R"({"header":{},"message":"m","responses":[{"response_range":{"kvs":)"
                           R"([{"key":"L2E=","value":"Yg==","mod_revision":"7"}]}}]})"};
   mutate_text(input, reply.body);
-  check(!get_gateway_protocol().decode_reply(reply, StoreRequest::Kind::kGet, "/").is_ok() ||
+  check(!get_gateway_protocol()
+                .decode_reply(reply, {StoreRequest::Kind::kCompareAndSwap}, "/")
+                .is_ok() ||
             reply.status_code == 200,
         "an error counts as an answer");
 
@@ -53,7 +55,7 @@ void fuzz_etcd_reply(FuzzedDataProvider& input) {
   reply.headers["grpc-status"] = input.ConsumeBool() ? "0" : "14";
   const auto kind =
       input.PickValueInArray({StoreRequest::Kind::kGet, StoreRequest::Kind::kCompareAndSwap});
-  const bool is_answer = get_grpc_protocol().decode_reply(reply, kind, "/").is_ok() ||
+  const bool is_answer = get_grpc_protocol().decode_reply(reply, {kind}, "/").is_ok() ||
                          get_grpc_protocol().decode_status(reply).is_ok();
   check(!is_answer || (reply.status_code == 200 && reply.headers["grpc-status"] == "0"),
         "a gRPC error counts as an answer");

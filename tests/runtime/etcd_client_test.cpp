@@ -94,13 +94,19 @@ TEST_F(EtcdClientTest, DestructorAnswersPendingRequests) {
 
 TEST(EtcdGatewayTest, UnexpectedReplyIsAnErrorAndNeverAMissingKey) {
   const auto decode_reply = [](const HttpReply& reply) {
-    return get_gateway_protocol().decode_reply(reply, StoreRequest::Kind::kGet, "/");
+    return get_gateway_protocol().decode_reply(reply, {StoreRequest::Kind::kGet}, "/");
   };
   for (const char* body :
-       {"", "OK", "{}", "[]", R"({"error":"e","code":14})", R"({"header":{},"responses":[]})",
-        R"({"header":{},"kvs":[{"key":"?"}]})",
+       {"", "OK", "{}", "[]", R"({"error":"e","code":14})", R"({"header":{},"kvs":[{"key":"?"}]})",
         R"({"header":{},"kvs":[{"key":"L2E=","mod_revision":"x"}]})"}) {
     EXPECT_FALSE(decode_reply({.status_code = 200, .body = body}).is_ok()) << body;
+  }
+  for (const char* body : {R"({"header":{}})", R"({"header":{},"responses":[]})",
+                           R"({"header":{},"responses":[{"response_range":{}}]})"}) {
+    EXPECT_FALSE(get_gateway_protocol()
+                     .decode_reply({.status_code = 200, .body = body}, {.guards = {{"b"}}}, "/")
+                     .is_ok())
+        << body;
   }
   EXPECT_THAT(decode_reply({.status_code = 429, .body = R"({"message":"database space exceeded"})"})
                   .get_status(),
@@ -114,7 +120,7 @@ TEST(EtcdGrpcTest, UnexpectedReplyIsAnErrorAndNeverAMissingKey) {
                                StoreRequest::Kind kind = kGet) {
     return get_grpc_protocol()
         .decode_reply({.status_code = 200, .headers = std::move(headers), .body = std::move(body)},
-                      kind, "/")
+                      {kind}, "/")
         .get_status();
   };
   const std::string missing_key = "\0\0\0\0\2\x0a\0"s;  // A response with only a header.

@@ -44,10 +44,10 @@ struct IsListingCopiesRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
-// Answered with true if the replica is a primary whose events are on a standby's disk too. Only
-// then may a former member delete its own.
-struct HasDurableStandbyRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kHasDurableStandby;
+// Answered with true if the replica is a primary, and every saved event is on the disks of two
+// current members. Only then may a former member delete its own.
+struct AreEventsDurableRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kAreEventsDurable;
   using Response = bool;
   ReplicaId replica_id = 0;
   TICKWIRE_FIELDS(replica_id)

@@ -23,6 +23,9 @@ constexpr Duration kPrimaryListingDelay = 10ms;
 constexpr Duration kStandbyListingDelay = 500ms;
 // Spreads the checks of many copies over time.
 constexpr Duration kCheckSpacing = 2ms;
+// A removed replica waits this long for the other members' fsyncs before it writes a copy.
+constexpr Duration kReplacementQueryInterval = 100ms;
+constexpr int kMaxReplacementQueryCount = 5;
 constexpr Duration kEvacuationTimeout = 10s;
 // A replica that can reach the store or the other members learns of an abort within this time.
 constexpr Duration kMaxAbortNoticeDelay = 1s;
@@ -133,8 +136,15 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
   copy->discard_reason ? write_copy_unless_replaced(copy) : write_replica_copy(copy);
 }
 
-void ArchiveManager::write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy) {
-  const auto handle_answer = [this, copy](const Result<bool>& is_replaced) {
+void ArchiveManager::write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy,
+                                                int attempt_number) {
+  const auto handle_answer = [=, this](const Result<bool>& is_replaced) {
+    if (is_replaced.is_ok() && !*is_replaced && attempt_number < kMaxReplacementQueryCount) {
+      context_.scheduler.run_after(kReplacementQueryInterval, [=, this] {
+        write_copy_unless_replaced(copy, attempt_number + 1);
+      });
+      return;
+    }
     if (!is_replaced.is_ok() || !*is_replaced) {
       write_replica_copy(copy);
       return;
@@ -151,7 +161,7 @@ void ArchiveManager::write_copy_unless_replaced(const std::shared_ptr<ReplicaCop
   if (config.phase == MatchPhase::kEnded) {
     handle_answer(true);  // The last frame is saved.
   } else {
-    context_.rpc.call(config.primary.worker, HasDurableStandbyRequest{config.primary.id},
+    context_.rpc.call(config.primary.worker, AreEventsDurableRequest{config.primary.id},
                       {kCopyProbeTimeout}, handle_answer);
   }
 }

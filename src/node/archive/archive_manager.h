@@ -86,7 +86,7 @@ class ArchiveManager {
   void attach_to_store(const StoreAttachment& attachment);
   void extend_evacuation();
   void close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
-  void write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy);
+  void write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy, int attempt_number = 1);
   // Writes the next part, and continues until the file is complete.
   void write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy);
   void handle_replica_copy(const ReplicaCopy& copy);

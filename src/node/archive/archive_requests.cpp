@@ -62,7 +62,8 @@ void acknowledge_result(WorkerContext& context, const std::string& match_id,
       {.kind = StoreRequest::Kind::kCompareAndSwap,
        .key = get_match_key(match_id),
        .value = record,
-       .expected_revision = stored.revision},
+       .expected_revision = stored.revision,
+       .companion = KeyWrite{get_claim_key(match_id)}},
       [=, &context](const StoreResponse& response, TimePoint) {
         if (response.entries.empty() || response.entries.front().value != record) {
           respond({{StatusCode::kUnavailable, "the store did not confirm the acknowledgement"}});
@@ -78,7 +79,7 @@ void acknowledge_result(WorkerContext& context, const std::string& match_id,
       });
 }
 
-void complete_response(const MatchConfig& config, ControlResponse& response) {
+void complete_response(const MatchConfig& config, LogPosition position, ControlResponse& response) {
   if (auto* const result = std::get_if<MatchResult>(&response.body)) {
     result->phase = config.phase;
     result->end_reason = config.end_reason;
@@ -86,6 +87,7 @@ void complete_response(const MatchConfig& config, ControlResponse& response) {
       result->saved_tick = result->last_tick;
     } else {
       result->missing_nodes = list_missing_nodes(config);
+      result->may_lack_events = !config.complete_position || position < *config.complete_position;
     }
   }
 }
@@ -158,7 +160,7 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
     return;
   }
   const auto complete = [=](ControlResponse response) {
-    complete_response(config, response);
+    complete_response(config, copies.front().position, response);
     respond(std::move(response));
   };
   if (config.phase == MatchPhase::kAborted && std::holds_alternative<GetResultRequest>(request)) {

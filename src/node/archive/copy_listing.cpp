@@ -4,6 +4,7 @@
 
 #include "node/archive/archive_calls.h"
 #include "node/archive/record_expiry.h"
+#include "replication/record_recovery.h"
 
 namespace tickwire {
 namespace {
@@ -70,6 +71,11 @@ void add_copies(WorkerContext& context, const ArchiveSummary& summary, const Sto
   const auto config = std::make_shared<MatchConfig>(record.config);
   const bool lists_standbys = config->archive_copies.empty() && config->primary.worker == self;
   add_listing(*config, {self, summary.position});
+  // A log that was read from disk may be from an older backup of that disk, but this one was not.
+  if (config->phase == MatchPhase::kAborted && !replication::is_of_lost_record(*config) &&
+      config->primary == ReplicaEndpoint{summary.replica_id, self}) {
+    config->complete_position = summary.position;
+  }
   // The record may have been restored from a copy that ends before the match did, or from that
   // of a deposed primary.
   if (config->end_reason == kRestoredEndReason &&
@@ -156,7 +162,7 @@ void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary
 // the primary's answer proves that the copy's events are held twice elsewhere.
 void confirm_continuation(WorkerContext& context, const ReplicaEndpoint& primary,
                           const Callback<ListingOutcome>& callback) {
-  context.rpc.call(primary.worker, HasDurableStandbyRequest{primary.id}, {kCopyProbeTimeout},
+  context.rpc.call(primary.worker, AreEventsDurableRequest{primary.id}, {kCopyProbeTimeout},
                    [callback](const Result<bool>& is_confirmed) {
                      callback(is_confirmed.is_ok() && *is_confirmed
                                   ? make_obsolete_outcome("the match continues on other replicas")

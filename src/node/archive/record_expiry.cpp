@@ -45,8 +45,11 @@ bool is_continuity_sufficient(const ContinuityRecord& continuity, const MatchCon
 }
 
 void delete_record(WorkerContext& context, const ExpiredRecord& record) {
-  context.store.submit(make_delete_request(
-      {.key = get_match_key(record.match_id), .revision = record.stored.revision}));
+  StoreRequest request = make_delete_request(
+      {.key = get_match_key(record.match_id), .revision = record.stored.revision});
+  // A node of release 0.2.0 does not delete the claim when it acknowledges a result.
+  request.companion = {get_claim_key(record.match_id)};
+  context.store.submit(std::move(request));
 }
 
 // Replaces the tombstone of an earlier match with the same id.

@@ -174,6 +174,8 @@ struct MatchResult {
   // After an abort: replicas' nodes whose disks may hold further saved events. Not in messages,
   // because the node that answers the backend derives it from the match's record.
   std::vector<std::string> missing_nodes;
+  // After an abort: nothing proves that every saved event is in the result. Not in messages either.
+  bool may_lack_events = false;
   TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick)
 };
 

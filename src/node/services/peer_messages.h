@@ -45,7 +45,9 @@ enum class RpcMethod : std::uint8_t {
   kGetUnreadyReason,
   kReadHistory,
   kFindPrimary,
-  kHasDurableStandby,
+  kAreEventsDurable,
+  kListExpectedKeys,
+  kReportChangedKeys,
 };
 
 struct RpcRequestMessage {

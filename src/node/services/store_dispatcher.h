@@ -34,6 +34,10 @@ class StoreDispatcher final : public StoreClient {
     submit(std::move(request), [](const StoreResponse&, TimePoint) {});
   }
   bool poll_availability(Duration max_age) override;
+  [[nodiscard]] std::optional<KeyRevision> get_creation_guard() const override {
+    return creation_guard_;
+  }
+  void set_creation_guard(KeyRevision guard) { creation_guard_ = std::move(guard); }
   void handle_response(std::uint64_t attempt_id, const StoreResponse& response);
 
  private:
@@ -82,6 +86,7 @@ class StoreDispatcher final : public StoreClient {
   WorkerIo& io_;
   Scheduler& scheduler_;
   StoreOptions options_;
+  std::optional<KeyRevision> creation_guard_;
   std::array<Queue, kStorePriorityCount> queues_;
   std::map<std::uint64_t, Attempt> attempts_;
   std::uint64_t last_attempt_id_ = 0;

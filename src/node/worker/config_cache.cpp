@@ -49,6 +49,19 @@ void ConfigCache::start_read(const std::string& match_id) {
       });
 }
 
+void ConfigCache::confirm_absence(const std::string& match_id, const Status& not_found,
+                                  Callback<Status> callback) {
+  context_.store.submit(
+      {.key = get_claim_key(match_id)},
+      [=, callback = std::move(callback)](const StoreResponse& claim, TimePoint) {
+        if (!claim.is_answered) {
+          callback(claim.get_status());
+        } else {
+          callback(claim.entries.empty() ? not_found : make_missing_record_error(match_id));
+        }
+      });
+}
+
 void ConfigCache::add_summary(const MatchSummary& summary) {
   if (!configs_.contains(summary.match_id)) {
     store_config(

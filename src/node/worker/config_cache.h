@@ -20,6 +20,9 @@ class ConfigCache {
   // Reads the record as of some time after this call. Simultaneous reads of one match share a store
   // request. The error is kNotFound, kUnavailable or kDataLoss.
   void read_config(const std::string& match_id, Callback<const Result<StoredConfig>&> callback);
+  // For a match without a record. Passes `not_found`, or kUnavailable if the match may exist.
+  void confirm_absence(const std::string& match_id, const Status& not_found,
+                       Callback<Status> callback);
   // Records the members that the primary of an unknown match has reported.
   void add_summary(const MatchSummary& summary);
 

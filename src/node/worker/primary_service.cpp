@@ -135,8 +135,8 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
         HostedMatch* const match = matches.find_replica(request.replica_id);
         answer_history_request(match == nullptr ? nullptr : match->find_events(), request, respond);
       });
-  context.rpc.serve<HasDurableStandbyRequest>(
-      [&matches](const HasDurableStandbyRequest& request, const Callback<bool>& respond) {
+  context.rpc.serve<AreEventsDurableRequest>(
+      [&matches](const AreEventsDurableRequest& request, const Callback<bool>& respond) {
         const HostedMatch* const match = matches.find_replica(request.replica_id);
         respond(match != nullptr && match->get_replica().has_durable_standby());
       });

@@ -321,8 +321,13 @@ void RequestRouter::search_primary(const OperationPointer& operation, const Stat
   if (workers.empty()) {
     workers = directory_.list_all_workers(context_.game.build);
   }
+  const auto deny_match = [=, this] {
+    configs_.confirm_absence(get_match_id(operation->request), not_found, [=, this](Status status) {
+      finish_or_retry(operation, {std::move(status)});
+    });
+  };
   if (workers.empty()) {
-    finish(operation, {not_found});
+    deny_match();
   }
   const auto pending_count = std::make_shared<std::size_t>(workers.size());
   for (const WorkerEndpoint& worker : workers) {
@@ -335,7 +340,7 @@ void RequestRouter::search_primary(const OperationPointer& operation, const Stat
                           *pending_count = 0;
                           call_replica(operation, **primary);
                         } else if (--*pending_count == 0) {
-                          finish(operation, {not_found});
+                          deny_match();
                         }
                       });
   }
@@ -394,22 +399,30 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
 void RequestRouter::locate_match(
     const std::string& match_id,
     std::function<void(std::optional<MatchLocation>, TimePoint)> respond) {
-  configs_.read_config(match_id,
-                       [this, respond = std::move(respond)](const Result<StoredConfig>& stored) {
-                         std::optional<MatchLocation> location;
-                         if (stored.get_status().get_code() == StatusCode::kNotFound) {
-                           location = {.refusal = DisconnectReason::kMatchNotFound};
-                         } else if (stored.is_ok()) {
-                           // The members of a finished match may still have events for the client.
-                           location = {.replicas = get_members(stored->config)};
-                           if (stored->config.phase != MatchPhase::kRunning) {
-                             location->refusal = stored->config.phase == MatchPhase::kEnded
-                                                     ? DisconnectReason::kMatchEnded
-                                                     : DisconnectReason::kMatchAborted;
-                           }
-                         }
-                         respond(std::move(location), context_.get_now());
-                       });
+  configs_.read_config(match_id, [this, match_id, respond = std::move(respond)](
+                                     const Result<StoredConfig>& stored) {
+    if (stored.get_status().get_code() == StatusCode::kNotFound) {
+      configs_.confirm_absence(
+          match_id, stored.get_status(), [this, respond](const Status& status) {
+            respond(status.get_code() == StatusCode::kNotFound
+                        ? std::optional(MatchLocation{.refusal = DisconnectReason::kMatchNotFound})
+                        : std::nullopt,
+                    context_.get_now());
+          });
+      return;
+    }
+    std::optional<MatchLocation> location;
+    if (stored.is_ok()) {
+      // The members of a finished match may still have events for the client.
+      location = {.replicas = get_members(stored->config)};
+      if (stored->config.phase != MatchPhase::kRunning) {
+        location->refusal = stored->config.phase == MatchPhase::kEnded
+                                ? DisconnectReason::kMatchEnded
+                                : DisconnectReason::kMatchAborted;
+      }
+    }
+    respond(std::move(location), context_.get_now());
+  });
 }
 
 }  // namespace tickwire

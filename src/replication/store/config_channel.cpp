@@ -32,8 +32,11 @@ Result<StoredConfig> parse_response(const StoreResponse& response, Revision min_
 
 }  // namespace
 
-ConfigChannel::ConfigChannel(std::string key, StoreClient& store, Listener listener)
-    : key_(std::move(key)), store_(store), listener_(std::move(listener)) {}
+ConfigChannel::ConfigChannel(std::string match_id, StoreClient& store, Listener listener)
+    : match_id_(std::move(match_id)),
+      store_(store),
+      creation_guard_(store.get_creation_guard()),
+      listener_(std::move(listener)) {}
 
 void ConfigChannel::refresh(Duration max_age, TimePoint now) {
   const bool is_awaiting_answer = is_request_pending_ && priority_ == StorePriority::kFailover;
@@ -71,31 +74,54 @@ void ConfigChannel::resend_proposal_if_due(TimePoint now) {
 
 // The answer to a proposal holds the key's value, so a pending proposal also serves as the read.
 void ConfigChannel::submit_request(TimePoint now) {
-  StoreRequest request{.key = key_, .priority = priority_};
+  StoreRequest request{.key = get_match_key(match_id_), .priority = priority_};
   if (proposal_) {
     request.kind = StoreRequest::Kind::kCompareAndSwap;
     request.value = format_match_config(*proposal_);
     request.expected_revision = is_restoring_ ? 0 : revision_;
     request.is_handover = is_handover_;
+    if (request.expected_revision == 0) {
+      request.guards.push_back({get_claim_key(match_id_), claim_revision_});
+      request.companion = {get_claim_key(match_id_), format_claim(*proposal_)};
+    }
+    if (revision_ == 0 && creation_guard_) {
+      request.guards.push_back(*creation_guard_);
+    }
   }
   is_request_pending_ = true;
   retry_time_ = now + kMinRequestInterval;
-  store_.submit(std::move(request), [self = std::weak_ptr(self_), request_number = ++request_count_,
-                                     min_revision = revision_,
-                                     now](const StoreResponse& response, TimePoint response_time) {
+  const Submission submission{.number = ++request_count_,
+                              .min_revision = revision_,
+                              .time = now,
+                              .creates_key = request.companion.has_value()};
+  store_.submit(std::move(request), [self = std::weak_ptr(self_), submission](
+                                        const StoreResponse& response, TimePoint response_time) {
     if (const auto channel = self.lock()) {
-      (*channel)->handle_response(response, request_number, min_revision, now, response_time);
+      (*channel)->handle_response(response, submission, response_time);
     }
   });
 }
 
-void ConfigChannel::handle_response(const StoreResponse& response, std::uint64_t request_number,
-                                    Revision min_revision, TimePoint submit_time, TimePoint now) {
-  Result<StoredConfig> stored = parse_response(response, min_revision);
+void ConfigChannel::handle_response(const StoreResponse& response, const Submission& submission,
+                                    TimePoint now) {
+  const bool is_latest = submission.number == request_count_;
+  is_request_pending_ &= !is_latest;
+  if (submission.creates_key && response.is_answered && response.entries.empty()) {
+    const StoreEntry claim = response.get_other_entry(get_claim_key(match_id_));
+    if (revision_ == 0 && proposal_) {
+      handle_creation_without_record(claim, now);
+      return;
+    }
+    if (is_latest && submission.min_revision == revision_) {
+      claim_revision_ = claim.revision;
+      is_restoring_ = false;
+    }
+  }
+  Result<StoredConfig> stored = parse_response(response, submission.min_revision);
   const bool is_lost = stored.get_status().get_code() == StatusCode::kDataLoss;
-  if (is_lost && min_revision != revision_) {
+  if (is_lost && submission.min_revision != revision_) {
     stored = Status(StatusCode::kUnavailable, "the answer is older than the known revision");
-  } else if (response.is_answered && request_number == request_count_) {
+  } else if (response.is_answered && is_latest) {
     is_key_missing_ = is_lost && response.entries.empty();
     is_restoring_ &= is_key_missing_;
   } else if (is_lost) {
@@ -103,12 +129,28 @@ void ConfigChannel::handle_response(const StoreResponse& response, std::uint64_t
   }
   if (stored.is_ok()) {
     answer_time_ = now;
-    latency_ = now - submit_time;
+    latency_ = now - submission.time;
   } else if (response.is_answered) {
     retry_time_ = now + kUnreadableRecordInterval;
   }
-  is_request_pending_ &= request_number != request_count_;
   listener_(stored, now);
+}
+
+// A guard has failed, so no attempt of the proposal can commit any more.
+void ConfigChannel::handle_creation_without_record(const StoreEntry& claim, TimePoint now) {
+  if (claim.value == format_claim(*proposal_)) {
+    // An earlier attempt has committed, and the record had the claim's revision.
+    listener_(StoredConfig{*proposal_, claim.revision}, now);
+    refresh(-1ns, std::max(now, retry_time_));
+    return;
+  }
+  proposal_.reset();
+  listener_(Status(StatusCode::kFailedPrecondition,
+                   claim.revision != 0
+                       ? make_missing_record_error(match_id_).get_message()
+                       : "etcd lacks or has recently lost this node's registration; creations "
+                         "resume once the running matches have had time to restore their records"),
+            now);
 }
 
 }  // namespace tickwire::replication

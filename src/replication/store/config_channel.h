@@ -17,10 +17,10 @@ class ConfigChannel {
  public:
   // Called after every response: with the key's value, or with kUnavailable if the store did not
   // answer or the value is unreadable, or with kDataLoss if the store has lost a committed
-  // revision.
+  // revision, or with kFailedPrecondition if the proposed creation can no longer commit.
   using Listener = std::function<void(const Result<StoredConfig>&, TimePoint now)>;
 
-  ConfigChannel(std::string key, StoreClient& store, Listener listener);
+  ConfigChannel(std::string match_id, StoreClient& store, Listener listener);
   ConfigChannel(const ConfigChannel&) = delete;
   ConfigChannel& operator=(const ConfigChannel&) = delete;
 
@@ -49,6 +49,8 @@ class ConfigChannel {
   // key is read again and again meanwhile.
   [[nodiscard]] bool is_key_missing() const { return is_key_missing_; }
   [[nodiscard]] bool is_restoring() const { return is_restoring_; }
+  // As the last restoration found it. A change means that the key has existed again meanwhile.
+  [[nodiscard]] Revision get_claim_revision() const { return claim_revision_; }
   // Of the last request that was answered.
   [[nodiscard]] Duration get_latency() const { return latency_; }
   [[nodiscard]] TimePoint get_next_deadline() const {
@@ -56,17 +58,26 @@ class ConfigChannel {
   }
 
  private:
-  void submit_request(TimePoint now);
-  void handle_response(const StoreResponse& response, std::uint64_t request_number,
-                       Revision min_revision, TimePoint submit_time, TimePoint now);
+  struct Submission {
+    std::uint64_t number = 0;
+    Revision min_revision = 0;
+    TimePoint time;
+    bool creates_key = false;
+  };
 
-  std::string key_;
+  void submit_request(TimePoint now);
+  void handle_response(const StoreResponse& response, const Submission& submission, TimePoint now);
+  void handle_creation_without_record(const StoreEntry& claim, TimePoint now);
+
+  std::string match_id_;
   StoreClient& store_;
+  std::optional<KeyRevision> creation_guard_;
   Listener listener_;
   // Callbacks hold a weak reference, because they may outlive this object.
   std::shared_ptr<ConfigChannel*> self_ = std::make_shared<ConfigChannel*>(this);
 
   Revision revision_ = 0;
+  Revision claim_revision_ = 0;
   std::optional<MatchConfig> proposal_;
   bool is_handover_ = false;  // Of the proposal.
   bool is_key_missing_ = false;

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/serialization.h"
 #include "tickwire/status.h"
 #include "tickwire/types.h"
 
@@ -22,6 +24,20 @@ enum class StorePriority : std::uint8_t {
   kBackground,   // Sweeps and audits.
 };
 inline constexpr std::size_t kStorePriorityCount = 5;
+
+struct KeyRevision {
+  std::string key;
+  Revision revision = 0;
+  TICKWIRE_FIELDS(key, revision)
+};
+
+// etcd's default limit is 128 operations per transaction.
+inline constexpr std::size_t kMaxGuardCount = 100;
+
+struct KeyWrite {
+  std::string key;
+  std::optional<std::string> value;  // Absent: the key is deleted.
+};
 
 // A request may be executed more than once, so every write has a condition.
 struct StoreRequest {
@@ -42,6 +58,14 @@ struct StoreRequest {
   // For kFailover: a healthy match has stopped for this request because the store had just
   // answered, so silence means a loss rather than a queue.
   bool is_handover = false;
+  // Further keys, which a write requires to be at their revisions. The response has their current
+  // revisions, also that of a kGet.
+  std::vector<KeyRevision> guards;
+  std::optional<KeyWrite> companion;  // A write changes this second key in the same transaction.
+
+  [[nodiscard]] bool is_write() const {
+    return kind == Kind::kCompareAndSwap || kind == Kind::kCompareAndDelete;
+  }
 };
 
 // One transmission of a request. It gets exactly one response, after `timeout` at the latest.
@@ -72,6 +96,8 @@ struct StoreResponse {
   // For one key: its entry after the request, whether or not a comparison held, or none if it does
   // not exist. A writer recognises its own win by the value.
   std::vector<StoreEntry> entries;
+  // The companion and the guards that exist after the request. Only the companion has its value.
+  std::vector<StoreEntry> other_entries;
 
   // Returns kUnavailable unless `is_answered`.
   [[nodiscard]] Status get_status() const {
@@ -81,6 +107,15 @@ struct StoreResponse {
   // For one key: its revision, or 0 if it does not exist.
   [[nodiscard]] Revision get_revision() const {
     return entries.empty() ? 0 : entries.front().revision;
+  }
+  // Returns the entry of the companion or guard `key`, with revision 0 if it does not exist.
+  [[nodiscard]] StoreEntry get_other_entry(const std::string& key) const {
+    for (const StoreEntry& entry : other_entries) {
+      if (entry.key == key) {
+        return entry;
+      }
+    }
+    return {.key = key};
   }
 };
 

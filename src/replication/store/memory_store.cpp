@@ -1,5 +1,7 @@
 #include "replication/store/memory_store.h"
 
+#include <algorithm>
+
 namespace tickwire {
 
 StoreResponse MemoryStore::execute(const StoreRequest& request) {
@@ -7,20 +9,36 @@ StoreResponse MemoryStore::execute(const StoreRequest& request) {
   if (request.kind == Kind::kList) {
     return list_entries(request);
   }
-  const auto previous = entries_.find(request.key);
-  const Revision revision = previous == entries_.end() ? 0 : previous->second.revision;
-  const bool is_expected = revision == request.expected_revision;
-  if (request.kind == Kind::kCompareAndSwap && is_expected) {
-    entries_[request.key] = {.key = request.key, .value = request.value, .revision = ++revision_};
-  } else if (request.kind == Kind::kCompareAndDelete && is_expected) {
-    revision_ += entries_.erase(request.key);
+  const StoreTransaction transaction = make_transaction(request);
+  apply_writes(transaction);
+  std::vector<StoreEntry> entries;
+  for (const StoreTransaction::Read& read : transaction.reads) {
+    if (const auto entry = entries_.find(read.key); entry != entries_.end()) {
+      entries.push_back(
+          {read.key, read.has_value ? entry->second.value : "", entry->second.revision});
+    }
   }
+  return make_response(request, std::move(entries));
+}
 
-  StoreResponse response{.is_answered = true};
-  if (const auto entry = entries_.find(request.key); entry != entries_.end()) {
-    response.entries.push_back(entry->second);
+// As in etcd, all changes of a transaction have one revision.
+void MemoryStore::apply_writes(const StoreTransaction& transaction) {
+  const auto is_expected = [&](const KeyRevision& expected) {
+    const auto entry = entries_.find(expected.key);
+    return (entry == entries_.end() ? 0 : entry->second.revision) == expected.revision;
+  };
+  if (!std::ranges::all_of(transaction.comparisons, is_expected)) {
+    return;
   }
-  return response;
+  const Revision revision = revision_ + 1;
+  for (const auto& [key, value] : transaction.writes) {
+    if (value) {
+      entries_[key] = {key, *value, revision};
+    }
+    if (value || entries_.erase(key) > 0) {
+      revision_ = revision;
+    }
+  }
 }
 
 StoreResponse MemoryStore::list_entries(const StoreRequest& request) const {

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "replication/store/config_store.h"
+#include "replication/store/store_transaction.h"
 
 namespace tickwire {
 
@@ -16,6 +16,7 @@ class MemoryStore {
   StoreResponse execute(const StoreRequest& request);
 
  private:
+  void apply_writes(const StoreTransaction& transaction);
   [[nodiscard]] StoreResponse list_entries(const StoreRequest& request) const;
 
   std::map<std::string, StoreEntry> entries_;

@@ -20,6 +20,9 @@ class StoreClient {
   // Returns whether the store has answered any request of this client within `max_age`. If not, it
   // makes sure that one is in progress, which all callers share.
   virtual bool poll_availability(Duration /*max_age*/) { return true; }
+  // Returns a key and its revision at a time when the store had lost no claim. A creation that
+  // starts now must not commit unless the key still has it.
+  [[nodiscard]] virtual std::optional<KeyRevision> get_creation_guard() const { return {}; }
 };
 
 }  // namespace tickwire

@@ -24,11 +24,11 @@ EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultInject
 void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
   const TimePoint start_time = read_monotonic_clock();
   const auto finish = [this, start_time,
-                       callback = std::move(callback)](Result<std::vector<StoreEntry>> entries) {
+                       callback = std::move(callback)](const Result<StoreResponse>& response) {
     if (observer_) {
-      observer_(entries.get_status(), read_monotonic_clock() - start_time);
+      observer_(response.get_status(), read_monotonic_clock() - start_time);
     }
-    callback(entries.is_ok() ? StoreResponse{true, *std::move(entries)} : StoreResponse());
+    callback(response.is_ok() ? *response : StoreResponse());
   };
   const auto time_out = [this, finish, deadline = start_time + attempt.timeout] {
     http_client_.schedule_task(
@@ -51,13 +51,17 @@ void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
         return;
       }
       Result<std::vector<StoreEntry>> entries =
-          protocol->decode_reply(reply, attempt.request.kind, options_.key_prefix);
+          protocol->decode_reply(reply, attempt.request, options_.key_prefix);
       // The next probe may be seconds away.
       if (is_out_of_space(entries.get_status())) {
         record_status(attempt.member_index,
                       EtcdMemberStatus{.has_leader = true, .alarms = {"NOSPACE"}});
       }
-      finish(std::move(entries));
+      if (entries.is_ok()) {
+        finish(make_response(attempt.request, *std::move(entries)));
+      } else {
+        finish(entries.get_status());
+      }
     });
   });
 }

@@ -17,21 +17,32 @@ json encode_list(const StoreRequest& request, const std::string& key_prefix) {
           {"limit", request.limit}};
 }
 
-// Both branches end with a read, so that the reply holds the entry after the request. The gateway
-// ignores unknown fields, so a misspelling here would make a write unconditional.
-json encode_write(const StoreRequest& request, const std::string& key) {
-  const json read = {{"request_range", {{"key", key}}}};
-  const json write =
-      request.kind == Kind::kCompareAndDelete
-          ? json{{"request_delete_range", {{"key", key}}}}
-          : json{{"request_put", {{"key", key}, {"value", encode_standard_base64(request.value)}}}};
-  const json comparison = {{"key", key},
+// The gateway ignores unknown fields, so a misspelling here would make a write unconditional.
+json encode_transaction(const StoreTransaction& transaction) {
+  json comparisons = json::array();
+  for (const auto& [key, revision] : transaction.comparisons) {
+    comparisons.push_back({{"key", encode_standard_base64(key)},
                            {"target", "MOD"},
                            {"result", "EQUAL"},
-                           {"mod_revision", std::to_string(request.expected_revision)}};
-  return {{"compare", json::array({comparison})},
-          {"success", json::array({write, read})},
-          {"failure", json::array({read})}};
+                           {"mod_revision", std::to_string(revision)}});
+  }
+  json reads = json::array();
+  for (const auto& [key, has_value] : transaction.reads) {
+    reads.push_back(
+        {{"request_range", {{"key", encode_standard_base64(key)}, {"keys_only", !has_value}}}});
+  }
+  json success = json::array();
+  for (const auto& [key, value] : transaction.writes) {
+    json& operation = success.emplace_back()[value ? "request_put" : "request_delete_range"];
+    operation["key"] = encode_standard_base64(key);
+    if (value) {
+      operation["value"] = encode_standard_base64(*value);
+    }
+  }
+  success.insert(success.end(), reads.begin(), reads.end());
+  return {{"compare", comparisons},
+          {"success", success},
+          {"failure", comparisons.empty() ? json::array() : reads}};
 }
 
 // The gateway writes 64-bit integers as strings, and omits fields that are zero or empty.
@@ -74,32 +85,39 @@ class GatewayProtocol final : public EtcdProtocol {
  public:
   [[nodiscard]] HttpCall encode_request(const StoreRequest& request,
                                         const std::string& key_prefix) const override {
-    const std::string key = encode_standard_base64(key_prefix + request.key);
     // With this header, a member without a leader refuses at once instead of hanging.
     HttpCall call{
         .method = "POST", .url = "/v3/kv/range", .headers = {"Grpc-Metadata-hasleader: true"}};
-    if (request.kind == Kind::kGet) {
-      call.body = json{{"key", key}}.dump();
+    if (needs_transaction(request)) {
+      call.url = "/v3/kv/txn";
+      call.body = encode_transaction(make_transaction(request, key_prefix)).dump();
     } else if (request.kind == Kind::kList) {
       call.body = encode_list(request, key_prefix).dump();
     } else {
-      call.url = "/v3/kv/txn";
-      call.body = encode_write(request, key).dump();
+      call.body = json{{"key", encode_standard_base64(key_prefix + request.key)}}.dump();
     }
     return call;
   }
 
   [[nodiscard]] Result<std::vector<StoreEntry>> decode_reply(
-      const HttpReply& reply, Kind /*kind*/, const std::string& key_prefix) const override {
+      const HttpReply& reply, const StoreRequest& request,
+      const std::string& key_prefix) const override {
     return decode_body(reply, [&](const json& body) {
-      const json* range = &body;
-      if (const auto responses = body.find("responses"); responses != body.end()) {
-        range = &responses->at(responses->size() - 1).at("response_range");
-      }
       std::vector<StoreEntry> entries;
-      for (const json& entry : range->value("kvs", json::array())) {
-        entries.push_back({read_bytes(entry, "key").substr(key_prefix.size()),
-                           read_bytes(entry, "value"), read_integer(entry, "mod_revision")});
+      const auto read_range = [&](const json& range) {
+        for (const json& entry : range.value("kvs", json::array())) {
+          entries.push_back({read_bytes(entry, "key").substr(key_prefix.size()),
+                             read_bytes(entry, "value"), read_integer(entry, "mod_revision")});
+        }
+      };
+      if (!needs_transaction(request)) {
+        read_range(body);
+        return entries;
+      }
+      // The reads are the last operations of both branches.
+      const json& responses = body.at("responses");
+      for (std::size_t count = make_transaction(request).reads.size(); count > 0; --count) {
+        read_range(responses.at(responses.size() - count).at("response_range"));
       }
       return entries;
     });

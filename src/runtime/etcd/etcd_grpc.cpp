@@ -18,6 +18,7 @@ using Field = protozero::pbf_tag_type;
 constexpr Field kRequestKey = 1;  // Of RangeRequest, PutRequest and DeleteRangeRequest.
 constexpr Field kRangeEnd = 2;
 constexpr Field kRangeLimit = 3;
+constexpr Field kRangeKeysOnly = 8;
 constexpr Field kPutValue = 2;
 constexpr Field kCompareTarget = 2;
 constexpr Field kCompareKey = 3;
@@ -45,10 +46,6 @@ constexpr int kTargetModRevision = 2;  // Compare.CompareTarget.MOD
 // A compression flag, and the length of the message in four big-endian bytes.
 constexpr std::size_t kFrameHeaderBytes = 5;
 
-bool is_write(Kind kind) {
-  return kind == Kind::kCompareAndSwap || kind == Kind::kCompareAndDelete;
-}
-
 std::string frame_message(std::string_view message) {
   std::string frame(1, '\0');
   for (const int shift : {24, 16, 8, 0}) {
@@ -74,21 +71,33 @@ std::string encode_range(const StoreRequest& request, const std::string& key_pre
   return message;
 }
 
-// Both branches end with a read, so that the reply holds the entry after the request.
-std::string encode_write(const StoreRequest& request, const std::string& key) {
-  std::string comparison;  // Its default result is EQUAL.
-  pbf_writer writer(comparison);
-  writer.add_enum(kCompareTarget, kTargetModRevision);
-  writer.add_bytes(kCompareKey, key);
-  writer.add_uint64(kCompareModRevision, request.expected_revision);
-  const std::string key_field = encode_field(kRequestKey, key);
-  const std::string read = encode_field(kOperationRange, key_field);
-  const std::string write =
-      request.kind == Kind::kCompareAndDelete
-          ? encode_field(kOperationDelete, key_field)
-          : encode_field(kOperationPut, key_field + encode_field(kPutValue, request.value));
-  return encode_field(kTxnCompare, comparison) + encode_field(kTxnSuccess, write) +
-         encode_field(kTxnSuccess, read) + encode_field(kTxnFailure, read);
+std::string encode_transaction(const StoreTransaction& transaction) {
+  std::string message;
+  for (const auto& [key, revision] : transaction.comparisons) {
+    std::string comparison;  // Its default result is EQUAL.
+    pbf_writer writer(comparison);
+    writer.add_enum(kCompareTarget, kTargetModRevision);
+    writer.add_bytes(kCompareKey, key);
+    writer.add_uint64(kCompareModRevision, revision);
+    message += encode_field(kTxnCompare, comparison);
+  }
+  for (const auto& [key, value] : transaction.writes) {
+    const std::string key_field = encode_field(kRequestKey, key);
+    message += encode_field(
+        kTxnSuccess, value
+                         ? encode_field(kOperationPut, key_field + encode_field(kPutValue, *value))
+                         : encode_field(kOperationDelete, key_field));
+  }
+  for (const auto& [key, has_value] : transaction.reads) {
+    std::string range = encode_field(kRequestKey, key);
+    pbf_writer(range).add_bool(kRangeKeysOnly, !has_value);
+    const std::string read = encode_field(kOperationRange, range);
+    message += encode_field(kTxnSuccess, read);
+    if (!transaction.comparisons.empty()) {
+      message += encode_field(kTxnFailure, read);
+    }
+  }
+  return message;
 }
 
 std::vector<std::string_view> read_repeated_bytes(std::string_view message, Field field) {
@@ -167,26 +176,35 @@ class GrpcProtocol final : public EtcdProtocol {
  public:
   [[nodiscard]] HttpCall encode_request(const StoreRequest& request,
                                         const std::string& key_prefix) const override {
-    HttpCall call =
-        is_write(request.kind)
-            ? make_call("/etcdserverpb.KV/Txn", encode_write(request, key_prefix + request.key))
-            : make_call("/etcdserverpb.KV/Range", encode_range(request, key_prefix));
+    HttpCall call = needs_transaction(request)
+                        ? make_call("/etcdserverpb.KV/Txn",
+                                    encode_transaction(make_transaction(request, key_prefix)))
+                        : make_call("/etcdserverpb.KV/Range", encode_range(request, key_prefix));
     // With this header, a member without a leader refuses at once instead of hanging.
     call.headers.emplace_back("hasleader: true");
     return call;
   }
 
   [[nodiscard]] Result<std::vector<StoreEntry>> decode_reply(
-      const HttpReply& reply, Kind kind, const std::string& key_prefix) const override {
+      const HttpReply& reply, const StoreRequest& request,
+      const std::string& key_prefix) const override {
     return decode_message(reply, [&](std::string_view message) {
-      if (is_write(kind)) {
-        message = read_last_message(read_last_message(message, kTxnResponses), kOperationRange);
-      }
       std::vector<StoreEntry> entries;
-      for (const std::string_view entry : read_repeated_bytes(message, kRangeEntries)) {
-        entries.push_back({std::string(read_bytes(entry, kEntryKey).substr(key_prefix.size())),
-                           std::string(read_bytes(entry, kEntryValue)),
-                           read_integer(entry, kEntryModRevision)});
+      const auto read_range = [&](std::string_view range) {
+        for (const std::string_view entry : read_repeated_bytes(range, kRangeEntries)) {
+          entries.push_back({std::string(read_bytes(entry, kEntryKey).substr(key_prefix.size())),
+                             std::string(read_bytes(entry, kEntryValue)),
+                             read_integer(entry, kEntryModRevision)});
+        }
+      };
+      if (!needs_transaction(request)) {
+        read_range(message);
+        return entries;
+      }
+      // The reads are the last operations of both branches.
+      const std::vector<std::string_view> responses = read_repeated_bytes(message, kTxnResponses);
+      for (std::size_t count = make_transaction(request).reads.size(); count > 0; --count) {
+        read_range(read_last_message(responses.at(responses.size() - count), kOperationRange));
       }
       return entries;
     });

@@ -33,7 +33,7 @@ Result<std::vector<StoreEntry>> fetch_etcd_key(HttpClient& client, const std::st
   const EtcdProtocol& protocol = select_etcd_protocol(endpoint);
   return protocol.decode_reply(
       call_member(client, endpoint, protocol.encode_request({.key = key}, ""), timeout),
-      StoreRequest::Kind::kGet, "");
+      {.key = key}, "");
 }
 
 // An alarm appears among the errors as "memberID:1234 alarm:NOSPACE ".

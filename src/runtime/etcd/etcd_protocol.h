@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "replication/store/config_store.h"
+#include "replication/store/store_transaction.h"
 #include "runtime/http/http_client.h"
 
 namespace tickwire {
@@ -27,7 +27,7 @@ class EtcdProtocol {
                                                 const std::string& key_prefix) const = 0;
   // Returns the entries in `reply`, without `key_prefix`, or an error that names etcd's reason.
   [[nodiscard]] virtual Result<std::vector<StoreEntry>> decode_reply(
-      const HttpReply& reply, StoreRequest::Kind kind, const std::string& key_prefix) const = 0;
+      const HttpReply& reply, const StoreRequest& request, const std::string& key_prefix) const = 0;
   [[nodiscard]] virtual HttpCall encode_status_request() const = 0;
   [[nodiscard]] virtual Result<EtcdMemberStatus> decode_status(const HttpReply& reply) const = 0;
 };

@@ -170,6 +170,7 @@ inline void map_fields(JsonMapper& mapper, MatchResult& result) {
   mapper.map_required("last_tick", result.last_tick);
   mapper.map("saved_tick", result.saved_tick);
   mapper.map("missing_nodes", result.missing_nodes);
+  mapper.map("may_lack_events", result.may_lack_events);
 }
 
 }  // namespace tickwire
