@@ -29,6 +29,7 @@ MatchConfig make_config() {
           .end_reason = "\"quoted\"\n",
           .end_time = WallTime(1234ms),
           .is_result_acknowledged = true,
+          .complete_position = LogPosition{3, 80},
           .acknowledgement_time = WallTime(5678ms)};
 }
 

@@ -38,7 +38,10 @@ TEST(ResultCheckTest, ResultThatLacksADeliveredEventFails) {
   players.matches["m"].history = {.match_id = "m",
                                   .clients = {{.player_id = "p", .events = {{.sequence = 99}}}}};
   EXPECT_THAT(check_results(cluster, {}, players,
-                            /*allows_data_loss=*/[](const std::string&) { return false; }),
+                            /*allows_data_loss=*/false),
+              Contains(HasSubstr("lack event 99, which p received")));
+  // The match has ended, so its result claims to be complete.
+  EXPECT_THAT(check_results(cluster, {}, players, /*allows_data_loss=*/true),
               Contains(HasSubstr("lack event 99, which p received")));
 }
 

@@ -364,11 +364,12 @@ void HostedMatch::update_replica_list() {
   }
 }
 
-// If a seed of this match lacks events, the standby that replaces this one may not have them yet.
+// This disk may be one of only two that have an event: another member's fsync may be late, and the
+// standby that replaces this one may still be fetching the older events.
 void HostedMatch::close_discarded_log() {
   ReplicaEvents& events = runner_->get_events();
   const std::string& reason = replica_.get_discard_reason().get_message();
-  if (events.has_history() && events.exceeds_seed() && replica_.get_saved_tick() > 0) {
+  if (events.has_history() && replica_.get_revision() != 0 && replica_.get_last_tick() > 0) {
     archives_.archive_replica(id_, runner_->get_match(), events.get_spool(),
                               follower_->copy_unapplied_frames(), replica_.get_saved_tick(),
                               get_age(), {replica_.get_config(), replica_.get_revision()}, reason);

@@ -88,11 +88,16 @@ Status compare_events(SimulatedCluster& cluster, int node_index, const MatchHist
   return {};
 }
 
+bool claims_complete_result(SimulatedCluster& cluster, int node_index,
+                            const std::string& match_id) {
+  const ControlResponse response = cluster.call_node(node_index, GetResultRequest{match_id});
+  return response.status.is_ok() && !std::get<MatchResult>(response.body).may_lack_events;
+}
+
 }  // namespace
 
-std::vector<std::string> check_results(
-    SimulatedCluster& cluster, const ClusterSection& section, const PlayerRecord& players,
-    const std::function<bool(const std::string&)>& allows_data_loss) {
+std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterSection& section,
+                                       const PlayerRecord& players, bool allows_data_loss) {
   undo_faults(cluster, section);
   const Status agreement = poll_until_ok(cluster, [&](int node_index) {
     TICKWIRE_RETURN_IF_ERROR(end_running_matches(cluster, node_index));
@@ -104,11 +109,13 @@ std::vector<std::string> check_results(
   std::vector<std::string> failures;
   for (const auto& [match_id, match] : players.matches) {
     const auto compare = [&, &history = match.history](int node_index) {
-      return compare_events(cluster, node_index, history);
+      const Status status = compare_events(cluster, node_index, history);
+      return allows_data_loss && !status.is_ok() &&
+                     !claims_complete_result(cluster, node_index, history.match_id)
+                 ? Status()
+                 : status;
     };
-    if (const Status status =
-            allows_data_loss(match_id) ? Status() : poll_until_ok(cluster, compare);
-        !status.is_ok()) {
+    if (const Status status = poll_until_ok(cluster, compare); !status.is_ok()) {
       failures.push_back(fmt::format("the result of {}: {}", match_id, status.get_message()));
     }
   }

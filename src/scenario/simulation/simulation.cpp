@@ -83,14 +83,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     const bool allows_data_loss = count_machines_with_lost_disks() > 1;
     if (scenario_.cluster.node_count <= kMaxResultCheckNodeCount) {
       stop_scenario();
-      const auto may_lack_events =
-          [&, may_have_one_copy = may_have_one_listed_copy()](const std::string& match_id) {
-            return allows_data_loss ||
-                   (may_have_one_copy &&
-                    std::ranges::count(result.record.director.aborted_match_ids, match_id) > 0);
-          };
       std::ranges::move(
-          check_results(cluster_, scenario_.cluster, result.record.players, may_lack_events),
+          check_results(cluster_, scenario_.cluster, result.record.players, allows_data_loss),
           std::back_inserter(result.record.director.failures));
     }
     std::vector<JournalSource> sources = cluster_.shut_down();
@@ -116,17 +110,6 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     is_stopped_ = true;
     cluster_.set_observer(
         {.handle_event = std::bind_front(&ScenarioSimulation::trace_event, this)});
-  }
-
-  // A standby that is removed may hold the second copy of an event that a slow or full disk lacks.
-  // After two further failures, which abort the match, only its closed log has that event, as the
-  // Checker verifies.
-  bool may_have_one_listed_copy() {
-    return count_machines_with_lost_disks() > 0 &&
-           std::ranges::any_of(scenario_.faults, [](const Fault& fault) {
-             return fault.action == FaultAction::kSlowDisk ||
-                    fault.action == FaultAction::kDiskFull;
-           });
   }
 
   std::size_t count_machines_with_lost_disks() {
