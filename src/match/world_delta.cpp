@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/bit_stream.h"
+#include "match/block_prediction.h"
 #include "world/bit_set.h"
 #include "world/block_comparison.h"
 #include "world/world_access.h"
@@ -57,51 +58,48 @@ class SparseColumn {
   std::size_t total_width_ = 0;
 };
 
+struct SparseEntry {
+  std::uint64_t slot_gap;
+  std::uint64_t code;
+};
+
+// Takes both codes from one load if they fit, which halves the chain of dependent loads.
+SparseEntry read_sparse_entry(BitReader& reader, unsigned order) {
+  constexpr std::uint64_t kSentinel = std::uint64_t{1} << (kMaxBitsPerCall / 2);
+  const std::uint64_t bits = reader.peek_bits();
+  const auto gap_zero_count = static_cast<unsigned>(std::countr_zero(bits | kSentinel));
+  const unsigned gap_bit_count = 2 * gap_zero_count + 1;
+  const std::uint64_t code_bits = bits >> gap_bit_count;
+  const auto code_zero_count = static_cast<unsigned>(std::countr_zero(code_bits | kSentinel));
+  const unsigned bit_count = gap_bit_count + 2 * code_zero_count + 1 + order;
+  if (bit_count > kMaxBitsPerCall) [[unlikely]] {
+    return {reader.read_golomb(), reader.read_golomb(order)};
+  }
+  reader.skip_bits(bit_count);
+  const auto decode = [](std::uint64_t source, unsigned zero_count, unsigned code_order) {
+    const std::uint64_t mask = make_low_mask(zero_count + code_order);
+    return (source >> (zero_count + 1) & mask) + mask - make_low_mask(code_order);
+  };
+  return {decode(bits, gap_zero_count, 0), decode(code_bits, code_zero_count, order)};
+}
+
 // Reads what SparseColumn::flush wrote, and adds it to `values`.
 void add_sparse_column(BitReader& reader, std::span<std::int32_t> values, Word value_mask) {
   std::uint64_t count = reader.read_golomb();
   const auto order = static_cast<unsigned>(count == 0 ? 0 : reader.read_bits(kOrderBits));
   BitReader local_reader = reader;
   for (std::uint64_t slot = 0; count > 0; --count, ++slot) {
-    slot += local_reader.read_golomb();
+    const auto [slot_gap, code] = read_sparse_entry(local_reader, order);
+    slot += slot_gap;
     if (slot >= values.size()) {
       local_reader.fail();
       break;
     }
-    const auto change = static_cast<Word>(decode_zigzag(local_reader.read_golomb(order) + 1));
+    const auto change = static_cast<Word>(decode_zigzag(code + 1));
     values[slot] =
         static_cast<std::int32_t>((static_cast<Word>(values[slot]) + change) & value_mask);
   }
   reader = local_reader;
-}
-
-// Writes the prediction of the 64 values from `first_slot` on to `output`, which may be `values`.
-// `words` already has the new velocities.
-void predict_block(const ColumnPlan& column, const std::int32_t* words, std::size_t first_slot,
-                   const std::int32_t* values, std::int32_t* output) {
-  const Motion motion = column.motion;
-  const Word value_mask = column.value_mask;
-  Block velocities;
-  const auto predict = [&](auto get_change) {
-    for (std::size_t lane = 0; lane < 64; ++lane) {
-      output[lane] = static_cast<std::int32_t>(
-          (static_cast<Word>(values[lane]) + get_change(lane)) & value_mask);
-    }
-  };
-  if (column.role == ColumnRole::kVelocity) {
-    predict([&](std::size_t /*lane*/) { return motion.acceleration; });
-    return;
-  }
-  std::copy_n(words + column.trajectory.first_velocity_word + first_slot, 64, velocities.begin());
-  if (motion.shift == 0) {
-    predict([&](std::size_t lane) {
-      return static_cast<Word>(velocities[lane]) * static_cast<Word>(motion.multiplier);
-    });
-  } else {
-    predict([&](std::size_t lane) {
-      return motion.compute_travel(static_cast<Word>(velocities[lane]) - motion.acceleration, 1);
-    });
-  }
 }
 
 // Positions come last, because their prediction reads the new velocities.
