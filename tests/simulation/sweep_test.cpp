@@ -10,6 +10,7 @@
 #include "scenario/report/report.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
+#include "transport/admission.h"
 
 namespace tickwire {
 namespace {
@@ -63,8 +64,10 @@ TEST(SimulationTest, LossBetweenNodesLeavesEachSecondTwentySnapshotsAtTheLowestT
             std::vector<std::string>());
 }
 
-TEST(SimulationTest, HandoversThroughASlowStoreKeepTheLowestSnapshotRate) {
-  const Scenario scenario{
+// A handover stalls the match until the store answers. If a second ends during that stall, its
+// last snapshots count for the next second, so the test checks that none is skipped.
+TEST(SimulationTest, HandoversThroughASlowStoreSkipNoSnapshotAtTheLowestRate) {
+  Scenario scenario{
       .duration_s = 30,
       .simulation = {.etcd_delay_ms = 150},
       .match = {.player_count = 1, .tick_rate = kMinTickRate},
@@ -72,9 +75,17 @@ TEST(SimulationTest, HandoversThroughASlowStoreKeepTheLowestSnapshotRate) {
       .links = {{.options = {.loss_percent = 0}}},
       .faults = {
           {.at_s = 0, .action = FaultAction::kDiskFull, .duration_s = 1.5, .repeat_every_s = 2}}};
-  const DirectorRecord record = simulate_scenario(scenario, make_arena()).record.director;
-  EXPECT_GE(record.primary_change_count, 10U);
-  EXPECT_THAT(record.failures, testing::IsEmpty());
+  for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    const RunRecord record = simulate_scenario(scenario, make_arena()).record;
+    EXPECT_GE(record.director.primary_change_count, 10U);
+    EXPECT_THAT(record.director.failures,
+                testing::Each(testing::HasSubstr("seconds with fewer than 20 snapshots")));
+    // Only a stall at either end of the run changes the total.
+    const Histogram& rate = record.players.by_link.begin()->second.snapshot_rate_hz;
+    EXPECT_GE(rate.get_min(), kMinTickRate - kMaxLateSnapshotCount);
+    EXPECT_NEAR(rate.get_mean() * scenario.duration_s, kMinTickRate * scenario.duration_s, 3.5);
+  }
 }
 
 TEST(SimulationTest, HeavyGameSendsTwentySnapshotsASecondWhileItCatchesUp) {
