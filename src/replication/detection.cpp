@@ -25,12 +25,16 @@ void PauseDetector::observe(TimePoint deadline, TimePoint now) {
   }
 }
 
-void PrimaryMonitor::record_message(bool has_progress, TimePoint now) {
+void PrimaryMonitor::record_message(bool is_idle, TimePoint now) {
   // After a silence, the primary may have lacked only this standby's acknowledgements.
-  if (has_progress || now - message_time_ >= failure_timeout_) {
+  if (is_idle || now - message_time_ >= failure_timeout_) {
     progress_time_ = now;
   }
   message_time_ = now;
+}
+
+void PrimaryMonitor::record_progress(Duration advance, Duration backlog, TimePoint now) {
+  progress_time_ = std::clamp(progress_time_ + advance, now - backlog, now);
 }
 
 TimePoint PrimaryMonitor::get_suspicion_time() const {

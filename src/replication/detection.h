@@ -7,7 +7,7 @@
 
 namespace tickwire::replication {
 
-// A primary has stalled if it replicates no tick for this many failure timeouts.
+// A primary has stalled once its replication has lost this many failure timeouts against real time.
 inline constexpr int kStallTimeoutFactor = 3;
 
 // After this time without an answer, a replica counts as gone for good.
@@ -39,8 +39,12 @@ class PrimaryMonitor {
   PrimaryMonitor(Duration failure_timeout, TimePoint now)
       : failure_timeout_(failure_timeout), message_time_(now), progress_time_(now) {}
 
-  // `has_progress`: the replicated tick has advanced, or is not expected to.
-  void record_message(bool has_progress, TimePoint now);
+  // `is_idle`: the replicated tick is not expected to advance.
+  void record_message(bool is_idle, TimePoint now);
+  // The replicated tick has advanced by the ticks of `advance`, and those of `backlog` still wait.
+  // A primary whose link passes only some frames therefore stalls, but not one that ticks late or
+  // works off a backlog.
+  void record_progress(Duration advance, Duration backlog, TimePoint now);
   void set_gone() { is_gone_ = true; }
 
   [[nodiscard]] bool is_gone() const { return is_gone_; }

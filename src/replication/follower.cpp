@@ -100,6 +100,7 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .sent_offset = sent_offset_,
       .slice = slice,
       .hints = hints,
+      .last_tick = state_->log.get_last_tick(),
       .replicated_tick = state_->replicated_tick,
       .saved_tick = state_->saved_tick,
       .trim_tick = state_->trim_tick,

@@ -30,6 +30,11 @@ bool is_probed(const Follower& follower) {
   return follower.is_fit() && follower.get_progress().health.is_probed_by_clients;
 }
 
+// True if clients receive the primary late or not at all, so that a stall costs them little.
+bool is_urgent(HandoverReason reason) {
+  return reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine;
+}
+
 }  // namespace
 
 bool Handover::is_active() const {
@@ -52,8 +57,8 @@ void Handover::update(TimePoint now) {
 }
 
 bool Handover::is_deferrable(HandoverReason reason, TimePoint now) const {
-  const bool is_urgent = state_.is_diverged || reason == HandoverReason::kClientsUnreachable;
-  return is_optional() || (!is_urgent && now - kMaxDeferral < reason_since_);
+  return is_optional() ||
+         (!state_.is_diverged && !is_urgent(reason) && now - kMaxDeferral < reason_since_);
 }
 
 std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
@@ -177,7 +182,12 @@ void Handover::start(HandoverReason reason, TimePoint now) {
     state_.probe_backoff.record_handover();
   }
   successor_id_ = successor->get_id();
-  timeout_time_ = now + state_.options.failure_timeout + successor->get_round_trip_time();
+  // New frames would keep a full link full. So an urgent handover waits until the standbys would
+  // have taken over if the last frames cannot reach them.
+  is_urgent_ = is_urgent(reason) || probed_since_;
+  timeout_time_ = now +
+                  (is_urgent_ ? kStallTimeoutFactor + 1 : 1) * state_.options.failure_timeout +
+                  successor->get_round_trip_time();
   successor->send_probe(now);
   state_.host.report_event(ReplicaEventKind::kHandoverStarted,
                            fmt::format("to node {}: {}", successor->get_endpoint().worker.node,
@@ -186,18 +196,17 @@ void Handover::start(HandoverReason reason, TimePoint now) {
 
 void Handover::propose_when_caught_up(TimePoint now) {
   const Follower* const successor = followers_.find(successor_id_);
-  if (successor == nullptr || !is_eligible(*successor, now) || now >= timeout_time_) {
+  if (successor == nullptr || now >= timeout_time_ ||
+      (is_urgent_ ? successor->is_lost() : !is_eligible(*successor, now))) {
     successor_id_ = 0;
-    // Retry sooner if clients already receive this primary late or not at all: another stall costs
-    // them little.
-    const bool is_urgent = probed_since_ || (is_requested_ && !is_optional());
-    next_attempt_time_ = now + (is_urgent ? state_.options.failure_timeout : kRetryInterval);
+    next_attempt_time_ = now + (is_urgent_ ? state_.options.failure_timeout : kRetryInterval);
     return;
   }
   // Its simulated tick shows that it holds the last frame and has not diverged.
   const Tick last_tick = state_.log.get_last_tick();
   const FollowerProgress& progress = successor->get_progress();
-  if (std::min(progress.held_tick, progress.simulated_tick) < last_tick) {
+  if (!is_eligible(*successor, now) ||
+      std::min(progress.held_tick, progress.simulated_tick) < last_tick) {
     return;
   }
   successor_id_ = 0;

@@ -44,7 +44,8 @@ class Handover {
   TimePoint first_update_time_ = kNever;
   std::optional<TimePoint> probed_since_;
   TimePoint reason_since_ = kNever;
-  bool is_deferrable_ = false;                          // When the handover started.
+  bool is_deferrable_ = false;  // Both as of the start of the handover.
+  bool is_urgent_ = false;
   TimePoint next_measurement_time_ = TimePoint::min();  // Of the store's latency.
   Tick updated_tick_ = 0;                               // The last tick at the previous update.
   ReplicaId successor_id_ = 0;                          // Set while the successor catches up.

@@ -29,15 +29,16 @@ struct StreamMessage {
   LogOffset offset = 0;
   LogOffset sent_offset = 0;  // The end of all slices so far.
   ByteSpan slice;
-  ByteSpan hints;  // Of the frame that ends the slice.
+  ByteSpan hints;      // Of the frame that ends the slice.
+  Tick last_tick = 0;  // Of the sender's log.
   Tick replicated_tick = 0;
   Tick saved_tick = 0;
   Tick trim_tick = 0;                  // No replica needs the frames up to this tick from another.
   Duration match_time{};               // Since tick 0, at the expected time of arrival.
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
 
-  TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, replicated_tick, saved_tick,
-                  trim_tick, match_time, schedule_version)
+  TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
+                  saved_tick, trim_tick, match_time, schedule_version)
 };
 
 struct StandbyHealth {
@@ -52,11 +53,12 @@ struct StandbyHealth {
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
+  bool has_spare = false;           // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, has_load_failed, lacks_history,
                   is_history_late, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
-                  rank)
+                  has_spare, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

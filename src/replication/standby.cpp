@@ -86,10 +86,20 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   follow_schedule(stream, now);
 
   const bool is_complete = last.is_final && stream.replicated_tick == last.tick;
-  primary_.record_message(
-      stream.replicated_tick > reported_replicated_tick_ || is_complete || seeder_, now);
-  replication_time_ = stream.replicated_tick > reported_replicated_tick_ ? now : replication_time_;
-  reported_replicated_tick_ = std::max(reported_replicated_tick_, stream.replicated_tick);
+  primary_.record_message(/*is_idle=*/is_complete || seeder_, now);
+  if (stream.replicated_tick > reported_replicated_tick_) {
+    // The limit keeps a corrupt tick from overflowing the duration.
+    const auto to_duration = [&](Tick tick_count) {
+      return get_tick_offset(std::min(tick_count, state_.count_ticks(kUnreachableTimeout)),
+                             state_.options.tick_rate);
+    };
+    const Tick backlog_tick_count =
+        stream.last_tick - std::min(stream.last_tick, stream.replicated_tick + 1);
+    primary_.record_progress(to_duration(stream.replicated_tick - reported_replicated_tick_),
+                             to_duration(backlog_tick_count), now);
+    replication_time_ = now;
+    reported_replicated_tick_ = stream.replicated_tick;
+  }
   state_.advance_replicated_tick(std::min(stream.replicated_tick, last.tick), now);
   state_.saved_tick =
       std::max(state_.saved_tick, std::min(stream.saved_tick, state_.replicated_tick));
@@ -139,6 +149,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
                  .is_lagging = is_lagging,
                  .is_probed_by_clients = state_.is_probed_by_clients,
                  .is_missing_clients = state_.is_missing_clients,
+                 .has_spare = spares_.size() > 0,
                  .rank = state_.rank}};
 }
 
@@ -196,7 +207,7 @@ void Standby::handle_crash_notice(ReplicaId sender, ByteSpan notice) {
 
 void Standby::handle_stall_notice(ReplicaId sender, const StallNotice& notice, TimePoint now) {
   if (sender == state_.config.primary.id && notice.term == state_.config.term) {
-    primary_.record_message(/*has_progress=*/true, now);
+    primary_.record_message(/*is_idle=*/true, now);
   }
 }
 

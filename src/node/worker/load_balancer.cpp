@@ -99,7 +99,9 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
       [this, candidate, reason](const Result<bool>& is_accepted) {
         const TimePoint now = context_.get_now();
         HostedMatch* const match = find_replica(matches_, candidate.primary_id);
-        if (match != nullptr && is_accepted.is_ok() && *is_accepted) {
+        // The link of a slow machine may drop the offer, and the successor's rank has room.
+        if (match != nullptr &&
+            (is_accepted.is_ok() ? *is_accepted : reason == HandoverReason::kSlowMachine)) {
           earliest_accept_time_ = now + kAcceptCooldown;
           context_.peer_delay.record_handover();
           match->request_handover({candidate.standby.id, reason, now + kHandoverTimeout});

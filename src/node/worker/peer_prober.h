@@ -2,22 +2,24 @@
 // they measure. CPU steal, a starved thread and a full or lossy network all show in it.
 #pragma once
 
+#include "node/control/worker_directory.h"
 #include "node/replica/replica_list.h"
 
 namespace tickwire {
 
-// A round probes two workers that share a match with this one, on distinct machines. Its sample is
-// the time from its scheduled start to the first answer, as a tick waits for the first standby, so
-// one slow peer does not raise it. A round without an answer yields no sample: silence is for the
-// failure detection to judge.
+// A round probes two workers on distinct machines, preferably ones that share a match with this
+// one. Its sample is the time from its scheduled start to the first answer, as a tick waits for the
+// first standby, so one slow peer does not raise it. Rounds may overlap, so that a link that drops
+// probes yields as many samples as any other.
 class PeerProber {
  public:
-  // Serves the probes of other workers. Both arguments must outlive the prober.
-  PeerProber(WorkerContext& context, const HostedMatches& matches);
+  // Serves the probes of other workers. All arguments must outlive the prober.
+  PeerProber(WorkerContext& context, const HostedMatches& matches,
+             const WorkerDirectory& directory);
 
-  // Returns when `start_round` is due: never during a round, or without a match.
+  // Returns when `start_round` is due: never without a match.
   [[nodiscard]] TimePoint get_next_round_time() const {
-    return is_probing_ || matches_.empty() ? kNever : round_time_;
+    return matches_.empty() ? kNever : round_time_;
   }
   // Call before the first match is added, so that the time without rounds is no sample.
   void restart_schedule();
@@ -30,21 +32,22 @@ class PeerProber {
 
  private:
   struct Probe;
+  struct Round;
 
-  [[nodiscard]] std::vector<const WorkerEndpoint*> list_peers() const;
-  void send_probe(const WorkerEndpoint& peer);
-  void record_sample(std::optional<Duration> peer_latency);
+  [[nodiscard]] std::vector<WorkerEndpoint> select_peers();
+  void record_sample(const Round& round, std::optional<Duration> peer_latency);
   void schedule_round();
 
   WorkerContext& context_;
   const HostedMatches& matches_;
+  const WorkerDirectory& directory_;
   Random random_;
-  TimePoint round_time_;        // The scheduled start of the current or next round.
-  Duration simulation_time_{};  // Since `round_time_`.
-  std::uint64_t round_count_ = 0;
-  bool is_probing_ = false;
-  bool has_two_peers_ = false;  // In the current round.
+  TimePoint round_time_;              // The scheduled start of the next round.
+  bool is_suspected_ = false;         // When that round was scheduled.
+  Duration simulation_time_{};        // Of all steps.
+  Duration round_simulation_time_{};  // The part of that before `round_time_`.
   std::optional<Duration> reported_latency_;
+  std::optional<Duration> peer_latency_;  // The last one that any peer has reported.
   Duration mean_latency_{};
 };
 

@@ -14,6 +14,9 @@ namespace {
 using enum FaultAction;
 using enum FaultTarget;
 
+// Clients have 2 s to resume, and the snapshot rate is then checked for at least a whole second.
+constexpr double kSlowFaultDurationS = 4;
+
 template <class Value>
 struct Weighted {
   Value value;
@@ -220,24 +223,26 @@ class ScenarioGenerator {
     }
   }
 
-  // After the other faults, one machine stays slow for long enough to hand its primaries over, or a
-  // standby's is throttled. It takes two standbys to tell which side of a link is at fault.
+  // After the other faults, the machine of a primary or a standby becomes slow, or its egress is
+  // limited to 40 to 4,000 bytes per tick and match.
   void draw_slow_machine() {
-    if (random_.draw_bool(0.95) || scenario_.cluster.standby_count < 2 ||
-        scenario_.simulation.extra_snapshot_cost_us > 0 ||
-        scenario_.simulation.private_state_kib > 0) {
+    if (random_.draw_bool(0.95) || scenario_.simulation.extra_snapshot_cost_us > 0) {
       return;
     }
     Fault fault{.at_s = round_number(scenario_.duration_s + 1),
                 .action = kSlowNetwork,
-                .targets = {choose<FaultTarget>({{kPrimary, 1}, {kStandby, 1}})},
-                .duration_s = draw_number(1, 3)};
-    if (fault.targets.front() == kPrimary || scenario_.match.count > 1 || random_.draw_bool(0.3)) {
+                .targets = {choose<FaultTarget>({{kPrimary, 2}, {kStandby, 1}})},
+                .duration_s = draw_number(1, 2 * kSlowFaultDurationS)};
+    // A match needs two machines whose links carry its frames, and a standby that diverges needs
+    // the primary's link for the full state.
+    if (random_.draw_bool(0.3) || scenario_.cluster.get_machine_count() < 3 ||
+        scenario_.simulation.game_variant == GameVariant::kMisdeclared) {
       fault.delay_ms = draw_number(5, 60);
     } else {
-      fault.egress_kbit_s = std::round(draw_number(0.3, 3) * scenario_.match.tick_rate);
+      fault.egress_kbit_s = std::round(0.32 * std::pow(100, draw_number(0, 1)) *
+                                       scenario_.match.tick_rate * scenario_.match.count);
     }
-    scenario_.duration_s = round_number(fault.at_s + 2.5);
+    scenario_.duration_s = round_number(fault.at_s + kSlowFaultDurationS);
     scenario_.faults.push_back(fault);
   }
 
