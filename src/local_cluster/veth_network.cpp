@@ -1,8 +1,6 @@
 #include "local_cluster/veth_network.h"
 
-#include <bpf/bpf.h>
 #include <fmt/format.h>
-#include <net/if.h>
 #include <unistd.h>
 
 #include <thread>
@@ -43,25 +41,6 @@ std::vector<pid_t> find_napi_threads(const std::string& device) {
   return pids;
 }
 
-// Sends each packet that `source` receives out of `destination`, for as long as the result is open.
-Result<FileDescriptor> redirect_packets(const std::string& source, const std::string& destination) {
-  const auto destination_index = static_cast<int>(if_nametoindex(destination.c_str()));
-  // return bpf_redirect(destination_index, 0);
-  const std::array<bpf_insn, 4> instructions{
-      {{.code = BPF_ALU64 | BPF_MOV, .dst_reg = BPF_REG_1, .imm = destination_index},
-       {.code = BPF_ALU64 | BPF_MOV, .dst_reg = BPF_REG_2},
-       {.code = BPF_JMP | BPF_CALL, .imm = BPF_FUNC_redirect},
-       {.code = BPF_JMP | BPF_EXIT}}};
-  const FileDescriptor program(bpf_prog_load(BPF_PROG_TYPE_XDP, nullptr, "", instructions.data(),
-                                             instructions.size(), nullptr));
-  FileDescriptor link(bpf_link_create(
-      program.get(), static_cast<int>(if_nametoindex(source.c_str())), BPF_XDP, nullptr));
-  if (!link.is_open()) {
-    return make_system_error("cannot attach an XDP program to " + source);
-  }
-  return link;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<VethNetwork>> VethNetwork::create(std::filesystem::path log_file) {
@@ -96,15 +75,13 @@ Status VethNetwork::run_script(const std::string& script) const {
 // discipline holds packets while veth's ring of 256 entries is full. Returns the NAPI threads.
 Result<std::vector<pid_t>> VethNetwork::start_device(const VethLink& end, Duration poll_interval,
                                                      const std::vector<int>& cores) const {
-  TICKWIRE_RETURN_IF_ERROR(run_script(fmt::format(
-      "{1}ip link set {0} mtu 1500 up\n"
-      "ethtool -K {0} gro on tso off >/dev/null\n"
-      "tc qdisc replace dev {0} root pfifo limit 10000\n"
-      "cd /sys/class/net/{0}; echo {2} >gro_flush_timeout\n"
-      "echo 100 >napi_defer_hard_irqs; echo 1 >threaded",
-      end.device,
-      end.ip.empty() ? "" : fmt::format("ip address add {}/30 dev {}; ", end.ip, end.device),
-      poll_interval / 1ns)));
+  TICKWIRE_RETURN_IF_ERROR(
+      run_script(fmt::format("ip address add {1}/30 dev {0}; ip link set {0} mtu 1500 up\n"
+                             "ethtool -K {0} gro on tso off >/dev/null\n"
+                             "tc qdisc replace dev {0} root pfifo limit 10000\n"
+                             "cd /sys/class/net/{0}; echo {2} >gro_flush_timeout\n"
+                             "echo 100 >napi_defer_hard_irqs; echo 1 >threaded",
+                             end.device, end.ip, poll_interval / 1ns)));
   std::vector<pid_t> pids = find_napi_threads(end.device);
   if (pids.empty()) {
     return make_error(StatusCode::kFailedPrecondition,
@@ -126,8 +103,7 @@ Result<VethLink> VethNetwork::add_link(std::size_t queue_count, const std::vecto
   const VethLink node_end{name + "n", subnet + ".1"};
   const VethLink player_end{name + "p", subnet + ".2"};
   TICKWIRE_RETURN_IF_ERROR(run_script(fmt::format(
-      "ip link add {0} address 02:00:00:00:00:01 numtxqueues {2} numrxqueues {2} type veth peer "
-      "name {1} "
+      "ip link add {0} numtxqueues {2} numrxqueues {2} type veth peer name {1} "
       "numtxqueues {2} numrxqueues {2} netns /proc/{3}/fd/{4}",
       node_end.device, player_end.device, queue_count, getpid(), player_namespace_.get())));
   const Result<std::vector<pid_t>> pids = start_device(node_end, kNodePollInterval, node_cores);
@@ -135,25 +111,6 @@ Result<VethLink> VethNetwork::add_link(std::size_t queue_count, const std::vecto
   receive_thread_pids_.insert(receive_thread_pids_.end(), pids->begin(), pids->end());
   const NetworkNamespaceScope scope(player_namespace_);
   TICKWIRE_RETURN_IF_ERROR(start_device(player_end, kPlayerPollInterval, player_cores));
-  // The players send through a second link, whose far end copies each packet as a NIC's DMA does.
-  // Otherwise the node's core would free the players' socket buffers.
-  const std::string entry = name + "e";
-  const std::string relay = name + "r";
-  TICKWIRE_RETURN_IF_ERROR(
-      run_script(fmt::format("ip link add {0} type veth peer name {1}; ip link set {0} up\n"
-                             "ethtool -K {0} tx off tso off >/dev/null; tc qdisc replace dev {0} "
-                             "root pfifo limit 10000\n"
-                             "echo 0 >/proc/sys/net/ipv4/conf/all/rp_filter; echo 0 "
-                             ">/proc/sys/net/ipv4/conf/{4}/rp_filter",
-                             entry, relay, node_end.ip, player_end.ip, player_end.device)));
-  Result<FileDescriptor> link = redirect_packets(relay, player_end.device);
-  TICKWIRE_RETURN_IF_ERROR(link);
-  relay_links_.push_back(std::move(*link));
-  TICKWIRE_RETURN_IF_ERROR(start_device({relay, ""}, kPlayerPollInterval, player_cores));
-  TICKWIRE_RETURN_IF_ERROR(
-      run_script(fmt::format("ip route add {1}/32 dev {0} src {2}; ip neighbour add {1} dev {0} "
-                             "lladdr 02:00:00:00:00:01",
-                             entry, node_end.ip, player_end.ip)));
   return node_end;
 }
 

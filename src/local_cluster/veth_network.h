@@ -40,7 +40,6 @@ class VethNetwork {
   std::filesystem::path log_file_;
   FileDescriptor player_namespace_;
   std::optional<NetworkNamespaceScope> server_scope_;
-  std::vector<FileDescriptor> relay_links_;
   std::size_t link_count_ = 0;
   std::vector<pid_t> receive_thread_pids_;
 };
