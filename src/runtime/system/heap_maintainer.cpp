@@ -19,7 +19,7 @@ constexpr std::int64_t kMinFaultCount = 128;
 // A larger mapping is a sparse reservation, such as a sanitizer's, and would take long to scan.
 constexpr std::uintptr_t kMaxMappingBytes = std::uintptr_t{64} << 30;
 // The pause after each conversion, as a multiple of its duration.
-constexpr int kPauseFactor = 8;
+constexpr int kPauseFactor = 16;
 // glibc keeps free pages in the middle of a heap, so resident memory would stay at its peak. A trim
 // locks each heap for about a millisecond (journal/soak.md), and splits the huge pages.
 constexpr Duration kTrimInterval = 10s;
