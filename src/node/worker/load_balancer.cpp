@@ -116,8 +116,8 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
 }
 
 // The receiver must keep the full rate, because moving clients between two lowered rates gains
-// little. With `offer.is_at_min_rate`, it only needs capacity at the minimum rate, unless it is at
-// that rate already.
+// little. With `offer.is_at_min_rate`, it only needs capacity at the minimum rate, but a worker at
+// that rate uses its reserve only to even out the takeovers after a failure.
 bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   const TimePoint now = context_.get_now();
   const HostedMatch* const match = find_replica(matches_, offer.standby_id);
@@ -130,10 +130,13 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   // worker's cost exceeds the sender's.
   const double load = std::max(
       get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate), offer.moved_load);
-  return offer.is_at_min_rate ? plan_.load_rate_limit > kMinSnapshotRate &&
-                                    load <= plan_.headroom.replacement_standby
-                              : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
-                                    plan_.reserved_load + load <= offer.max_successor_load;
+  const bool has_failed_over_match = std::ranges::any_of(
+      matches_, [](const auto& hosted) { return hosted->get_replica().get_term() > 1; });
+  return offer.is_at_min_rate
+             ? (plan_.load_rate_limit > kMinSnapshotRate || has_failed_over_match) &&
+                   load <= plan_.headroom.replacement_standby
+             : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
+                   plan_.reserved_load + load <= offer.max_successor_load;
 }
 
 bool LoadBalancer::has_open_transfer() const {
