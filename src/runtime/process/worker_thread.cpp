@@ -110,6 +110,13 @@ void WorkerThread::complete_control_request(std::uint64_t request_id, ControlRes
   entry.mapped()(std::move(response));
 }
 
+// An overloaded worker cannot afford a report and a wake-up of the supervisor for each refusal.
+void WorkerThread::report_event(const NodeEvent& event) {
+  report_.events.push_back(event);
+  has_urgent_event_ |=
+      event.kind != NodeEventKind::kMatchRefused && event.kind != NodeEventKind::kJoinRefused;
+}
+
 void WorkerThread::record_tick_delay(TickStage stage, Duration delay) {
   const std::array lists{&report_.tick_start_delays, &report_.tick_replication_delays,
                          &report_.tick_release_delays};
@@ -251,7 +258,7 @@ void WorkerThread::record_busy_time(Duration duration) {
 void WorkerThread::publish_state(TimePoint now) {
   WorkerState state = worker_->is_ready() ? WorkerState::kReady : WorkerState::kNotReady;
   state = worker_->is_stopped() ? WorkerState::kStopped : state;
-  const bool is_urgent = state != state_ || !report_.events.empty();
+  const bool is_urgent = std::exchange(has_urgent_event_, false) || state != state_;
   if (is_urgent || now >= report_.time + kWorkerReportInterval) {
     publish_report(now);
   }

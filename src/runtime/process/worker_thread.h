@@ -20,7 +20,7 @@ struct WorkerServices {
   StoreService& store;
   JournalQueue& journal;
   ArchiveThread& archive;
-  // Notified when a report holds an event, and when the state changes.
+  // Notified when a report holds an event other than a refusal, and when the state changes.
   const WakeupEvent& supervisor_wakeup;
   const FaultInjector* faults = nullptr;
 };
@@ -64,7 +64,7 @@ class WorkerThread final : private WorkerIo {
     return background_.read_cpu_wait(task_id);
   }
   void complete_control_request(std::uint64_t request_id, ControlResponse response) override;
-  void report_event(const NodeEvent& event) override { report_.events.push_back(event); }
+  void report_event(const NodeEvent& event) override;
   void record_tick_delay(TickStage stage, Duration delay) override;
   void record_work(WorkKind kind, std::size_t count) override;
 
@@ -98,6 +98,7 @@ class WorkerThread final : private WorkerIo {
   std::optional<GameWatchdog> watchdog_;
   JournalProgress journal_progress_;
   bool needs_journal_commit_ = false;
+  bool has_urgent_event_ = false;
   bool is_peer_socket_flooded_ = false;
   bool is_client_socket_flooded_ = false;
   std::map<std::uint64_t, ControlCallback> control_callbacks_;
