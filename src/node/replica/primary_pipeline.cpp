@@ -63,15 +63,24 @@ Status PrimaryPipeline::run_tick() {
   replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
   const bool is_snapshot_required =
       tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
-  is_encode_pending_ = !(is_catching_up || context_.has_tick_backlog) || is_snapshot_required ||
-                       flags.is_last || now - last_encode_time_ >= kMaxEncodeInterval;
-  last_encode_time_ = is_encode_pending_ ? now : last_encode_time_;
+  is_encode_pending_ =
+      !(is_catching_up || context_.has_tick_backlog) || is_snapshot_required || flags.is_last;
+  tick_start_time_ = now;
+  is_tick_running_ = true;
   return {};
 }
 
-// Round trips start here, and not at the tick's start, so that they exclude the game's step.
 void PrimaryPipeline::record_tick_end() {
+  if (!std::exchange(is_tick_running_, false)) {
+    return;
+  }
+  // Of the ticks of one slice, only the newest is encoded.
+  const bool has_next_tick = context_.is_simulation_slice_open && replica_.can_append_frame() &&
+                             get_next_tick_time() <= context_.get_now();
+  is_encode_pending_ |=
+      !has_next_tick && tick_start_time_ - last_encode_time_ >= kMaxEncodeInterval;
   if (is_encode_pending_) {
+    // Round trips start here, and not at the tick's start, so that they exclude the game's step.
     frame_timer_.start_round_trips(replica_, context_.get_now());
   }
 }
@@ -82,6 +91,7 @@ Result<std::size_t> PrimaryPipeline::encode_snapshots() {
   Result<std::size_t> snapshot_count = runner_.get_sessions().encode_snapshots(context_.get_now());
   if (snapshot_count.is_ok()) {
     context_.io.record_work(WorkKind::kSnapshotEncode, *snapshot_count);
+    last_encode_time_ = *snapshot_count > 0 ? tick_start_time_ : last_encode_time_;
   }
   return snapshot_count;
 }

@@ -18,7 +18,7 @@ class PrimaryPipeline {
   // Call whenever an active replica may have changed. Returns true if it has begun to lead a term.
   bool update_leadership();
   // Drops the pending steps.
-  void cancel() { is_encode_pending_ = is_release_pending_ = false; }
+  void cancel() { is_tick_running_ = is_encode_pending_ = is_release_pending_ = false; }
 
   // After an error of either, the match cannot go on.
   Status run_tick();
@@ -54,7 +54,9 @@ class PrimaryPipeline {
   FrameTimer frame_timer_;
   EventHold event_hold_;
   TimePoint last_replication_time_;
-  TimePoint last_encode_time_;  // When the last tick with snapshots started.
+  TimePoint tick_start_time_;
+  TimePoint last_encode_time_;    // When the last tick with snapshots started.
+  bool is_tick_running_ = false;  // From `run_tick` until `record_tick_end`.
   bool is_encode_pending_ = false;
   bool is_release_pending_ = false;
 };

@@ -63,6 +63,7 @@ struct WorkerContext {
   bool has_tick_backlog = false;  // The running tick should skip its snapshots.
   // An upper bound for the time that a datagram has waited to be read.
   Duration last_task_duration{};
+  bool is_simulation_slice_open = false;  // The match that has just simulated may continue.
   // The frame of the running task. All replicas share it, so that it stays in the cache.
   struct {
     Frame frame;

@@ -18,6 +18,15 @@ constexpr double kSlowMachineScore = 100;
 constexpr Duration kCalibrationTimeout = 1500ms;
 // A task that has waited for this and one tick of another match runs before pending encodes.
 constexpr Duration kMaxTaskLateness = 2ms;
+// A replica that is behind simulates for this long before another takes its turn. Only its first
+// tick then misses the cache, so a worker's throughput rises with its backlog. A slice also ends
+// after the ticks between two snapshots at the minimum rate, or a round of all slices would take
+// longer than that.
+constexpr Duration kSimulationSliceDuration = 1ms;
+
+bool is_simulation(const MatchTask& task) {
+  return task.kind == MatchTask::Kind::kTick || task.kind == MatchTask::Kind::kSimulate;
+}
 
 }  // namespace
 
@@ -275,7 +284,11 @@ bool MatchTable::run_next_task() {
   TaskSelector<HostedMatch> selector(
       now, kMaxTaskLateness + from_seconds(get_cost_model().get_recent_costs().primary_tick));
   for (const auto& match : matches_) {
-    selector.add_task(match->get_next_task(), match.get());
+    MatchTask task = match->get_next_task();
+    if (match.get() == slice_.match && is_simulation(task)) {
+      task.priority_time = slice_.priority_time;
+    }
+    selector.add_task(task, match.get());
   }
   HostedMatch* const next = selector.get_next_owner();
   if (next == nullptr) {
@@ -286,6 +299,10 @@ bool MatchTable::run_next_task() {
     capacity_.prepare_tick(
         std::min(next->get_next_task().due_time, selector.get_oldest_encode_time()),
         next->get_spec().tick_rate);
+  }
+  if (const MatchTask& task = next->get_next_task(); is_simulation(task) && next != slice_.match) {
+    slice_ = {next, task.priority_time, now + kSimulationSliceDuration,
+              next->get_spec().tick_rate / kMinSnapshotRate};
   }
   task_start_time_ = now;
   task_match_ = next;
@@ -304,7 +321,14 @@ void MatchTable::finish_task_measurement() {
     get_cost_model().record_activity(work->activity, duration, work->unit_count);
     if (work->activity != Activity::kSnapshots) {
       capacity_.get_prober().record_simulation(duration);
+      context_.is_simulation_slice_open =
+          --slice_.remaining_tick_count > 0 && context_.get_now() < slice_.end_time;
       task_match_->record_simulation_end();
+      if (const MatchTask& task = task_match_->get_next_task();
+          !context_.is_simulation_slice_open || task.kind == MatchTask::Kind::kEncode ||
+          task.due_time > context_.get_now()) {
+        slice_ = {};
+      }
     }
   }
 }

@@ -72,6 +72,13 @@ class MatchTable {
   TimePoint next_load_update_time_ = kNever;
   TimePoint referral_end_time_ = TimePoint::min();
   std::optional<TaskWork> unmeasured_work_;
+  // Consecutive ticks or frames of one replica, which keep the priority of the first.
+  struct SimulationSlice {
+    const HostedMatch* match = nullptr;  // Null between slices. Never dereferenced.
+    TimePoint priority_time;
+    TimePoint end_time;
+    int remaining_tick_count = 0;
+  } slice_;
   HostedMatch* task_match_ = nullptr;  // Valid while `unmeasured_work_` is set.
   TimePoint task_start_time_;
   std::uint64_t primary_tick_count_ = 0;
