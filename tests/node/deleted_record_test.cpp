@@ -94,7 +94,7 @@ TEST_P(DeletedRecordTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Keys, DeletedRecordTest, testing::Values(false),
+INSTANTIATE_TEST_SUITE_P(Keys, DeletedRecordTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "All" : "Record"; });
 
 TEST_F(DeletionTest, LateWriteOfARestorationDoesNotCommit) {
@@ -141,6 +141,51 @@ TEST_F(DeletionTest, MatchWithoutARecordIsNotDeniedUntilItsResultIsAcknowledged)
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
   call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
   EXPECT_THAT(get_store_data().execute({.key = get_claim_key("m")}).entries, IsEmpty());
+}
+
+TEST_F(DeletionTest, CreationsResumeSecondsAfterTheStoreIsEmptied) {
+  start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
+  cluster->run_for(5s);
+  get_store_data() = MemoryStore();
+  cluster->run_for(2s);
+  create_match("m");
+}
+
+TEST_F(DeletionTest, OneRequestPerMachineFindsEveryDeletedRecord) {
+  constexpr int kNodeCount = 3;
+  constexpr int kMatchCount = 360;  // More per machine than one request holds.
+  start_cluster({.cluster = {.node_count = kNodeCount, .threads_per_node = 8}});
+  for (int index = 0; index < kMatchCount; ++index) {
+    MatchSpec spec = make_test_spec(fmt::format("m{}", index));
+    spec.tick_rate = 20;
+    spec.player_capacity = 1;
+    spec.standby_count = 1;
+    cluster->submit_request(index % kNodeCount, CreateMatchRequest{spec},
+                            [](const ControlResponse&) {});
+    cluster->run_for(5ms);
+  }
+  const auto list_records = [&] {
+    return get_store_data()
+        .execute({.kind = Kind::kList,
+                  .key = std::string(kMatchKeyPrefix),
+                  .range_end = std::string(kMatchKeyRangeEnd)})
+        .entries;
+  };
+  cluster->run_for(1s);
+  ASSERT_EQ(list_records().size(), kMatchCount);
+  int read_count = 0;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    read_count += request.kind == Kind::kGet && request.key.starts_with(kMatchKeyPrefix) ? 1 : 0;
+  });
+  cluster->run_for(3s);
+  EXPECT_LE(read_count, 6 * kNodeCount);
+
+  for (const StoreEntry& record : list_records()) {
+    get_store_data().execute(make_delete_request(record));
+  }
+  cluster->run_for(3s);
+  EXPECT_EQ(list_records().size(), kMatchCount);
+  EXPECT_EQ(count_events(NodeEventKind::kMatchAborted), 0);
 }
 
 }  // namespace

@@ -34,7 +34,7 @@ struct MachineTraffic::Report {
 MachineTraffic::MachineTraffic(WorkerContext& context)
     : context_(context),
       registration_(context, WorkerKeyRange::of_machine(context.options.endpoint.machine),
-                    kListInterval, [this] { list_siblings(); }) {
+                    kListInterval, [this] { read_siblings(); }) {
   context_.rpc.serve<Report>([this](const Report& report, const Callback<Report>& respond) {
     handle_report(report);
     respond(make_report());
@@ -42,7 +42,7 @@ MachineTraffic::MachineTraffic(WorkerContext& context)
 }
 
 // Each worker lists after it has registered, so of any two workers at least one finds the other.
-void MachineTraffic::list_siblings() {
+void MachineTraffic::read_siblings() {
   const auto range = WorkerKeyRange::of_machine(context_.options.endpoint.machine);
   context_.store.submit(
       {.kind = StoreRequest::Kind::kList,
@@ -53,7 +53,7 @@ void MachineTraffic::list_siblings() {
       [this](const StoreResponse& response, TimePoint) {
         if (!response.is_answered) {
           context_.scheduler.run_after(context_.draw_delay(kListRetryDelay),
-                                       [this] { list_siblings(); });
+                                       [this] { read_siblings(); });
           return;
         }
         std::erase_if(siblings_, [](const auto& entry) { return !entry.second.traffic; });
@@ -104,6 +104,16 @@ void MachineTraffic::handle_report(const Report& report) {
 
 MachineTraffic::Report MachineTraffic::make_report() {
   return {registration_.get_key(), context_.options.endpoint, ++last_sequence_, own_traffic_};
+}
+
+std::vector<WorkerEndpoint> MachineTraffic::list_siblings() const {
+  std::vector<WorkerEndpoint> endpoints;
+  for (const auto& [key, sibling] : siblings_) {
+    if (sibling.traffic) {
+      endpoints.push_back(sibling.endpoint);
+    }
+  }
+  return endpoints;
 }
 
 HostedTraffic MachineTraffic::get_mean_traffic() const {

@@ -23,6 +23,9 @@ class MachineTraffic {
   [[nodiscard]] const HostedTraffic& get_own_traffic() const { return own_traffic_; }
   // Returns the mean over the workers of this machine that answer, including this one.
   [[nodiscard]] HostedTraffic get_mean_traffic() const;
+  // Returns the other workers of this machine that answer.
+  [[nodiscard]] std::vector<WorkerEndpoint> list_siblings() const;
+  void verify_registration() { registration_.verify(); }
   // Deletes this worker's key, and then calls `callback`.
   void deregister(std::function<void()> callback) { registration_.deregister(std::move(callback)); }
 
@@ -34,7 +37,7 @@ class MachineTraffic {
     std::optional<HostedTraffic> traffic;  // Absent while the sibling does not answer.
   };
 
-  void list_siblings();
+  void read_siblings();
   void send_reports();
   void handle_report(const Report& report);
   Report make_report();

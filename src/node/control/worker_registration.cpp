@@ -52,6 +52,12 @@ void WorkerRegistration::read_after(Duration mean_delay) {
   });
 }
 
+void WorkerRegistration::verify() {
+  if (!is_write_pending_) {
+    submit_request(Kind::kGet);
+  }
+}
+
 void WorkerRegistration::set_suspended(bool is_suspended) {
   if (std::exchange(is_suspended_, is_suspended) != is_suspended) {
     is_registered_ = false;

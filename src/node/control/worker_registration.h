@@ -17,7 +17,10 @@ class WorkerRegistration {
   [[nodiscard]] bool is_registered() const { return is_registered_; }
   // Returns the revision of the first registration. Requires that there has been one.
   [[nodiscard]] Revision get_first_revision() const { return first_revision_; }
+  [[nodiscard]] Revision get_revision() const { return revision_; }
   [[nodiscard]] const std::string& get_key() const { return key_; }
+  // Reads the record now, unless it is being written.
+  void verify();
   // While suspended, the record is kept deleted instead.
   void set_suspended(bool is_suspended);
   // Makes one request to delete the record, and then calls `callback`.

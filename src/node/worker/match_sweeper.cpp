@@ -20,6 +20,7 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kMaxStoreSilence = 4s;
 // Rounds, and not a duration, so that a pause of this process does not count as silence.
 constexpr int kSilentRoundCount = 9;
+constexpr std::size_t kMaxWitnessCount = 8;
 // Longer than the RecordVerifier of a large fleet takes to read every record.
 constexpr int kAnnouncementRoundCount = 300;
 
@@ -42,12 +43,13 @@ MemberState to_member_state(const Result<bool>& is_found) {
 
 MatchSweeper::MatchSweeper(WorkerContext& context, const WorkerRegistration& registration,
                            WorkerDirectory& directory, const KeyMonitor& keys,
-                           const MatchTable& matches)
+                           const MatchTable& matches, RecordVerifier& verifier)
     : context_(context),
       registration_(registration),
       directory_(directory),
       keys_(keys),
-      matches_(matches) {
+      matches_(matches),
+      verifier_(verifier) {
   context_.rpc.serve<FindReplicaRequest>(
       [this](const FindReplicaRequest& request, const Callback<bool>& respond) {
         const HostedMatch* const match = matches_.find_replica(request.replica_id);
@@ -188,27 +190,36 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
   });
 }
 
-// A worker that is itself cut off from its peers must not abort their matches.
+// A worker that is itself cut off from its peers must not abort their matches. It asks several
+// witnesses, because the failure may have taken many nodes, and the first answer decides.
 void MatchSweeper::confirm_silence(const std::string& match_id, const StoredConfig& stored) {
   directory_.get_sample(
-      context_.game.build, SampleAge::kUsable, [=, this](const WorkerDirectory::Sample& sample) {
+      context_.game.build, SampleAge::kUsable, [=, this](WorkerDirectory::Sample witnesses) {
         const std::vector<ReplicaEndpoint> members = get_members(stored.config);
-        const auto least_delayed = std::ranges::find_if(sample, [&](const WorkerEndpoint& worker) {
-          return worker.machine != context_.options.endpoint.machine &&
-                 std::ranges::count(members, worker, &ReplicaEndpoint::worker) == 0;
+        std::erase_if(witnesses, [&](const WorkerEndpoint& worker) {
+          return worker.machine == context_.options.endpoint.machine ||
+                 std::ranges::count(members, worker, &ReplicaEndpoint::worker) > 0;
         });
-        if (least_delayed == sample.end()) {
+        witnesses.resize(std::min(witnesses.size(), kMaxWitnessCount));
+        if (witnesses.empty()) {
           checked_match_ids_.erase(match_id);
-          return;
         }
-        context_.rpc.call(*least_delayed, ProbeMembersRequest{members}, {2 * kProbeTimeout},
-                          [=, this](const Result<MemberState>& state) {
-                            if (state.is_ok() && *state != MemberState::kAlive) {
-                              abort_match(match_id, stored, "all its replicas are unreachable");
-                            } else {
-                              checked_match_ids_.erase(match_id);
-                            }
-                          });
+        const auto pending_count = std::make_shared<std::size_t>(witnesses.size());
+        const auto handle_answer = [=, this](const Result<MemberState>& state) {
+          if (*pending_count == 0 || (!state.is_ok() && --*pending_count > 0)) {
+            return;
+          }
+          *pending_count = 0;
+          if (state.is_ok() && *state != MemberState::kAlive) {
+            abort_match(match_id, stored, "all its replicas are unreachable");
+          } else {
+            checked_match_ids_.erase(match_id);
+          }
+        };
+        for (const WorkerEndpoint& witness : witnesses) {
+          context_.rpc.call(witness, ProbeMembersRequest{members}, {2 * kProbeTimeout},
+                            handle_answer);
+        }
       });
 }
 

@@ -23,7 +23,8 @@ class MatchSweeper {
  public:
   // Starts to read the records, one page at a time and more slowly in a larger fleet.
   MatchSweeper(WorkerContext& context, const WorkerRegistration& registration,
-               WorkerDirectory& directory, const KeyMonitor& keys, const MatchTable& matches);
+               WorkerDirectory& directory, const KeyMonitor& keys, const MatchTable& matches,
+               RecordVerifier& verifier);
 
   // Aborts the match if every member is gone, or if those that are not stay silent for 10 s both
   // to this worker and to one on another machine.
@@ -47,7 +48,7 @@ class MatchSweeper {
   WorkerDirectory& directory_;
   const KeyMonitor& keys_;
   const MatchTable& matches_;
-  RecordVerifier verifier_{context_, matches_};
+  RecordVerifier& verifier_;
   ContinuityRecorder continuity_{context_, registration_};
   std::set<std::string> checked_match_ids_;
 };

@@ -1,74 +1,179 @@
 #include "node/worker/record_verifier.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tickwire {
 namespace {
 
-constexpr Duration kMinPassInterval = 2s;
-// A burst of creations has just written its records, and needs the store for more.
-constexpr Duration kMinMatchAge = 1s;
-// The fleet as a whole reads about one record in this time.
-constexpr Duration kFleetReadInterval = 10ms;
+constexpr Duration kMinRoundInterval = 2s;
+// The fleet as a whole makes about one request in this time.
+constexpr Duration kFleetRequestInterval = 10ms;
+constexpr Duration kSiblingTimeout = 200ms;
+// As a guard, it fails in every store.
+constexpr Revision kUnreachableRevision = std::numeric_limits<std::int64_t>::max();
+
+// The caller is about to read these keys, so the receiver postpones its own round.
+struct ListExpectedKeysRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kListExpectedKeys;
+  using Response = std::vector<KeyRevision>;
+  std::monostate unused;
+  TICKWIRE_FIELDS(unused)
+};
+
+struct ReportChangedKeysRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReportChangedKeys;
+  using Response = std::monostate;
+  std::vector<KeyRevision> keys;  // With their revisions in the store.
+  TICKWIRE_FIELDS(keys)
+};
 
 }  // namespace
 
-RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches)
-    : context_(context), matches_(matches) {
-  verify_next_record({});
-}
-
-void RecordVerifier::start_pass() {
-  // A worker that has only just got its primaries must not read at the rate of one without any.
-  const std::vector<ReplicaId> replica_ids = list_primaries();
-  const Duration interval =
-      kFleetReadInterval * static_cast<int>(worker_count_ * replica_ids.size());
-  if (interval <= kMinPassInterval) {
-    verify_next_record(replica_ids);
-  } else {
-    context_.scheduler.run_after(context_.draw_delay(interval - kMinPassInterval),
-                                 [this] { verify_next_record(list_primaries()); });
-  }
-}
-
-void RecordVerifier::verify_next_record(std::vector<ReplicaId> replica_ids) {
-  const HostedMatch* match = nullptr;
-  for (; match == nullptr && !replica_ids.empty(); replica_ids.pop_back()) {
-    match = matches_.find_replica(replica_ids.back());
-  }
-  if (match == nullptr) {
-    context_.scheduler.run_after(context_.draw_delay(kMinPassInterval), [this] { start_pass(); });
-    return;
-  }
-  context_.store.submit(
-      {.key = get_match_key(match->get_spec().match_id), .priority = StorePriority::kBackground},
-      [this, replica_ids, id = match->get_id()](const StoreResponse& response, TimePoint) {
-        if (!response.is_answered) {
-          // Any record may change while this worker is cut off from the store.
-          context_.scheduler.run_after(context_.draw_delay(kMinPassInterval),
-                                       [this] { verify_next_record(list_primaries()); });
-          return;
-        }
-        // This answer may be older than what the replica knows, so the replica reads the key
-        // itself.
-        if (HostedMatch* const verified = matches_.find_replica(id);
-            verified != nullptr &&
-            verified->get_replica().get_revision() != response.get_revision()) {
-          verified->refresh_record();
-        }
-        verify_next_record(replica_ids);
+RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches,
+                               WorkerRegistration& registration, MachineTraffic& machine)
+    : context_(context), matches_(matches), registration_(registration), machine_(machine) {
+  context_.store.set_creation_guard({registration_.get_key(), kUnreachableRevision});
+  context_.rpc.serve<ListExpectedKeysRequest>(
+      [this](const ListExpectedKeysRequest&, const Callback<std::vector<KeyRevision>>& respond) {
+        postpone_round();
+        respond(list_expected_keys());
+      });
+  context_.rpc.serve<ReportChangedKeysRequest>(
+      [this](const ReportChangedKeysRequest& request, const Callback<std::monostate>& respond) {
+        handle_changed_keys(request.keys);
+        respond({});
       });
 }
 
-std::vector<ReplicaId> RecordVerifier::list_primaries() const {
-  std::vector<ReplicaId> replica_ids;
-  for (const auto& match : matches_.get_matches()) {
-    if (match->get_replica().get_role() == ReplicaRole::kPrimary &&
-        match->get_age() >= kMinMatchAge) {
-      replica_ids.push_back(match->get_id());
+// A store that has lost the registration may have lost claims too. So this worker creates no match
+// until every machine has had a round, and its primaries have restored their records.
+void RecordVerifier::handle_registration() {
+  const KeyRevision guard{registration_.get_key(), registration_.get_revision()};
+  const Revision previous_revision = std::exchange(registration_revision_, guard.revision);
+  if (previous_revision == 0) {
+    context_.store.set_creation_guard(guard);
+    schedule_round(context_.draw_delay(get_interval()));
+  } else if (previous_revision != guard.revision) {
+    machine_.verify_registration();
+    context_.scheduler.run_after(get_interval() * 3 / 2, [this, guard] {
+      if (registration_revision_ == guard.revision) {
+        context_.store.set_creation_guard(guard);
+      }
+    });
+  }
+}
+
+Duration RecordVerifier::get_interval() const {
+  const std::size_t machine_count = worker_count_ / (machine_.list_siblings().size() + 1);
+  return std::max(kMinRoundInterval, kFleetRequestInterval * static_cast<int>(machine_count));
+}
+
+void RecordVerifier::schedule_round(Duration delay) {
+  context_.scheduler.run_after(delay, [this, id = ++round_id_] {
+    if (id == round_id_) {
+      start_round();
+    }
+  });
+}
+
+// The random part decides which worker of the machine is next.
+void RecordVerifier::postpone_round() {
+  const Duration interval = get_interval();
+  schedule_round(interval * 3 / 4 + context_.draw_delay(interval / 4));
+}
+
+void RecordVerifier::start_round() {
+  postpone_round();
+  const auto round = std::make_shared<std::vector<WorkerKeys>>();
+  round->push_back({context_.options.endpoint, list_expected_keys()});
+  const std::vector<WorkerEndpoint> siblings = machine_.list_siblings();
+  for (const WorkerEndpoint& sibling : siblings) {
+    context_.rpc.call(
+        sibling, ListExpectedKeysRequest{}, {kSiblingTimeout},
+        [=, this, count = siblings.size() + 1](Result<std::vector<KeyRevision>> keys) {
+          round->push_back({sibling});
+          if (keys.is_ok()) {
+            round->back().keys = *std::move(keys);
+          }
+          if (round->size() == count) {
+            read_revisions(round);
+          }
+        });
+  }
+  if (siblings.empty()) {
+    read_revisions(round);
+  }
+}
+
+void RecordVerifier::read_revisions(const Round& round) {
+  std::set<std::string> keys;
+  for (const WorkerKeys& expected : *round) {
+    for (const KeyRevision& entry : expected.keys) {
+      keys.insert(entry.key);
     }
   }
-  return replica_ids;
+  for (auto key = keys.begin(); key != keys.end();) {
+    StoreRequest request{.key = *key++, .priority = StorePriority::kBackground};
+    while (key != keys.end() && request.guards.size() < kMaxGuardCount) {
+      request.guards.push_back({*key++});
+    }
+    context_.store.submit(request,
+                          [this, round, request](const StoreResponse& response, TimePoint) {
+                            if (response.is_answered) {
+                              report_changes(round, request, response);
+                            }
+                          });
+  }
+}
+
+// The request has read every key of the round from its first to its last.
+void RecordVerifier::report_changes(const Round& round, const StoreRequest& request,
+                                    const StoreResponse& response) {
+  const std::string& last_key = request.guards.empty() ? request.key : request.guards.back().key;
+  for (const auto& [worker, expected_keys] : *round) {
+    ReportChangedKeysRequest changes;
+    for (const auto& [key, expected_revision] : expected_keys) {
+      const Revision revision =
+          key == request.key ? response.get_revision() : response.get_other_entry(key).revision;
+      if (request.key <= key && key <= last_key && revision != expected_revision) {
+        changes.keys.push_back({key, revision});
+      }
+    }
+    if (!changes.keys.empty()) {
+      context_.rpc.call(worker, changes, {kSiblingTimeout}, [](const Result<std::monostate>&) {});
+    }
+  }
+}
+
+// These revisions may be older than what this worker knows, so each owner reads its key itself.
+void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
+  for (const auto& [key, revision] : keys) {
+    // Another value under the registration's key is that of a node with the same name.
+    if (key == registration_.get_key() && revision == 0) {
+      registration_.verify();
+    }
+    for (const auto& match : matches_.get_matches()) {
+      if (get_match_key(match->get_spec().match_id) == key &&
+          match->get_replica().get_revision() != revision) {
+        match->refresh_record();
+      }
+    }
+  }
+}
+
+std::vector<KeyRevision> RecordVerifier::list_expected_keys() const {
+  std::vector<KeyRevision> keys;
+  if (registration_.is_registered()) {
+    keys.push_back({registration_.get_key(), registration_revision_});
+  }
+  for (const auto& match : matches_.get_matches()) {
+    if (const Replica& replica = match->get_replica();
+        replica.get_role() == ReplicaRole::kPrimary) {
+      keys.push_back({get_match_key(match->get_spec().match_id), replica.get_revision()});
+    }
+  }
+  return keys;
 }
 
 }  // namespace tickwire

@@ -1,28 +1,50 @@
-// Reads the records of this worker's primaries from time to time. A healthy match needs no store,
-// so it would not notice that its record has been deleted, or that it was aborted while it was
-// paused or cut off. journal/aborts-and-lost-records.md has the alternatives.
+// Compares the records of this worker's primaries, and its registration, with the store from time
+// to time. A healthy match needs no store, so it would not notice that its record has been deleted,
+// or that it was aborted while it was paused or cut off. One worker of a machine reads the
+// revisions for all of them, in one request. journal/deleted-records.md has the alternatives.
 #pragma once
 
+#include "node/control/machine_traffic.h"
 #include "node/worker/match_table.h"
 
 namespace tickwire {
 
 class RecordVerifier {
  public:
-  RecordVerifier(WorkerContext& context, const MatchTable& matches);
+  RecordVerifier(WorkerContext& context, const MatchTable& matches,
+                 WorkerRegistration& registration, MachineTraffic& machine);
 
-  // The interval grows with the fleet, so that the fleet's rate of reads is bounded.
+  // The interval grows with the fleet, so that the fleet's rate of requests is bounded.
   void set_worker_count(std::size_t worker_count) { worker_count_ = worker_count; }
+  // Call whenever the registration is known to be in the store. The first call starts the rounds.
+  void handle_registration();
 
  private:
-  void start_pass();
-  // Verifies the last of `replica_ids`, and then the others.
-  void verify_next_record(std::vector<ReplicaId> replica_ids);
-  [[nodiscard]] std::vector<ReplicaId> list_primaries() const;
+  // The keys of one worker, each with the revision that the worker knows.
+  struct WorkerKeys {
+    WorkerEndpoint worker;
+    std::vector<KeyRevision> keys;
+  };
+  using Round = std::shared_ptr<std::vector<WorkerKeys>>;
+
+  // Replaces the planned round.
+  void schedule_round(Duration delay);
+  void postpone_round();
+  void start_round();
+  void read_revisions(const Round& round);
+  void report_changes(const Round& round, const StoreRequest& request,
+                      const StoreResponse& response);
+  void handle_changed_keys(const std::vector<KeyRevision>& keys);
+  [[nodiscard]] std::vector<KeyRevision> list_expected_keys() const;
+  [[nodiscard]] Duration get_interval() const;
 
   WorkerContext& context_;
   const MatchTable& matches_;
+  WorkerRegistration& registration_;
+  MachineTraffic& machine_;
   std::size_t worker_count_ = 0;
+  std::uint64_t round_id_ = 0;
+  Revision registration_revision_ = 0;
 };
 
 }  // namespace tickwire

@@ -19,14 +19,18 @@ class Worker::Implementation final : private PeerReceiver {
   Implementation(WorkerOptions options, const GameDefinition& game, WorkerIo& io, TimePoint now)
       : context(std::move(options), game, io, now),
         registration(context, WorkerKeyRange::of_build(game.build), kVerificationInterval,
-                     [this] { check_keys_once(); }),
+                     [this] {
+                       verifier.handle_registration();
+                       check_keys_once();
+                     }),
         machine_traffic(context),
         directory(context),
         key_monitor(context, registration, directory),
         archives(context, directory, key_monitor),
         copy_service(context, archives),
         matches(context, directory, archives, machine_traffic),
-        sweeper(context, registration, directory, key_monitor, matches),
+        verifier(context, matches, registration, machine_traffic),
+        sweeper(context, registration, directory, key_monitor, matches, verifier),
         router(context, directory, matches, sweeper) {
     serve_primary_requests(context, directory, matches);
     matches.get_gateway().set_match_locator(std::bind_front(&RequestRouter::locate_match, &router));
@@ -124,6 +128,7 @@ class Worker::Implementation final : private PeerReceiver {
   ArchiveManager archives;
   CopyService copy_service;
   MatchTable matches;
+  RecordVerifier verifier;
   MatchSweeper sweeper;
   RequestRouter router;
   bool is_cordoned = false;
