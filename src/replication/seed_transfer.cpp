@@ -5,7 +5,10 @@
 namespace tickwire::replication {
 namespace {
 
-constexpr std::size_t kMaxUnacknowledgedChunkCount = 96;
+// The window shrinks while the chunks queue, because the heartbeats share their link.
+constexpr std::size_t kMinWindowChunkCount = 16;
+constexpr std::size_t kMaxWindowChunkCount = 96;
+constexpr Duration kMaxQueueingDelay = 20ms;
 constexpr std::size_t kMaxBurstChunkCount = 32;
 constexpr Duration kBurstInterval = 1ms;
 constexpr Duration kMinRetransmissionTimeout = 10ms;
@@ -17,11 +20,10 @@ std::size_t count_chunks(std::size_t seed_bytes) { return seed_bytes / kSeedChun
 }  // namespace
 
 SeedSender::SeedSender(Bytes seed, LogPosition position)
-    : seed_(std::move(seed)), position_(position) {}
+    : seed_(std::move(seed)), position_(position), window_chunk_count_(kMinWindowChunkCount) {}
 
 bool SeedSender::can_send_new_chunk() const {
-  return next_index_ < count_chunks(seed_.size()) &&
-         unacknowledged_.size() < kMaxUnacknowledgedChunkCount;
+  return next_index_ < count_chunks(seed_.size()) && unacknowledged_.size() < window_chunk_count_;
 }
 
 std::optional<SeedChunkMessage> SeedSender::poll_chunk(TimePoint now) {
@@ -35,7 +37,7 @@ std::optional<SeedChunkMessage> SeedSender::poll_chunk(TimePoint now) {
   ++burst_chunk_count_;
 
   Transmission transmission{.time = now};
-  if (!unacknowledged_.empty() && now >= unacknowledged_.front().time + retransmission_timeout_) {
+  if (!unacknowledged_.empty() && now >= get_retransmission_time()) {
     transmission.index = unacknowledged_.front().index;
     transmission.is_repeated = true;
     unacknowledged_.pop_front();
@@ -59,15 +61,26 @@ void SeedSender::handle_ack(std::size_t index, TimePoint now) {
   if (!transmission->is_repeated) {
     retransmission_timeout_ = std::clamp(2 * (now - transmission->time), kMinRetransmissionTimeout,
                                          kMaxRetransmissionTimeout);
+    min_round_trip_ = std::min(min_round_trip_, now - transmission->time);
+    window_chunk_count_ = now - transmission->time <= min_round_trip_ + kMaxQueueingDelay
+                              ? std::min(window_chunk_count_ + 1, kMaxWindowChunkCount)
+                              : std::max(window_chunk_count_ - 1, kMinWindowChunkCount);
+  }
+  if (transmission == unacknowledged_.begin()) {
+    progress_time_ = now;
   }
   unacknowledged_.erase(transmission);
+}
+
+// While the chunks are acknowledged in order, the next one is queued and not lost.
+TimePoint SeedSender::get_retransmission_time() const {
+  return std::max(unacknowledged_.front().time, progress_time_) + retransmission_timeout_;
 }
 
 TimePoint SeedSender::get_next_deadline() const {
   TimePoint deadline = TimePoint::min();
   if (!can_send_new_chunk()) {
-    deadline =
-        unacknowledged_.empty() ? kNever : unacknowledged_.front().time + retransmission_timeout_;
+    deadline = unacknowledged_.empty() ? kNever : get_retransmission_time();
   }
   return burst_chunk_count_ < kMaxBurstChunkCount ? deadline : std::max(deadline, burst_end_);
 }

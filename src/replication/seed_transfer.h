@@ -28,9 +28,13 @@ class SeedSender {
   };
 
   [[nodiscard]] bool can_send_new_chunk() const;
+  [[nodiscard]] TimePoint get_retransmission_time() const;
 
   Bytes seed_;
   LogPosition position_;
+  std::size_t window_chunk_count_;
+  Duration min_round_trip_ = Duration::max();
+  TimePoint progress_time_ = TimePoint::min();  // Of the last acknowledgement in order.
   std::size_t next_index_ = 0;
   std::deque<Transmission> unacknowledged_;  // The oldest first.
   Duration retransmission_timeout_ = 20ms;
