@@ -8,6 +8,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kReadTimeout = 500ms;
+constexpr std::size_t kMinRetryPageSize = 64;
 // The replicas of an aborted match end at different ticks. For this long after the abort, a read
 // waits for the copies of all of them. The wall clock only bounds a delay here.
 constexpr Duration kAbortedCopyWait = 3s;
@@ -110,6 +111,18 @@ void read_copy(WorkerContext& context, const ArchiveCopy& copy, const ControlReq
       });
 }
 
+// The loss of one datagram loses a whole page, so each further attempt asks for half as many
+// events.
+ControlRequest shrink_page(ControlRequest request, std::size_t attempt_index) {
+  if (auto* const events = std::get_if<ReadEventsRequest>(&request)) {
+    for (std::size_t index = 1; index < attempt_index && events->limit > kMinRetryPageSize;
+         ++index) {
+      events->limit /= 2;
+    }
+  }
+  return request;
+}
+
 // The replicas of an aborted match learned different saved ticks. Passes the result with the
 // highest, or an error if no copy answers.
 void read_aborted_result(WorkerContext& context, const std::vector<ArchiveCopy>& copies,
@@ -166,7 +179,8 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
   if (config.phase == MatchPhase::kAborted && std::holds_alternative<GetResultRequest>(request)) {
     read_aborted_result(context, copies, request, complete);
   } else {
-    read_copy(context, copies[attempt_index % copies.size()], request, complete);
+    read_copy(context, copies[attempt_index % copies.size()], shrink_page(request, attempt_index),
+              complete);
   }
 }
 
