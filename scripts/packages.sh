@@ -4,7 +4,7 @@
 # shellcheck disable=SC2034
 BUILD_PACKAGES=(
   fonts-dejavu-core libsdl2-dev libsdl2-ttf-dev
-  ccache cmake etcd-server g++ mold ninja-build pkg-config
+  ccache cmake dpkg-dev etcd-server file g++ make mold ninja-build pkg-config
   libcivetweb-dev libcli11-dev libmicrohttpd-dev libcurl4-openssl-dev libfmt-dev
   libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev robin-map-dev zlib1g-dev
@@ -22,7 +22,7 @@ TEST_PACKAGES=(
   openssl prometheus python3-jsonschema
   shellcheck
   xauth xdotool xvfb
-  dpkg-dev file g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime
+  g++-mingw-w64-x86-64-posix jq mono-mcs mono-runtime
   g++-aarch64-linux-gnu qemu-user wine wine64
 )
 
