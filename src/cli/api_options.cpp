@@ -36,9 +36,11 @@ void add_api_access_options(CLI::App& command, ApiAccess& access) {
 Result<ApiClientOptions> load_api_client_options(const ApiAccess& access) {
   Result<ApiCredentials> credentials = load_api_credentials(access.key_directory);
   if (!credentials.is_ok()) {
+    const bool is_default = access.key_directory == ApiAccess().key_directory;
     return make_error(StatusCode::kInvalidArgument,
-                      "{}; check --key-directory or TICKWIRE_KEY_DIRECTORY",
-                      credentials.get_status().get_message());
+                      "{}; check --key-directory or TICKWIRE_KEY_DIRECTORY{}",
+                      credentials.get_status().get_message(),
+                      is_default ? ", or start `node --standalone` in this directory" : "");
   }
   return ApiClientOptions{.credentials = std::move(*credentials), .ca_file = access.ca_file};
 }

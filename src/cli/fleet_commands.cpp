@@ -70,8 +70,8 @@ void add_fleet_commands(CommandLine& command_line) {
                      : print_fleet_status(api, prints_json);
   };
   add_api_command(command_line, command_line.get_root(), "status",
-                  "Show the workers of the fleet, or one match", print_status)
-      .add_option("match_id", *match_id, "Show this match instead of the fleet");
+                  "Show the workers of the cluster, or one match", print_status)
+      .add_option("match_id", *match_id, "Show this match instead of the workers");
   add_mode_command(command_line, "cordon",
                    "Make the node at --api-url take no new matches, and exit after its last");
   add_mode_command(command_line, "drain",

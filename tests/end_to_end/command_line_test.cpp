@@ -149,6 +149,8 @@ TEST_F(CommandLineTest, BadInputExitsWith2AndNamesTheCause) {
   EXPECT_THAT(run_line("cluster up --nodes=0"), exits_with(2, "--nodes"));
   EXPECT_THAT(run_line("match create m --set x"), exits_with(2, "NAME=VALUE"));
   EXPECT_THAT(run_line("status --key-directory", {get_path()}), exits_with(2, "has no credential"));
+  EXPECT_THAT(run_command({"env", "-C", get_path(), kTestServer, "status"}),
+              exits_with(2, "start `node --standalone` in this directory"));
   EXPECT_THAT(run_line("keys list", {get_path()}), exits_with(2, "keys generate"));
 }
 
@@ -184,6 +186,19 @@ TEST_F(CommandLineTest, DoctorPassesOnALocalClusterAndFailsWithoutEtcd) {
 
   cluster->signal_etcd_member(0, SIGKILL);
   EXPECT_THAT(run_line("doctor", settings), exits_with(1, "etcd_health"));
+}
+
+TEST_F(CommandLineTest, DoctorChecksTheBindAddresses) {
+  start_cluster({.node_count = 1});
+  const std::vector<std::string> settings{"--etcd-endpoints", cluster->get_etcd_endpoints()[0],
+                                          "--key-directory",  cluster->get_key_directory(),
+                                          "--data-directory", get_path()};
+
+  EXPECT_THAT(run_line("doctor --peer-bind=203.0.113.10:7500", settings),
+              exits_with(1, "peer.bind is 203.0.113.10:7500, but must be an address of this"));
+  EXPECT_THAT(
+      run_line("doctor --client-bind=0.0.0.0:7000 --client-advertise=203.0.113.10:7000", settings),
+      exits_with(0, "nodes on other machines cannot reach this one"));
 }
 
 TEST_F(CommandLineTest, DoctorRefusesEndpointsOfSeparateEtcdClusters) {

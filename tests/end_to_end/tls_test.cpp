@@ -83,6 +83,23 @@ TEST_F(TlsTest, NodeListsItsRecordInEtcdOverHttpsAndRefusesPlainHttp) {
               exits_with(0, "the election timeout is 500 ms"));
 }
 
+TEST_F(TlsTest, DoctorRefusesTheKeyOfAnotherCertificate) {
+  EXPECT_THAT(run_command({kTestServer, "doctor", "--config", get_path("node.toml"),
+                           "--api-key-file", get_path("client.key")}),
+              exits_with(1, "not a matching pair"));
+}
+
+TEST_F(TlsTest, ConnectionErrorsNameTheSchemeAndTheCaFile) {
+  start_node();
+  const auto fetch_error = [](const std::string& url, const std::string& ca_file) {
+    return HttpClient({ca_file}).call({.url = url}).transport_status.get_message();
+  };
+
+  EXPECT_THAT(fetch_error("http" + api_url.substr(5), ""), testing::HasSubstr("with https://"));
+  EXPECT_THAT(fetch_error(api_url, ""), testing::HasSubstr("no CA file is set"));
+  EXPECT_THAT(fetch_error(api_url, get_path("other-ca.pem")), testing::HasSubstr("other-ca.pem"));
+}
+
 TEST_F(TlsTest, ReloadTakesARenewedCertificateAndSurvivesABrokenOne) {
   start_node();
   write_file("api.pem", "not a certificate");

@@ -116,6 +116,12 @@ TEST_F(ApiTest, EachRoleIsRefusedTheOtherRolesOperations) {
   expect_refusal(send("POST", "/v1/matches/m/tokens"), 403, "issuer.credentials");
 }
 
+TEST_F(ApiTest, RefusalDistinguishesMissingUnknownAndOtherRolesCredentials) {
+  expect_refusal(send("GET", "/v1/matches", "", {}), 401, "has no credential");
+  expect_refusal(send("GET", "/v1/matches", "", {"Authorization: Bearer x"}), 401, "does not know");
+  expect_refusal(send("POST", "/v1/matches/m/tokens"), 403, "the other role");
+}
+
 TEST_F(ApiTest, OldCredentialWorksUntilItIsRetired) {
   router.add_route("GET", "/test", ApiRole::kAdmin, [] { return HttpResponse(); });
   EXPECT_EQ(send("GET", "/test", "", {"authorization: bearer old"}).status_code, 200);

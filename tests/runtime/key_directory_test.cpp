@@ -51,6 +51,16 @@ TEST_F(KeyDirectoryTest, ReadsCredentialsWithByteOrderMarkCrlfAndComments) {
   EXPECT_FALSE(credentials.accepts_credential(ApiRole::kAdmin, ""));
 }
 
+TEST_F(KeyDirectoryTest, SuggestsNewKeysOnlyIfTheFileIsMissing) {
+  const auto load_message = [&] { return load_keyring(get_path()).get_status().get_message(); };
+  EXPECT_THAT(load_message(), testing::HasSubstr("keys generate"));
+
+  // Unlike a file without permissions, a directory is also unreadable for root.
+  std::filesystem::create_directory(get_path("cluster.keys"));
+  EXPECT_THAT(load_message(), testing::HasSubstr("cannot read"));
+  EXPECT_THAT(load_message(), testing::Not(testing::HasSubstr("keys generate")));
+}
+
 TEST_F(KeyDirectoryTest, RefusesMissingShortAndSharedCredentials) {
   const auto load = [&] { return load_api_credentials(get_path()).get_status(); };
   EXPECT_THAT(load(), is_error(StatusCode::kInvalidArgument, "has no credential"));

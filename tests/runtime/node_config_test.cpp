@@ -87,7 +87,7 @@ TEST_F(NodeConfigTest, PlaintextApiOnAnotherAddressNeedsConsent) {
 
 TEST_F(NodeConfigTest, RefusesSettingsThatContradictEachOther) {
   const std::string text = "standalone = true\nkey_directory = 'k'";
-  expect_error("", "exactly one of etcd.endpoints and standalone");
+  expect_error("", "exactly one of etcd.endpoints and standalone is required; pass --config");
   expect_error(text, "exactly one of", {{"etcd.endpoints", "http://127.0.0.1:1"}});
   expect_error(text, "client.advertise must be an address that", {{"client.bind", "[::]:7000"}});
   expect_error(text, "need 2 ports", {{"peer.bind", "127.0.0.1:65535"}, {"threads", "2"}});

@@ -92,8 +92,11 @@ Result<Keyring> load_keyring(const std::filesystem::path& directory) {
   const std::filesystem::path path = get_keyring_path(directory);
   const Result<std::string> content = read_file(path);
   if (!content.is_ok()) {
-    return make_error(StatusCode::kInvalidArgument, "{}; `keys generate` creates a key directory",
-                      content.get_status().get_message());
+    // New keys would disconnect a node whose keys are only unreadable from its cluster.
+    std::error_code error;
+    const bool is_missing = !std::filesystem::exists(path, error) && !error;
+    return make_error(StatusCode::kInvalidArgument, "{}{}", content.get_status().get_message(),
+                      is_missing ? "; `keys generate` creates a key directory" : "");
   }
   Result<Keyring> keyring = Keyring::parse(*content);
   if (!keyring.is_ok()) {

@@ -102,11 +102,17 @@ std::optional<HttpResponse> ApiRouter::find_refusal(const Route& route,
   if (route.role && !credentials_.accepts_credential(*route.role, credential)) {
     const bool has_other_role = credentials_.accepts_credential(ApiRole::kAdmin, credential) ||
                                 credentials_.accepts_credential(ApiRole::kIssuer, credential);
+    std::string_view cause = "the request has no credential";
+    if (!credential.empty()) {
+      cause = has_other_role ? "the credential belongs to the other role"
+                             : "this node does not know the credential";
+    }
     return make_error_response(
-        make_error(StatusCode::kUnauthenticated,
-                   "this operation requires the header \"Authorization: Bearer CREDENTIAL\" with "
-                   "a line of {}.credentials",
-                   to_string(*route.role)),
+        make_error(
+            StatusCode::kUnauthenticated,
+            "{}; this operation requires the header \"Authorization: Bearer CREDENTIAL\" with "
+            "a line of {}.credentials",
+            cause, to_string(*route.role)),
         has_other_role ? 403 : 401);
   }
   if (request.is_body_too_large) {

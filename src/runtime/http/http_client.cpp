@@ -41,6 +41,18 @@ Status make_call_error(const HttpCall& call, std::string_view cause) {
   return make_error(StatusCode::kUnavailable, "{} {} failed: {}", call.method, call.url, cause);
 }
 
+// Returns what libcurl's message for `curl_code` omits, or "".
+std::string format_error_hint(int curl_code, const HttpCall& call, const TlsClientOptions& tls) {
+  if (curl_code == CURLE_GOT_NOTHING && call.url.starts_with("http://")) {
+    return "; if the server uses TLS, the URL must start with https://";
+  }
+  if (curl_code == CURLE_PEER_FAILED_VERIFICATION) {
+    return tls.ca_file.empty() ? "; no CA file is set, so the system's authorities were used"
+                               : "; the CA file is " + tls.ca_file;
+  }
+  return {};
+}
+
 int limit_unacknowledged_time(void* /*context*/, curl_socket_t socket, curlsocktype /*type*/) {
   setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kMaxUnacknowledgedTimeMs,
              sizeof kMaxUnacknowledgedTimeMs);
@@ -257,10 +269,11 @@ void HttpClient::finish_transfer(void* handle, int curl_code) {
     long sent_bytes = 0;
     curl_easy_getinfo(handle, CURLINFO_REQUEST_SIZE, &sent_bytes);
     reply.was_sent = curl_code != CURLE_COULDNT_CONNECT || sent_bytes > 0;
+    const char* const cause = transfer->error_text[0] != 0
+                                  ? transfer->error_text.data()
+                                  : curl_easy_strerror(static_cast<CURLcode>(curl_code));
     reply.transport_status =
-        make_call_error(transfer->call, transfer->error_text[0] != 0
-                                            ? transfer->error_text.data()
-                                            : curl_easy_strerror(static_cast<CURLcode>(curl_code)));
+        make_call_error(transfer->call, cause + format_error_hint(curl_code, transfer->call, tls_));
   }
   curl_multi_remove_handle(multi_handle_, handle);
   transfer->callback(std::move(reply));

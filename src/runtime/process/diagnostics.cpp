@@ -12,6 +12,7 @@
 #include "runtime/etcd/etcd_protocol.h"
 #include "runtime/network/udp_socket.h"
 #include "runtime/network/xdp/xdp_channel.h"
+#include "runtime/process/api_server_options.h"
 #include "runtime/system/cpu_affinity.h"
 #include "transport/gcm_cipher.h"
 
@@ -60,6 +61,46 @@ Finding check_keys(const std::filesystem::path& directory) {
   }
   return {Severity::kOk, "keys",
           fmt::format("the current key id is {}", keyring->get_current_id())};
+}
+
+// Binds port 0, because a running node has the configured ports.
+Finding check_addresses(const NodeConfig& config) {
+  for (const auto& [key, address] : {std::pair("client.bind", config.client.bind_address),
+                                     std::pair("peer.bind", config.peer.bind_address),
+                                     std::pair("api.bind", config.api_address)}) {
+    Address probe_address = address;
+    probe_address.port = 0;
+    if (const Result<UdpSocket> socket = UdpSocket::open(probe_address); !socket.is_ok()) {
+      return {Severity::kError, "addresses",
+              fmt::format("{} is {}, but must be an address of this machine: {}", key,
+                          to_string(address), socket.get_status().get_message())};
+    }
+  }
+  if (!config.is_standalone && config.peer.bind_address.is_loopback() &&
+      !config.client.bind_address.is_loopback()) {
+    return {Severity::kWarning, "addresses",
+            fmt::format("peer.bind is {}, so nodes on other machines cannot reach this one",
+                        to_string(config.peer.bind_address))};
+  }
+  return {Severity::kOk, "addresses",
+          "client.bind, peer.bind and api.bind are addresses of this machine"};
+}
+
+// Starts a server on a free loopback port, which validates the certificate as the node's would.
+Status validate_api_certificate(const NodeConfig& config) {
+  Result<HttpServerOptions> options = load_api_server_options(config);
+  TICKWIRE_RETURN_IF_ERROR(options);
+  options->bind_address = make_loopback_address(0);
+  const Result<std::unique_ptr<HttpServer>> server = HttpServer::bind(std::move(*options));
+  TICKWIRE_RETURN_IF_ERROR(server);
+  return (*server)->start([](const HttpRequest&, const HttpResponder&) {});
+}
+
+Finding check_api_certificate(const NodeConfig& config) {
+  const Status status = validate_api_certificate(config);
+  return status.is_ok() ? Finding{Severity::kOk, "api_certificate",
+                                  "api.certificate_file matches api.key_file"}
+                        : make_finding("api_certificate", status);
 }
 
 Finding check_socket_buffer(const UdpSocket& socket, int option, std::string_view limit_name) {
@@ -175,6 +216,10 @@ std::vector<Finding> diagnose_node(const NodeConfig& config) {
   if (!config.key_directory.empty()) {
     findings.push_back(check_keys(config.key_directory));
   }
+  if (!config.api_certificate_file.empty()) {
+    findings.push_back(check_api_certificate(config));
+  }
+  findings.push_back(check_addresses(config));
   if (const Result<UdpSocket> socket = UdpSocket::open(make_loopback_address(0)); socket.is_ok()) {
     findings.push_back(check_socket_buffer(*socket, SO_RCVBUF, "net.core.rmem_max"));
     findings.push_back(check_socket_buffer(*socket, SO_SNDBUF, "net.core.wmem_max"));

@@ -22,8 +22,8 @@ struct Finding {
 // Reads each member's state and flags. Blocks for at most 1 s per request.
 std::vector<Finding> diagnose_etcd(const EtcdOptions& options);
 
-// Checks etcd, the keys, socket buffers, UDP GSO, the cores and the data directory's fsync. Changes
-// nothing that a running node uses.
+// Checks etcd, the keys, the API's certificate, the addresses, socket buffers, UDP GSO, the cores
+// and the data directory's fsync. Changes nothing that a running node uses.
 std::vector<Finding> diagnose_node(const NodeConfig& config);
 
 }  // namespace tickwire

@@ -160,7 +160,9 @@ Status validate_security(const NodeConfig& config) {
 
 Status validate_etcd_options(const NodeConfig& config) {
   if (config.is_standalone != config.etcd.endpoints.empty()) {
-    return make_config_error("exactly one of etcd.endpoints and standalone is required");
+    return make_config_error(
+        "exactly one of etcd.endpoints and standalone is required{}",
+        config.is_standalone ? "" : "; pass --config FILE, or --standalone for development");
   }
   const TlsClientOptions& tls = config.etcd.tls;
   for (const std::string& path : {tls.ca_file, tls.certificate_file, tls.key_file}) {

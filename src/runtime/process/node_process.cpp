@@ -8,6 +8,7 @@
 #include "runtime/http/api_router.h"
 #include "runtime/http/pending_responses.h"
 #include "runtime/network/xdp/xdp_channel.h"
+#include "runtime/process/api_server_options.h"
 #include "runtime/process/node_monitor.h"
 #include "runtime/process/worker_thread.h"
 #include "runtime/system/heap_maintainer.h"
@@ -75,23 +76,6 @@ Result<std::unique_ptr<DatagramChannel>> open_client_channel(
     return open_xdp_channel(program, worker_index, std::move(socket));
   }
   return {std::make_unique<SocketChannel>(std::move(socket))};
-}
-
-Result<HttpServerOptions> load_server_options(const NodeConfig& config) {
-  HttpServerOptions options{.bind_address = config.api_address,
-                            .shutdown_response = make_error_response(
-                                {StatusCode::kUnavailable, "the node's API is shutting down"})};
-  if (!config.api_certificate_file.empty()) {
-    const Result<std::string> certificate = read_file(config.api_certificate_file);
-    TICKWIRE_RETURN_IF_ERROR(certificate);
-    const Result<std::string> key = read_file(config.api_key_file);
-    TICKWIRE_RETURN_IF_ERROR(key);
-    if (certificate->empty() || key->empty()) {
-      return Status(StatusCode::kInvalidArgument, "api.certificate_file or api.key_file is empty");
-    }
-    options.tls = {*certificate, *key};
-  }
-  return options;
 }
 
 // Appends etcd's state to a kUnavailable error, because a worker sees only a timeout.
@@ -183,7 +167,7 @@ Status NodeProcess::start() {
   }
   TICKWIRE_RETURN_IF_ERROR(load_keys());
   TICKWIRE_RETURN_IF_ERROR(start_fault_injection());
-  Result<HttpServerOptions> server_options = load_server_options(config_);
+  Result<HttpServerOptions> server_options = load_api_server_options(config_);
   TICKWIRE_RETURN_IF_ERROR(server_options);
   // Every address is bound before a worker registers, so that a node that cannot start leaves
   // nothing in etcd.
@@ -400,7 +384,7 @@ Status NodeProcess::reload_secrets() {
     worker->post_task(
         [keyring = keyring_](Worker& target, TimePoint now) { target.set_keyring(keyring, now); });
   }
-  const Result<HttpServerOptions> options = load_server_options(config_);
+  const Result<HttpServerOptions> options = load_api_server_options(config_);
   TICKWIRE_RETURN_IF_ERROR(options);
   return server_->replace_certificate(options->tls);
 }
