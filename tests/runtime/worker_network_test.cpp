@@ -104,6 +104,16 @@ TEST_F(WorkerNetworkTest, ClientDatagramWakesAnIdleWorker) {
   EXPECT_FALSE(readiness.has_peer_input);
 }
 
+TEST_F(WorkerNetworkTest, DeferredClientDatagramIsReadAfterTheWait) {
+  send_datagrams(client_address, 1);
+  const TimePoint wait_time = read_monotonic_clock();
+  const auto readiness = network->wait_for_input(wait_time, wait_time + 5 * kClientPollInterval,
+                                                 wakeup, /*defers_client_input=*/true);
+
+  EXPECT_TRUE(readiness.has_client_input);
+  EXPECT_GE(read_monotonic_clock() - wait_time, 5 * kClientPollInterval);
+}
+
 TEST_F(WorkerNetworkTest, ClientDatagramWaitsForThePollIntervalWhileOthersArrive) {
   send_datagrams(client_address, 1);
   ASSERT_EQ(count_client_input(1, start_time), 1);

@@ -534,6 +534,11 @@ bool HostedMatch::is_primary() const {
          replica_.get_role() == ReplicaRole::kCreating;
 }
 
+bool HostedMatch::is_standby_with_all_clients() const {
+  return runner_ && replica_.get_role() == ReplicaRole::kStandby &&
+         !runner_->get_sessions().is_missing_clients(context_.get_now());
+}
+
 bool HostedMatch::is_active() const {
   return replica_.get_role() != ReplicaRole::kFinished &&
          replica_.get_role() != ReplicaRole::kDiscarded;

@@ -95,6 +95,7 @@ class HostedMatch final : private ReplicaHost {
   }
   // True for a primary, and while the match is being created.
   [[nodiscard]] bool is_primary() const;
+  [[nodiscard]] bool is_standby_with_all_clients() const;
   // False once the match is over or goes on without this replica.
   [[nodiscard]] bool is_active() const;
   // True if this replica runs the game. A standby on state frames does not.

@@ -1,4 +1,4 @@
-// When a worker asks for the fsync of its urgent journal records.
+// When a worker asks for the fsync of its journal records.
 #pragma once
 
 #include <algorithm>
@@ -15,13 +15,18 @@ class CommitPacer {
   void set_highly_loaded(bool is_highly_loaded) {
     spacing_ = is_highly_loaded ? kHighLoadSpacing : kSpacing;
   }
-  void request_commit() { is_requested_ = true; }
+  // An urgent record requests a commit. So does a backlog that would delay the next urgent one.
+  void add_record(std::size_t byte_count, bool is_urgent) {
+    backlog_bytes_ += byte_count;
+    is_requested_ |= is_urgent || backlog_bytes_ >= kMaxBacklogBytes;
+  }
 
   // Returns true if the requested commit is to start now.
   bool poll_commit(TimePoint now) {
     if (now < get_next_deadline()) {
       return false;
     }
+    backlog_bytes_ = 0;
     is_requested_ = false;
     theoretical_arrival_time_ = std::max(theoretical_arrival_time_, now - kMaxCredit) + spacing_;
     return true;
@@ -34,9 +39,11 @@ class CommitPacer {
   static constexpr Duration kSpacing = 4ms;
   static constexpr Duration kHighLoadSpacing = 12ms;
   static constexpr Duration kMaxCredit = 12ms;
+  static constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 10;
 
   Duration spacing_ = kSpacing;
   TimePoint theoretical_arrival_time_;
+  std::size_t backlog_bytes_ = 0;  // Since the last commit that this worker started.
   bool is_requested_ = false;
 };
 

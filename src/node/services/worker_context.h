@@ -41,9 +41,7 @@ struct WorkerContext {
   // record is durable.
   std::uint64_t append_journal_record(ByteSpan record, bool is_urgent) {
     io.append_journal_record(record, is_urgent);
-    if (is_urgent) {
-      commit_pacer.request_commit();
-    }
+    commit_pacer.add_record(record.size(), is_urgent);
     return ++journal_record_count;
   }
 

@@ -10,7 +10,9 @@
 
 namespace tickwire {
 
-inline constexpr Duration kBackgroundCommitInterval = 100ms;
+// Records that nothing waits for are committed with the next urgent one, or after this time.
+inline constexpr Duration kBackgroundCommitInterval = 500ms;
+inline constexpr Duration kCommitRetryInterval = 100ms;
 
 // Units of work for which the simulator charges virtual time. It charges datagrams at the sinks.
 enum class WorkKind : std::uint8_t {

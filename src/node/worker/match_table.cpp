@@ -18,6 +18,8 @@ constexpr double kSlowMachineScore = 100;
 constexpr Duration kCalibrationTimeout = 1500ms;
 // A task that has waited for this and one tick of another match runs before pending encodes.
 constexpr Duration kMaxTaskLateness = 2ms;
+// A due load update waits this long for a tick or a frame to wake the worker.
+constexpr Duration kLoadUpdateSlack = 20ms;
 // A replica that is behind simulates for this long before another takes its turn. Only its first
 // tick then misses the cache, so a worker's throughput rises with its backlog. A slice also ends
 // after the ticks between two snapshots at the minimum rate, or a round of all slices would take
@@ -167,6 +169,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
                                     [this] { return capacity_.get_takeover_rank(); }));
   match.set_snapshot_rate_limit(capacity_.get_plan().snapshot_rate_limit);
   match.set_seeder_machine(replica.primary_machine);
+  has_all_clients_ = false;
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + CostModel::kUpdateInterval);
   if (replica.is_primary) {
@@ -264,6 +267,9 @@ void MatchTable::update_load() {
     retry();
   }
   update_traffic();
+  has_all_clients_ = !matches_.empty() && std::ranges::all_of(matches_, [](const auto& match) {
+    return match->is_standby_with_all_clients();
+  });
   if (std::erase_if(matches_, [](const auto& match) { return match->is_done(); }) > 0) {
     referral_end_time_ = context_.get_now() + kReferralPeriod;
   }
@@ -336,11 +342,20 @@ void MatchTable::finish_task_measurement() {
 TimePoint MatchTable::get_next_deadline() const {
   // The driver must call again before it waits, or the wait would count as the task's cost.
   TimePoint deadline = unmeasured_work_ ? task_start_time_ : next_load_update_time_;
+  if (deadline > context_.get_now() && deadline != kNever) {
+    deadline += kLoadUpdateSlack;
+  }
   deadline = std::min(deadline, capacity_.get_prober().get_next_round_time());
   for (const auto& match : matches_) {
     deadline = std::min(deadline, match->get_next_task().due_time);
   }
   return deadline;
+}
+
+bool MatchTable::can_defer_client_input() const {
+  return has_all_clients_ && std::ranges::all_of(matches_, [](const auto& match) {
+           return match->get_replica().get_role() == ReplicaRole::kStandby;
+         });
 }
 
 bool MatchTable::is_tick_due(TimePoint now) const {

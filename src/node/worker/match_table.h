@@ -24,6 +24,7 @@ class MatchTable {
   bool run_next_task();
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool is_tick_due(TimePoint now) const;
+  [[nodiscard]] bool can_defer_client_input() const;
   // Call at the start of every call into the worker: the time since the last task began is its
   // cost, which includes sending its output.
   void finish_task_measurement();
@@ -70,6 +71,7 @@ class MatchTable {
   HostingPolicy policy_ = HostingPolicy::kAll;
   std::vector<std::function<void()>> calibration_waiters_;  // Called after the next update.
   TimePoint next_load_update_time_ = kNever;
+  bool has_all_clients_ = false;  // At the last update, no replica awaited a client's handshake.
   TimePoint referral_end_time_ = TimePoint::min();
   std::optional<TaskWork> unmeasured_work_;
   // Consecutive ticks or frames of one replica, which keep the priority of the first.

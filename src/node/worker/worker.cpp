@@ -264,6 +264,10 @@ TimePoint Worker::get_next_deadline() const {
 
 bool Worker::is_tick_due(TimePoint now) const { return implementation_->matches.is_tick_due(now); }
 
+bool Worker::can_defer_client_input() const {
+  return implementation_->matches.can_defer_client_input();
+}
+
 void Worker::record_busy_time(Duration duration, Duration client_input_time) {
   CostModel& costs = implementation_->matches.get_cost_model();
   costs.record_busy_time(duration);

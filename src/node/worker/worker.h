@@ -39,6 +39,9 @@ class Worker {
   bool run_next_task(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] bool is_tick_due(TimePoint now) const;
+  // True if client datagrams can wait until something else wakes the driver. The worker then has
+  // only standbys, which all their clients have reached, and every frame wakes it.
+  [[nodiscard]] bool can_defer_client_input() const;
   // Reports time that the driver spent not waiting. It is the measure of the worker's load.
   // `client_input_time` is the part of it in which client datagrams were read and handled.
   void record_busy_time(Duration duration, Duration client_input_time);

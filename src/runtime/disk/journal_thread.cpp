@@ -43,7 +43,7 @@ void JournalThread::run_loop() {
     const Scope scope = is_check_due ? Scope::kAllSegments : Scope::kLastSegment;
     // Each attempt after a failure starts a segment, so urgent records must not hasten it.
     if (has_work && !commit_records(scope).is_ok() && !is_last_commit) {
-      std::this_thread::sleep_for(kBackgroundCommitInterval);
+      std::this_thread::sleep_for(kCommitRetryInterval);
       wakeup_.notify();
     }
   }

@@ -49,8 +49,10 @@ TrafficCounters WorkerNetwork::get_peer_traffic() const {
 }
 
 WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint deadline,
-                                                       const WakeupEvent& wakeup) {
-  const bool is_polling_clients = now < last_client_input_time_ + kClientPollInterval;
+                                                       const WakeupEvent& wakeup,
+                                                       bool defers_client_input) {
+  const bool is_polling_clients =
+      defers_client_input || now < last_client_input_time_ + kClientPollInterval;
   const TimePoint client_poll_time =
       is_polling_clients ? last_client_poll_time_ + kClientPollInterval : kNever;
   const TimePoint release_time = peer_filter_ ? peer_filter_->get_release_time() : kNever;
@@ -59,7 +61,8 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
                                  {wakeup.get_descriptor(), POLLIN},
                                  {client_descriptors[0], POLLIN},
                                  {client_descriptors[1], POLLIN}}};
-  const timespec timeout = to_timespec(std::min({deadline, client_poll_time, release_time}) - now);
+  const timespec timeout = to_timespec(
+      std::min({deadline, defers_client_input ? kNever : client_poll_time, release_time}) - now);
   ppoll(entries.data(), entries.size() - (is_polling_clients ? client_descriptors.size() : 0),
         &timeout, nullptr);
   if (entries[1].revents != 0) {

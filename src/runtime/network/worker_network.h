@@ -38,8 +38,10 @@ class WorkerNetwork {
     bool has_peer_input = true;
     bool has_client_input = true;
   };
-  // Waits for input, for `deadline`, or for a notification of `wakeup`, which it consumes.
-  Readiness wait_for_input(TimePoint now, TimePoint deadline, const WakeupEvent& wakeup);
+  // Waits for input, for `deadline`, or for a notification of `wakeup`, which it consumes. If
+  // `defers_client_input`, client datagrams do not end the wait.
+  Readiness wait_for_input(TimePoint now, TimePoint deadline, const WakeupEvent& wakeup,
+                           bool defers_client_input = false);
 
   [[nodiscard]] TrafficCounters get_client_traffic() const;
   [[nodiscard]] TrafficCounters get_peer_traffic() const;

@@ -14,6 +14,8 @@ constexpr Duration kMaxValidBusyTime = 50ms;
 constexpr Duration kCrashFlushTime = 30ms;
 // After a level load has crashed, its worker has this long to fail the creation.
 constexpr Duration kLoadCrashReportTime = 300ms;
+// A worker that is awake this long before its next report is due saves the wake-up for it.
+constexpr Duration kReportLead = 20ms;
 
 std::atomic<bool> is_process_crashing = false;
 
@@ -174,9 +176,9 @@ void WorkerThread::run_loop(WorkerOptions options) {
     readiness = {.has_peer_input = false, .has_client_input = false};
     if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now) {
       watchdog_->stop_timer();
-      readiness =
-          network_.wait_for_input(now, std::min(deadline, report_.time + kWorkerReportInterval),
-                                  services_.journal.get_worker_wakeup());
+      readiness = network_.wait_for_input(
+          now, std::min(deadline, report_.time + kWorkerReportInterval),
+          services_.journal.get_worker_wakeup(), worker_->can_defer_client_input());
       ++report_.wakeup_count;
       start_time = read_monotonic_clock();
     }
@@ -259,7 +261,7 @@ void WorkerThread::publish_state(TimePoint now) {
   WorkerState state = worker_->is_ready() ? WorkerState::kReady : WorkerState::kNotReady;
   state = worker_->is_stopped() ? WorkerState::kStopped : state;
   const bool is_urgent = std::exchange(has_urgent_event_, false) || state != state_;
-  if (is_urgent || now >= report_.time + kWorkerReportInterval) {
+  if (is_urgent || now >= report_.time + kWorkerReportInterval - kReportLead) {
     publish_report(now);
   }
   if (is_urgent) {

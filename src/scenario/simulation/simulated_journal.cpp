@@ -128,7 +128,7 @@ void SimulatedJournal::finish_commit() {
   const bool is_durable = write_to_disk().is_ok();
   const bool is_healthy = writer_->is_healthy();
   if (!is_healthy) {
-    commit_start_time_ = queue_.get_time() + kBackgroundCommitInterval;
+    commit_start_time_ = queue_.get_time() + kCommitRetryInterval;
   }
   for (std::size_t index = 0; index < progress_.size(); ++index) {
     JournalProgress& progress = progress_[index];

@@ -122,7 +122,9 @@ TimePoint SimulatedWorker::run_step(TimePoint now) {
 
 // As in the runtime, client datagrams wake a worker at most once per interval.
 TimePoint SimulatedWorker::get_client_poll_time(TimePoint arrival_time) const {
-  return std::max(arrival_time, cpu_time_ + kClientPollInterval);
+  return worker_->can_defer_client_input()
+             ? kNever
+             : std::max(arrival_time, cpu_time_ + kClientPollInterval);
 }
 
 void SimulatedWorker::deliver_arrivals(TimePoint now) {
