@@ -14,6 +14,9 @@ namespace {
 constexpr const char* kCursorKey = "sweep_cursor";
 constexpr std::size_t kPageSize = 64;
 constexpr Duration kMinPageInterval = 2s;
+// While one page has all records, every worker reads the same ones. A single worker must still
+// extend the ContinuityRecord in time.
+constexpr Duration kSinglePageInterval = 6s;
 // The fleet as a whole reads about one page in this time.
 constexpr Duration kFleetPageInterval = 100ms;
 constexpr Duration kProbeTimeout = 1s;
@@ -93,7 +96,8 @@ void MatchSweeper::sweep_page(const StoreEntry& cursor, const StoreResponse& pag
                            .priority = StorePriority::kBackground});
   }
   sweep_records(page.entries);
-  schedule_next_page(kMinPageInterval);
+  const bool has_all_records = page.is_answered && cursor.value.empty() && last_match_id.empty();
+  schedule_next_page(has_all_records ? kSinglePageInterval : kMinPageInterval);
 }
 
 void MatchSweeper::schedule_next_page(Duration min_interval) {
