@@ -321,9 +321,8 @@ TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsUnlessThePrimaryWasLostDuringAD
   }
 }
 
-TEST_F(DirectorTest, LevelLoadExcusesOnlyAStallOfItsOwnDuration) {
-  for (const auto& [load_time, deadline, failure_count] :
-       {std::tuple(100ms, 2s, 1), {3000ms, 2s, 0}, {3000ms, 5s, 1}}) {
+TEST_F(DirectorTest, LevelLoadExcusesNoStallAfterOneFailure) {
+  for (const auto& [load_time, deadline] : {std::pair(100ms, 2s), {3000ms, 2s}, {3000ms, 5s}}) {
     now = kStartTime;
     commands.clear();
     start_run(kKillPrimary, {"cluster.standby_count=1",
@@ -332,7 +331,7 @@ TEST_F(DirectorTest, LevelLoadExcusesOnlyAStallOfItsOwnDuration) {
     EXPECT_EQ(list_commands<ExpectResume>().back().interval.get_duration(), 2s + load_time);
     send_notice({.kind = Kind::kResumeMissed, .interval = {now - deadline, now}});
 
-    EXPECT_EQ(finish_run().failures.size(), failure_count) << load_time.count();
+    EXPECT_EQ(finish_run().failures.size(), 1) << load_time.count();
   }
 }
 
