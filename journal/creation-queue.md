@@ -37,4 +37,4 @@ The 2 s are a special case, so `ConfigChannel::refresh` was given a priority ins
 
 The medians of the last two rows are those of seeds 40 to 199. The difference in late resumes is small enough to be chance, but the priority
 gained nothing, and it needs the same test for a creation as the timer does. So the timer stays. Neither removes every late resume: with the timer,
-seeds 110, 119, 125 and 131 are among those that have one.
+seeds 110, 119, 125, 131 and 180 have one.

@@ -44,6 +44,20 @@ for arguments in scenario cluster bots check "node --enable-fault-injection"; do
   fi
 done
 
+# Only the development program can repeat the ticks of a match with injected faults.
+cat >"$directory/storm.toml" <<'END'
+duration_s = 2
+match = { player_count = 1 }
+world = { crate_count = 10 }
+fault = [{ at_s = 0.5, action = "event_storm", count = 10 }]
+END
+"$development" scenario sim "$directory/storm.toml" --history "$directory/storm"
+"$development" replay match-0 "$directory/storm/cluster"
+if "$production" replay match-0 "$directory/storm/cluster" 2>"$directory/error" ||
+  ! grep -q "links tickwire::server" "$directory/error"; then
+  fail "$production does not refuse a match with allows_fault_injection"
+fi
+
 "$development" cluster up --nodes 4 --node-executable "$production" \
   --directory "$directory/cluster" --json >"$directory/up.json" &
 cluster_pid=$!
