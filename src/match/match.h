@@ -44,10 +44,10 @@ class Match {
   // the game. Returns kDataLoss if the frame does not follow this state or the outputs differ,
   // which means that the replica has diverged; kInternal if the game throws.
   Status apply_frame(const Frame& frame);
-  // The same, but simulates either kind, so that the game stays current.
+  // As `apply_frame`, but simulates a state frame too, so that the game instance stays current.
   Status simulate_frame(const Frame& frame);
-  // After one of those two has failed, pass the failed frame and each later one, up to a
-  // FrameKind::kFullState. The match is then at that tick, with an outdated game.
+  // After `apply_frame` or `simulate_frame` has failed, pass the failed frame and each later one,
+  // up to a FrameKind::kFullState. The match is then at that tick, with an outdated game.
   Status recover_frame(const Frame& frame);
 
   // Calls Game::restore if the game is unused. The steps that simulate do that themselves. If
@@ -75,7 +75,7 @@ class Match {
   [[nodiscard]] Tick get_tick() const;
   // True unless the last step was an input frame.
   [[nodiscard]] bool uses_state_frames() const;
-  // These three are of the last frame. A checkpoint does not hold the first.
+  // These three describe the last frame. A checkpoint does not store `has_diverged`.
   [[nodiscard]] bool has_diverged() const;
   [[nodiscard]] Term get_term() const;
   [[nodiscard]] std::uint64_t get_state_hash() const;

@@ -15,7 +15,7 @@ inline constexpr Duration kUnreachableTimeout = 10s;
 // A replica lags if its simulation, or the fsync of an event, is behind by this time.
 inline constexpr Duration kMaxLag = 1s;
 
-// Notices that this replica did not run on time. Silence that it observes then is no evidence.
+// Detects that this replica did not run on time. A peer's silence during such a pause is ignored.
 class PauseDetector {
  public:
   explicit PauseDetector(Duration failure_timeout) : failure_timeout_(failure_timeout) {}

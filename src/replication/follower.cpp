@@ -3,11 +3,12 @@
 namespace tickwire::replication {
 namespace {
 
-// The unacknowledged bytes: this many, or the frames of this time if they are more.
+// The window of unacknowledged bytes: kMinWindowBytes, or the frames of kWindowTime if they are
+// larger.
 constexpr std::size_t kMinWindowBytes = std::size_t{64} << 10;
 constexpr Duration kWindowTime = 500ms;
-// One answer causes the repair of at most this many bytes, or of two frames. A longer burst
-// overruns the queues on the path, and if it is reordered, the replay window of the peer link.
+// One acknowledgement triggers the retransmission of at most this many bytes, or two frames. A
+// longer burst overflows the path's queues and, if reordered, the peer link's replay window.
 constexpr std::size_t kMinRepairBurstBytes = std::size_t{64} << 10;
 // Covers the other tasks that a standby's worker may run before it reads its socket.
 constexpr Duration kAckDelayAllowance = 3ms;
@@ -91,7 +92,8 @@ void Follower::send_probe(TimePoint now) {
 
 void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hints, bool is_last,
                                    TimePoint now) {
-  // A standby that took the game's tick for a delay of the path would start its schedule late.
+  // Without `send_delay`, a standby would count the game's tick as path delay, and start its
+  // schedule late after a takeover.
   const Duration send_delay = state_->host.measure_send_delay();
   const StreamMessage message{
       .term = term_,
@@ -133,8 +135,8 @@ void Follower::update(bool is_awaited, TimePoint now) {
   is_awaited_ = is_awaited;
   if (unanswered_since_ && now >= state_->pause_detector.get_grace_end() &&
       now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
-    // A replacement would not help a primary whose own link is full, and its seed would add to
-    // that.
+    // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
+    // standby's seed would lengthen the queue.
     is_silent_ =
         is_silent_ || now - *unanswered_since_ >= kMaxLag || !state_->host.has_local_queue();
   }
@@ -160,7 +162,8 @@ TimePoint Follower::get_next_deadline() const {
 TimePoint Follower::get_probe_time() const {
   Duration interval = state_->get_heartbeat_interval();
   if (phase_ != Phase::kStreaming) {
-    // A spare that is lost to a few dropped datagrams costs another load of the game.
+    // Probe faster while unanswered: losing a spare to a few dropped datagrams costs another game
+    // load.
     return send_time_ + (unanswered_since_ ? interval / 4 : interval);
   }
   if (is_awaited_ && !progress_.seal_time) {
@@ -236,7 +239,7 @@ void Follower::advance_stream(const AckMessage& ack, TimePoint now) {
   acknowledged_offset_ = std::max(acknowledged_offset_.value_or(0), ack.end_offset);
   sent_offset_ = std::max(sent_offset_, *acknowledged_offset_);
   if (ack.sequence == answered_sequence_) {
-    // The answer shows the outcome of the repairs that were sent up to its message.
+    // This acknowledgement reflects every repair that was sent up to `ack.sequence`.
     std::erase_if(pending_repairs_,
                   [&](const PendingRepair& repair) { return repair.sequence <= ack.sequence; });
     repeat_ranges(ack.missing_ranges, now);

@@ -24,7 +24,7 @@ class Follower {
   // A standby that already holds a prefix of the log.
   Follower(ReplicaState& state, ReplicaEndpoint endpoint);
 
-  // Starts from a seed instead, which is cut at the simulated tick once both games are loaded.
+  // Starts from a seed instead, which is captured at the simulated tick once both games are loaded.
   void start_seeding() { phase_ = Phase::kQuerying; }
   // Has the seed cut while the follower still loads its game, because the match is waiting for it.
   void skip_game_load() { skips_game_load_ = true; }
@@ -53,7 +53,7 @@ class Follower {
   [[nodiscard]] const FollowerProgress& get_progress() const { return progress_; }
   // True while it reports that it loads its game.
   [[nodiscard]] bool is_loading_game() const { return phase_ == Phase::kLoadingGame && !is_lost(); }
-  // False until its seed is cut. It needs no frame of the log until then.
+  // False until its seed is captured. It needs no frame of the log until then.
   [[nodiscard]] bool has_log_position() const { return phase_ >= Phase::kSeeding; }
   // The error with which its game failed to load.
   [[nodiscard]] const Status& get_load_status() const { return load_status_; }

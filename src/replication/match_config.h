@@ -21,8 +21,9 @@ inline constexpr std::string_view kMatchKeyRangeEnd = "matches0";
 
 inline constexpr const char* kMissingHistoryEndReason =
     "the primary is gone, and no standby has all of the match's events yet";
-// The end reasons of a record that was written from an archive file, and so lacks the other
-// members; and of a replica that has found the record of another match under its match's id.
+// kRestoredEndReason marks a record that was rebuilt from an archive file, and so lacks the other
+// members. kReplacedEndReason is the end reason of a replica that found another match's record
+// under its match id.
 inline constexpr const char* kRestoredEndReason =
     "the match's record was restored from a node's disk";
 inline constexpr const char* kReplacedEndReason =

@@ -11,7 +11,7 @@
 namespace tickwire::replication {
 
 // The peer link delivers a message of several datagrams whole or not at all. So a range of the log
-// that exceeds the first size travels in slices of the second, each of which fits one datagram.
+// above kMaxSliceBytes is sent in slices of kBulkSliceBytes, each of which fits one datagram.
 inline constexpr std::size_t kMaxSliceBytes = 4096;
 inline constexpr std::size_t kBulkSliceBytes = 1024;
 inline constexpr std::size_t kMaxMissingRangeCount = 100;
@@ -23,8 +23,8 @@ inline constexpr std::size_t kMaxSeedBytes = std::size_t{256} << 20;
 // From a primary: a slice of its log, which may be empty, and the heartbeat.
 struct StreamMessage {
   Term term = 0;  // 0 from a seeder that is not primary yet: only a heartbeat.
-  // From 1, for each receiver. 0 if another slice follows at once: it is then answered only if it
-  // completes a frame.
+  // Counts from 1 for each receiver. It is 0 if another slice follows at once; such a message is
+  // answered only if it completes a frame.
   std::uint64_t sequence = 0;
   LogOffset offset = 0;
   LogOffset sent_offset = 0;  // The end of all slices so far.
@@ -46,7 +46,7 @@ struct StandbyHealth {
   Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
   bool is_game_outdated = false;
   bool has_load_failed = false;  // The cause of `is_diverged`.
-  // See Replica::set_history_missing. The second means that it has been missing for long.
+  // See Replica::set_history_missing. `is_history_late` is set after kMaxHistoryWait.
   bool lacks_history = false;
   bool is_history_late = false;
   bool is_leaving = false;
@@ -101,7 +101,7 @@ struct SeedStatus {
 
   Phase phase = Phase::kLoadingGame;
   bool is_leaving = false;
-  Status load_status;  // The error of the game's load, after which the spare is useless.
+  Status load_status;  // If the game failed to load, the error. The spare is then unusable.
 
   TICKWIRE_FIELDS(phase, is_leaving, load_status)
 };

@@ -116,7 +116,7 @@ void Reconfiguration::update_spares(TimePoint now) {
     return;
   }
   // The match is fully protected while a standby is merely leaving or lagging. With one standby
-  // left it still plays, and busy workers must first serve the takeovers of the failed machine.
+  // left it still runs, and loaded workers must first serve the takeovers of the failed machine.
   const bool is_repair = lacks_followers(&Follower::is_promotable);
   const bool is_urgent = is_repair && (state_.rank.get_load() < kMinStaggeredRepairLoad ||
                                        std::ranges::none_of(followers_, &Follower::is_promotable));

@@ -13,8 +13,8 @@ class Reconfiguration {
   Reconfiguration(ReplicaState& state, FollowerSet& followers)
       : state_(state), followers_(followers) {}
 
-  // Searches for spares, dismisses useless ones, and proposes a better set of standbys if one
-  // exists and no proposal is pending.
+  // Searches for spares, removes unusable ones, and proposes a better set of standbys if one exists
+  // and no proposal is pending.
   void update(TimePoint now);
 
   // The standbys of the pending proposal, or of the one that waits for one of them to catch up.

@@ -68,10 +68,10 @@ class Replica {
   Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now);
   ~Replica();
 
-  // Makes this the first primary of a new match. Requires kEmpty. Reads
-  // `build`, `spec_hash` and `standby_count` of `config`. The match starts with fewer standbys, but
-  // at least one, if machines are missing; it is refused if they are only busy. Once the key's
-  // creation is submitted, the role stays kCreating for as long as the store is unavailable.
+  // Makes this the first primary of a new match. Requires kEmpty. Reads `build`, `spec_hash` and
+  // `standby_count` of `config`. If there are too few machines, the match starts with fewer
+  // standbys, but at least one; if they only lack capacity, it is refused. Once the key's creation
+  // is submitted, the role stays kCreating for as long as the store is unavailable.
   void create_match(const MatchConfig& config, TimePoint now);
   // If true, `create_match` places no standby before `finish_game_load`.
   void set_first_load(bool is_first_load);
@@ -124,14 +124,15 @@ class Replica {
   // As `set_diverged` on a standby, but it keeps its frames and asks the primary for one with the
   // full state. It can lead again after a `set_simulated_tick` with a later tick.
   void request_full_state(std::string_view detail, TimePoint now);
-  // Returns the latest tick at which a follower of this primary has done that, or 0 if none waits.
+  // Returns the latest tick at which a follower of this primary has called `request_full_state`, or
+  // 0 if none is waiting.
   [[nodiscard]] Tick get_diverged_tick() const;
   // Reports that the host must load the game before it can run a tick. Meanwhile a handover
   // avoids this replica, and a takeover prefers the other standby.
   void set_game_outdated(bool is_outdated);
-  // Reports whether the host still lacks events that precede its seed. Meanwhile it reports no
-  // durable tick, and the replica cannot lead and is listed only if the match has no other standby.
-  // Call it again after each part, because a replica that makes no progress is replaced.
+  // Reports whether the host still lacks events that precede its seed. While it does, the replica
+  // reports no durable tick, cannot lead, and is listed only if the match has no other standby.
+  // Call it again after each batch, because a replica that makes no progress is replaced.
   void set_history_missing(bool is_missing, TimePoint now);
 
   // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
@@ -140,8 +141,8 @@ class Replica {
   // Reports, on a standby, whether some of the match's clients have not reached it. A handover
   // that can wait does so until they have.
   void set_missing_clients(bool is_missing);
-  // Reports the rank of this worker. A handover prefers the standby with the lower one, and a busy
-  // primary delays the replacement of a standby.
+  // Reports the rank of this worker. A handover prefers the standby with the lower rank, and a
+  // loaded primary delays the replacement of a standby.
   void set_rank(StandbyRank rank);
   // Moves this replica's duties elsewhere, for a drain or a full disk: a primary hands over, and a
   // standby is replaced. Ends in kDiscarded, unless the match has no other standby and no other

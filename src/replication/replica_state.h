@@ -46,7 +46,7 @@ class ReplicaState {
   [[nodiscard]] Tick count_ticks(Duration duration) const {
     return duration * options.tick_rate / 1s;
   }
-  // Returns the size of the frames of `duration`, but at least `min_bytes`.
+  // Returns the size of the frames of `duration` at the recent mean size, but at least `min_bytes`.
   [[nodiscard]] std::size_t scale_byte_limit(std::size_t min_bytes, Duration duration) const {
     return std::max<std::size_t>(min_bytes, log.get_mean_frame_bytes() * count_ticks(duration));
   }

@@ -81,7 +81,7 @@ void RoleMachine::start_creation(const MatchConfig& config, TimePoint now) {
 void RoleMachine::finish_game_load(Status status, TimePoint now) {
   state_.has_loaded_game = status.is_ok();
   if (auto* const empty = std::get_if<Empty>(&role_)) {
-    // After an error the replica stays until its seeder has heard of it.
+    // After an error the replica stays alive, so that it can report the error to its seeder.
     empty->load_status = std::move(status);
     if (empty->seeder) {
       send_seed_status(empty->seeder->endpoint);
@@ -123,7 +123,7 @@ void RoleMachine::handle_store_result(const Result<StoredConfig>& stored, TimePo
     discard({StatusCode::kUnavailable, stored.get_status().get_message()}, now);
   } else if (stored.get_status().get_code() == StatusCode::kDataLoss && !is_final()) {
     if (!state_.store.is_key_missing()) {
-      // Revisions have been reused, so no later one can be trusted to be newer.
+      // The key's revision has gone back, so revision numbers no longer order configurations.
       state_.host.report_event(ReplicaEventKind::kRecordLost, stored.get_status().get_message());
       finish_without_record(kLostRecordEndReason, now);
     } else if (!record_recovery_.handle_missing_key(state_, followers_, now)) {
@@ -318,7 +318,8 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
     announce_config(previous);
   }
 
-  // An abort can be written from an outdated configuration, after the record was lost.
+  // An abort that was written after the record's loss may omit current members, so this replica
+  // keeps its copy even if `config` does not list it.
   const bool keeps_copy = is_of_lost_record(config) && previous.term != 0;
   if (!config.has_member(state_.get_id()) && !may_be_listed_later() && !keeps_copy) {
     discard(

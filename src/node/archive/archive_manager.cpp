@@ -13,8 +13,9 @@ namespace {
 constexpr Duration kRepairDelay = 3s;
 constexpr Duration kMinProbeInterval = 5s;
 constexpr Duration kProbeIntervalPerCopy = 20ms;
-// How often the file and the record are read although the partner answers. The interval doubles, so
-// a lost record is restored soon after the end, when the backend is likely to ask for it.
+// The first interval at which a copy's file and record are read even though the other holder
+// answers its probes. It starts short and doubles, so that a lost record is restored soon after the
+// match's end, when the backend is likely to request the result.
 constexpr Duration kMinAuditInterval = 5s;
 constexpr Duration kMaxAuditInterval = 1h;
 // The primary lists the copies of all members with one write, once they have had time to make
@@ -30,8 +31,8 @@ constexpr Duration kEvacuationTimeout = 10s;
 // A replica that can reach the store or the other members learns of an abort within this time.
 constexpr Duration kMaxAbortNoticeDelay = 1s;
 
-// Returns the events that `match` has in memory, and those of the frames that follow its tick. A
-// failed step may have added events to the match that its primary never had.
+// Returns the events that `match` has in memory, followed by those of `later_frames`. Omits events
+// after the match's tick: a failed step may have added some that the primary never emitted.
 MatchExport export_match_tail(const ArchiveSummary& summary, const Match& match,
                               std::span<const Bytes> later_frames) {
   const EventLog& events = match.get_event_log();
@@ -40,7 +41,7 @@ MatchExport export_match_tail(const ArchiveSummary& summary, const Match& match,
   Frame frame;
   for (const Bytes& bytes : later_frames) {
     if (!decode_frame(bytes, frame).is_ok() || !export_frame(frame, output).is_ok()) {
-      break;  // The malformed frame is what the replica has reported as its divergence.
+      break;  // The replica has already reported this frame as a divergence.
     }
   }
   return output;
@@ -119,7 +120,8 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
                                .creation_time = context_.io.get_wall_time() - age};
   MatchExport output = export_match_tail(summary, match, later_frames);
   output.summary.saved_tick = std::min(saved_tick, output.summary.position.tick);
-  // Its players are told of an abort, so the copy must not make a restored record say otherwise.
+  // If the record was lost and the match aborted, the players were told of the abort. Clearing
+  // `is_over` keeps a record that is restored from this copy from saying that the match ended.
   output.summary.is_over &=
       record.config.phase == MatchPhase::kEnded || !replication::is_of_lost_record(record.config);
   ++pending_write_count_;
@@ -279,7 +281,7 @@ bool ArchiveManager::is_evacuated() const {
 void ArchiveManager::report_remaining_copies() {
   std::size_t count = unevacuated_count_ + pending_write_count_ + copies_.size();
   if (unchecked_match_ids_) {
-    // They are not in `copies_` until the store has been identified.
+    // Copies from an earlier run enter `copies_` only after the store has been identified.
     count += std::ranges::count_if(*unchecked_match_ids_, [&](const std::string& match_id) {
       return !copies_.contains(match_id);
     });
@@ -453,7 +455,7 @@ void ArchiveManager::orphan_copy(const Check& check, const ArchiveSummary& summa
       });
 }
 
-// The next run compares the copy with its store again.
+// Keeps the file. After a restart, the node compares it with the store again.
 void ArchiveManager::abandon_foreign_copy(const Check& check) {
   ++unevacuated_count_;
   report_error(check.match_id,

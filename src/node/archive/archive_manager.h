@@ -23,13 +23,13 @@ class ArchiveManager {
  public:
   ArchiveManager(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys);
 
-  // Writes the copy of a replica of a finished match, and then closes the replica's log. Until
-  // then the log stays open, so that a restart recovers the copy from it.
-  // `age` is the time since the match's creation, and `record` the one that says that the match is
-  // over. `later_frames` are those that the replica has journaled, but `match` has failed to run.
-  // `spool` has the events that `match` has dropped, and is removed afterwards.
-  // With `discard_reason`, `record` omits the replica. It then writes and keeps a copy only until
-  // the primary has a standby with all events on its disk.
+  // Writes the archive copy of a replica of a finished match, and then closes the replica's log.
+  // Until then the log stays open, so that a restart recovers the copy from it. `age` is the time
+  // since the match's creation, and `record` is the match record that says that the match is over.
+  // `later_frames` are the frames that the replica has journaled, but `match` has failed to run.
+  // `spool` has the events that `match` has evicted from memory, and is removed afterwards. If
+  // `discard_reason` is set, `record` does not list the replica, and the copy is kept only until a
+  // standby of the primary has all events on disk.
   void archive_replica(ReplicaId replica_id, const Match& match, std::shared_ptr<EventSpool> spool,
                        std::span<const Bytes> later_frames, Tick saved_tick, Duration age,
                        const StoredConfig& record, std::optional<std::string> discard_reason = {});
@@ -62,7 +62,7 @@ class ArchiveManager {
     std::optional<ArchiveCopy> partner;
     TimePoint next_audit_time;
     Duration audit_interval{};
-    // Its replica ran on after the match was aborted, and the record has not listed it yet.
+    // The replica kept running after the abort, and the record does not list this copy yet.
     bool has_unseen_events = false;
     CopyOrigin origin = CopyOrigin::kThisStore;
     bool had_failure = false;  // The last check found too few copies, or a holder without one.
@@ -122,7 +122,7 @@ class ArchiveManager {
   std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
-  // Of the copies that the evacuation has given up, or that belong to another store.
+  // Counts the copies whose evacuation has failed, or that belong to another store.
   std::size_t unevacuated_count_ = 0;
   bool is_accepting_ = true;
   bool is_evacuating_ = false;

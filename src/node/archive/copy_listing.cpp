@@ -13,8 +13,8 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
-// An unfinished copy may be of a match that plays on elsewhere, and restoring the record from it
-// aborts that match. So the primary gets this long to restore the record first.
+// The match of an unfinished copy may still be running on other nodes, and restoring its record
+// from the copy would abort it. This delay lets its primary restore the record first.
 constexpr Duration kUnfinishedRestorationDelay = 5s;
 
 ListingOutcome make_obsolete_outcome(std::string_view proof) {
@@ -76,8 +76,8 @@ void add_copies(WorkerContext& context, const ArchiveSummary& summary, const Sto
       config->primary == ReplicaEndpoint{summary.replica_id, self}) {
     config->complete_position = summary.position;
   }
-  // The record may have been restored from a copy that ends before the match did, or from that
-  // of a deposed primary.
+  // A restored record may come from an incomplete copy, or from the copy of a former primary. If
+  // this copy has a later log position, it corrects the record's phase, term and tick.
   if (config->end_reason == kRestoredEndReason &&
       std::pair(summary.position, summary.is_over) >
           std::pair(LogPosition{config->term, config->min_tick}, false)) {
@@ -150,7 +150,7 @@ void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary
                (*evidence == DeletionEvidence::kByTime && is_own_store)) {
       callback(make_obsolete_outcome("the result was acknowledged, and its record has expired"));
     } else if (*evidence == DeletionEvidence::kByTime || origin == CopyOrigin::kOtherCluster) {
-      // A store that was in use beside the match's own has not replaced that one.
+      // This store ran concurrently with the copy's store, so it is no replacement for it.
       callback({Kind::kForeign});
     } else {
       restore_record(context, summary, callback);
@@ -158,8 +158,8 @@ void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary
   });
 }
 
-// A record can be from a backup, and its standby may still be fetching the older events. So only
-// the primary's answer proves that the copy's events are held twice elsewhere.
+// The record may come from a backup, and the standby that it lists may still be fetching older
+// events. So the copy is obsolete only once `primary` confirms that it has a durable standby.
 void confirm_continuation(WorkerContext& context, const ReplicaEndpoint& primary,
                           const Callback<ListingOutcome>& callback) {
   context.rpc.call(primary.worker, AreEventsDurableRequest{primary.id}, {kCopyProbeTimeout},

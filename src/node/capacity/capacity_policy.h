@@ -1,4 +1,4 @@
-// Promise 5: decides a worker's snapshot rate, what it admits, and whether it hands a primary over.
+// Decides a worker's snapshot rate, which requests it admits, and whether it hands a primary over.
 // journal/capacity-policy.md has the measurements behind the rules.
 #pragma once
 
@@ -9,7 +9,7 @@
 
 namespace tickwire {
 
-// A load is a share of the worker's time. The rate falls so that the load stays at most this.
+// A load is a fraction of the worker's time. The snapshot rate falls to keep it at most kMaxLoad.
 inline constexpr double kMaxLoad = 0.97;
 
 struct Workload {
@@ -33,29 +33,30 @@ struct CapacityInput {
   int max_rate_limit = kMaxSnapshotRateLimit;
 };
 
-// The load that a request may add at the minimum rate. Wherever one of these is used up, the plan's
-// rate is the minimum.
+// The load at kMinSnapshotRate that each kind of request may add. If any of these is exhausted, the
+// plan's rate is kMinSnapshotRate.
 struct Headroom {
   double new_work = 0;     // A match's first primary, or a spectator.
-  double new_standby = 0;  // Of a match that its primary has admitted.
+  double new_standby = 0;  // A standby of a match whose primary has been admitted.
   double seat = 0;
   double replacement_standby = 0;
-  double only_standby = 0;  // Without it, its match cannot play.
+  double only_standby = 0;  // The standby of a match that has none, and so cannot advance.
 };
 
 struct CapacityPlan {
   int load_rate_limit = kMaxSnapshotRateLimit;      // The rate that the load allows.
   int snapshot_rate_limit = kMaxSnapshotRateLimit;  // Lower while the network has a queue.
-  // The worker cannot afford work that only shortens the event lag.
+  // If set, the worker omits work that only shortens the event lag.
   bool is_highly_loaded = false;
   bool coalesces_events = false;
   Headroom headroom;
-  double reserved_load = 0;  // At the full rate, once all promised work has arrived.
+  double reserved_load = 0;  // The load at the full rate once all admitted seats are occupied.
   // The load that new matches can add at the full rate with no risk of lowering it.
   double spare_capacity = 0;
   std::optional<HandoverReason> handover_reason;  // Set if a primary should move elsewhere.
-  double load = 0;  // Of the current work at the full rate, without one-time work.
-  // The highest promised load that a successor may have after a kSlowMachine or kHighLoad handover.
+  double load = 0;  // The current load at the full rate, without one-time work.
+  // The highest load, including its admitted empty seats, that a successor may have after a
+  // kSlowMachine or kHighLoad handover.
   double max_successor_load = 0;
 };
 

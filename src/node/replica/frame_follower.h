@@ -26,8 +26,8 @@ class FrameFollower {
   // True if `apply_next_frame` would advance the match.
   [[nodiscard]] bool has_applicable_frame() const;
   void apply_next_frame();
-  // Returns the journaled frames after the last good tick. Their fsync here may be one of the two
-  // that have saved an event.
+  // Returns the journaled frames after the last applied tick. This replica's fsync of them may be
+  // one of the two that made an event saved, so they must reach the archive.
   [[nodiscard]] std::vector<Bytes> copy_unapplied_frames() const;
 
   // Call when the match has failed as the primary.
@@ -47,10 +47,10 @@ class FrameFollower {
   MatchRunner& runner_;
   GameLoader& loader_;
   std::function<void()> handle_change_;
-  // From a divergence until the recovery: the search for a full state has reached this tick.
+  // Set from a divergence until the recovery: the last tick that was searched for a full state.
   std::optional<Tick> search_tick_;
   bool has_failed_ = false;
-  std::vector<Bytes> frames_at_failure_;  // The log drops them afterwards.
+  std::vector<Bytes> frames_at_failure_;  // A copy, because the log drops these frames.
 };
 
 }  // namespace tickwire

@@ -7,15 +7,16 @@
 
 namespace tickwire {
 
-// One call runs at a time; a new one cancels the last. Each callback runs once, after the call has
-// returned and unless the loader has been destroyed. It gets an error after kMaxGameLoadTime.
+// One operation runs at a time, and starting one cancels the previous one. Each callback runs once,
+// after the starting function has returned, unless the loader has been destroyed. It gets an error
+// after kMaxGameLoadTime.
 class GameLoader {
  public:
   // Both references must outlive the loader.
   GameLoader(WorkerContext& context, const MatchSpec& spec) : context_(context), spec_(spec) {}
 
-  // Creates an instance that has not run. An error of these two is reported as kGameLoadFailed, and
-  // its message names this node.
+  // Creates a game instance that has not run. This function and `start_match` report an error as
+  // kGameLoadFailed, with a message that names this node.
   void start_load(Callback<Result<MatchSetup>> callback);
   // Creates an instance and runs Game::start.
   void start_match(Callback<Result<LoadedMatch>> callback);

@@ -60,8 +60,8 @@ void HostedMatch::load_game() {
   });
 }
 
-// A level that crashes the game must not end three processes at once. So the standbys load at the
-// same time as this replica only if the worker has loaded that level before.
+// A level that crashes the game must not crash three nodes at once. So the standbys load
+// concurrently with this replica only if this worker has loaded the level before.
 void HostedMatch::create_match(std::uint64_t spec_hash,
                                std::function<TimePoint()> choose_start_time) {
   created_spec_hash_ = spec_hash;
@@ -103,7 +103,7 @@ void HostedMatch::handle_background_crash(std::uint64_t task_id) {
       make_error(StatusCode::kInternal, R"(the game crashed node "{}" in create_match or start)",
                  context_.options.endpoint.node);
   report_node_event(NodeEventKind::kGameCrashed, error.get_message());
-  // Unlike kLoadFailed, this ends the placement, which would crash the next node.
+  // kFailed ends the placement. After kLoadFailed it would continue, and crash the next node.
   for (const auto& callback : std::exchange(creation_callbacks_, {})) {
     callback({.outcome = HostReplicaResponse::Outcome::kFailed, .status = error});
   }
@@ -171,8 +171,8 @@ void HostedMatch::send_crash_notice() {
   }
 }
 
-// A match that failed over because of another one's slow Game::restore would stall its next worker
-// in the same way, and so on.
+// Also sent while another match on this thread is in Game::restore. If this match failed over, its
+// own restore would stall the next worker, and failovers would cascade.
 void HostedMatch::send_stall_notice() {
   if (runner_ && (runner_->get_match().is_executing() || Match::is_restoring_on_this_thread())) {
     replica_.send_stall_notice();
@@ -250,7 +250,7 @@ void HostedMatch::start_history_fetch() {
   const auto list_sources = [this] {
     std::vector<ReplicaEndpoint> sources = get_members(replica_.get_config());
     std::erase_if(sources, [&](const auto& source) { return source.id == 0 || source.id == id_; });
-    // The seeder is known to be alive.
+    // Prefer the seeder, which is known to be alive.
     std::ranges::stable_partition(
         sources, [&](const auto& source) { return source.worker.machine == seeder_machine_; });
     return sources;
@@ -305,7 +305,8 @@ void HostedMatch::poll_replica() {
                            runner_->get_sessions().find_acknowledged_end());
     }
     if (runner_->get_events().is_damaged()) {
-      replica_.set_leaving(true, context_.get_now());  // Its replacement copies another member.
+      // The replacement fetches the events from another member.
+      replica_.set_leaving(true, context_.get_now());
     }
     follower_->poll();
     const bool may_lead = pipeline_->is_leading() || !runner_->get_match().is_game_outdated();
@@ -393,7 +394,7 @@ void HostedMatch::close() {
   pipeline_->cancel();
   history_fetcher_.reset();
   trimmer_.reset();
-  // A replica without its history has saved no event, and has no copy to offer.
+  // A replica that lacks its history has saved no event, so it writes no archive copy.
   if (replica_.get_role() == ReplicaRole::kDiscarded || !runner_->get_events().has_history()) {
     runner_->get_backend_queue().cancel_requests();
     close_discarded_log();

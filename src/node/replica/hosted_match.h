@@ -154,14 +154,14 @@ class HostedMatch final : private ReplicaHost {
   GameLoader loader_{context_, spec_};
   GameLoader seed_loader_{context_, spec_};           // The seed may arrive while the game loads.
   std::optional<MatchSetup> unused_game_;             // From the end of `load_game` until the seed.
-  std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // By spare.
+  std::map<ReplicaId, BackgroundHandle> seed_tasks_;  // Keyed by the spare's id.
   StandbyBatch batch_;
   std::unique_ptr<MatchRunner> runner_;  // From the seed on.
   // Both exist while there is a runner.
   std::optional<PrimaryPipeline> pipeline_;
   std::optional<FrameFollower> follower_;
   std::optional<LogTrimmer> trimmer_;              // From the seed until the close.
-  std::optional<HistoryFetcher> history_fetcher_;  // If the seed has lacked older events.
+  std::optional<HistoryFetcher> history_fetcher_;  // Set if the seed lacked older events.
   std::optional<std::uint64_t> created_spec_hash_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;

@@ -183,7 +183,7 @@ struct MatchResult {
 struct WorkerHealth {
   bool is_ready = false;
   WorkerStats stats;
-  std::string unready_reason;  // If known. Not in messages: see fetch_unready_reason.
+  std::string unready_reason;  // Empty if unknown. It is not serialized: see fetch_unready_reason.
   TICKWIRE_FIELDS(is_ready, stats)
 };
 

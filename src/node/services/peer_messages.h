@@ -26,7 +26,8 @@ struct ReplicaGoneMessage {
 // The values are sent on the wire. Nodes of two releases share a store during an upgrade, so a call
 // whose format changes needs a value that no release has used: 0.2.0 has those up to 15.
 enum class RpcMethod : std::uint8_t {
-  // It must never change: a node aborts the matches whose replicas do not answer it.
+  // This value and its format must never change: a node aborts the matches whose replicas do not
+  // answer the call.
   kFindReplica = 3,
   kProbeLoad = 16,
   kHostReplica,

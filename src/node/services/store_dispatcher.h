@@ -91,7 +91,7 @@ class StoreDispatcher final : public StoreClient {
   std::map<std::uint64_t, Attempt> attempts_;
   std::uint64_t last_attempt_id_ = 0;
   std::size_t preferred_member_index_;
-  // Of the last repeat that a silence has caused.
+  // When a call was last resent for lack of an answer.
   TimePoint repeat_time_ = TimePoint::min();
   std::size_t repeat_member_index_ = 0;
   // The calls whose repeat waits for the next answer, each with its `resend_id`.

@@ -80,7 +80,7 @@ class MatchSessions {
   // no client for longer than their keep-alive interval.
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;
-  // Every client has acknowledged the events before the result.
+  // Returns a sequence number before which every client has acknowledged all events.
   [[nodiscard]] EventSequence find_acknowledged_end() const;
 
  private:

@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kEndingInterval = 40ms;
 constexpr Duration kEndingBlockInterval = 50ms;  // The interval that results at the next tick.
 constexpr Duration kLinkStatusInterval = 250ms;
-// After this long, the status no longer waits for a snapshot.
+// After this interval, the link status is sent even in a tick without a snapshot.
 constexpr Duration kMaxLinkStatusInterval = 310ms;
 constexpr Duration kReplicaListInterval = 50ms;
 // The tail of the events is repeated with each tick, so its size is limited to this share of the
@@ -263,7 +263,7 @@ SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
 }
 
 ServerMessage Session::make_message() const {
-  // The oldest input of a datagram must be in time too.
+  // The lead is that of the oldest input in a datagram, which must arrive in time too.
   const Duration lead = inputs_.get_excess_lead() - context_.get_input_batch_delay();
   const auto lead_ms = std::clamp<std::int64_t>(lead / 1ms, -127, 127);
   return {.term = context_.term,
@@ -381,7 +381,8 @@ ByteSpan Session::write_event_tail(const EventPlan& plan, ByteSpan snapshot) {
   Bytes& tail = context_.gateway.scratch.event_block;
   RepeatLimits limits;
   if (plan.first_repeated_tick) {
-    // A further datagram costs more than a repeat gains, and lets loss split the snapshot.
+    // Omit repeats that would need a second datagram: it costs more than they gain, and its loss
+    // could lose the snapshot.
     const std::size_t size = snapshot.size() + kUsualMessageBytes;
     const std::size_t unsplit_size = get_max_unsplit_size(link_.get_datagram_size());
     limits = {*plan.first_repeated_tick, size <= unsplit_size ? unsplit_size - size : SIZE_MAX};

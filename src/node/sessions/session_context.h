@@ -11,7 +11,7 @@ inline constexpr int kCongestedUplinkRate = 30;
 
 struct SessionContext {
   [[nodiscard]] bool is_primary() const { return term != 0; }
-  // True while the worker has no time for a snapshot in each tick.
+  // True while load control keeps the snapshot rate below the tick rate.
   [[nodiscard]] bool is_shedding() const { return snapshot_rate_limit < tick_rate; }
   // Clients send no more often than the worker does, in whole ticks.
   [[nodiscard]] int get_inputs_per_datagram() const {

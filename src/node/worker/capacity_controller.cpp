@@ -5,13 +5,14 @@
 namespace tickwire {
 namespace {
 
-// The time from a fall of the rate to its next rise, in which the costs at that rate are measured.
+// The minimum time from a decrease of the rate to the next increase, in which the costs at the
+// lower rate are measured.
 constexpr Duration kRaiseDelay = 500ms;
 // The one-time work of a match, for its record, its seeds and its first code tables, and that of a
 // join, for its token, its handshake and its first snapshots.
 constexpr Duration kCreationCost = 10ms;
 constexpr Duration kJoinCost = 1500us;
-// A creation waits while the one-time work of earlier ones takes longer than the first constant.
+// A creation is delayed while the pending one-time work of earlier ones exceeds kMaxCreationBurst.
 constexpr Duration kMaxCreationBurst = 200ms;
 constexpr Duration kMaxCreationDelay = 3500ms;
 // A smaller change of the rate limit is an event only if it is to or from an end of the range.
@@ -59,8 +60,8 @@ void CapacityController::update_demand() {
   update_plan();
 }
 
-// The measured costs follow a slower core only after several updates. Until then, a backlog would
-// grow to a whole tick and delay every snapshot, and as many would be skipped in the end.
+// The measured costs reflect a slower core only after several updates. Meanwhile the backlog would
+// grow to a whole tick and delay every snapshot, so late ticks skip their snapshots at once.
 void CapacityController::prepare_tick(TimePoint scheduled_time, int tick_rate) {
   const TimePoint now = context_.get_now();
   const Duration period = get_tick_offset(1, tick_rate);
@@ -112,8 +113,9 @@ void CapacityController::report_rate_change() {
   }
 }
 
-// A spare whose seeder has died counts as load until it is discarded. Only one spare of a match
-// will be listed, so another one adds nothing. Nor does a new match's standby that was expected.
+// Returns no demand for a standby that is already counted: one of a new match for which the
+// admitted demand has an estimate, or a second spare of a match, of which only one will be listed.
+// The first may be a spare whose seeder has died, which counts until it is discarded.
 Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
   const auto is_same_match = [&](const auto& match) {
     return match->is_active() && match->get_spec().match_id == replica.spec.match_id;
@@ -124,7 +126,7 @@ Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
   Demand demand;
   if (replica.is_primary) {
     demand.add_primary(replica.spec.tick_rate, replica.spec.player_capacity);
-    // This worker stands by for as many matches of others.
+    // On average, this worker will host as many standbys as its own primaries need elsewhere.
     demand.standby_ticks =
         std::clamp(replica.spec.standby_count, 0, kMaxStandbyCount) * demand.primary_ticks;
   } else if (!is_counted) {
@@ -181,8 +183,8 @@ TimePoint CapacityController::schedule_creation(const MatchSpec& spec) {
   return start_time;
 }
 
-// The rate is at its minimum already, unless `demand` alone is larger than the rest of the worker.
-// Promise 5 puts the lower rate before that refusal too, so one plan includes the demand.
+// Lowers the rate to its minimum for kRaiseDelay, by planning once with `demand` included. A worker
+// must lower its rate before it refuses work, also if `demand` alone exceeds its free capacity.
 void CapacityController::count_refused_demand(const Demand& demand) {
   const Demand promised = input_.promised.hosted;
   input_.promised.hosted.add_demand(demand);

@@ -155,7 +155,8 @@ void MatchSweeper::probe_members(const std::vector<ReplicaEndpoint>& members,
                     [this, others = std::vector(members.begin() + 1, members.end()),
                      callback = std::move(callback), worker_id = members.front().worker.id,
                      send_time = context_.get_now()](const Result<bool>& is_found) {
-                      // A worker with other keys cannot answer, and its matches are not ours.
+                      // A worker with other keys cannot answer, and its matches belong to another
+                      // cluster.
                       const MemberState state = keys_.has_other_keys(worker_id, send_time)
                                                     ? MemberState::kAlive
                                                     : to_member_state(is_found);
@@ -179,8 +180,8 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
       abort_match(match_id, stored, "the nodes of all its replicas have restarted");
     } else {
       context_.scheduler.run_after(start_time + kProbeTimeout - context_.get_now(), [=, this] {
-        // Two workers that are cut off together confirm each other, and their write would commit
-        // when they return. So silence counts only while the store answers.
+        // Two workers on the same side of a partition would confirm each other's finding, and their
+        // abort would commit once it heals. So a silent round counts only while the store answers.
         context_.store.poll_availability(kProbeTimeout);  // For the next rounds.
         if (!context_.store.poll_availability(kMaxStoreSilence)) {
           run_probe_round(match_id, stored, 1);
@@ -252,7 +253,7 @@ void MatchSweeper::abort_match(const std::string& match_id, const StoredConfig& 
       });
 }
 
-// The standbys read the record once their primary is silent.
+// Notifies only the primary. The standbys read the record when it stops sending.
 void MatchSweeper::announce_abort(const StoredConfig& aborted, int remaining_round_count) {
   const ReplicaEndpoint& primary = aborted.config.primary;
   const ReplicaId sender = aborted.config.attempt_id;  // Any id that no replica has.

@@ -40,7 +40,8 @@ class MatchSweeper {
   void run_probe_round(const std::string& match_id, const StoredConfig& stored, int round);
   void confirm_silence(const std::string& match_id, const StoredConfig& stored);
   void abort_match(const std::string& match_id, const StoredConfig& stored, std::string reason);
-  // Silence is no proof of death, so the primary is told of the abort until it has stopped.
+  // A silent primary may still be running, so the abort is sent to it repeatedly until it has
+  // stopped.
   void announce_abort(const StoredConfig& aborted, int remaining_round_count);
 
   WorkerContext& context_;

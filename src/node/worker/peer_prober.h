@@ -1,5 +1,5 @@
-// Measures for PeerDelay how long this worker takes to get an answer from other machines, and what
-// they measure. CPU steal, a starved thread and a full or lossy network all show in it.
+// Measures, for PeerDelay, the latency of this worker's probes of other machines, and collects
+// their own latencies. CPU steal, thread starvation and a congested or lossy network all raise it.
 #pragma once
 
 #include "node/control/worker_directory.h"

@@ -313,7 +313,8 @@ void RequestRouter::route_request(const OperationPointer& operation,
   }
 }
 
-// A match whose record has been deleted plays on, and its primary is about to restore the record.
+// A match whose record has been deleted keeps running, and its primary will restore the record. So
+// ask its cached members, or else all workers, before answering with `not_found`.
 void RequestRouter::search_primary(const OperationPointer& operation, const Status& not_found) {
   std::vector<WorkerEndpoint> workers;
   std::ranges::transform(operation->cached_members, std::back_inserter(workers),

@@ -57,8 +57,8 @@ class Worker::Implementation final : private PeerReceiver {
     }
   }
 
-  // Timers and match tasks take turns by due time, so that a burst of requests cannot delay ticks
-  // and a busy worker still answers requests.
+  // Timers and match tasks alternate by due time, so that a burst of requests cannot delay ticks,
+  // and an overloaded worker still answers requests.
   bool run_next_task() {
     const TimePoint timer_deadline = context.scheduler.get_next_deadline();
     const bool is_timer_due = timer_deadline <= context.get_now();

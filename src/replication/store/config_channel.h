@@ -45,8 +45,8 @@ class ConfigChannel {
   [[nodiscard]] bool has_answered_since(TimePoint time) const {
     return answer_time_ && *answer_time_ >= time;
   }
-  // True from an answer that the key of the known revision has been deleted, until it is back. The
-  // key is read again and again meanwhile.
+  // True from an answer that the key of the known revision has been deleted, until it exists again.
+  // The key is polled meanwhile.
   [[nodiscard]] bool is_key_missing() const { return is_key_missing_; }
   [[nodiscard]] bool is_restoring() const { return is_restoring_; }
   // As the last restoration found it. A change means that the key has existed again meanwhile.

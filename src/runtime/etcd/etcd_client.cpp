@@ -7,7 +7,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kProbeInterval = 5s;
-// Long, so that a member with a queue still gets its connection.
+// Long, so that the connection to an overloaded member is still established.
 constexpr Duration kProbeTimeout = 3s;
 
 }  // namespace
@@ -52,7 +52,7 @@ void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
       }
       Result<std::vector<StoreEntry>> entries =
           protocol->decode_reply(reply, attempt.request, options_.key_prefix);
-      // The next probe may be seconds away.
+      // Record the alarm now, because the next probe may be seconds away.
       if (is_out_of_space(entries.get_status())) {
         record_status(attempt.member_index,
                       EtcdMemberStatus{.has_leader = true, .alarms = {"NOSPACE"}});

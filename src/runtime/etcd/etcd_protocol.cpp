@@ -49,7 +49,7 @@ std::vector<std::string> parse_etcd_alarms(const std::vector<std::string>& error
   return alarms;
 }
 
-// The second is the answer to a client certificate with a common name.
+// "permission denied" is etcd's answer to a client certificate with a common name.
 std::string_view find_etcd_user_hint(std::string_view message) {
   if (message.find("user name is empty") != std::string::npos ||
       message.find("permission denied") != std::string::npos) {

@@ -19,7 +19,7 @@ void undo_faults(SimulatedCluster& cluster, const ClusterSection& section) {
   }
   for (int index = 0; index < cluster.get_node_count(); ++index) {
     cluster.get_node(index).set_conditions({});
-    cluster.get_node(index).restart();  // A running node does so only if its drain ends it.
+    cluster.get_node(index).restart();  // A running node restarts only if a drain stops it.
   }
 }
 
