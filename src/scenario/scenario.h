@@ -111,6 +111,7 @@ enum class FaultAction : std::uint8_t {
   kEventStorm,
   kJoinStorm,
   kDeleteRecord,
+  kDeleteAllKeys,
 };
 
 enum class FaultTarget : std::uint8_t {
@@ -130,7 +131,7 @@ enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHa
 }
 [[nodiscard]] constexpr bool needs_simulator(FaultAction action) {
   return action == FaultAction::kPowerLoss || action == FaultAction::kPartition ||
-         action == FaultAction::kDeleteRecord;
+         action >= FaultAction::kDeleteRecord;
 }
 [[nodiscard]] constexpr bool is_store_target(FaultTarget target) {
   return target == FaultTarget::kEtcdLeader || target == FaultTarget::kEtcdAll;

@@ -130,14 +130,15 @@ bool had_primary_fault(const RunState& state, const TrackedMatch& match,
   return holds_in_any_configuration(match, interval, is_hit);
 }
 
-// Without its record a match can neither change its primary nor replace its only standby.
+// Without its record a match can replace neither a failed primary nor its only standby.
 bool had_fault_without_record(const RunState& state, const TrackedMatch& match,
                               const TimeInterval& interval) {
   return std::ranges::any_of(match.record_deletion_times, [&](TimePoint time) {
     const TimeInterval missing{time, time + kRecordRestorationTime};
     const TimeInterval extended = extend_start(missing, kPrimaryFaultTimeout);
-    return missing.overlaps(interval) && (had_primary_fault(state, match, extended) ||
-                                          had_fault_of_only_standby(state, match, extended));
+    return missing.overlaps(interval) &&
+           (had_primary_fault(state, match, extended, disables_replicas) ||
+            had_fault_of_only_standby(state, match, extended));
   });
 }
 

@@ -39,7 +39,8 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "game_crash",
                                                                            "event_storm",
                                                                            "join_storm",
-                                                                           "delete_record"});
+                                                                           "delete_record",
+                                                                           "delete_all_keys"});
 inline constexpr auto kGameVariantNames = std::to_array<std::string_view>(
     {"unchanged", "self_checking", "nondeterministic", "misdeclared"});
 inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(

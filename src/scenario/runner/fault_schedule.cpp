@@ -204,9 +204,16 @@ std::string FaultSchedule::start_match_fault(const Fault& fault) {
     }
     return fmt::format("{} events per match", fault.count);
   }
+  if (fault.action == FaultAction::kDeleteAllKeys) {
+    state_.host.delete_store_keys("", "\xff");
+    for (TrackedMatch& match : state_.matches) {
+      match.record_deletion_times.push_back(state_.get_now());
+    }
+    return "etcd";
+  }
   TrackedMatch* const match = state_.find_first_match();
   if (match != nullptr && fault.action == FaultAction::kDeleteRecord) {
-    state_.host.delete_match_record(match->id);
+    state_.host.delete_store_keys(get_match_key(match->id), get_match_key(match->id) + '\0');
     match->record_deletion_times.push_back(state_.get_now());
     return match->id;
   }

@@ -34,8 +34,9 @@ class ScenarioHost {
   [[nodiscard]] virtual int find_store_leader() = 0;
   virtual void set_store_member_state(int member_index, StoreMemberState state) = 0;
   // Only the simulator gets this call.
-  virtual void delete_match_record(const std::string& /*match_id*/) {
-    fail_check("this host cannot delete a record", std::source_location::current());
+  virtual void delete_store_keys(const std::string& /*first_key*/,
+                                 const std::string& /*range_end*/) {
+    fail_check("this host cannot delete keys", std::source_location::current());
   }
 };
 

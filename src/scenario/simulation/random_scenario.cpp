@@ -174,8 +174,12 @@ class ScenarioGenerator {
     Fault fault{.at_s = draw_number(0, scenario_.duration_s), .action = kDeleteRecord};
     if (random_.draw_bool(0.03)) {
       scenario_.duration_s = round_number(scenario_.duration_s + choose<double>({{0, 1}, {5, 2}}));
-      // A repeated write of the creation could otherwise make a second match with the same id.
-      scenario_.warmup_s = std::max(scenario_.warmup_s, 12.0);
+      fault.action = choose<FaultAction>({{kDeleteRecord, 2}, {kDeleteAllKeys, 1}});
+      // The deletion races with the writes of a creation, or with those of a change of members.
+      fault.at_s = choose<double>({{fault.at_s, 1}, {std::min(fault.at_s, draw_number(0, 1)), 1}});
+      fault.on = choose<FaultTrigger>({{FaultTrigger::kNone, 4},
+                                       {FaultTrigger::kHandover, 1},
+                                       {FaultTrigger::kReconfiguration, 1}});
     } else if (random_.draw_bool(0.03)) {
       fault.action = choose<FaultAction>({{kPause, 1}, {kPartition, 1}});
       fault.targets = {kPrimary, kStandby};

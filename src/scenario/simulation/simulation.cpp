@@ -182,10 +182,12 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     cluster_.get_store().set_member_state(member_index, state);
   }
 
-  void delete_match_record(const std::string& match_id) override {
-    write_trace("etcd", "delete_record " + match_id);
+  void delete_store_keys(const std::string& first_key, const std::string& range_end) override {
+    write_trace("etcd", first_key.empty() ? "delete_all_keys" : "delete_record " + first_key);
     MemoryStore& store = cluster_.get_store().get_data();
-    for (const StoreEntry& entry : store.execute({.key = get_match_key(match_id)}).entries) {
+    const StoreRequest list{
+        .kind = StoreRequest::Kind::kList, .key = first_key, .range_end = range_end};
+    for (const StoreEntry& entry : store.execute(list).entries) {
       store.execute(make_delete_request(entry));
     }
   }
