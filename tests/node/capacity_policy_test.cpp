@@ -31,7 +31,7 @@ Demand make_matches(double match_count) {
 
 CapacityInput make_input(const UnitCosts& costs, double match_count, double takeover_count = 0) {
   const Workload workload{make_matches(match_count), make_matches(takeover_count)};
-  return {.recent_costs = costs, .steady_costs = costs, .current = workload, .promised = workload};
+  return {.recent_costs = costs, .steady_costs = costs, .current = workload, .admitted = workload};
 }
 
 struct PlanCase {
@@ -130,7 +130,7 @@ TEST(CapacityPolicyTest, PlansRateAdmissionAndHandover) {
   for (const PlanCase& test : cases) {
     SCOPED_TRACE(test.name);
     CapacityInput input = make_input(test.costs, test.match_count, test.takeover_count);
-    input.promised.hosted.add_demand(make_matches(test.empty_match_count));
+    input.admitted.hosted.add_demand(make_matches(test.empty_match_count));
     input.is_slow = test.is_slow;
     input.has_creation_burst = test.has_creation_burst;
     const CapacityPlan plan = plan_capacity(input);
@@ -184,7 +184,7 @@ TEST(CapacityPolicyTest, LocalQueueLowersTheRateToHalfAtMost) {
   }
 }
 
-TEST(CapacityPolicyTest, IsBusyFromHighLoadUntilWellBelowIt) {
+TEST(CapacityPolicyTest, HighLoadStateHasHysteresis) {
   for (const auto& [match_count, was_highly_loaded, is_highly_loaded] :
        {std::tuple(8, false, false), {9, false, true}, {6, true, true}, {5, true, false}}) {
     CapacityInput input = make_input(kLightGame, match_count);

@@ -38,7 +38,7 @@ TEST(CommitPacerTest, FrequentRequestsShareCommits) {
   EXPECT_NEAR(count_commits(pacer), 250, 4);
 }
 
-TEST(CommitPacerTest, BusyWorkerStillCommitsWithinATick) {
+TEST(CommitPacerTest, HighlyLoadedWorkerStillCommitsWithinATick) {
   CommitPacer pacer;
   pacer.set_highly_loaded(true);
   EXPECT_LT(count_commits(pacer), 90);

@@ -297,7 +297,7 @@ TEST_F(DirectorTest, AbortAfterOneLostReplicaFails) {
               ElementsAre(HasSubstr("match-0 aborted"), HasSubstr("did not drain")));
 }
 
-TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExcusesItsClients) {
+TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExemptsItsClients) {
   start_run(kKillPrimary, {"fault.target=['primary', 'standby']", "fault.duration_s=1"});
   run_until(4s);
   report_event(1, NodeEventKind::kMatchAborted, "lost");
@@ -321,7 +321,7 @@ TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsUnlessThePrimaryWasLostDuringAD
   }
 }
 
-TEST_F(DirectorTest, LevelLoadExcusesNoStallAfterOneFailure) {
+TEST_F(DirectorTest, LevelLoadExemptsNoStallAfterOneFailure) {
   for (const auto& [load_time, deadline] : {std::pair(100ms, 2s), {3000ms, 2s}, {3000ms, 5s}}) {
     now = kStartTime;
     commands.clear();
@@ -403,7 +403,7 @@ TEST_F(DirectorTest, FaultOfTheOnlyStandbyReplacesTheDeadlineOfAClientThatHadRes
   EXPECT_EQ(count_failures(2s, 2s), 1);          // The standby's own deadline.
 }
 
-TEST_F(DirectorTest, LostStandbyExcusesALowRateOnlyIfItWasTheOnlyOne) {
+TEST_F(DirectorTest, LostStandbyExemptsALowRateOnlyIfItWasTheOnlyOne) {
   for (const int standby_count : {1, 2}) {
     now = kStartTime;
     commands.clear();
@@ -454,7 +454,7 @@ TEST_F(DirectorTest, KillTakesOnlyTheReplicasThatWereSeededBeforeIt) {
   }
 }
 
-TEST_F(DirectorTest, StandbyThatIsPromotedWhileCutOffFromClientsHasADeadlineInsteadOfARate) {
+TEST_F(DirectorTest, StandbyThatIsPromotedWhileIsolatedFromClientsHasADeadlineInsteadOfARate) {
   start_run(kKillPrimary, {"cluster.standby_count=1", "fault.target=standby",
                            "fault.action=isolate_from_clients"});
   run_until(2500ms);
@@ -481,7 +481,7 @@ TEST_F(DirectorTest, AbortIsJudgedByMembersThatTheStoreNamesLate) {
   EXPECT_THAT(record.failures, IsEmpty());
 }
 
-TEST_F(DirectorTest, OnlyALaterOutageOfAWorkingPrimaryExcusesAClientThatNeverResumed) {
+TEST_F(DirectorTest, OnlyALaterOutageOfAWorkingPrimaryExemptsAClientThatNeverResumed) {
   const auto count_failures = [&](double pause_s, std::string_view later_fault) {
     now = kStartTime;
     commands.clear();
@@ -504,7 +504,7 @@ TEST_F(DirectorTest, OnlyALaterOutageOfAWorkingPrimaryExcusesAClientThatNeverRes
   }
 }
 
-TEST_F(DirectorTest, HandoverToAnIsolatedStandbyExcusesOnlyAClientThatPlayedUntilThen) {
+TEST_F(DirectorTest, HandoverToAnIsolatedStandbyExemptsOnlyAClientThatPlayedUntilThen) {
   for (const auto& [last_play_time, failure_count] : {std::pair(2100ms, 1), {2900ms, 0}}) {
     now = kStartTime;
     commands.clear();
@@ -522,7 +522,7 @@ TEST_F(DirectorTest, HandoverToAnIsolatedStandbyExcusesOnlyAClientThatPlayedUnti
   }
 }
 
-TEST_F(DirectorTest, ClockJumpExcusesOnlyRefusalsForTheTokensTime) {
+TEST_F(DirectorTest, ClockJumpExemptsOnlyRefusalsForTheTokensTime) {
   for (const std::string reason : {"token_expired", "invalid_token"}) {
     now = kStartTime;
     commands.clear();

@@ -201,7 +201,7 @@ TEST(PathMtuTest, InputBacklogPassesTheSmallestPath) {
   expect_complete_history(cluster, client);
 }
 
-TEST(PathMtuTest, ClientIsToldOfAPathBelowTheMinimum) {
+TEST(PathMtuTest, ClientIsNotifiedOfAPathBelowTheMinimum) {
   SessionCluster cluster(make_spec(kBallCount), 1);
   const SessionClient& client = cluster.add_client("alice", make_link(576));
   EXPECT_EQ(wait_for_disconnect(cluster, client, 10s), DisconnectReason::kPathMtuTooSmall);

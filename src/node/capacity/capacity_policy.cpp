@@ -29,7 +29,7 @@ constexpr double kHighLoadEnd = 0.47;
 constexpr Duration kMaxFullRateQueueDelay = 13ms;
 
 // Above this load at the full rate, a worker is close to lowering its rate.
-constexpr double kHighLoad = 0.9;
+constexpr double kHandoverLoad = 0.9;
 // The successor's load after a handover must be this much below the sender's load before it.
 constexpr double kMinHandoverGain = 0.03;
 
@@ -59,7 +59,7 @@ int interpolate_rate(int low_rate, int full_rate, double share) {
 }
 
 void plan_rate(const CapacityInput& input, double committed_load, CapacityPlan& plan) {
-  const int full_rate = input.promised.hosted.get_max_tick_rate();
+  const int full_rate = input.admitted.hosted.get_max_tick_rate();
   // The ramp's slope is steeper than that of `find_fitting_rate`, so it is the lower of the two
   // only near kMinSnapshotRate.
   const UnitCosts& costs = input.steady_costs;
@@ -86,7 +86,7 @@ Headroom get_headroom(const CapacityInput& input, double committed_load) {
   const double current_load = costs.project_load(input.current.hosted, kMinSnapshotRate);
   // The seats of an admitted match ignore the takeover reserve, unless filling all admitted seats
   // would exceed kMaxSeatLoad.
-  const double promised_load = costs.project_load(input.promised.hosted, kMinSnapshotRate);
+  const double promised_load = costs.project_load(input.admitted.hosted, kMinSnapshotRate);
   const bool is_overcommitted = promised_load > kMaxSeatLoad && !input.has_creation_burst;
   return {.new_work = committed_load < kFullLoad ? kMaxNewWorkLoad - committed_load : 0,
           .new_standby = kMaxNewWorkLoad - kMinReserve - promised_load,
@@ -105,7 +105,7 @@ void plan_handover(const CapacityInput& input, CapacityPlan& plan) {
     plan.handover_reason = HandoverReason::kOverload;
   } else if (input.is_slow) {
     plan.handover_reason = HandoverReason::kSlowMachine;
-  } else if (plan.load > kHighLoad || min_rate_load > kRampStartLoad) {
+  } else if (plan.load > kHandoverLoad || min_rate_load > kRampStartLoad) {
     plan.handover_reason = HandoverReason::kHighLoad;
     plan.max_successor_load = std::min(plan.load, kMaxLoad) - kMinHandoverGain;
   }
@@ -115,7 +115,7 @@ void plan_handover(const CapacityInput& input, CapacityPlan& plan) {
 
 CapacityPlan plan_capacity(const CapacityInput& input) {
   const UnitCosts& costs = input.recent_costs;
-  const double committed_load = std::max(get_committed_load(input.steady_costs, input.promised),
+  const double committed_load = std::max(get_committed_load(input.steady_costs, input.admitted),
                                          get_committed_load(input.steady_costs, input.current));
   CapacityPlan plan;
   plan_rate(input, committed_load, plan);
@@ -123,8 +123,8 @@ CapacityPlan plan_capacity(const CapacityInput& input) {
                           (input.was_highly_loaded ? kHighLoadEnd : kHighLoadStart);
   plan.coalesces_events = plan.is_highly_loaded || input.is_congested;
   plan.headroom = get_headroom(input, committed_load);
-  plan.reserved_load = costs.project_load(input.promised.hosted, kMaxSnapshotRateLimit);
-  plan.spare_capacity = std::max(kRampStartLoad - plan.reserved_load, 0.0);
+  plan.admitted_load = costs.project_load(input.admitted.hosted, kMaxSnapshotRateLimit);
+  plan.spare_capacity = std::max(kRampStartLoad - plan.admitted_load, 0.0);
   plan_handover(input, plan);
   return plan;
 }

@@ -21,7 +21,7 @@ struct CapacityInput {
   UnitCosts recent_costs;
   UnitCosts steady_costs;
   Workload current;
-  Workload promised;  // Adds the seats of new matches whose players have not joined yet.
+  Workload admitted;  // Adds the seats of new matches whose players have not joined yet.
   // The players of a burst of new matches are still joining, which raises even the steady costs.
   bool has_creation_burst = false;
   // From PeerDelay.
@@ -50,7 +50,7 @@ struct CapacityPlan {
   bool is_highly_loaded = false;
   bool coalesces_events = false;
   Headroom headroom;
-  double reserved_load = 0;  // The load at the full rate once all admitted seats are occupied.
+  double admitted_load = 0;  // The load at the full rate once all admitted seats are occupied.
   // The load that new matches can add at the full rate with no risk of lowering it.
   double spare_capacity = 0;
   std::optional<HandoverReason> handover_reason;  // Set if a primary should move elsewhere.

@@ -47,7 +47,7 @@ void CapacityController::update() {
   update_demand();
   balancer_.update();
   const StandbyRank rank =
-      StandbyRank::of_load(plan_.reserved_load, context_.peer_delay.was_slow_recently(now));
+      StandbyRank::of_load(plan_.admitted_load, context_.peer_delay.was_slow_recently(now));
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }
@@ -56,7 +56,7 @@ void CapacityController::update() {
 void CapacityController::update_demand() {
   const std::size_t machine_count = directory_.count_sampled_machines();
   input_.current = sum_workload(matches_, SeatCounting::kOccupied, machine_count);
-  input_.promised = sum_workload(matches_, SeatCounting::kReserved, machine_count);
+  input_.admitted = sum_workload(matches_, SeatCounting::kAdmitted, machine_count);
   update_plan();
 }
 
@@ -120,7 +120,7 @@ Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
   const auto is_same_match = [&](const auto& match) {
     return match->is_active() && match->get_spec().match_id == replica.spec.match_id;
   };
-  const bool is_counted = replica.is_new_match ? input_.promised.hosted.standby_ticks >
+  const bool is_counted = replica.is_new_match ? input_.admitted.hosted.standby_ticks >
                                                      input_.current.hosted.standby_ticks
                                                : std::ranges::any_of(matches_, is_same_match);
   Demand demand;
@@ -158,13 +158,13 @@ bool CapacityController::admit_replica(const ReplicaDescription& replica) {
 // The session counts from now, because it appears in its match only with the next tick.
 bool CapacityController::admit_join(bool is_spectator) {
   Demand session;
-  session.add_sessions(input_.promised.hosted.get_max_tick_rate(), 1);
+  session.add_sessions(input_.admitted.hosted.get_max_tick_rate(), 1);
   if (!can_fit(session, is_spectator ? plan_.headroom.new_work : plan_.headroom.seat)) {
     count_refused_demand(session);
     return false;
   }
   input_.current.hosted.add_demand(session);
-  input_.promised.hosted.add_demand(session, is_spectator ? 1 : 0);
+  input_.admitted.hosted.add_demand(session, is_spectator ? 1 : 0);
   update_plan();
   return true;
 }
@@ -177,7 +177,7 @@ TimePoint CapacityController::schedule_creation(const MatchSpec& spec) {
                                           now + kMaxCreationBurst + kMaxCreationDelay) -
                                kMaxCreationBurst;
   const Duration cost = kCreationCost + kJoinCost * static_cast<int>(spec.player_capacity);
-  const double load = input_.steady_costs.project_load(input_.promised.hosted, kMinSnapshotRate);
+  const double load = input_.steady_costs.project_load(input_.admitted.hosted, kMinSnapshotRate);
   creation_end_time_ = std::clamp(creation_end_time_, now, start_time + kMaxCreationBurst) +
                        from_seconds(to_seconds(cost) / (1 - std::min(load, kMaxLoad)));
   return start_time;
@@ -186,17 +186,17 @@ TimePoint CapacityController::schedule_creation(const MatchSpec& spec) {
 // Lowers the rate to its minimum for kRaiseDelay, by planning once with `demand` included. A worker
 // must lower its rate before it refuses work, also if `demand` alone exceeds its free capacity.
 void CapacityController::count_refused_demand(const Demand& demand) {
-  const Demand promised = input_.promised.hosted;
-  input_.promised.hosted.add_demand(demand);
+  const Demand admitted = input_.admitted.hosted;
+  input_.admitted.hosted.add_demand(demand);
   update_plan();
   earliest_raise_time_ = context_.get_now() + kRaiseDelay;
-  input_.promised.hosted = promised;
+  input_.admitted.hosted = admitted;
   update_plan();
 }
 
 StandbyRank CapacityController::get_takeover_rank() const {
   return StandbyRank::of_load(
-      input_.recent_costs.project_load(sum_demand(matches_, SeatCounting::kReserved),
+      input_.recent_costs.project_load(sum_demand(matches_, SeatCounting::kAdmitted),
                                        kMaxSnapshotRateLimit),
       context_.peer_delay.was_slow_recently(context_.get_now()));
 }

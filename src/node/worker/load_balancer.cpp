@@ -136,7 +136,7 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
              ? (plan_.load_rate_limit > kMinSnapshotRate || has_failed_over_match) &&
                    load <= plan_.headroom.replacement_standby
              : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
-                   plan_.reserved_load + load <= offer.max_successor_load;
+                   plan_.admitted_load + load <= offer.max_successor_load;
 }
 
 bool LoadBalancer::has_open_transfer() const {

@@ -8,14 +8,14 @@ namespace tickwire {
 namespace {
 
 // For this long, the empty seats of a new match count as load.
-constexpr Duration kSeatReservationDuration = 60s;
+constexpr Duration kEmptySeatDuration = 60s;
 
 bool is_leading(const HostedMatch& match) {
   return match.is_primary() || match.get_replica().is_candidate();
 }
 
-// In a burst, every worker is about to be asked for the standbys of the others' new primaries. This
-// worker expects as many as its own primaries still need.
+// During a burst of creations, each worker will soon host standbys of the other workers' new
+// primaries. It estimates their number as that of the standbys that its own primaries still need.
 struct ExpectedStandbys {
   double tick_count = 0;
   Demand primaries;  // Of the matches that they will belong to.
@@ -72,7 +72,7 @@ Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
       takeovers.add_demand(promotion, -1);
     }
   }
-  if (seats == SeatCounting::kReserved && machine_count > 0) {
+  if (seats == SeatCounting::kAdmitted && machine_count > 0) {
     takeovers.add_demand(estimate_expected_standbys(matches).primaries,
                          1 / static_cast<double>(machine_count - 1));
   }
@@ -85,10 +85,10 @@ Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
 }  // namespace
 
 std::size_t count_seats(const HostedMatch& match, SeatCounting seats) {
-  const bool counts_reserved_seats =
-      seats == SeatCounting::kReserved && match.get_age() < kSeatReservationDuration;
+  const bool counts_empty_seats =
+      seats == SeatCounting::kAdmitted && match.get_age() < kEmptySeatDuration;
   return std::max(match.count_replicated_sessions(),
-                  counts_reserved_seats ? match.get_spec().player_capacity : 0);
+                  counts_empty_seats ? match.get_spec().player_capacity : 0);
 }
 
 Demand sum_demand(const HostedMatches& matches, SeatCounting seats) {
@@ -105,7 +105,7 @@ Demand sum_demand(const HostedMatches& matches, SeatCounting seats) {
     }
   }
   // If all workers were full of primaries before their standbys arrive, every creation would fail.
-  if (seats == SeatCounting::kReserved) {
+  if (seats == SeatCounting::kAdmitted) {
     demand.standby_ticks += estimate_expected_standbys(matches).tick_count;
   }
   return demand;

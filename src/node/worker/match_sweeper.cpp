@@ -195,8 +195,8 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
   });
 }
 
-// A worker that is itself cut off from its peers must not abort their matches. It asks several
-// witnesses, because the failure may have taken many nodes, and the first answer decides.
+// A worker that is itself isolated must not abort its peers' matches. So it first probes several
+// other workers, since the failure may affect many nodes, and the first answer decides.
 void MatchSweeper::confirm_silence(const std::string& match_id, const StoredConfig& stored) {
   directory_.get_sample(
       context_.game.build, SampleAge::kUsable, [=, this](WorkerDirectory::Sample witnesses) {

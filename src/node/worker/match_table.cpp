@@ -20,10 +20,10 @@ constexpr Duration kCalibrationTimeout = 1500ms;
 constexpr Duration kMaxTaskLateness = 2ms;
 // A due load update waits this long for a tick or a frame to wake the worker.
 constexpr Duration kLoadUpdateSlack = 20ms;
-// A replica that is behind simulates for this long before another takes its turn. Only its first
-// tick then misses the cache, so a worker's throughput rises with its backlog. A slice also ends
-// after the ticks between two snapshots at the minimum rate, or a round of all slices would take
-// longer than that.
+// A replica that is behind simulates for this long before another one runs. Only its first tick
+// then misses the cache, so a worker's throughput rises with its backlog. A slice also ends after
+// the ticks between two snapshots at the minimum rate, or a round of all slices would take longer
+// than that.
 constexpr Duration kSimulationSliceDuration = 1ms;
 
 bool is_simulation(const MatchTask& task) {
@@ -88,7 +88,7 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
     }
   }
   const TimePoint now = context_.get_now();
-  const double load = capacity_.get_plan().reserved_load + capacity_.project_load(replica) +
+  const double load = capacity_.get_plan().admitted_load + capacity_.project_load(replica) +
                       capacity_.get_cost_model().get_recent_costs().project_load(
                           promotions, kMaxSnapshotRateLimit) /
                           kMaxStandbyCount;
@@ -223,7 +223,7 @@ void MatchTable::update_traffic() {
   for (const auto& match : matches_) {
     const MatchSpec& spec = match->get_spec();
     if (match->is_primary()) {
-      traffic.as_primary += estimate_traffic(spec, count_seats(*match, SeatCounting::kReserved));
+      traffic.as_primary += estimate_traffic(spec, count_seats(*match, SeatCounting::kAdmitted));
     } else if (match->is_active()) {
       traffic.as_standby += estimate_traffic(spec, spec.player_capacity);
     }

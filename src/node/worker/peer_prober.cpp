@@ -71,7 +71,7 @@ std::vector<WorkerEndpoint> PeerProber::select_peers() {
   }
   draw_peer(members);
   draw_peer(members);
-  // It takes a third machine to tell which of two is slow.
+  // With only one peer, probes cannot show which of the two machines is slow.
   if (peers.size() == 1) {
     const WorkerDirectory::Sample workers = directory_.list_cached_workers(context_.game.build);
     std::vector<const WorkerEndpoint*> others;

@@ -10,7 +10,7 @@ constexpr Duration kMinRoundInterval = 2s;
 // The fleet as a whole makes about one request in this time.
 constexpr Duration kFleetRequestInterval = 10ms;
 constexpr Duration kSiblingTimeout = 200ms;
-// As a guard, it fails in every store.
+// No key has this revision, so a guard with it always fails.
 constexpr Revision kUnreachableRevision = std::numeric_limits<std::int64_t>::max();
 
 // The caller is about to read these keys, so the receiver postpones its own round.
