@@ -32,7 +32,8 @@ bool is_probed(const Follower& follower) {
 
 // True if clients receive the primary late or not at all, so that a stall costs them little.
 bool is_urgent(HandoverReason reason) {
-  return reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine;
+  return reason == HandoverReason::kClientsUnreachable || reason == HandoverReason::kSlowMachine ||
+         reason == HandoverReason::kOverload;
 }
 
 }  // namespace
@@ -126,7 +127,8 @@ Follower* Handover::select_successor(TimePoint now) {
     const bool is_alternative_successor =
         is_requested_ && follower.get_id() != request_.successor_id;
     if (!is_eligible(follower, now) ||
-        (is_alternative_successor && (is_optional() || health.rank.is_slow))) {
+        (is_alternative_successor &&
+         (request_.reason != HandoverReason::kSlowMachine || health.rank.is_slow))) {
       continue;
     }
     const std::tuple rank(

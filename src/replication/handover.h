@@ -29,7 +29,7 @@ class Handover {
   [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
   Follower* select_successor(TimePoint now);
   [[nodiscard]] bool is_optional() const {
-    return is_requested_ && request_.reason != HandoverReason::kSlowMachine;
+    return is_requested_ && request_.reason == HandoverReason::kHighLoad;
   }
   [[nodiscard]] bool is_deferrable(HandoverReason reason, TimePoint now) const;
   [[nodiscard]] bool poll_store(TimePoint now);
