@@ -257,6 +257,34 @@ TEST_F(LoadBalancerTest, WorkerAtTheMinimumRateTakesNoPrimaryFromAnOverloadedOne
   EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
 }
 
+TEST_F(LoadBalancerTest, RestartedWorkerAdmitsByTheSnapshotCostOfItsPeers) {
+  start_matches({.node_count = 4}, 8, 2);
+  add_players({0, 1, 2, 3}, 2);
+  cluster->run_for(2s);
+  cluster->get_node(0).kill();
+  cluster->get_node(0).restart();
+  cluster->run_for(1s);
+  for (int index = 0; index < 40; ++index) {
+    MatchSpec spec = make_test_spec("burst-" + std::to_string(index));
+    spec.player_capacity = 8;
+    cluster->submit_request(index % 4, CreateMatchRequest{spec}, [](const ControlResponse&) {});
+  }
+  cluster->run_for(5s);
+  // The players of each match take 16% of a worker at the lowest rate.
+  EXPECT_THAT(get_stats(0).primary_count, testing::AllOf(testing::Ge(2U), testing::Le(5U)));
+}
+
+TEST_F(LoadBalancerTest, WorkerBelowTheMinimumRateHandsOverThroughASlowNetworkToo) {
+  start_matches({.node_count = 3, .link_rtt_ms = 40}, 6, 16);
+  end_matches(1);  // Their empty seats would count as load.
+  add_players({0}, 16);
+  cluster->run_for(3s);
+  ASSERT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+  set_tick_cost({0}, 3500us);
+  EXPECT_TRUE(cluster->run_until([&] { return get_stats(0).primary_count == 1; }, 4s));
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+}
+
 struct FullCluster {
   ClusterSection layout;
   int match_count = 0;

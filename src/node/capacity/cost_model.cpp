@@ -81,7 +81,7 @@ void CostModel::take_sample(Meter& meter, double elapsed_seconds) {
   // Tick costs settle quickly, and new matches wait for their calibration. The other costs are
   // inflated by the first joins for longer, so they start with samples of the default cost.
   if (meter.samples.empty() && !is_tick) {
-    meter.samples.assign(kCalibrationSampleCount, UnitCosts().*meter.cost);
+    meter.samples.assign(kCalibrationSampleCount, steady_costs_.*meter.cost);
   }
   meter.samples.push_front(
       std::lerp(UnitCosts().*meter.cost, meter.seconds / meter.unit_count, weight));
@@ -92,6 +92,17 @@ void CostModel::take_sample(Meter& meter, double elapsed_seconds) {
   recent_costs_.*meter.cost = get_quantile(meter.samples, kRecentSampleCount, 0.5);
   steady_costs_.*meter.cost =
       std::min(recent_costs_.*meter.cost, get_quantile(meter.samples, kSteadySampleCount, 0.25));
+}
+
+std::optional<double> CostModel::find_measured_snapshot_cost() const {
+  const bool has_samples = !meters_[static_cast<std::size_t>(Activity::kSnapshots)].samples.empty();
+  return has_samples ? std::optional(steady_costs_.snapshot) : std::nullopt;
+}
+
+void CostModel::assume_snapshot_cost(double cost) {
+  if (!find_measured_snapshot_cost()) {
+    recent_costs_.snapshot = steady_costs_.snapshot = std::max(steady_costs_.snapshot, cost);
+  }
 }
 
 bool CostModel::is_calibrated() const {

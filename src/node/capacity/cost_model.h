@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "common/time.h"
 #include "node/capacity/demand.h"
@@ -48,6 +49,11 @@ class CostModel {
   [[nodiscard]] const UnitCosts& get_steady_costs() const { return steady_costs_; }
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
+  // Returns the steady cost of a snapshot if this worker has timed any.
+  [[nodiscard]] std::optional<double> find_measured_snapshot_cost() const;
+  // Takes another worker's cost of a snapshot, which applies until this one has timed its own. With
+  // the default, a restarted worker would attract far more matches than it can serve.
+  void assume_snapshot_cost(double cost);
   // The fraction of about the last second in which the worker was not waiting.
   [[nodiscard]] double get_measured_load() const { return measured_load_; }
 

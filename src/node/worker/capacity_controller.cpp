@@ -35,7 +35,7 @@ CapacityController::CapacityController(WorkerContext& context, const HostedMatch
       gateway_(gateway),
       costs_(context.get_now()),
       plan_(plan_capacity(input_)),
-      prober_(context, matches, directory),
+      prober_(context, matches, directory, costs_),
       balancer_(context, matches, costs_, plan_) {}
 
 void CapacityController::update() {

@@ -16,7 +16,8 @@ constexpr int kMeanSampleCount = 16;
 struct PeerProber::Probe {
   struct Response {
     std::optional<Duration> last_latency;
-    TICKWIRE_FIELDS(last_latency)
+    std::optional<Duration> snapshot_cost;
+    TICKWIRE_FIELDS(last_latency, snapshot_cost)
   };
 
   static constexpr RpcMethod kMethod = RpcMethod::kProbeLatency;
@@ -26,18 +27,21 @@ struct PeerProber::Round {
   TimePoint start_time;
   Duration start_simulation_time{};
   bool has_two_peers = false;
+  bool is_first = false;  // Since the worker was last without a match.
   bool is_finished = false;
 };
 
 PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches,
-                       const WorkerDirectory& directory)
+                       const WorkerDirectory& directory, CostModel& costs)
     : context_(context),
       matches_(matches),
       directory_(directory),
+      costs_(costs),
       random_(context.options.endpoint.id),
       round_time_(context.get_now()) {
   context_.rpc.serve<Probe>([this](const Probe&, const Callback<Probe::Response>& respond) {
-    respond({reported_latency_});
+    const std::optional<double> cost = costs_.find_measured_snapshot_cost();
+    respond({reported_latency_, cost ? std::optional(from_seconds(*cost)) : std::nullopt});
   });
 }
 
@@ -84,10 +88,16 @@ std::vector<WorkerEndpoint> PeerProber::select_peers() {
 
 void PeerProber::start_round() {
   const std::vector<WorkerEndpoint> peers = select_peers();
-  const auto round = std::make_shared<Round>(
-      Round{round_time_, round_simulation_time_, /*has_two_peers=*/peers.size() == 2});
+  const auto round = std::make_shared<Round>(Round{round_time_, round_simulation_time_,
+                                                   /*has_two_peers=*/peers.size() == 2,
+                                                   /*is_first=*/mean_latency_ == Duration()});
   const auto handle_response = [this, round](const Result<Probe::Response>& response) {
-    if (std::exchange(round->is_finished, true)) {
+    if (round->is_first && response.is_ok() && response->snapshot_cost) {
+      costs_.assume_snapshot_cost(to_seconds(*response->snapshot_cost));
+    }
+    // kNotFound comes at once from a worker that has restarted, and is no timeout.
+    if (response.get_status().get_code() == StatusCode::kNotFound ||
+        std::exchange(round->is_finished, true)) {
       return;
     }
     if (response.is_ok()) {

@@ -1,7 +1,9 @@
 // Measures, for PeerDelay, the latency of this worker's probes of other machines, and collects
 // their own latencies. CPU steal, thread starvation and a congested or lossy network all raise it.
+// The answers also tell the CostModel of a new worker what a snapshot costs.
 #pragma once
 
+#include "node/capacity/cost_model.h"
 #include "node/control/worker_directory.h"
 #include "node/replica/replica_list.h"
 
@@ -14,8 +16,8 @@ namespace tickwire {
 class PeerProber {
  public:
   // Serves the probes of other workers. All arguments must outlive the prober.
-  PeerProber(WorkerContext& context, const HostedMatches& matches,
-             const WorkerDirectory& directory);
+  PeerProber(WorkerContext& context, const HostedMatches& matches, const WorkerDirectory& directory,
+             CostModel& costs);
 
   // Returns when `start_round` is due: never without a match.
   [[nodiscard]] TimePoint get_next_round_time() const {
@@ -41,6 +43,7 @@ class PeerProber {
   WorkerContext& context_;
   const HostedMatches& matches_;
   const WorkerDirectory& directory_;
+  CostModel& costs_;
   Random random_;
   TimePoint round_time_;              // The scheduled start of the next round.
   bool is_suspected_ = false;         // When that round was scheduled.
