@@ -200,7 +200,8 @@ class ScenarioGenerator {
   }
 
   // Replaces the faults by load: each worker gets several matches, whose snapshots take 50 to 160%
-  // of its time at the full rate. A burst of creations may follow.
+  // of its time at the full rate. The matches may start at once, and a burst of creations and a
+  // node fault may follow.
   void draw_overload() {
     const ClusterSection& cluster = scenario_.cluster;
     const int worker_count = cluster.node_count * cluster.threads_per_node;
@@ -217,13 +218,19 @@ class ScenarioGenerator {
     match.count = matches_per_worker * worker_count;
     match.player_count = 2;
     match.tick_rate = std::max(match.tick_rate, 60);
-    match.start_spread_s = 4;
     scenario_.simulation.extra_snapshot_cost_us = std::round(
         1e6 * draw_number(0.5, 1.6) / (matches_per_worker * match.player_count * match.tick_rate));
     if (random_.draw_bool(0.5)) {
       scenario_.faults.push_back({.at_s = draw_number(0, 1),
                                   .action = kJoinStorm,
                                   .count = random_.draw_int(2, 2 * match.count)});
+    }
+    match.start_spread_s = choose<double>({{0, 1}, {4, 1}});
+    // The reserve for takeovers covers one machine, and two machines keep none.
+    if (random_.draw_bool(0.7) && cluster.get_machine_count() > 2) {
+      Fault& fault = add_node_fault(draw_number(0, 1));
+      fault.targets = {choose<FaultTarget>({{kPrimary, 1}, {kStandby, 1}})};
+      scenario_.duration_s = kSlowFaultDurationS + 1;
     }
   }
 
@@ -239,7 +246,10 @@ class ScenarioGenerator {
                 .duration_s = draw_number(1, 2 * kSlowFaultDurationS)};
     // A match needs two machines whose links carry its frames, and a standby that diverges needs
     // the primary's link for the full state.
-    if (random_.draw_bool(0.3) || scenario_.cluster.get_machine_count() < 3 ||
+    const bool has_lost_machine =
+        has_lasting_fault_ || std::ranges::count(scenario_.faults, kDrain, &Fault::action) > 0;
+    if (random_.draw_bool(0.3) ||
+        scenario_.cluster.get_machine_count() < (has_lost_machine ? 4 : 3) ||
         scenario_.simulation.game_variant == GameVariant::kMisdeclared) {
       fault.delay_ms = draw_number(5, 60);
     } else {
