@@ -219,6 +219,11 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   }
   answered_sequence_ = std::max(answered_sequence_, ack.sequence);
   known_revision_ = std::max(known_revision_, revision);
+  progress_.answered_sequence = std::max(progress_.answered_sequence, ack.sequence);
+  progress_.unsealed_sequence =
+      std::max(progress_.unsealed_sequence, ack.is_sealed ? 0 : ack.sequence);
+  progress_.passive_sequence =
+      std::max(progress_.passive_sequence, ack.has_active_proposal ? 0 : ack.sequence);
   progress_.ack_time = now;
   progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);
   progress_.simulated_tick = std::max(progress_.simulated_tick, ack.simulated_tick);

@@ -12,6 +12,11 @@ struct FollowerProgress {
   Tick acknowledged_tick = 0;  // The same, but acknowledged in the sender's term.
   Tick simulated_tick = 0;
   Tick durable_tick = 0;
+  // Of the last message that it has answered: at all, without a seal, and without an active
+  // proposal.
+  std::uint64_t answered_sequence = 0;
+  std::uint64_t unsealed_sequence = 0;
+  std::uint64_t passive_sequence = 0;
   StandbyHealth health;
   std::optional<TimePoint> seal_time;  // When it first refused the sender's term.
   std::optional<TimePoint> ack_time;
@@ -63,10 +68,6 @@ class Follower {
   [[nodiscard]] TimePoint get_listing_time() const { return listing_time_; }
   [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
   [[nodiscard]] std::uint64_t get_sent_sequence() const { return sequence_; }
-  // True if it has answered a message after `sequence`, which is of this term, without a seal.
-  [[nodiscard]] bool has_accepted_after(std::uint64_t sequence) const {
-    return answered_sequence_ > sequence && !progress_.seal_time;
-  }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
   // True if its answer is half a failure timeout late.
   [[nodiscard]] bool is_overdue() const { return is_overdue_; }

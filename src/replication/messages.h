@@ -65,7 +65,8 @@ struct StandbyHealth {
 struct AckMessage {
   Term term = 0;
   std::uint64_t sequence = 0;
-  bool is_sealed = false;                  // The standby refuses `term`, and this releases nothing.
+  bool is_sealed = false;            // The standby refuses `term`, and this releases nothing.
+  bool has_active_proposal = false;  // It may have committed, and the standby has not withdrawn it.
   std::vector<LogRange> missing_ranges{};  // Before the `sent_offset` of that message.
   LogOffset end_offset = 0;
   Tick last_tick = 0;
@@ -73,8 +74,8 @@ struct AckMessage {
   Tick durable_tick = 0;
   StandbyHealth health;
 
-  TICKWIRE_FIELDS(term, sequence, is_sealed, missing_ranges, end_offset, last_tick, simulated_tick,
-                  durable_tick, health)
+  TICKWIRE_FIELDS(term, sequence, is_sealed, has_active_proposal, missing_ranges, end_offset,
+                  last_tick, simulated_tick, durable_tick, health)
 };
 
 struct SeedChunkMessage {

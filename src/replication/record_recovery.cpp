@@ -23,7 +23,7 @@ bool RecordRecovery::handle_missing_key(ReplicaState& state, const FollowerSet& 
       loss_.sequences[follower.get_id()] = follower.get_sent_sequence();
     }
   }
-  restore_if_still_primary(state, followers, now);
+  update(state, followers, now);
   if (state.store.is_restoring()) {
     return true;
   }
@@ -33,7 +33,9 @@ bool RecordRecovery::handle_missing_key(ReplicaState& state, const FollowerSet& 
     state.store.start_restoration(now);
     state.propose_finish(phase, std::move(reason), now);
   };
-  if (proposal != nullptr && proposal->phase != MatchPhase::kRunning) {
+  // Another abort may be that of a former member, and must not claim to know the last members.
+  if (proposal != nullptr &&
+      (proposal->phase == MatchPhase::kEnded || is_of_lost_record(*proposal))) {
     state.store.start_restoration(now);
   } else if (state.config.primary.id == state.get_id() && is_end_saved(state)) {
     restore_as_finished(MatchPhase::kEnded, {});
@@ -46,23 +48,20 @@ bool RecordRecovery::handle_missing_key(ReplicaState& state, const FollowerSet& 
   return true;
 }
 
-// A pending proposal is written in place of the configuration, because it may have committed before
-// the deletion. Nothing can have followed it if its successor does not know it; or, without a
-// handover, one of its standbys.
-void RecordRecovery::restore_if_still_primary(ReplicaState& state, const FollowerSet& followers,
-                                              TimePoint now) const {
+void RecordRecovery::update(ReplicaState& state, const FollowerSet& followers,
+                            TimePoint now) const {
   if (!state.store.is_key_missing() || state.store.is_restoring() ||
-      state.config.primary.id != state.get_id() || loss_.revision != state.revision ||
+      loss_.revision != state.revision ||
       loss_.claim_revision != state.store.get_claim_revision()) {
     return;
   }
   const MatchConfig* const proposal = state.store.get_proposal();
-  const MatchConfig& next = proposal != nullptr ? *proposal : state.config;
-  const bool is_handover = next.primary.id != state.get_id();
-  if (state.config.standby_count == 0 ||
-      (is_followed_by_any(state.config.standbys, followers) &&
-       is_followed_by_any(is_handover ? std::span(&next.primary, 1) : std::span(next.standbys),
-                          followers))) {
+  if (state.config.primary.id != state.get_id()) {
+    if (proposal != nullptr && may_withdraw(*proposal, state, followers)) {
+      state.withdrawn_attempt_id = proposal->attempt_id;
+    }
+  } else if (is_still_primary(state, followers)) {
+    // A pending proposal is written in place of the configuration, because it may have committed.
     state.store.start_restoration(now);
     if (proposal == nullptr) {
       state.propose(state.config, now);
@@ -70,13 +69,47 @@ void RecordRecovery::restore_if_still_primary(ReplicaState& state, const Followe
   }
 }
 
-bool RecordRecovery::is_followed_by_any(std::span<const ReplicaEndpoint> replicas,
-                                        const FollowerSet& followers) const {
-  return std::ranges::any_of(replicas, [&](const ReplicaEndpoint& replica) {
+// An answer carries any later configuration that its sender knows, so these senders know none.
+bool RecordRecovery::is_still_primary(const ReplicaState& state,
+                                      const FollowerSet& followers) const {
+  const std::vector<ReplicaEndpoint>& standbys = state.config.standbys;
+  // A takeover seals every standby, and is proposed by one.
+  const bool is_without_takeover =
+      count_answers(standbys, followers, &FollowerProgress::unsealed_sequence) > 0 ||
+      count_answers(standbys, followers, &FollowerProgress::passive_sequence) ==
+          std::ssize(standbys);
+  const MatchConfig* const proposal = state.store.get_proposal();
+  if (proposal == nullptr || proposal->standbys.empty()) {
+    return is_without_takeover;
+  }
+  // What follows the proposal needs its primary, or all its standbys, to know it.
+  const std::span<const ReplicaEndpoint> witnesses = proposal->primary.id != state.get_id()
+                                                         ? std::span(&proposal->primary, 1)
+                                                         : std::span(proposal->standbys);
+  return is_without_takeover &&
+         count_answers(witnesses, followers, &FollowerProgress::answered_sequence) > 0;
+}
+
+// If the takeover has committed, its standbys could have taken over in turn. The primary hears from
+// those that it lists, but not from a spare of this candidate.
+bool RecordRecovery::may_withdraw(const MatchConfig& takeover, const ReplicaState& state,
+                                  const FollowerSet& followers) const {
+  const auto is_listed = [&](const ReplicaEndpoint& standby) {
+    return state.config.has_member(standby.id);
+  };
+  return takeover.phase == MatchPhase::kRunning &&
+         (std::ranges::any_of(takeover.standbys, is_listed) ||
+          count_answers(takeover.standbys, followers, &FollowerProgress::answered_sequence) > 0);
+}
+
+std::ptrdiff_t RecordRecovery::count_answers(std::span<const ReplicaEndpoint> replicas,
+                                             const FollowerSet& followers,
+                                             std::uint64_t FollowerProgress::* sequence) const {
+  return std::ranges::count_if(replicas, [&](const ReplicaEndpoint& replica) {
     const Follower* const follower = followers.find(replica.id);
     const auto earlier = loss_.sequences.find(replica.id);
-    return follower != nullptr &&
-           follower->has_accepted_after(earlier == loss_.sequences.end() ? 0 : earlier->second);
+    return follower != nullptr && follower->get_progress().*sequence >
+                                      (earlier == loss_.sequences.end() ? 0 : earlier->second);
   });
 }
 
@@ -87,6 +120,14 @@ bool is_end_saved(const ReplicaState& state) {
 
 bool is_of_lost_record(const MatchConfig& config) {
   return config.end_reason == kLostRecordEndReason || config.end_reason == kRestoredEndReason;
+}
+
+bool is_of_same_match(const MatchConfig& previous, const MatchConfig& next) {
+  const auto is_member = [&](const ReplicaEndpoint& replica) {
+    return next.has_member(replica.id);
+  };
+  return is_of_lost_record(next) || is_member(previous.primary) ||
+         std::ranges::any_of(previous.standbys, is_member);
 }
 
 bool is_successor(const MatchConfig& previous, const MatchConfig& next) {

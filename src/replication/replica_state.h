@@ -60,6 +60,8 @@ class ReplicaState {
   MatchConfig config;
   Revision revision = 0;
   Term sealed_term = 0;
+  // Of a takeover that may have committed before the record was deleted. It is never adopted.
+  std::optional<std::uint64_t> withdrawn_attempt_id;
 
   FrameLog log;
   Tick simulated_tick = 0;

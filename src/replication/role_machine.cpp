@@ -40,6 +40,7 @@ void RoleMachine::update(TimePoint now) {
     deadline_ = kNever;
     return;
   }
+  record_recovery_.update(state_, followers_, now);
   state_.store.resend_proposal_if_due(now);
   state_.trim_log();
   const TimePoint role_deadline =
@@ -55,7 +56,6 @@ void RoleMachine::update(TimePoint now) {
 void RoleMachine::update_role(TimePoint now) {
   if (Primary* const primary = get_primary()) {
     primary->update(now);
-    record_recovery_.restore_if_still_primary(state_, followers_, now);
   } else if (Standby* const standby = get_standby()) {
     standby->update(now);
     if (standby->is_abandoned(now)) {
@@ -299,12 +299,14 @@ void RoleMachine::send_exit_notice() {
 }
 
 void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, TimePoint now) {
-  if (revision <= state_.revision || get_role() == ReplicaRole::kEmpty || is_final()) {
+  const bool is_withdrawn = config.attempt_id == state_.withdrawn_attempt_id;
+  if (revision <= state_.revision || get_role() == ReplicaRole::kEmpty || is_final() ||
+      is_withdrawn) {
     return;
   }
   if (state_.revision != 0 && !is_successor(state_.config, config)) {
-    finish_without_record(is_of_lost_record(config) ? kLostRecordEndReason : kReplacedEndReason,
-                          now);
+    finish_without_record(
+        is_of_same_match(state_.config, config) ? kLostRecordEndReason : kReplacedEndReason, now);
     return;
   }
   const MatchConfig* const proposal = state_.store.get_proposal();

@@ -133,8 +133,11 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
       state_.is_game_outdated && !state_.is_diverged ? last_tick : state_.simulated_tick;
   const bool is_lagging = known_tick - current_tick > state_.count_ticks(kMaxLag) ||
                           state_.unsynced_events.is_overdue(now);
+  const MatchConfig* const proposal = state_.store.get_proposal();
   return {
       .term = term,
+      .has_active_proposal =
+          proposal != nullptr && proposal->attempt_id != state_.withdrawn_attempt_id,
       .end_offset = state_.log.get_end_offset(),
       .last_tick = last_tick,
       .simulated_tick = state_.simulated_tick,

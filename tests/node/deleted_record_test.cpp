@@ -94,6 +94,30 @@ TEST_P(DeletedRecordTest, MatchSurvivesADeletionAtAnyMomentOfAHandover) {
   }
 }
 
+TEST_P(DeletedRecordTest, PausedPrimaryRestoresTheRecordOfSealedStandbys) {
+  for (const int standby_count : {1, 2}) {
+    for (Duration delay = 0ms; delay <= 12ms; delay += 1ms) {
+      SCOPED_TRACE(fmt::format("{} standbys, {} ms", standby_count, to_milliseconds(delay)));
+      events.clear();
+      start_cluster({.cluster = {.node_count = 5}});
+      MatchSpec spec = make_test_spec("m");
+      spec.standby_count = standby_count;
+      match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+      cluster->run_for(1s);
+      SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+      primary.set_conditions({.is_paused = true});
+      ASSERT_TRUE(cluster->run_until(
+          [&] { return count_events(NodeEventKind::kTakeoverStarted) > 0; }, 1s));
+      cluster->run_for(delay);
+      delete_keys(GetParam());
+      cluster->run_for(200ms);
+      primary.set_conditions({});
+      expect_running_match();
+      call<AppliedTick>(SendCommandRequest{"m", "emit"});
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Keys, DeletedRecordTest, testing::Bool(),
                          [](const auto& test) { return test.param ? "All" : "Record"; });
 
@@ -141,6 +165,18 @@ TEST_F(DeletionTest, MatchWithoutARecordIsNotDeniedUntilItsResultIsAcknowledged)
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
   call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
   EXPECT_THAT(get_store_data().execute({.key = get_claim_key("m")}).entries, IsEmpty());
+}
+
+TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
+  start_cluster();
+  cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
+                          [](const ControlResponse&) {});
+  ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 1s));
+  stop_cluster();
+  delete_keys(/*deletes_all=*/false);
+  restart_cluster_after_power_loss();
+  cluster->run_for(10s);
+  EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kAborted);
 }
 
 TEST_F(DeletionTest, CreationsResumeSecondsAfterTheStoreIsEmptied) {

@@ -116,12 +116,26 @@ void inject_fault(ReplicaCluster& cluster, bool may_kill) {
   }
 }
 
+void delete_running_record(ReplicaCluster& cluster) {
+  const StoreResponse records =
+      cluster.store.execute({.kind = StoreRequest::Kind::kList,
+                             .key = std::string(kMatchKeyPrefix),
+                             .range_end = std::string(kMatchKeyRangeEnd)});
+  if (cluster.config.phase == MatchPhase::kRunning && !records.entries.empty()) {
+    cluster.store.execute(make_delete_request(records.entries.front()));
+  }
+}
+
 // Faults at random times, and in the middle of takeovers, reconfigurations and handovers.
-void run_overlapping_faults(ReplicaCluster& cluster, bool may_kill) {
+void run_overlapping_faults(ReplicaCluster& cluster, bool may_kill, bool deletes_record = false) {
   cluster.store_timeout_probability = draw_element(cluster.random, std::array{0.0, 0.1, 0.5});
   cluster.event_hook = [&](ReplicaEventKind /*kind*/) {
     if (cluster.random.draw_bool(0.2)) {
       inject_fault(cluster, may_kill);
+    }
+    if (deletes_record && cluster.random.draw_bool(0.2)) {
+      cluster.schedule(from_seconds(cluster.random.draw_real(0, 0.02)),
+                       [&cluster] { delete_running_record(cluster); });
     }
   };
   for (int count = 0; count < 10; ++count) {
@@ -161,6 +175,23 @@ TEST(RandomizedReplicationTest, MatchRecoversOrFinishesAndLeaksNoReplicaUnderAny
     if (cluster.config.phase == MatchPhase::kEnded) {
       ASSERT_EQ(cluster.config.min_tick, cluster.final_tick) << cluster.describe_state();
     }
+  }
+}
+
+TEST(RandomizedReplicationTest, InvariantsHoldWhileTheRecordIsDeletedAgainAndAgain) {
+  const auto [first_seed, seed_count] = get_seed_range();
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    ReplicaCluster cluster(draw_options(seed));
+    cluster.create_match();
+    run_overlapping_faults(cluster, seed % 2 == 0, /*deletes_record=*/true);
+    // As a worker does from time to time, which finds an abort by a former member.
+    cluster.run_for(3s);
+    for (const auto& [id, host] : cluster.hosts) {
+      host->replica.refresh_record(cluster.now);
+    }
+    ASSERT_TRUE(
+        cluster.run_until([&] { return cluster.is_steady() || cluster.hosts.empty(); }, 15s))
+        << cluster.describe_state();
   }
 }
 

@@ -10,6 +10,7 @@
 #include <set>
 #include <stdexcept>
 
+#include "replication/record_recovery.h"
 #include "replication/replica.h"
 #include "replication/store/memory_store.h"
 
@@ -410,7 +411,10 @@ class ReplicaCluster {
     if (!response.entries.empty() && response.entries.front().revision != revision_) {
       revision_ = response.entries.front().revision;
       const Result<MatchConfig> stored = parse_match_config(response.entries.front().value);
-      require(stored.is_ok() && stored->term >= config.term && config.phase == MatchPhase::kRunning,
+      // After a deletion, a replica that has been cut off can write the abort.
+      require(stored.is_ok() &&
+                  (stored->term >= config.term || replication::is_of_lost_record(*stored)) &&
+                  config.phase == MatchPhase::kRunning,
               "records are valid, terms do not decrease, and the end is final");
       if (stored.is_ok()) {
         config = *stored;

@@ -130,10 +130,6 @@ void restore_record(WorkerContext& context, const ArchiveSummary& summary,
 void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
                            const Callback<ListingOutcome>& callback) {
   const bool is_own_store = origin == CopyOrigin::kThisStore;
-  if (summary.position.tick == 0 && origin != CopyOrigin::kOtherCluster) {
-    callback(make_obsolete_outcome("the match has no record, and the copy has no tick"));
-    return;
-  }
   if (is_own_store && !may_have_expired(context, summary)) {
     if (summary.is_over || context.options.is_standalone) {
       restore_record(context, summary, callback);
@@ -168,6 +164,23 @@ void confirm_continuation(WorkerContext& context, const ReplicaEndpoint& primary
                                   ? make_obsolete_outcome("the match continues on other replicas")
                                   : ListingOutcome{.retry_delay = kReadRetryDelay});
                    });
+}
+
+// A copy without a tick is of a creation that has failed, unless the match has a claim.
+void handle_missing_record_without_tick(WorkerContext& context, const ArchiveSummary& summary,
+                                        CopyOrigin origin,
+                                        const Callback<ListingOutcome>& callback) {
+  context.store.submit(
+      {.key = get_claim_key(summary.match_id), .priority = StorePriority::kBackground},
+      [=, &context](const StoreResponse& claim, TimePoint) {
+        if (!claim.is_answered) {
+          callback({.retry_delay = kReadRetryDelay});
+        } else if (claim.entries.empty()) {
+          callback(make_obsolete_outcome("the match has no record, and the copy has no tick"));
+        } else {
+          handle_missing_record(context, summary, origin, callback);
+        }
+      });
 }
 
 // Another cluster may have a match with the same id.
@@ -217,10 +230,12 @@ void list_copy(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin
         const Result<StoredConfig> record = parse_stored_config(summary.match_id, response);
         if (record.is_ok()) {
           compare_with_record(context, summary, origin, *record, callback);
-        } else if (record.get_status().get_code() == StatusCode::kNotFound) {
-          handle_missing_record(context, summary, origin, callback);
-        } else {
+        } else if (record.get_status().get_code() != StatusCode::kNotFound) {
           callback({.retry_delay = kReadRetryDelay});
+        } else if (summary.position.tick == 0 && origin != CopyOrigin::kOtherCluster) {
+          handle_missing_record_without_tick(context, summary, origin, callback);
+        } else {
+          handle_missing_record(context, summary, origin, callback);
         }
       });
 }

@@ -177,7 +177,9 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
     if (state == MemberState::kAlive) {
       checked_match_ids_.erase(match_id);
     } else if (state == MemberState::kGone) {
-      abort_match(match_id, stored, "the nodes of all its replicas have restarted");
+      abort_match(
+          match_id, stored,
+          "all its replicas are gone: their nodes have restarted, or etcd has lost revisions");
     } else {
       context_.scheduler.run_after(start_time + kProbeTimeout - context_.get_now(), [=, this] {
         // Two workers on the same side of a partition would confirm each other's finding, and their
