@@ -86,9 +86,10 @@ Status list_journals(const JournalArguments& arguments) {
 void print_export(const MatchExport& output, const Schema* schema,
                   const std::vector<std::string>& corruptions, bool prints_json) {
   const ArchiveSummary& summary = output.summary;
-  const EventSequence event_count = output.events.get_next_sequence() - 1;
+  const EventSequence last_event = output.events.get_next_sequence() - 1;
   if (prints_json) {
-    Json header = JsonMapper::write(MatchResult{.result = summary.result});
+    Json header = JsonMapper::write(
+        MatchResult{.result = summary.result, .missing_event_count = summary.first_event - 1});
     for (const char* name : {"phase", "end_reason", "missing_nodes", "may_lack_events"}) {
       header.erase(name);
     }
@@ -102,14 +103,14 @@ void print_export(const MatchExport& output, const Schema* schema,
     text.pop_back();
     fmt::print("{},\"events\":[", text);
   }
-  for (EventSequence sequence = 1; sequence <= event_count; ++sequence) {
+  for (EventSequence sequence = summary.first_event; sequence <= last_event; ++sequence) {
     const EventView view = output.events.get_event(sequence);
     const ReplayEvent event{view.to_event(), view.audience};
     const bool is_confirmed = view.tick <= summary.saved_tick;
     if (prints_json) {
       Json json = format_event_json(schema, event);
       json["is_confirmed"] = is_confirmed;
-      fmt::print("{}\n{}", sequence == 1 ? "" : ",", format_json(json));
+      fmt::print("{}\n{}", sequence == summary.first_event ? "" : ",", format_json(json));
     } else {
       fmt::print("{}{}\n", format_event_text(schema, event), is_confirmed ? "" : "  unconfirmed");
     }
@@ -119,8 +120,8 @@ void print_export(const MatchExport& output, const Schema* schema,
     return;
   }
   fmt::print("match {}: {} events, {} of them unconfirmed; last tick {}, saved tick {}; {}\n",
-             summary.match_id, event_count,
-             event_count - output.events.count_events_through(summary.saved_tick),
+             summary.match_id, last_event + 1 - summary.first_event,
+             last_event - output.events.count_events_through(summary.saved_tick),
              summary.position.tick, summary.saved_tick,
              summary.is_over ? fmt::format("result {:?}", summary.result) : "no result");
 }

@@ -133,7 +133,9 @@ std::string format_body(const MatchResult& result) {
             {"last tick", std::to_string(result.last_tick)},
             {"saved tick", std::to_string(result.saved_tick)},
             {"result", escape_text(result.result)}};
-  if (result.may_lack_events) {
+  if (result.missing_event_count > 0) {
+    rows.push_back({"missing events", fmt::format("1 to {}", result.missing_event_count)});
+  } else if (result.may_lack_events) {
     rows.push_back({"events", "may be incomplete"});
   }
   for (const std::string& node : result.missing_nodes) {

@@ -46,13 +46,15 @@ Result<std::optional<std::string>> ArchiveBuilder::continue_file(ArchiveStore& s
 Status ArchiveBuilder::write_header() {
   pages_.clear();
   page_index_ = 0;
-  next_sequence_ = 1;
-  for (const EventSpool::Page& page : spool_->get_pages()) {
-    pages_.push_back(page.archive_page);
+  next_sequence_ = summary_.first_event;
+  if (summary_.first_event == 1) {
+    for (const EventSpool::Page& page : spool_->get_pages()) {
+      pages_.push_back(page.archive_page);
+    }
   }
   Bytes bytes;
-  for (EventSequence first = spool_->get_next_sequence(); first < events_.get_next_sequence();
-       first += pages_.back().event_count) {
+  for (EventSequence first = std::max(spool_->get_next_sequence(), summary_.first_event);
+       first < events_.get_next_sequence(); first += pages_.back().event_count) {
     bytes.clear();
     pages_.push_back(append_archive_page(
         events_, first,

@@ -11,6 +11,7 @@ namespace tickwire {
 class ArchiveBuilder {
  public:
   // `spool` has the events before the first of `newest_events`, which ends with the last event.
+  // A copy whose `summary.first_event` is above 1 takes none from it.
   ArchiveBuilder(ArchiveSummary summary, std::shared_ptr<EventSpool> spool, EventLog newest_events)
       : summary_(std::move(summary)), spool_(std::move(spool)), events_(std::move(newest_events)) {}
 

@@ -8,16 +8,34 @@ namespace {
 
 constexpr std::string_view kNamePrefix = "archive-";
 constexpr std::string_view kNameSuffix = ".twa";
+constexpr std::size_t kHeaderOffset = sizeof(std::uint32_t);
 constexpr std::size_t kMaxTrailerBytes = 64;
+// Between two replicas' estimates, which depend on their wall clocks and on the match's stalls.
+constexpr Duration kMaxCreationTimeDifference = 5min;
 
 }  // namespace
 
+// A log of an earlier term may end with frames that never became part of the match.
+std::optional<Tick> find_last_shared_tick(const ArchiveSummary& source, Term history_term,
+                                          WallTime creation_time) {
+  if (std::chrono::abs(source.creation_time - creation_time) > kMaxCreationTimeDifference) {
+    return std::nullopt;
+  }
+  return source.position.term >= history_term ? source.position.tick : source.saved_tick;
+}
+
 Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePage> pages) {
-  ArchiveReader::Header header{summary, 0, std::move(pages)};
+  ArchiveReader::Header header{summary, summary.first_event - 1, std::move(pages)};
   for (const ArchivePage& page : header.pages) {
     header.event_count += page.event_count;
   }
-  const Bytes block = wrap_content(kArchiveFormatVersion, serialize(header));
+  const bool is_partial = summary.first_event > 1;
+  Bytes content = serialize(header);
+  if (ByteWriter content_writer(content); is_partial) {
+    write_values(content_writer, summary.first_event, summary.history_term);
+  }
+  const Bytes block =
+      wrap_content(is_partial ? kPartialArchiveFormatVersion : kArchiveFormatVersion, content);
   Bytes bytes;
   bytes.reserve(sizeof(std::uint32_t) + block.size());
   ByteWriter writer(bytes);
@@ -64,18 +82,32 @@ Result<std::vector<std::string>> list_archives(const FileSystem& files) {
 Result<ArchiveReader> ArchiveReader::open(const FileSystem& files, std::string name) {
   ArchiveReader reader(files, std::move(name));
   Bytes buffer;
-  constexpr std::size_t kHeaderOffset = sizeof(std::uint32_t);
   TICKWIRE_RETURN_IF_ERROR(files.read_file(reader.name_, 0, kHeaderOffset, buffer));
-  const auto header_size = ByteReader(buffer).read_fixed<std::uint32_t>();
-  const Result<ByteSpan> content = reader.read_block(kHeaderOffset, header_size, buffer);
-  TICKWIRE_RETURN_IF_ERROR(content);
-  if (!deserialize(*content, reader.header_) ||
-      !validate_identifier("match_id", reader.get_summary().match_id).is_ok()) {
-    return reader.make_malformed_error(kHeaderOffset);
-  }
-  reader.first_page_offset_ = kHeaderOffset + header_size;
+  TICKWIRE_RETURN_IF_ERROR(reader.read_header(ByteReader(buffer).read_fixed<std::uint32_t>()));
   TICKWIRE_RETURN_IF_ERROR(reader.read_trailer());
   return reader;
+}
+
+Status ArchiveReader::read_header(std::size_t size) {
+  Bytes buffer;
+  TICKWIRE_RETURN_IF_ERROR(files_->read_file(name_, kHeaderOffset, size, buffer));
+  const bool is_partial =
+      !buffer.empty() && buffer.front() == std::byte{kPartialArchiveFormatVersion};
+  const Result<ByteSpan> content =
+      unwrap_content(describe_block(kHeaderOffset),
+                     is_partial ? kPartialArchiveFormatVersion : kArchiveFormatVersion, buffer);
+  TICKWIRE_RETURN_IF_ERROR(content);
+  ByteReader reader(*content);
+  read_values(reader, header_);
+  ArchiveSummary& summary = header_.summary;
+  if (is_partial) {
+    read_values(reader, summary.first_event, summary.history_term);
+  }
+  first_page_offset_ = kHeaderOffset + size;
+  return reader.is_complete() && summary.first_event - 1 <= kMaxEventLogBytes &&
+                 validate_identifier("match_id", summary.match_id).is_ok()
+             ? Status()
+             : make_malformed_error(kHeaderOffset);
 }
 
 Status ArchiveReader::read_trailer() {
@@ -98,7 +130,12 @@ Status ArchiveReader::read_events(EventSequence first_sequence,
                                   const std::function<bool(const EventView&)>& visit) const {
   Bytes buffer;
   std::uint64_t offset = first_page_offset_;
-  EventSequence end_sequence = 1;
+  EventSequence end_sequence = header_.summary.first_event;
+  if (first_sequence < end_sequence && end_sequence > 1) {
+    return make_error(StatusCode::kUnavailable,
+                      "the events 1 to {} are only on the disks of the match's earlier replicas",
+                      end_sequence - 1);
+  }
   for (const ArchivePage& page : header_.pages) {
     const std::uint64_t page_offset = std::exchange(offset, offset + page.size);
     EventSequence sequence = std::exchange(end_sequence, end_sequence + page.event_count);
@@ -124,19 +161,21 @@ Status ArchiveReader::read_events(EventSequence first_sequence,
 }
 
 Status ArchiveReader::verify_events() const {
-  return read_events(1, [](const EventView& /*event*/) { return true; });
+  return read_events(header_.summary.first_event, [](const EventView& /*event*/) { return true; });
 }
 
 Result<ByteSpan> ArchiveReader::read_block(std::uint64_t offset, std::size_t size,
                                            Bytes& buffer) const {
   TICKWIRE_RETURN_IF_ERROR(files_->read_file(name_, offset, size, buffer));
-  return unwrap_content(fmt::format("{}, offset {}: the block", files_->get_path(name_), offset),
-                        kArchiveFormatVersion, buffer);
+  return unwrap_content(describe_block(offset), kArchiveFormatVersion, buffer);
+}
+
+std::string ArchiveReader::describe_block(std::uint64_t offset) const {
+  return fmt::format("{}, offset {}: the block", files_->get_path(name_), offset);
 }
 
 Status ArchiveReader::make_malformed_error(std::uint64_t offset) const {
-  return make_error(StatusCode::kDataLoss, "{}, offset {}: the block is malformed",
-                    files_->get_path(name_), offset);
+  return make_error(StatusCode::kDataLoss, "{} is malformed", describe_block(offset));
 }
 
 }  // namespace tickwire

@@ -11,6 +11,8 @@
 namespace tickwire {
 
 inline constexpr std::uint8_t kArchiveFormatVersion = 1;
+// Of the header of a copy that lacks older events, so that no earlier release takes it for whole.
+inline constexpr std::uint8_t kPartialArchiveFormatVersion = 2;
 
 struct ArchiveSummary {
   std::string match_id;
@@ -22,10 +24,18 @@ struct ArchiveSummary {
   std::string result;
   // Of the match. It is in an optional block after the pages; a file without one has the epoch.
   WallTime creation_time;
+  // A copy of a replica that had not fetched its history lacks the events before `first_event`.
+  EventSequence first_event = 1;
+  Term history_term = 0;  // Of such a copy; see Checkpoint.
 
   TICKWIRE_FIELDS(match_id, build, replica_id, position, saved_tick, is_over, result)
   bool operator==(const ArchiveSummary&) const = default;
 };
+
+// Returns the last tick up to which the events of `source` can complete a copy or replica that has
+// `history_term` and `creation_time`, or nullopt if `source` is of another match with the same id.
+[[nodiscard]] std::optional<Tick> find_last_shared_tick(const ArchiveSummary& source,
+                                                        Term history_term, WallTime creation_time);
 
 // A file is a header, the pages and a trailer.
 inline constexpr std::size_t kArchivePageBytes = 32768;
@@ -54,8 +64,10 @@ class ArchiveReader {
   static Result<ArchiveReader> open(const FileSystem& files, std::string name);
 
   [[nodiscard]] const ArchiveSummary& get_summary() const { return header_.summary; }
+  // Includes the events before ArchiveSummary::first_event.
   [[nodiscard]] EventSequence get_event_count() const { return header_.event_count; }
-  // Calls `visit` for the events from `first_sequence` on, until it returns false.
+  // Calls `visit` for the events from `first_sequence` on, until it returns false. Returns
+  // kUnavailable if the copy starts later.
   Status read_events(EventSequence first_sequence,
                      const std::function<bool(const EventView&)>& visit) const;
   // Reads every page.
@@ -76,6 +88,8 @@ class ArchiveReader {
   Status read_trailer();
   // Returns the verified content of the block at `offset`. It points into `buffer`.
   Result<ByteSpan> read_block(std::uint64_t offset, std::size_t size, Bytes& buffer) const;
+  Status read_header(std::size_t size);
+  [[nodiscard]] std::string describe_block(std::uint64_t offset) const;
   [[nodiscard]] Status make_malformed_error(std::uint64_t offset) const;
 
   const FileSystem* files_;

@@ -45,6 +45,12 @@ Status build_copy(ArchiveStore& store, MatchExport output, std::shared_ptr<Event
   }
 }
 
+Result<MatchExport> export_file(const FileSystem& files, const std::string& name) {
+  const Result<ArchiveReader> reader = ArchiveReader::open(files, name);
+  TICKWIRE_RETURN_IF_ERROR(reader);
+  return export_archive(*reader);
+}
+
 std::string make_orphan_name(std::string_view match_id, ReplicaId replica_id) {
   return fmt::format("{}.{:016x}.orphaned", make_archive_name(match_id), replica_id);
 }
@@ -63,8 +69,9 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies() {
       continue;
     }
     const auto spool = std::make_shared<EventSpool>(log.seed.spec.match_id, log.replica_id);
-    Result<MatchExport> output =
-        export_log(log, [&](EventLog& events) { return move_to_spool(*this, events, *spool); });
+    Result<MatchExport> output = export_log(log, [&](EventLog& events) {
+      return log.get_first_event() > 1 ? Status() : move_to_spool(*this, events, *spool);
+    });
     const bool is_corrupt = output.get_status().get_code() == StatusCode::kDataLoss;
     Status status =
         output.is_ok() ? build_copy(*this, *std::move(output), spool) : output.get_status();
@@ -106,6 +113,10 @@ Result<EventLog> ArchiveStore::read_journaled_events(const std::string& match_id
   if (log == index.logs.rend()) {
     return make_error(StatusCode::kDataLoss, R"(the journal has no log of match "{}")", match_id);
   }
+  if (log->get_first_event() > 1) {
+    return make_error(StatusCode::kUnavailable,
+                      R"(the journal does not yet have the older events of match "{}")", match_id);
+  }
   Result<MatchExport> output = export_log(*log);
   TICKWIRE_RETURN_IF_ERROR(output);
   return std::move(output->events);
@@ -126,10 +137,33 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
   TICKWIRE_RETURN_IF_ERROR(file.sync());
   const Result<ArchiveSummary> summary = verify_file(files_, file.get_name(), match_id);
   TICKWIRE_RETURN_IF_ERROR(summary);
-  if (!existing.is_ok() || existing->position < summary->position) {
-    return install_file(file, make_archive_name(match_id));
+  const std::string name = make_archive_name(match_id);
+  if (!existing.is_ok()) {
+    return install_file(file, name);
   }
-  return files_.sync_directory();  // The existing copy's directory sync may have failed.
+  const auto get_rank = [](const ArchiveSummary& copy) {
+    return std::pair(copy.position, ~copy.first_event);
+  };
+  const bool is_newer = get_rank(*existing) < get_rank(*summary);
+  const ArchiveSummary& newer = is_newer ? *summary : *existing;
+  const ArchiveSummary& older = is_newer ? *existing : *summary;
+  if (older.first_event < newer.first_event) {
+    const std::string& older_name = is_newer ? name : file.get_name();
+    const Result<MatchExport> older_copy = export_file(files_, older_name);
+    TICKWIRE_RETURN_IF_ERROR(older_copy);
+    Result<MatchExport> merged = export_file(files_, is_newer ? file.get_name() : name);
+    TICKWIRE_RETURN_IF_ERROR(merged);
+    if (prepend_older_events(*older_copy, *merged)) {
+      file.remove();  // The builder's file may have the same name.
+      return build_copy(*this, *std::move(merged),
+                        std::make_shared<EventSpool>(match_id, newer.replica_id));
+    }
+    // Events lie between the two, and a file holds only one range.
+    TICKWIRE_RETURN_IF_ERROR(
+        files_.rename_file(older_name, make_orphan_name(match_id, older.replica_id)));
+  }
+  // The directory sync of the existing copy may have failed.
+  return is_newer ? install_file(file, name) : files_.sync_directory();
 }
 
 Result<std::string> ArchiveStore::commit_orphaned_copy(const std::string& match_id,

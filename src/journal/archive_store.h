@@ -38,7 +38,9 @@ class ArchiveStore {
 
   // Installs the archive in `file` as the match's durable copy, unless the existing copy is intact
   // and at least as new, and removes `file`. Returns kDataLoss if `file` is corrupt or of another
-  // match. Changes nothing if the existing copy cannot be read.
+  // match. Changes nothing if the existing copy cannot be read. If the newer of the two lacks
+  // events that the older has, they are merged; if that is not possible, the older becomes an
+  // orphaned file.
   Status commit_copy(const std::string& match_id, ScratchFile& file);
   // For a match whose id has been reused: renames `file` to an orphaned file, which no node reads
   // or deletes, and returns its path.

@@ -32,14 +32,10 @@ class JournalScanner {
     }
   }
 
-  // Omits logs with an incomplete history. Such a replica's disk has not counted towards saving any
-  // event.
   JournalIndex take_index() {
-    std::vector<ReplicaLog> logs = std::exchange(index_.logs, {});
-    for (std::size_t index = 0; index < logs.size(); ++index) {
-      if (histories_[index].end == logs[index].first_seed_event) {
-        logs[index].history = std::move(histories_[index].locations);
-        index_.logs.push_back(std::move(logs[index]));
+    for (std::size_t index = 0; index < index_.logs.size(); ++index) {
+      if (ReplicaLog& log = index_.logs[index]; histories_[index].end == log.first_seed_event) {
+        log.history = std::move(histories_[index].locations);
       }
     }
     return std::move(index_);
@@ -248,7 +244,7 @@ Status ReplicaLog::read_bytes(Tick tick, Bytes& bytes) const {
 }
 
 Result<EventLog> ReplicaLog::read_history(const EventDrain& drain) const {
-  EventLog events;
+  EventLog events(get_first_event());
   Bytes bytes;
   for (auto entry = history.begin(); entry != history.end();) {
     const JournalLocation& location = entry++->second;

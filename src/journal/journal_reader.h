@@ -44,6 +44,7 @@ struct ReplicaLog {
   CheckpointHeader seed;
   JournalLocation seed_location;
   // The events before `first_seed_event` are in EventHistoryRecords, here by their first sequence.
+  // There are none if the replica had not fetched them all.
   EventSequence first_seed_event = 1;
   std::map<EventSequence, JournalLocation> history;
   std::vector<FrameEntry> frames;  // Empty without ScanOptions::indexes_frames.
@@ -54,6 +55,10 @@ struct ReplicaLog {
   std::optional<ReplicaCloseRecord> close;
 
   [[nodiscard]] LogPosition get_position() const { return {last_term, last_tick}; }
+  // The log has the events from this one on.
+  [[nodiscard]] EventSequence get_first_event() const {
+    return history.empty() ? first_seed_event : 1;
+  }
   // `saved_tick`, or the last tick of a match that was closed as ended.
   [[nodiscard]] Tick get_confirmed_tick() const;
   // These require `seed.tick <= tick <= last_tick`; the location of the seed's tick is the seed's.
@@ -62,7 +67,7 @@ struct ReplicaLog {
 
   // Replaces `bytes` with the seed or the encoded frame of `tick`.
   Status read_bytes(Tick tick, Bytes& bytes) const;
-  // Returns the events before `first_seed_event`.
+  // Returns the events from get_first_event() up to `first_seed_event`.
   [[nodiscard]] Result<EventLog> read_history(const EventDrain& drain = {}) const;
   // Requires `seed.tick < tick <= last_tick`. `buffer` is scratch space.
   Status read_frame(Tick tick, Frame& frame, Bytes& buffer) const;
@@ -75,7 +80,7 @@ struct ScanOptions {
 };
 
 struct JournalIndex {
-  std::vector<ReplicaLog> logs;  // In the order of their starts. None lacks a part of its history.
+  std::vector<ReplicaLog> logs;  // In the order of their starts.
   // Each names a file and an offset. The logs end before their first affected frame.
   std::vector<std::string> corruptions;
   bool has_read_error = false;   // The scan is incomplete, and another may find more.

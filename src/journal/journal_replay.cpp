@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "journal/match_export.h"
 
 namespace tickwire {
 namespace {
@@ -107,7 +108,7 @@ Tick JournalReplay::find_start_tick(Tick tick) const {
 
 Status JournalReplay::load_seed(const ReplicaLog& log) {
   TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, buffer_));
-  Result<EventLog> history = log.read_history();
+  Result<EventLog> history = collect_history(log, journal_.get_logs());
   TICKWIRE_RETURN_IF_ERROR(history);
   TICKWIRE_RETURN_IF_ERROR(load_checkpoint(buffer_));
   match_->get_event_log().prepend(*std::move(history));

@@ -1,7 +1,6 @@
 #include "journal/match_export.h"
 
 #include <algorithm>
-#include <map>
 
 #include "common/error.h"
 #include "common/time.h"
@@ -9,16 +8,68 @@
 namespace tickwire {
 namespace {
 
+struct ExportSource {
+  LogPosition position;
+  EventSequence first_event = 1;
+  std::function<Result<MatchExport>()> read;
+};
+
+std::vector<ExportSource> list_log_sources(std::span<const ReplicaLog* const> logs) {
+  std::vector<ExportSource> sources;
+  for (const ReplicaLog* log : logs) {
+    sources.push_back(
+        {log->get_position(), log->get_first_event(), [log] { return export_log(*log); }});
+  }
+  return sources;
+}
+
+// A source may reach the first event of `output` only after another has been prepended.
+void prepend_sources(std::vector<ExportSource> sources, MatchExport& output) {
+  std::ranges::stable_sort(sources, std::greater(), &ExportSource::first_event);
+  for (const ExportSource& source : sources) {
+    if (source.first_event < output.summary.first_event) {
+      if (const Result<MatchExport> older = source.read(); older.is_ok()) {
+        prepend_older_events(*older, output);
+      }
+    }
+  }
+}
+
+}  // namespace
+
 Result<MatchExport> export_archive(const ArchiveReader& archive) {
-  MatchExport output{archive.get_summary()};
-  TICKWIRE_RETURN_IF_ERROR(archive.read_events(1, [&](const EventView& event) {
+  const ArchiveSummary& summary = archive.get_summary();
+  MatchExport output{summary, EventLog(summary.first_event)};
+  TICKWIRE_RETURN_IF_ERROR(archive.read_events(summary.first_event, [&](const EventView& event) {
     output.events.append(event, {});
     return true;
   }));
   return output;
 }
 
-}  // namespace
+bool prepend_older_events(const MatchExport& older, MatchExport& output) {
+  ArchiveSummary& summary = output.summary;
+  const std::optional<Tick> shared_tick =
+      find_last_shared_tick(older.summary, summary.history_term, summary.creation_time);
+  if (older.summary.first_event >= summary.first_event || !shared_tick ||
+      older.events.count_events_through(*shared_tick) + 1 < summary.first_event) {
+    return false;
+  }
+  output.events.prepend(older.events.slice(older.summary.first_event, summary.first_event));
+  summary.first_event = older.summary.first_event;
+  summary.history_term = older.summary.history_term;
+  return true;
+}
+
+Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaLog* const> logs) {
+  if (log.get_first_event() == 1) {
+    return log.read_history();
+  }
+  Result<MatchExport> output = export_log(log);
+  TICKWIRE_RETURN_IF_ERROR(output);
+  prepend_sources(list_log_sources(logs), *output);
+  return output->events.slice(output->summary.first_event, log.first_seed_event);
+}
 
 Status export_frame(const Frame& frame, MatchExport& output) {
   if (frame.first_event != output.events.get_next_sequence()) {
@@ -43,6 +94,10 @@ Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain) {
   const Result<Checkpoint> checkpoint = decode_checkpoint(bytes);
   TICKWIRE_RETURN_IF_ERROR(checkpoint);
   TICKWIRE_RETURN_IF_ERROR(read_checkpoint_events(*checkpoint, output.events));
+  if (log.get_first_event() > 1) {
+    output.summary.first_event = log.get_first_event();
+    output.summary.history_term = checkpoint->history_term;
+  }
   Result<EventLog> history = log.read_history(drain);
   TICKWIRE_RETURN_IF_ERROR(history);
   output.events.prepend(*std::move(history));
@@ -63,24 +118,25 @@ Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain) {
 Result<MatchExport> export_match(std::string_view match_id, std::span<const ReplicaLog* const> logs,
                                  std::span<const FileSystem* const> directories,
                                  std::vector<std::string>& corruptions) {
-  std::multimap<LogPosition, std::function<Result<MatchExport>()>, std::greater<>> sources;
+  std::vector<ExportSource> sources;
   Tick saved_tick = 0;
   for (const FileSystem* files : directories) {
     if (const auto archive = ArchiveReader::open(*files, make_archive_name(match_id));
         archive.is_ok()) {
-      sources.emplace(archive->get_summary().position,
-                      [archive] { return export_archive(*archive); });
+      sources.push_back({archive->get_summary().position, archive->get_summary().first_event,
+                         [archive] { return export_archive(*archive); }});
       saved_tick = std::max(saved_tick, archive->get_summary().saved_tick);
     } else if (archive.get_status().get_code() != StatusCode::kNotFound) {
       corruptions.push_back(archive.get_status().get_message());
     }
   }
+  std::ranges::move(list_log_sources(logs), std::back_inserter(sources));
   for (const ReplicaLog* log : logs) {
-    sources.emplace(log->get_position(), [log] { return export_log(*log); });
     saved_tick = std::max(saved_tick, log->get_confirmed_tick());
   }
-  for (const auto& [position, export_source] : sources) {
-    Result<MatchExport> output = export_source();
+  std::ranges::stable_sort(sources, std::greater(), &ExportSource::position);
+  for (const auto& [position, first_event, read] : sources) {
+    Result<MatchExport> output = read();
     if (!output.is_ok()) {
       corruptions.push_back(output.get_status().get_message());
       continue;
@@ -89,6 +145,12 @@ Result<MatchExport> export_match(std::string_view match_id, std::span<const Repl
       corruptions.push_back(
           fmt::format("tick {} was saved, but the newest readable copy ends at tick {}", saved_tick,
                       position.tick));
+    }
+    prepend_sources(sources, *output);
+    if (output->summary.first_event > 1) {
+      corruptions.push_back(fmt::format(
+          "the events 1 to {} are missing; add the directories of the match's earlier nodes",
+          output->summary.first_event - 1));
     }
     output->summary.saved_tick = std::min(saved_tick, position.tick);
     return output;

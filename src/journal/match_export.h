@@ -18,9 +18,18 @@ Status export_frame(const Frame& frame, MatchExport& output);
 // Needs no game.
 Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain = {});
 
+Result<MatchExport> export_archive(const ArchiveReader& archive);
+
+// Extends `output` by the earlier events of `older`. Returns false, and changes nothing, unless
+// `older` starts earlier and is known to have the match's events up to the first of `output`.
+bool prepend_older_events(const MatchExport& older, MatchExport& output);
+// Returns the events before the first of `log`'s seed, as far back as it and `logs` have them.
+Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaLog* const> logs);
+
 // Exports the newest of the match's logs and of its archive files in `directories`. A source that
 // cannot be read is described in `corruptions`, and the next newest is used. Returns kNotFound if
-// none is left.
+// none is left. Older events that the newest lacks come from the others, or `corruptions` says that
+// they are missing.
 Result<MatchExport> export_match(std::string_view match_id, std::span<const ReplicaLog* const> logs,
                                  std::span<const FileSystem* const> directories,
                                  std::vector<std::string>& corruptions);

@@ -29,7 +29,8 @@ const ReplicaLog* find_newest_log(std::span<const ReplicaLog* const> logs) {
   return newest == logs.end() ? nullptr : *newest;
 }
 
-MatchJournal::MatchJournal(const ReplicaLog& newest, std::span<const ReplicaLog* const> logs) {
+MatchJournal::MatchJournal(const ReplicaLog& newest, std::span<const ReplicaLog* const> logs)
+    : logs_(logs.begin(), logs.end()) {
   for (JournalPiece piece{&newest, newest.last_tick}; piece.log != nullptr;) {
     pieces_.push_back(piece);
     const CheckpointHeader& seed = piece.log->seed;

@@ -26,6 +26,7 @@ class MatchJournal {
   MatchJournal(const ReplicaLog& newest, std::span<const ReplicaLog* const> logs);
 
   [[nodiscard]] const ReplicaLog& get_newest_log() const { return *pieces_.back().log; }
+  [[nodiscard]] std::span<const ReplicaLog* const> get_logs() const { return logs_; }
   // In tick order. A piece starts at the last tick of the one before it, or after a gap.
   [[nodiscard]] std::span<const JournalPiece> get_pieces() const { return pieces_; }
   // Returns the last piece that has the state of `tick`, or null.
@@ -37,6 +38,7 @@ class MatchJournal {
   [[nodiscard]] Tick get_saved_tick() const { return saved_tick_; }
 
  private:
+  std::vector<const ReplicaLog*> logs_;
   std::vector<JournalPiece> pieces_;
   Tick saved_tick_ = 0;
 };

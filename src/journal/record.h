@@ -56,7 +56,7 @@ struct ReplicaCloseRecord {
 };
 
 // Events that precede those in the start record's checkpoint. These records are in order, from
-// sequence 1 on. A log is valid only once it has all of them.
+// sequence 1 on. Readers use them only once the log has all of them.
 struct EventHistoryRecord {
   EventSequence first_sequence = 0;
   EventSequence end_sequence = 0;

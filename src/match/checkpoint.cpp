@@ -31,6 +31,9 @@ Bytes encode_checkpoint(const CheckpointContent& content) {
   writer.write_fixed(kCheckpointFormatVersion);
   write_values(writer, Checkpoint{content.header, compressed_events, compressed_state,
                                   events.get_first_sequence()});
+  if (events.get_first_sequence() > 1) {
+    write_values(writer, content.history_term);
+  }
   append_checksum(bytes);
   return bytes;
 }
@@ -45,6 +48,9 @@ Result<Checkpoint> decode_checkpoint(ByteSpan bytes) {
   read_values(reader, checkpoint.header, checkpoint.compressed_events, checkpoint.compressed_state);
   if (!is_version_1) {
     read_values(reader, checkpoint.first_event);
+  }
+  if (checkpoint.first_event > 1) {
+    read_values(reader, checkpoint.history_term);
   }
   if (!reader.is_complete() || checkpoint.first_event - 1 > kMaxEventLogBytes ||
       !validate_identifier("match_id", checkpoint.header.spec.match_id).is_ok()) {

@@ -199,6 +199,13 @@ void EventLog::save(ByteWriter& writer, EventSequence first, EventSequence end) 
   }
 }
 
+Bytes EventLog::save_all() const {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  save(writer, first_sequence_, next_sequence_);
+  return bytes;
+}
+
 bool EventLog::load(ByteSpan bytes) {
   ByteReader reader(bytes);
   Tick tick = 0;

@@ -55,6 +55,7 @@ class EventLog {
 
   // Writes the events from `first` up to `end`.
   void save(ByteWriter& writer, EventSequence first, EventSequence end) const;
+  [[nodiscard]] Bytes save_all() const;
   // Appends the events that `save` wrote. Returns false if `bytes` is malformed, or its events are
   // older than the last one.
   [[nodiscard]] bool load(ByteSpan bytes);

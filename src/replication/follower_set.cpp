@@ -158,6 +158,17 @@ bool FollowerSet::is_listed(const Follower& follower) const {
   return state_.config.find_standby(follower.get_id()) != nullptr;
 }
 
+bool FollowerSet::lacks_history(const Follower& follower) const {
+  const EventSequence first_event = follower.get_progress().health.first_event;
+  return state_.first_event < first_event ||
+         std::ranges::any_of(
+             followers_,
+             [&](const Follower& other) {
+               return other.get_progress().health.first_event < first_event && is_listed(other) &&
+                      !other.is_lost();
+             });
+}
+
 TimePoint FollowerSet::get_next_deadline() const {
   TimePoint deadline = kNever;
   for (const Follower& follower : followers_) {

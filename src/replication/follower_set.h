@@ -34,6 +34,8 @@ class FollowerSet {
   [[nodiscard]] Follower* find(ReplicaId id);
   [[nodiscard]] const Follower* find(ReplicaId id) const;
   [[nodiscard]] bool is_listed(const Follower& follower) const;
+  // True if this replica or a working standby has older events that `follower` has not fetched.
+  [[nodiscard]] bool lacks_history(const Follower& follower) const;
   // The error of the last search, if it failed.
   [[nodiscard]] const Status& get_search_status() const { return search_status_; }
   [[nodiscard]] TimePoint get_next_deadline() const;

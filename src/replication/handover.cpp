@@ -112,7 +112,7 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
   const bool is_known_to_clients = follower.get_listing_time() <= now - kClientHandshakeTime;
   return followers_.is_listed(follower) && follower.is_responsive(now) &&
          !follower.get_progress().seal_time && health.diverged_tick == 0 &&
-         !health.is_game_outdated && !health.lacks_history &&
+         !health.is_game_outdated &&
          (state_.is_diverged ? follower.is_promotable() : follower.is_fit() && is_known_to_clients);
 }
 
@@ -120,7 +120,7 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
 // one drain all see the same loads, so a random term spreads them over standbys of similar load.
 Follower* Handover::select_successor(TimePoint now) {
   Follower* successor = nullptr;
-  std::tuple<bool, bool, bool, bool, std::uint64_t> lowest_rank;
+  std::tuple<bool, bool, bool, bool, bool, std::uint64_t> lowest_rank;
   for (Follower& follower : followers_) {
     const StandbyHealth& health = follower.get_progress().health;
     // Another standby may replace the requested successor, which a congested link may not reach.
@@ -132,8 +132,8 @@ Follower* Handover::select_successor(TimePoint now) {
       continue;
     }
     const std::tuple rank(
-        is_alternative_successor, !is_probed(follower), health.rank.is_slow,
-        health.is_missing_clients,
+        is_alternative_successor, !is_probed(follower), followers_.lacks_history(follower),
+        health.rank.is_slow, health.is_missing_clients,
         health.rank.load_permille + state_.host.get_entropy().draw_id() % kLoadSpreadPermille);
     if (successor == nullptr || rank < lowest_rank) {
       successor = &follower;

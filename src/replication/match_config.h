@@ -19,8 +19,6 @@ inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is st
 inline constexpr std::string_view kMatchKeyPrefix = "matches/";
 inline constexpr std::string_view kMatchKeyRangeEnd = "matches0";
 
-inline constexpr const char* kMissingHistoryEndReason =
-    "the primary is gone, and no standby has all of the match's events yet";
 // kRestoredEndReason marks a record that was rebuilt from an archive file, and so lacks the other
 // members. kReplacedEndReason is the end reason of a replica that found another match's record
 // under its match id.

@@ -45,10 +45,8 @@ struct StandbyHealth {
   bool is_diverged = false;  // Permanently.
   Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
   bool is_game_outdated = false;
-  bool has_load_failed = false;  // The cause of `is_diverged`.
-  // See Replica::set_history_missing. `is_history_late` is set after kMaxHistoryWait.
-  bool lacks_history = false;
-  bool is_history_late = false;
+  bool has_load_failed = false;   // The cause of `is_diverged`.
+  EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
@@ -56,9 +54,8 @@ struct StandbyHealth {
   bool has_spare = false;           // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
-  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, has_load_failed, lacks_history,
-                  is_history_late, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
-                  has_spare, rank)
+  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, has_load_failed, first_event,
+                  is_leaving, is_lagging, is_probed_by_clients, is_missing_clients, has_spare, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
@@ -130,7 +127,8 @@ struct TakeoverReply {
   bool has_lost_primary = false;
   bool is_sealed = false;  // The fields below are final for this term only if this is set.
   bool is_diverged = false;
-  bool is_unready = false;
+  bool is_game_outdated = false;
+  EventSequence first_event = 1;
   LogOffset start_offset = 0;
   LogPosition last_position;
   LogOffset offset = 0;
@@ -138,8 +136,8 @@ struct TakeoverReply {
   std::optional<ByteSpan> crash_notice;
   TakeoverBid bid;
 
-  TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, is_unready, start_offset, last_position,
-                  offset, slice, crash_notice, bid)
+  TICKWIRE_FIELDS(has_lost_primary, is_sealed, is_diverged, is_game_outdated, first_event,
+                  start_offset, last_position, offset, slice, crash_notice, bid)
 };
 
 // Carries the envelope's configuration, and is never answered.

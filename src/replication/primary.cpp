@@ -154,17 +154,17 @@ void Primary::check_for_successor(TimePoint now) {
 
 bool Primary::has_promotable_standby() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
-    return followers_.is_listed(follower) && follower.is_promotable() &&
-           !follower.get_progress().health.lacks_history;
+    return followers_.is_listed(follower) && follower.is_promotable();
   });
 }
 
 // An earlier primary may have saved the events up to min_tick.
-bool Primary::has_durable_standby() const {
+bool Primary::has_durable_standby(EventSequence first_event) const {
   const Tick last_saved_event_tick =
       std::min(std::max(state_.saved_tick, state_.config.min_tick), state_.get_last_event_tick());
   return state_.config.standby_count == 0 ||
-         get_twice_durable_tick(state_, followers_) >= std::max<Tick>(last_saved_event_tick, 1);
+         get_twice_durable_tick(state_, followers_, first_event) >=
+             std::max<Tick>(last_saved_event_tick, 1);
 }
 
 Tick Primary::get_diverged_tick() const {
@@ -177,7 +177,7 @@ Tick Primary::get_diverged_tick() const {
 
 void Primary::report_protection() {
   const auto is_complete = [&](const Follower& follower) {
-    return followers_.is_listed(follower) && !follower.get_progress().health.lacks_history;
+    return followers_.is_listed(follower) && !followers_.lacks_history(follower);
   };
   if (is_completion_unreported_ &&
       std::ranges::count_if(followers_, is_complete) == state_.config.standby_count) {
@@ -187,7 +187,7 @@ void Primary::report_protection() {
   const bool is_protected = state_.config.standby_count == 0 || has_promotable_standby();
   if (was_protected_ && !is_protected) {
     state_.host.report_event(ReplicaEventKind::kNoPromotableStandby,
-                             "every listed standby is lost, has diverged or lacks older events");
+                             "every listed standby is lost or has diverged");
   }
   was_protected_ = is_protected;
 }

@@ -28,7 +28,7 @@ class Primary {
   }
   // Makes `update` report kStandbySetComplete once no standby is missing or lacks its history.
   void record_standby_change() { is_completion_unreported_ = true; }
-  [[nodiscard]] bool has_durable_standby() const;
+  [[nodiscard]] bool has_durable_standby(EventSequence first_event) const;
   [[nodiscard]] Tick get_diverged_tick() const;
 
  private:

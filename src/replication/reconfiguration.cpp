@@ -159,33 +159,31 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
   select([&](const Follower& follower) {
     return followers_.is_listed(follower) && follower.is_fit();
   });
-  // A spare displaces a working standby only once its disk and its game have proved to work.
+  // A spare displaces a working standby only once its disk and its game have proved to work, and
+  // it has the older events.
   select([&](const Follower& follower) {
     return is_ready_spare(follower, now) && follower.get_progress().durable_tick > 0 &&
-           !follower.get_progress().health.is_game_outdated;
+           !follower.get_progress().health.is_game_outdated && !followers_.lacks_history(follower);
   });
   // A standby that is leaving waits for its replacement, unless no worker takes one.
   const bool awaits_replacement = followers_.get_search_status().is_ok();
   const auto lacks_history = [&](const ReplicaEndpoint& standby) {
-    return followers_.find(standby.id)->get_progress().health.lacks_history;
+    return followers_.lacks_history(*followers_.find(standby.id));
   };
   select([&](const Follower& follower) {
     return is_promotable_standby(follower) &&
            (!follower.get_progress().health.is_leaving || awaits_replacement ||
             std::ranges::all_of(selection, lacks_history));
   });
+  // An incomplete spare is listed only if the match is waiting for it.
   select([&](const Follower& follower) {
-    return is_ready_spare(follower, now) && !lacks_history(follower.get_endpoint()) &&
-           (selection.empty() || !follower.get_progress().health.is_game_outdated);
+    const StandbyHealth& health = follower.get_progress().health;
+    return is_ready_spare(follower, now) &&
+           (selection.empty() ||
+            (!health.is_game_outdated && health.first_event <= state_.first_event));
   });
   select([&](const Follower& follower) {
     return selection.empty() && followers_.is_listed(follower) && !follower.is_lost();
-  });
-  // Last, a spare that lacks its history: it cannot lead or save events yet, but lets ticks
-  // replicate.
-  select([&](const Follower& follower) {
-    return selection.empty() && is_ready_spare(follower, now) &&
-           follower.get_progress().health.is_history_late;
   });
 
   // Listed standbys keep their order, and spares follow.

@@ -163,11 +163,8 @@ Tick Replica::get_diverged_tick() const {
   return primary == nullptr ? 0 : primary->get_diverged_tick();
 }
 
-void Replica::set_history_missing(bool is_missing, TimePoint now) {
-  ReplicaState& state = implementation_->get_state();
-  state.unsynced_events = {};
-  if (state.history_start_time.has_value() != is_missing) {
-    state.history_start_time = is_missing ? std::optional(now) : std::nullopt;
+void Replica::set_first_event(EventSequence first_event, TimePoint now) {
+  if (std::exchange(implementation_->get_state().first_event, first_event) != first_event) {
     implementation_->report_and_update(now);
   }
 }
@@ -267,9 +264,9 @@ Revision Replica::get_revision() const { return implementation_->get_state().rev
 
 const Status& Replica::get_discard_reason() const { return implementation_->get_discard_reason(); }
 
-bool Replica::has_durable_standby() const {
+bool Replica::has_durable_standby(EventSequence first_event) const {
   const Primary* const primary = implementation_->get_primary();
-  return primary != nullptr && primary->has_durable_standby();
+  return primary != nullptr && primary->has_durable_standby(first_event);
 }
 
 bool Replica::has_promotable_standby() const {

@@ -130,10 +130,10 @@ class Replica {
   // Reports that the host must load the game before it can run a tick. Meanwhile a handover
   // avoids this replica, and a takeover prefers the other standby.
   void set_game_outdated(bool is_outdated);
-  // Reports whether the host still lacks events that precede its seed. While it does, the replica
-  // reports no durable tick, cannot lead, and is listed only if the match has no other standby.
-  // Call it again after each batch, because a replica that makes no progress is replaced.
-  void set_history_missing(bool is_missing, TimePoint now);
+  // Reports the event from which the host's journal has all, which is above 1 until it has fetched
+  // those before its seed. Meanwhile a replica that has more is preferred as primary, and this one
+  // displaces no standby.
+  void set_first_event(EventSequence first_event, TimePoint now);
 
   // Reports, on a standby, whether most of the match's clients are probing it. If that lasts while
   // ticks are being released, the primary hands over.
@@ -202,8 +202,8 @@ class Replica {
   [[nodiscard]] const Status& get_discard_reason() const;
   // True on a primary with a listed standby that answers and has not diverged.
   [[nodiscard]] bool has_promotable_standby() const;
-  // True on a primary with a listed standby whose disk has its seed and its history.
-  [[nodiscard]] bool has_durable_standby() const;
+  // True on a primary if two members' disks have every saved event from `first_event` on.
+  [[nodiscard]] bool has_durable_standby(EventSequence first_event) const;
 
  private:
   class Implementation;

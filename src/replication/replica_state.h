@@ -40,8 +40,6 @@ class ReplicaState {
   [[nodiscard]] Tick get_last_event_tick() const {
     return std::max(log.get_last_event_tick(), seed_tick);
   }
-  // True if the host must finish a load before it can run a tick.
-  [[nodiscard]] bool is_unready() const { return is_game_outdated || history_start_time; }
   // The ticks in `duration`.
   [[nodiscard]] Tick count_ticks(Duration duration) const {
     return duration * options.tick_rate / 1s;
@@ -84,7 +82,7 @@ class ReplicaState {
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;
   bool is_game_outdated = false;
-  std::optional<TimePoint> history_start_time;  // Set while the history is missing.
+  EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;

@@ -9,9 +9,6 @@ namespace {
 // so that the primary removes it.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kMaxLogTime = 4s;
-// A match without another standby waits this long for a spare's history before it lists the spare
-// without it.
-constexpr Duration kMaxHistoryWait = 500ms;
 constexpr Duration kSparePollInterval = 200ms;
 // A creation's write may wait this long in the store's queue, and nobody plays yet. Urgent reads by
 // its spares would only lengthen that queue.
@@ -134,26 +131,24 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
   const bool is_lagging = known_tick - current_tick > state_.count_ticks(kMaxLag) ||
                           state_.unsynced_events.is_overdue(now);
   const MatchConfig* const proposal = state_.store.get_proposal();
-  return {
-      .term = term,
-      .has_active_proposal =
-          proposal != nullptr && proposal->attempt_id != state_.withdrawn_attempt_id,
-      .end_offset = state_.log.get_end_offset(),
-      .last_tick = last_tick,
-      .simulated_tick = state_.simulated_tick,
-      .durable_tick = state_.durable_tick,
-      .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
-                 .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
-                 .is_game_outdated = state_.is_game_outdated,
-                 .has_load_failed = state_.has_load_failed,
-                 .lacks_history = state_.history_start_time.has_value(),
-                 .is_history_late = now - state_.history_start_time.value_or(now) > kMaxHistoryWait,
-                 .is_leaving = state_.is_leaving,
-                 .is_lagging = is_lagging,
-                 .is_probed_by_clients = state_.is_probed_by_clients,
-                 .is_missing_clients = state_.is_missing_clients,
-                 .has_spare = spares_.size() > 0,
-                 .rank = state_.rank}};
+  return {.term = term,
+          .has_active_proposal =
+              proposal != nullptr && proposal->attempt_id != state_.withdrawn_attempt_id,
+          .end_offset = state_.log.get_end_offset(),
+          .last_tick = last_tick,
+          .simulated_tick = state_.simulated_tick,
+          .durable_tick = state_.durable_tick,
+          .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
+                     .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
+                     .is_game_outdated = state_.is_game_outdated,
+                     .has_load_failed = state_.has_load_failed,
+                     .first_event = state_.first_event,
+                     .is_leaving = state_.is_leaving,
+                     .is_lagging = is_lagging,
+                     .is_probed_by_clients = state_.is_probed_by_clients,
+                     .is_missing_clients = state_.is_missing_clients,
+                     .has_spare = spares_.size() > 0,
+                     .rank = state_.rank}};
 }
 
 // A report acknowledges frames, so it is sent only in a term whose primary this standby has heard.
@@ -175,7 +170,8 @@ void Standby::handle_query(const ReplicaEndpoint& sender, const TakeoverQuery& q
   TakeoverReply reply{.has_lost_primary = has_lost_primary(now),
                       .is_sealed = state_.is_sealed(),
                       .is_diverged = state_.is_diverged,
-                      .is_unready = state_.is_unready(),
+                      .is_game_outdated = state_.is_game_outdated,
+                      .first_event = state_.first_event,
                       .start_offset = log.get_start().offset,
                       .last_position = log.get_last_position(),
                       .offset = query.offset,

@@ -94,7 +94,7 @@ void Takeover::start_sealing(TimePoint now) {
 
 void Takeover::update_selection(TimePoint now) {
   if (peer_ && has_sealed_all() && peer_->log->last_position.tick == state_.log.get_last_tick() &&
-      can_lead() && !state_.is_unready() &&
+      can_lead() && !state_.is_game_outdated && peer_->first_event == state_.first_event &&
       selection_.update_decision(state_.host.get_takeover_rank()) &&
       selection_.get_decision() == TakeoverBid::Decision::kDeclined) {
     query_time_ = now;
@@ -133,7 +133,8 @@ void Takeover::handle_reply(ReplicaId sender, const TakeoverReply& reply, TimePo
     return;
   }
   peer_->has_lost_primary = reply.has_lost_primary;
-  peer_->is_unready = reply.is_unready;
+  peer_->is_game_outdated = reply.is_game_outdated;
+  peer_->first_event = reply.first_event;
   selection_.handle_peer_bid(reply.bid);
   if (!reply.is_sealed || !fetched_frames_) {
     return;
@@ -197,8 +198,11 @@ bool Takeover::can_peer_lead() const {
 
 // If the shorter log wins, the standby that it lists already holds every frame.
 bool Takeover::is_peer_preferred() const {
-  if (!can_peer_lead() || peer_->is_unready) {
+  if (!can_peer_lead() || peer_->is_game_outdated) {
     return false;
+  }
+  if (peer_->first_event != state_.first_event) {
+    return peer_->first_event < state_.first_event;
   }
   const Tick own_tick = state_.log.get_last_tick();
   const Tick peer_tick = peer_->log->last_position.tick;
@@ -212,7 +216,7 @@ void Takeover::propose_if_ready(TimePoint now) {
       is_peer_answering(now) ? kAnsweringPeerPreferenceDelay : kPreferenceDelay;
   const Tick longest_tick = get_longest_tick();
   // Simulating its whole log first shows that this replica has not diverged.
-  if (!can_lead() || state_.is_unready() || fetched_frames_->get_last_tick() < longest_tick ||
+  if (!can_lead() || state_.is_game_outdated || fetched_frames_->get_last_tick() < longest_tick ||
       state_.simulated_tick < state_.log.get_last_tick() ||
       (is_peer_preferred() && now - *sealed_all_time_ < preference_delay)) {
     return;
@@ -251,9 +255,7 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
   if (!peer_) {
     spare.skip_game_load();
   }
-  const StandbyHealth& health = spare.get_progress().health;
-  const bool is_usable = !health.lacks_history || (health.is_history_late && !peer_);
-  return spare.is_responsive(now) && is_usable ? &spare : nullptr;
+  return spare.is_responsive(now) ? &spare : nullptr;
 }
 
 void Takeover::append_fetched_frames() {
@@ -273,9 +275,6 @@ std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary, Time
   const bool is_peer_lost = peer_ && (peer_->is_gone || is_unreachable(peer_->message_time));
   if (!has_sealed_all()) {
     return is_peer_lost ? "the primary and a standby are both gone" : "";
-  }
-  if (state_.history_start_time && (!peer_ || is_peer_lost)) {
-    return kMissingHistoryEndReason;
   }
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {

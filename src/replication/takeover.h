@@ -48,7 +48,8 @@ class Takeover {
     TimePoint message_time;
     bool has_lost_primary = false;
     bool is_gone = false;
-    bool is_unready = false;
+    bool is_game_outdated = false;
+    EventSequence first_event = 1;
     std::optional<SealedLog> log;
   };
 

@@ -45,11 +45,13 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
 }  // namespace
 
 // Members are on distinct machines, so the second highest durable tick is on two machines.
-Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers) {
-  Tick highest_tick = state.durable_tick;
+Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers,
+                            EventSequence first_event) {
+  Tick highest_tick = state.first_event <= first_event ? state.durable_tick : 0;
   Tick second_highest_tick = 0;
   for (const Follower& follower : followers) {
-    if (followers.is_listed(follower)) {
+    if (followers.is_listed(follower) &&
+        follower.get_progress().health.first_event <= first_event) {
       const Tick tick = follower.get_progress().durable_tick;
       second_highest_tick = std::max(second_highest_tick, std::min(highest_tick, tick));
       highest_tick = std::max(highest_tick, tick);

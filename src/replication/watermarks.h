@@ -14,8 +14,11 @@ void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
                         std::span<const ReplicaEndpoint> next_standbys, TimePoint now);
 
 // Returns the newest tick that two of the current members have fsynced. It is below `saved_tick`
-// for a while after the removal of a standby whose fsync has saved an event.
-[[nodiscard]] Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers);
+// for a while after the removal of a standby whose fsync has saved an event. Only the members that
+// have the events from `first_event` on count. By default all do, because a seed omits only events
+// that were saved before.
+[[nodiscard]] Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers,
+                                          EventSequence first_event = ~EventSequence{0});
 
 // True if the primary must stop ticking until more of its log is replicated.
 [[nodiscard]] bool is_replication_window_full(const ReplicaState& state);

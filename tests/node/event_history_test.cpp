@@ -1,4 +1,5 @@
 // Matches with more events than a replica keeps in memory or a seed holds.
+#include "journal/journal_replay.h"
 #include "journal/match_export.h"
 #include "node/archive_fixture.h"
 #include "test_support/fault_commands.h"
@@ -71,6 +72,34 @@ class EventHistoryTest : public ArchiveTest {
     }
   }
 
+  // Leaves the match to replicas that have not fetched its older events.
+  void lose_original_replicas() {
+    throttle_nodes();
+    for (const ReplicaEndpoint& original : {match.standbys[0], match.primary}) {
+      find_node(original).kill();
+      ASSERT_TRUE(wait_for_replacement(original, 1s));
+      cluster->run_for(100ms);
+    }
+    throttle_nodes(0);
+  }
+
+  // Emits events that only the current replicas have, and adds them to `live_events`.
+  void emit_further_events() {
+    emit_storms(1);
+    cluster->run_for(100ms);
+    const std::size_t previous_count = live_events.size();
+    for (EventPage page; !(page = read_page(live_events.size() + 1, 0)).events.empty();) {
+      append_events(page, live_events);
+    }
+    ASSERT_GE(live_events.size(), previous_count + kStormEventCount);
+  }
+
+  void expect_complete_history() {
+    std::vector<Event> saved = read_saved_events();
+    saved.resize(live_events.size());
+    EXPECT_TRUE(saved == live_events);
+  }
+
   static std::vector<std::string> list_scratch_files(SimulatedNode& node) {
     std::vector<std::string> names;
     for (const std::vector<FileInfo> files = *node.get_disk().list_files();
@@ -99,9 +128,7 @@ TEST_F(EventHistoryTest, EventsOutliveAllOriginalReplicasAndSeedsStaySmall) {
     EXPECT_LT(index.logs[0].seed_location.size, 300'000U);
     EXPECT_GT(index.logs[0].first_seed_event, live_events.size() * 3 / 4);
   }
-  std::vector<Event> saved = read_saved_events();
-  saved.resize(live_events.size());
-  EXPECT_TRUE(saved == live_events);
+  expect_complete_history();
 
   end_match();
   expect_complete_archive();
@@ -132,9 +159,7 @@ TEST_F(EventHistoryTest, PrimaryWhoseSpoolAndJournalAreCorruptIsReplaced) {
       disk.corrupt_byte(file.name, 100'000);
     }
   }
-  std::vector<Event> saved = read_saved_events();
-  saved.resize(live_events.size());
-  EXPECT_TRUE(saved == live_events);
+  expect_complete_history();
   EXPECT_TRUE(wait_for_replacement(match.primary));
 }
 
@@ -147,7 +172,7 @@ TEST_F(EventHistoryTest, DrainingStandbyStaysUntilItsReplacementHasTheHistory) {
   EXPECT_EQ(scan_journal(find_node(read_record().standbys[1]).get_disk()).logs.size(), 1U);
 }
 
-TEST_F(EventHistoryTest, MatchWithOneStandbyResumesOnceTheReplacementHasTheHistory) {
+TEST_F(EventHistoryTest, MatchWithOneStandbyEndsRightAfterAReplacement) {
   play_long_match(/*standby_count=*/1);
   find_node(match.primary).kill();
   ASSERT_TRUE(wait_for_replacement(match.primary, 500ms));
@@ -166,18 +191,20 @@ TEST_F(EventHistoryTest, RepeatedHistoryRequestsLeaveNoBacklogOnASlowDisk) {
       cluster->run_until([&] { return count_events(NodeEventKind::kStandbySetComplete) > 0; }, 8s));
 }
 
-TEST_F(EventHistoryTest, MatchPlaysButSavesNothingWhileItsOnlyStandbyFetches) {
+TEST_F(EventHistoryTest, MatchPlaysAndSavesWhileItsOnlyStandbyFetches) {
   for (const bool kills_primary : {false, true}) {
     play_long_match(/*standby_count=*/1);
+    events.clear();
     throttle_nodes();
     const auto get_progress = [&] { return *call<MatchStatus>(GetMatchRequest{"m"}).progress; };
     const Tick failure_tick = get_progress().replicated_tick;
     const ReplicaEndpoint lost = kills_primary ? match.primary : match.standbys[0];
     find_node(lost).kill();
     ASSERT_TRUE(wait_for_replacement(lost, 1500ms));
-    cluster->run_for(200ms);
+    cluster->run_for(700ms);
     EXPECT_GT(get_progress().replicated_tick, failure_tick + 30);
-    EXPECT_LT(get_progress().saved_tick, failure_tick + 10);
+    EXPECT_GT(get_progress().saved_tick, failure_tick + 30);
+    EXPECT_EQ(count_events(NodeEventKind::kStandbySetComplete), 0);
     events.clear();
     cluster->run_for(30s);
     EXPECT_EQ(count_events(NodeEventKind::kStandbySetComplete), 1);
@@ -201,9 +228,125 @@ TEST_F(EventHistoryTest, ReplacedReplicaKeepsItsEventsUntilItsReplacementHasThem
     cluster->run_for(500ms);
     find_node(destroyed).wipe_disk();
     throttle_nodes(0);
-    wait_for_abort();
+    cluster->run_for(10s);
+    expect_complete_history();
+    end_match();
     expect_complete_archive();
   }
+}
+
+TEST_F(EventHistoryTest, FetchingStandbyLeadsAndGetsTheHistoryWhenEitherHolderReturns) {
+  for (const bool restarts_primary : {false, true}) {
+    players.clear();
+    play_long_match(/*standby_count=*/1);
+    const SimulatedClient& player = join_match({"m", "alice"});
+    cluster->run_for(1s);
+    lose_original_replicas();
+    emit_further_events();
+    cluster->run_for(1s);
+    const ReplicaEndpoint third_primary = read_record().primary;
+    find_node(third_primary).wipe_disk();
+    ASSERT_TRUE(wait_for_replacement(third_primary, 1s));
+    cluster->run_for(3s);
+    const auto is_injected = [](const Event& event) { return event.type == kInjectedEventType; };
+    EXPECT_EQ(std::ranges::count_if(player.get_events(), is_injected), kStormEventCount);
+    EXPECT_EQ(get_error(ReadEventsRequest{"m", 1}).get_code(), StatusCode::kUnavailable);
+
+    find_node(restarts_primary ? match.primary : match.standbys[0]).restart();
+    cluster->run_for(5s);
+    expect_complete_history();
+    EXPECT_THAT(find_holders(), testing::IsEmpty());
+    find_node(read_record().primary).wipe_disk();
+    end_match();
+    expect_complete_archive();
+  }
+}
+
+TEST_F(EventHistoryTest, ResultNamesItsMissingEventsUntilAHolderReturns) {
+  play_long_match(/*standby_count=*/1);
+  lose_original_replicas();
+  emit_further_events();
+  cluster->run_for(31s);
+  EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 2);
+  end_match();
+  const MatchResult result = call<MatchResult>(GetResultRequest{"m"});
+  EXPECT_TRUE(result.may_lack_events);
+  const EventSequence missing_count = result.missing_event_count;
+  ASSERT_GT(missing_count, 0U);
+  EXPECT_THAT(get_error(ReadEventsRequest{"m", missing_count}),
+              is_error(StatusCode::kUnavailable, "earlier replicas"));
+  EXPECT_EQ(read_page(missing_count + 1, 0).events.at(0).event, live_events.at(missing_count));
+
+  find_node(match.standbys[0]).restart();
+  cluster->run_for(12s);
+  find_node(match.standbys[0]).wipe_disk();
+  EXPECT_EQ(expect_complete_archive().missing_event_count, 0U);
+}
+
+TEST_F(EventHistoryTest, HolderThatDrainsFirstPassesTheHistoryOn) {
+  for (const bool has_ended : {false, true}) {
+    play_long_match(/*standby_count=*/1);
+    lose_original_replicas();
+    emit_further_events();
+    if (has_ended) {
+      end_match();
+    }
+    SimulatedNode& holder = find_node(match.primary);
+    holder.restart();
+    cluster->run_for(20ms);
+    holder.start_drain();
+    ASSERT_TRUE(cluster->run_until([&] { return !holder.is_running(); }, 30s));
+    holder.wipe_disk();
+    find_node(read_record().primary).wipe_disk();
+    cluster->run_for(10s);
+    if (!has_ended) {
+      end_match();
+    }
+    expect_complete_archive();
+  }
+}
+
+TEST_F(EventHistoryTest, ExportAndRecoveryMergeTheDisksOfSuccessiveReplicas) {
+  play_long_match(/*standby_count=*/1);
+  lose_original_replicas();
+  emit_further_events();
+  SimulatedNode& last_holder = find_node(read_record().standbys[0]);
+  SimulatedNode& first_holder = find_node(match.standbys[0]);
+  stop_cluster();
+  const JournalIndex last_index = scan_journal(last_holder.get_disk());
+  const JournalIndex first_index = scan_journal(first_holder.get_disk());
+  std::vector<const ReplicaLog*> logs{&last_index.logs.at(0)};
+  std::vector<std::string> corruptions;
+  EXPECT_GT(export_match("m", logs, {}, corruptions)->summary.first_event, 1U);
+  EXPECT_THAT(corruptions, testing::ElementsAre(testing::HasSubstr("are missing")));
+  logs.push_back(&first_index.logs.at(0));
+  const MatchExport output = *export_match("m", logs, {}, corruptions);
+  EXPECT_EQ(corruptions.size(), 1U);
+  for (const Event& event : live_events) {
+    ASSERT_EQ(output.events.get_event(event.sequence).to_event(), event);
+  }
+  const MatchJournal journal(*logs[0], logs);
+  JournalReplay replay(game, journal);
+  ASSERT_TRUE(replay.seek(journal.get_last_tick()).is_ok());
+  EXPECT_EQ(replay.get_match().get_event_log().get_first_sequence(), 1U);
+
+  for (SimulatedNode* const node : {&cluster->get_node(0), &first_holder, &last_holder}) {
+    node->restart();
+  }
+  wait_for_abort();
+  cluster->run_for(5s);
+  EXPECT_EQ(expect_complete_archive().missing_event_count, 0U);
+}
+
+TEST_F(EventHistoryTest, HistoryIsFetchedFromADiskWithSlowReads) {
+  play_long_match(/*standby_count=*/1);
+  lose_original_replicas();
+  SimulatedNode& holder = find_node(match.primary);
+  holder.restart();
+  cluster->run_for(100ms);
+  holder.set_conditions({.fsync_delay = 600ms});
+  cluster->run_for(200s);
+  expect_complete_history();
 }
 
 TEST_F(EventHistoryTest, ReplacedReplicaDeletesItsCopyOnceItsReplacementHasTheEvents) {

@@ -13,7 +13,7 @@ inline Bytes encode_archive(const ArchiveSummary& summary, const EventLog& event
   const EventSequence end = events.count_events_through(summary.position.tick) + 1;
   std::vector<ArchivePage> pages;
   Bytes page_bytes;
-  for (EventSequence first = 1; first < end; first += pages.back().event_count) {
+  for (EventSequence first = summary.first_event; first < end; first += pages.back().event_count) {
     pages.push_back(append_archive_page(
         events, first, events.find_batch_end(first, end, kArchivePageBytes), page_bytes));
   }

@@ -11,7 +11,8 @@ struct CopyState {
   std::optional<LogPosition> position;  // Of the copy on the node's disk, if it has one.
   bool is_leaving = false;              // The node is about to stop.
   bool accepts_copies = false;
-  TICKWIRE_FIELDS(position, is_leaving, accepts_copies)
+  EventSequence first_event = 1;  // Of that copy.
+  TICKWIRE_FIELDS(position, is_leaving, accepts_copies, first_event)
 };
 
 inline bool holds_copy(const Result<CopyState>& state, LogPosition min_position) {
@@ -19,6 +20,7 @@ inline bool holds_copy(const Result<CopyState>& state, LogPosition min_position)
 }
 
 inline constexpr Duration kCopyProbeTimeout = 500ms;
+inline constexpr Duration kCopyFetchTimeout = 30s;
 
 struct DescribeCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kDescribeCopy;
@@ -44,13 +46,30 @@ struct IsListingCopiesRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
-// Answered with true if the replica is a primary, and every saved event is on the disks of two
-// current members. Only then may a former member delete its own.
+// Answered with true if the replica is a primary, and every saved event from `first_event` on is on
+// the disks of two current members. Only then may a former member delete its own. A primary that
+// lacks older events fetches them from `holder`.
 struct AreEventsDurableRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kAreEventsDurable;
   using Response = bool;
   ReplicaId replica_id = 0;
-  TICKWIRE_FIELDS(replica_id)
+  WorkerEndpoint holder;
+  EventSequence first_event = 1;
+  TICKWIRE_FIELDS(replica_id, holder, first_event)
+};
+
+// Answered with about `byte_count` bytes of the copy's events from `first_sequence` on, as
+// EventLog::save writes them, or with nothing if it has none that find_last_shared_tick permits.
+struct ReadArchivedHistoryRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadArchivedHistory;
+  using Response = std::optional<Bytes>;
+  std::string match_id;
+  WallTime creation_time;
+  Term history_term = 0;
+  EventSequence first_sequence = 0;
+  EventSequence end_sequence = 0;
+  std::size_t byte_count = 0;
+  TICKWIRE_FIELDS(match_id, creation_time, history_term, first_sequence, end_sequence, byte_count)
 };
 
 // Asks a worker to fetch the copy of `source`. It answers true once its own copy is durable.

@@ -108,16 +108,20 @@ void ArchiveManager::close_log(ReplicaId replica_id, const ReplicaCloseRecord& c
 
 void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
                                      std::shared_ptr<EventSpool> spool,
+                                     std::optional<Term> missing_history_term,
                                      std::span<const Bytes> later_frames, Tick saved_tick,
                                      Duration age, const StoredConfig& record,
                                      std::optional<std::string> discard_reason) {
-  const ArchiveSummary summary{.match_id = match.get_spec().match_id,
-                               .build = match.get_spec().build,
-                               .replica_id = replica_id,
-                               .position = {match.get_term(), match.get_tick()},
-                               .is_over = match.is_over(),
-                               .result = match.is_over() ? match.get_result() : "",
-                               .creation_time = context_.io.get_wall_time() - age};
+  const ArchiveSummary summary{
+      .match_id = match.get_spec().match_id,
+      .build = match.get_spec().build,
+      .replica_id = replica_id,
+      .position = {match.get_term(), match.get_tick()},
+      .is_over = match.is_over(),
+      .result = match.is_over() ? match.get_result() : "",
+      .creation_time = context_.io.get_wall_time() - age,
+      .first_event = missing_history_term ? match.get_event_log().get_first_sequence() : 1,
+      .history_term = missing_history_term.value_or(0)};
   MatchExport output = export_match_tail(summary, match, later_frames);
   output.summary.saved_tick = std::min(saved_tick, output.summary.position.tick);
   // If the record was lost and the match aborted, the players were told of the abort. Clearing
@@ -131,6 +135,7 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
       .builder = {std::move(output.summary), std::move(spool), std::move(output.events)},
       .match_id = summary.match_id,
       .replica_id = replica_id,
+      .first_event = summary.first_event,
       .record = record,
       .has_unseen_events = config.phase == MatchPhase::kAborted &&
                            context_.io.get_wall_time() - config.end_time > kMaxAbortNoticeDelay,
@@ -160,12 +165,10 @@ void ArchiveManager::write_copy_unless_replaced(const std::shared_ptr<ReplicaCop
         [](bool /*is_removed*/) {});
   };
   const MatchConfig& config = copy->record.config;
-  if (config.phase == MatchPhase::kEnded) {
-    handle_answer(true);  // The last frame is saved.
-  } else {
-    context_.rpc.call(config.primary.worker, AreEventsDurableRequest{config.primary.id},
-                      {kCopyProbeTimeout}, handle_answer);
-  }
+  context_.rpc.call(
+      config.primary.worker,
+      AreEventsDurableRequest{config.primary.id, context_.options.endpoint, copy->first_event},
+      {kCopyProbeTimeout}, handle_answer);
 }
 
 // A cordoned node can get another replica after its evacuation has started.
@@ -368,9 +371,8 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
     case ListingOutcome::Kind::kListed: {
       copy->has_unseen_events = false;
       const std::size_t required_count = is_evacuating_ ? 2 : 1;
-      const auto survey =
-          std::make_shared<CopySurvey>(context_, directory_, check.match_id, summary.position,
-                                       context_.options.is_standalone ? 0 : required_count);
+      const auto survey = std::make_shared<CopySurvey>(
+          context_, directory_, summary, context_.options.is_standalone ? 0 : required_count);
       survey->probe_holders(outcome.record.config.archive_copies,
                             [=, this] { repair_copies(check, summary, outcome.record, survey); });
       break;
@@ -401,6 +403,15 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
   if (copy == nullptr) {
     return;
   }
+  if (const auto& source = survey->get_older_events_source();
+      source && std::exchange(copy->merged_source, source) != source) {
+    // The end of the transfer starts another check.
+    context_.rpc.call(
+        context_.options.endpoint, FetchCopyRequest{check.match_id, *source}, {kCopyFetchTimeout},
+        [=, this](const Result<bool>& /*is_copied*/) { repeat_check(check, {}, record); });
+    return;
+  }
+  copy->merged_source.reset();
   const bool has_failure = !survey->has_enough_copies() || !survey->get_failed_nodes().empty();
   const bool had_failure = std::exchange(copy->had_failure, has_failure);
   if (has_failure && !had_failure && !is_evacuating_) {
@@ -411,7 +422,8 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
     unlist_copies(context_, check.match_id, record, survey->get_failed_nodes(),
                   std::bind_front(&ArchiveManager::handle_listing, this, check, summary));
   } else {
-    if (!survey->get_confirmed_copies().empty()) {
+    // Only the record shows when a holder of the missing events has returned.
+    if (!survey->get_confirmed_copies().empty() && summary.first_event == 1) {
       copy->partner = survey->get_confirmed_copies().front();
       copy->audit_interval =
           std::clamp(2 * copy->audit_interval, kMinAuditInterval, kMaxAuditInterval);

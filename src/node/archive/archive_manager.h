@@ -30,7 +30,9 @@ class ArchiveManager {
   // `spool` has the events that `match` has evicted from memory, and is removed afterwards. If
   // `discard_reason` is set, `record` does not list the replica, and the copy is kept only until a
   // standby of the primary has all events on disk.
+  // `missing_history_term` is set if the replica has not fetched the events before its seed.
   void archive_replica(ReplicaId replica_id, const Match& match, std::shared_ptr<EventSpool> spool,
+                       std::optional<Term> missing_history_term,
                        std::span<const Bytes> later_frames, Tick saved_tick, Duration age,
                        const StoredConfig& record, std::optional<std::string> discard_reason = {});
   // Manages a copy that another node has sent, or reports the error of its write.
@@ -49,6 +51,8 @@ class ArchiveManager {
   // Before the node stops: gives each copy to two other machines, for as long as that makes
   // progress.
   void start_evacuation();
+  // Call when the evacuation has made progress.
+  void extend_evacuation();
   [[nodiscard]] bool is_evacuating() const { return is_evacuating_; }
   [[nodiscard]] bool is_evacuated() const;
   // Reports an error if the evacuation has left a copy that two other machines may lack.
@@ -60,6 +64,8 @@ class ArchiveManager {
     bool is_listing_members = false;  // That check is the first of the last primary.
     // Another machine's copy that was as new. While it answers, the store is not consulted.
     std::optional<ArchiveCopy> partner;
+    // The copy that this check has fetched for its older events.
+    std::optional<ArchiveCopy> merged_source;
     TimePoint next_audit_time;
     Duration audit_interval{};
     // The replica kept running after the abort, and the record does not list this copy yet.
@@ -72,6 +78,7 @@ class ArchiveManager {
     ArchiveBuilder builder;  // Only for the archive thread.
     std::string match_id;
     ReplicaId replica_id = 0;
+    EventSequence first_event = 1;
     StoredConfig record;
     bool has_unseen_events = false;
     std::optional<std::string> discard_reason;
@@ -84,7 +91,6 @@ class ArchiveManager {
 
   void recover_copies();
   void attach_to_store(const StoreAttachment& attachment);
-  void extend_evacuation();
   void close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
   void write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy, int attempt_number = 1);
   // Writes the next part, and continues until the file is complete.

@@ -90,6 +90,7 @@ void complete_response(const MatchConfig& config, LogPosition position, ControlR
       result->missing_nodes = list_missing_nodes(config);
       result->may_lack_events = !config.complete_position || position < *config.complete_position;
     }
+    result->may_lack_events |= result->missing_event_count > 0;
   }
 }
 

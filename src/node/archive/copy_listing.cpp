@@ -157,9 +157,10 @@ void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary
 // The record may come from a backup, and the standby that it lists may still be fetching older
 // events. So the copy is obsolete only once `primary` confirms that it has a durable standby.
 void confirm_continuation(WorkerContext& context, const ReplicaEndpoint& primary,
-                          const Callback<ListingOutcome>& callback) {
-  context.rpc.call(primary.worker, AreEventsDurableRequest{primary.id}, {kCopyProbeTimeout},
-                   [callback](const Result<bool>& is_confirmed) {
+                          EventSequence first_event, const Callback<ListingOutcome>& callback) {
+  context.rpc.call(primary.worker,
+                   AreEventsDurableRequest{primary.id, context.options.endpoint, first_event},
+                   {kCopyProbeTimeout}, [callback](const Result<bool>& is_confirmed) {
                      callback(is_confirmed.is_ok() && *is_confirmed
                                   ? make_obsolete_outcome("the match continues on other replicas")
                                   : ListingOutcome{.retry_delay = kReadRetryDelay});
@@ -202,7 +203,7 @@ void compare_with_record(WorkerContext& context, const ArchiveSummary& summary, 
     // is about to fail over or to be aborted.
     callback({.retry_delay = kRetryDelay});
   } else if (is_running) {
-    confirm_continuation(context, config.primary, callback);
+    confirm_continuation(context, config.primary, summary.first_event, callback);
   } else if (config.is_result_acknowledged) {
     callback(make_obsolete_outcome("the backend has acknowledged the result"));
   } else if (is_of_earlier_match(context, summary, config)) {

@@ -30,7 +30,8 @@ ControlResponse answer_request(const ArchiveStore& store, const ReadCopyRequest&
     const ArchiveSummary& summary = reader->get_summary();
     return {.body = MatchResult{.result = summary.result,
                                 .last_tick = summary.position.tick,
-                                .saved_tick = summary.saved_tick}};
+                                .saved_tick = summary.saved_tick,
+                                .missing_event_count = summary.first_event - 1}};
   }
   EventPageBuilder builder(request.events->limit);
   Status status = reader->read_events(request.events->first_sequence, [&](const EventView& event) {
@@ -43,6 +44,28 @@ ControlResponse answer_request(const ArchiveStore& store, const ReadCopyRequest&
   page.is_last_page =
       page.events.empty() || page.events.back().event.sequence == reader->get_event_count();
   return {.body = std::move(page)};
+}
+
+std::optional<Bytes> read_shared_events(const ArchiveStore& store,
+                                        const ReadArchivedHistoryRequest& request) {
+  const Result<ArchiveReader> reader = open_copy(store, request.match_id, {});
+  const std::optional<Tick> shared_tick =
+      reader.is_ok() ? find_last_shared_tick(reader->get_summary(), request.history_term,
+                                             request.creation_time)
+                     : std::nullopt;
+  if (!shared_tick || request.first_sequence == 0) {
+    return std::nullopt;
+  }
+  EventLog events(request.first_sequence);
+  const Status status = reader->read_events(request.first_sequence, [&](const EventView& event) {
+    if (event.sequence >= request.end_sequence || event.tick > *shared_tick) {
+      return false;
+    }
+    events.append(event, {});
+    return events.get_total_bytes() < std::min(request.byte_count, kCopyChunkBytes);
+  });
+  return status.is_ok() && events.get_total_bytes() > 0 ? std::optional(events.save_all())
+                                                        : std::nullopt;
 }
 
 CopyChunk read_chunk(const ArchiveStore& store, const ReadCopyChunkRequest& request) {
@@ -64,6 +87,7 @@ CopyService::CopyService(WorkerContext& context, ArchiveManager& archives)
   Rpc& rpc = context_.rpc;
   rpc.serve<DescribeCopyRequest>(std::bind_front(&CopyService::describe_copy, this));
   rpc.serve<ReadCopyRequest>(std::bind_front(&CopyService::read_copy, this));
+  rpc.serve<ReadArchivedHistoryRequest>(std::bind_front(&CopyService::read_history, this));
   rpc.serve<FetchCopyRequest>(std::bind_front(&CopyService::start_transfer, this));
   rpc.serve<ReadCopyChunkRequest>(
       [this](const ReadCopyChunkRequest& request, const Callback<CopyChunk>& respond) {
@@ -86,10 +110,26 @@ void CopyService::describe_copy(const DescribeCopyRequest& request,
   context_.archive.submit(
       [request](ArchiveStore& store) {
         const Result<ArchiveReader> reader = open_copy(store, request.match_id, {});
-        return reader.is_ok() ? std::optional(reader->get_summary().position) : std::nullopt;
+        return reader.is_ok() ? CopyState{.position = reader->get_summary().position,
+                                          .first_event = reader->get_summary().first_event}
+                              : CopyState();
       },
-      [this, respond](std::optional<LogPosition> position) {
-        respond({position, archives_.is_evacuating(), archives_.is_accepting()});
+      [this, respond](CopyState state) {
+        state.is_leaving = archives_.is_evacuating();
+        state.accepts_copies = archives_.is_accepting();
+        respond(state);
+      });
+}
+
+void CopyService::read_history(const ReadArchivedHistoryRequest& request,
+                               const Callback<std::optional<Bytes>>& respond) {
+  context_.archive.submit(
+      [request](ArchiveStore& store) { return read_shared_events(store, request); },
+      [this, respond](std::optional<Bytes> events) {
+        if (events) {
+          archives_.extend_evacuation();
+        }
+        respond(std::move(events));
       });
 }
 

@@ -22,6 +22,8 @@ class CopyService {
 
   void describe_copy(const DescribeCopyRequest& request, const Callback<CopyState>& respond);
   void read_copy(const ReadCopyRequest& request, const Callback<ControlResponse>& respond);
+  void read_history(const ReadArchivedHistoryRequest& request,
+                    const Callback<std::optional<Bytes>>& respond);
   void start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond);
   void fetch_next_chunk(const std::shared_ptr<Transfer>& transfer);
   void write_chunks(const std::shared_ptr<Transfer>& transfer, bool is_last);

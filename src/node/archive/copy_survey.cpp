@@ -3,18 +3,14 @@
 #include <algorithm>
 
 namespace tickwire {
-namespace {
 
-constexpr Duration kFetchTimeout = 30s;
-
-}  // namespace
-
-CopySurvey::CopySurvey(WorkerContext& context, WorkerDirectory& directory, std::string match_id,
-                       LogPosition position, std::size_t required_count)
+CopySurvey::CopySurvey(WorkerContext& context, WorkerDirectory& directory,
+                       const ArchiveSummary& summary, std::size_t required_count)
     : context_(context),
       directory_(directory),
-      match_id_(std::move(match_id)),
-      position_(position),
+      match_id_(summary.match_id),
+      position_(summary.position),
+      first_event_(summary.first_event),
       required_count_(required_count) {}
 
 void CopySurvey::probe_holders(const std::vector<ArchiveCopy>& listed_copies,
@@ -26,12 +22,7 @@ void CopySurvey::probe_holders(const std::vector<ArchiveCopy>& listed_copies,
     ++pending_call_count_;
     context_.rpc.call(listed.worker, DescribeCopyRequest{match_id_}, {kCopyProbeTimeout},
                       [=, this, self = shared_from_this()](const Result<CopyState>& state) {
-                        if (!holds_copy(state, listed.position)) {
-                          failed_nodes_.push_back(listed.worker.node);
-                        } else if (holds_copy(state, position_) && !state->is_leaving &&
-                                   !has_copy_on(listed.worker.machine)) {
-                          confirmed_copies_.push_back({listed.worker, *state->position});
-                        }
+                        record_state(listed, state);
                         if (--pending_call_count_ == 0) {
                           finish();
                         }
@@ -39,6 +30,22 @@ void CopySurvey::probe_holders(const std::vector<ArchiveCopy>& listed_copies,
   }
   if (pending_call_count_ == 0) {
     finish();
+  }
+}
+
+void CopySurvey::record_state(const ArchiveCopy& listed, const Result<CopyState>& state) {
+  if (!holds_copy(state, listed.position)) {
+    failed_nodes_.push_back(listed.worker.node);
+    return;
+  }
+  const ArchiveCopy copy{listed.worker, *state->position};
+  if (copy.position >= position_ && state->first_event <= first_event_ && !state->is_leaving &&
+      !has_copy_on(copy.worker.machine)) {
+    confirmed_copies_.push_back(copy);
+  }
+  if (state->first_event < first_event_ &&
+      (!older_events_source_ || older_events_source_->position < copy.position)) {
+    older_events_source_ = copy;
   }
 }
 
@@ -85,7 +92,7 @@ void CopySurvey::offer_to_next(WorkerDirectory::Sample candidates, const Continu
                       context_.rpc.call(
                           target,
                           FetchCopyRequest{match_id_, {context_.options.endpoint, position_}},
-                          {kFetchTimeout}, handle_outcome);
+                          {kCopyFetchTimeout}, handle_outcome);
                     });
 }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "journal/archive_file.h"
 #include "node/archive/archive_calls.h"
 #include "node/control/worker_directory.h"
 
@@ -13,23 +14,28 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
  public:
   using Continuation = std::function<void()>;
 
-  // `position` is that of this node's copy, which `required_count` other machines should have.
-  CopySurvey(WorkerContext& context, WorkerDirectory& directory, std::string match_id,
-             LogPosition position, std::size_t required_count);
+  // `summary` is that of this node's copy, which `required_count` other machines should have.
+  CopySurvey(WorkerContext& context, WorkerDirectory& directory, const ArchiveSummary& summary,
+             std::size_t required_count);
 
   void probe_holders(const std::vector<ArchiveCopy>& listed_copies, const Continuation& finish);
   // Sends the copy to other machines until there are enough, or none is left to ask.
   void offer_copy(const Continuation& finish);
 
   [[nodiscard]] bool has_enough_copies() const;
-  // Of distinct other machines, and at least as new.
+  // Of distinct other machines, at least as new, and reaching as far back.
   [[nodiscard]] const std::vector<ArchiveCopy>& get_confirmed_copies() const {
     return confirmed_copies_;
+  }
+  // The newest copy that starts before this node's.
+  [[nodiscard]] const std::optional<ArchiveCopy>& get_older_events_source() const {
+    return older_events_source_;
   }
   // Listed, but silent or without their copy.
   [[nodiscard]] const std::vector<std::string>& get_failed_nodes() const { return failed_nodes_; }
 
  private:
+  void record_state(const ArchiveCopy& listed, const Result<CopyState>& state);
   void offer_to_next(WorkerDirectory::Sample candidates, const Continuation& finish);
   [[nodiscard]] bool has_copy_on(const std::string& machine) const;
 
@@ -37,8 +43,10 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
   WorkerDirectory& directory_;
   std::string match_id_;
   LogPosition position_;
+  EventSequence first_event_;
   std::size_t required_count_;
   std::vector<ArchiveCopy> confirmed_copies_;
+  std::optional<ArchiveCopy> older_events_source_;
   std::vector<std::string> failed_nodes_;
   std::size_t pending_call_count_ = 0;
   bool has_tried_other_builds_ = false;

@@ -1,7 +1,8 @@
-// Copies the events that precede a new replica's seed from the other members, at a bounded rate
-// unless the match is waiting for it.
+// Copies the events that precede a new replica's seed at a bounded rate, from the other members
+// or from the archive files of former ones.
 #pragma once
 
+#include "node/archive/archive_calls.h"
 #include "node/replica/replica_events.h"
 #include "node/replica/replica_journal.h"
 
@@ -28,30 +29,35 @@ class HistoryFetcher {
   struct Handlers {
     // Returns the replicas that may have the history, the preferred one first.
     std::function<std::vector<ReplicaEndpoint>()> list_sources;
-    std::function<Tick()> get_saved_tick;
+    std::function<WallTime()> get_creation_time;
     // Called after each batch. It may destroy the fetcher.
     std::function<void()> handle_progress;
   };
 
   // Starts at once. The references must outlive the fetcher, and `events` must lack its history.
   HistoryFetcher(WorkerContext& context, ReplicaEvents& events, ReplicaJournal& journal,
-                 Handlers handlers);
+                 std::string match_id, Handlers handlers);
+
+  // `worker` has an archive file of the match.
+  void add_archive_source(const WorkerEndpoint& worker);
 
  private:
   void schedule_request(TimePoint time);
   void send_request();
+  void handle_failure(bool is_timeout, TimePoint send_time);
   void handle_response(const Result<ReadHistoryRequest::Response>& response, TimePoint send_time);
 
   WorkerContext& context_;
   ReplicaEvents& events_;
   ReplicaJournal& journal_;
+  std::string match_id_;
   Handlers handlers_;
+  std::vector<WorkerEndpoint> archive_sources_;  // One per node.
   std::size_t source_index_ = 0;
   int failure_count_ = 0;  // Failed requests since the last batch.
   std::size_t batch_bytes_;
   Duration timeout_;
-  Tick saved_tick_ = 0;
-  TimePoint stall_time_ = TimePoint::min();  // Requests are not paced after this time.
+  TimePoint report_time_;  // When the lack of progress is reported.
   // Callbacks hold a weak reference, because they may outlive this object.
   std::shared_ptr<HistoryFetcher*> self_ = std::make_shared<HistoryFetcher*>(this);
 };

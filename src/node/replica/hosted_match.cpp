@@ -142,8 +142,16 @@ void HostedMatch::handle_durable_records(std::uint64_t durable_record_count) {
   if (!runner_ || is_closed_) {
     return;
   }
-  if (const auto tick = runner_->get_journal().take_durable_tick(durable_record_count)) {
+  const auto tick = runner_->get_journal().take_durable_tick(durable_record_count);
+  const bool completes_history = history_fetcher_ && runner_->get_journal().has_durable_history();
+  if (completes_history) {
+    history_fetcher_.reset();
+    replica_.set_first_event(1, context_.get_now());
+  }
+  if (tick) {
     replica_.set_durable_tick(*tick, context_.get_now());
+  }
+  if (tick || completes_history) {
     poll_replica();
   }
 }
@@ -215,8 +223,8 @@ void HostedMatch::create_seed(ReplicaId spare_id) {
   seed_tasks_[spare_id] = context_.background.submit(
       BackgroundWork::kCheckpoint,
       [capacities = runner_->get_match().get_capacities(),
-       content = runner_->get_match().capture_checkpoint(
-           runner_->get_events().find_seed_start(replica_.get_saved_tick()))] {
+       content = runner_->get_events().capture_seed(
+           replica_.get_saved_tick(), runner_->get_sessions().find_acknowledged_end())] {
         return content.is_ok() ? encode_seed(*content, capacities) : Bytes();
       },
       [this, spare_id](Bytes seed) {
@@ -255,15 +263,17 @@ void HostedMatch::start_history_fetch() {
         sources, [&](const auto& source) { return source.worker.machine == seeder_machine_; });
     return sources;
   };
-  const auto handle_progress = [this] {
-    replica_.set_history_missing(!runner_->get_events().has_history(), context_.get_now());
-    poll_replica();
-  };
-  replica_.set_history_missing(true, context_.get_now());
+  const auto get_creation_time = [this] { return context_.io.get_wall_time() - get_age(); };
+  replica_.set_first_event(runner_->get_events().get_missing_range().second, context_.get_now());
   history_fetcher_.emplace(
-      context_, runner_->get_events(), runner_->get_journal(),
-      HistoryFetcher::Handlers{list_sources, [this] { return replica_.get_saved_tick(); },
-                               handle_progress});
+      context_, runner_->get_events(), runner_->get_journal(), spec_.match_id,
+      HistoryFetcher::Handlers{list_sources, get_creation_time, [this] { poll_replica(); }});
+}
+
+void HostedMatch::add_history_source(const WorkerEndpoint& worker) {
+  if (history_fetcher_) {
+    history_fetcher_->add_archive_source(worker);
+  }
 }
 
 void HostedMatch::handle_hints(ByteSpan hints, Tick /*tick*/) {
@@ -370,10 +380,11 @@ void HostedMatch::update_replica_list() {
 void HostedMatch::close_discarded_log() {
   ReplicaEvents& events = runner_->get_events();
   const std::string& reason = replica_.get_discard_reason().get_message();
-  if (events.has_history() && replica_.get_revision() != 0 && replica_.get_last_tick() > 0) {
+  if (replica_.get_revision() != 0 && replica_.get_last_tick() > 0) {
     archives_.archive_replica(id_, runner_->get_match(), events.get_spool(),
-                              follower_->copy_unapplied_frames(), replica_.get_saved_tick(),
-                              get_age(), {replica_.get_config(), replica_.get_revision()}, reason);
+                              events.get_missing_history_term(), follower_->copy_unapplied_frames(),
+                              replica_.get_saved_tick(), get_age(),
+                              {replica_.get_config(), replica_.get_revision()}, reason);
   } else {
     events.remove_spool();
     runner_->get_journal().append_close(CloseKind::kDiscarded, reason);
@@ -394,8 +405,7 @@ void HostedMatch::close() {
   pipeline_->cancel();
   history_fetcher_.reset();
   trimmer_.reset();
-  // A replica that lacks its history has saved no event, so it writes no archive copy.
-  if (replica_.get_role() == ReplicaRole::kDiscarded || !runner_->get_events().has_history()) {
+  if (replica_.get_role() == ReplicaRole::kDiscarded) {
     runner_->get_backend_queue().cancel_requests();
     close_discarded_log();
     follower_.reset();
@@ -408,6 +418,7 @@ void HostedMatch::close() {
   const MatchConfig& config = replica_.get_config();
   const bool has_ended = config.phase == MatchPhase::kEnded;
   archives_.archive_replica(id_, runner_->get_match(), runner_->get_events().get_spool(),
+                            runner_->get_events().get_missing_history_term(),
                             follower_->copy_unapplied_frames(), replica_.get_saved_tick(),
                             get_age(), {config, replica_.get_revision()});
   if (has_ended && !runner_->get_match().is_over()) {

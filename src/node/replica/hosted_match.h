@@ -74,6 +74,8 @@ class HostedMatch final : private ReplicaHost {
   void set_rank(StandbyRank rank) { replica_.set_rank(rank); }
   void set_snapshot_rate_limit(int snapshots_per_second);
   void set_seeder_machine(std::string machine) { seeder_machine_ = std::move(machine); }
+  // `worker` has an archive file of this match, with events that this replica may lack.
+  void add_history_source(const WorkerEndpoint& worker);
   void handle_background_crash(std::uint64_t task_id);
   // These three may run in a signal handler.
   void send_crash_notice();
@@ -161,7 +163,7 @@ class HostedMatch final : private ReplicaHost {
   std::optional<PrimaryPipeline> pipeline_;
   std::optional<FrameFollower> follower_;
   std::optional<LogTrimmer> trimmer_;              // From the seed until the close.
-  std::optional<HistoryFetcher> history_fetcher_;  // Set if the seed lacked older events.
+  std::optional<HistoryFetcher> history_fetcher_;  // Until the older events are durable.
   std::optional<std::uint64_t> created_spec_hash_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;

@@ -28,7 +28,7 @@ void LogTrimmer::poll(Tick saved_tick) {
       attempt_->record_number > context_.journal_progress.durable_record_count) {
     return;
   }
-  if (const EventSequence end = runner_.get_events().find_seed_start(saved_tick);
+  if (const EventSequence end = runner_.get_events().find_tail_start(saved_tick);
       attempt_->history_end < end) {
     copy_history(end);
   } else if (runner_.get_tick() == runner_.get_journal().get_last_tick() &&
@@ -51,12 +51,10 @@ void LogTrimmer::copy_history(EventSequence end) {
           next_step_time_ = context_.get_now() + kMinLogAge;
           return;
         }
-        Bytes bytes;
-        ByteWriter writer(bytes);
-        batch->save(writer, batch->get_first_sequence(), batch->get_next_sequence());
-        *attempt_ = {.history_end = batch->get_next_sequence(),
-                     .record_number = runner_.get_journal().append_copied_history(
-                         batch->get_first_sequence(), batch->get_next_sequence(), bytes)};
+        *attempt_ = {
+            .history_end = batch->get_next_sequence(),
+            .record_number = runner_.get_journal().append_copied_history(
+                batch->get_first_sequence(), batch->get_next_sequence(), batch->save_all())};
       });
 }
 

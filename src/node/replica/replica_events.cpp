@@ -23,20 +23,34 @@ constexpr int kMaxPendingHistoryReadCount = 4;
 
 }  // namespace
 
-ReplicaEvents::ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match)
+ReplicaEvents::ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match,
+                             Term history_term)
     : context_(context),
       match_(match),
+      history_term_(history_term),
       spool_(std::make_shared<EventSpool>(match.get_spec().match_id, replica_id)) {
   if (match.get_event_log().get_first_sequence() > 1) {
     history_.emplace();
   }
 }
 
-EventSequence ReplicaEvents::find_seed_start(Tick saved_tick) const {
+EventSequence ReplicaEvents::find_tail_start(Tick saved_tick) const {
   const EventLog& log = match_.get_event_log();
   return saved_tick == 0 ? log.get_first_sequence()
                          : std::min(log.find_tail_start(context_.options.min_resident_event_bytes),
                                     log.count_events_through(saved_tick) + 1);
+}
+
+Result<CheckpointContent> ReplicaEvents::capture_seed(Tick saved_tick,
+                                                      EventSequence acknowledged_end) const {
+  const EventSequence first_event = match_.get_event_log().get_first_sequence();
+  Result<CheckpointContent> content = match_.capture_checkpoint(
+      history_ ? first_event
+               : std::clamp(acknowledged_end, first_event, find_tail_start(saved_tick)));
+  if (content.is_ok() && history_) {
+    content->history_term = history_term_;
+  }
+  return content;
 }
 
 bool ReplicaEvents::exceeds_seed() const {
@@ -51,7 +65,7 @@ bool ReplicaEvents::is_move_due() const {
 void ReplicaEvents::move_to_spool(Tick saved_tick, EventSequence acknowledged_end) {
   next_move_time_ = context_.get_now() + kMoveInterval;
   EventLog& log = history_ ? *history_ : match_.get_event_log();
-  const EventSequence end = history_ ? log.get_next_sequence() : find_seed_start(saved_tick);
+  const EventSequence end = history_ ? log.get_next_sequence() : find_tail_start(saved_tick);
   write_spool(log, std::min(end, progress_->end + kMaxMovedEventCount));
 
   const auto find_retained_start = [&](Duration retention) {
@@ -88,7 +102,8 @@ void ReplicaEvents::write_spool(const EventLog& log, EventSequence end) {
 void ReplicaEvents::read_events(EventSequence first, EventSequence end, std::size_t byte_count,
                                 Callback<Result<EventLog>> callback) {
   const EventLog& log = match_.get_event_log();
-  if (history_ || first == 0 || first > end || end > log.get_next_sequence()) {
+  if (first < (history_ ? log.get_first_sequence() : 1) || first > end ||
+      end > log.get_next_sequence()) {
     callback(make_error(StatusCode::kUnavailable, "the replica lacks the events {} to {}", first,
                         end - 1));
   } else if (first >= log.get_first_sequence()) {

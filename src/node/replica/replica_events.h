@@ -10,11 +10,12 @@
 namespace tickwire {
 
 // The *history* is the events before the first of the replica's seed. Until it has been appended,
-// the replica can neither serve clients nor write an archive.
+// the replica keeps all later events in memory and passes them on in its seeds, so that no second
+// range can go missing.
 class ReplicaEvents {
  public:
-  // `match` must outlive this object.
-  ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match);
+  // `match` must outlive this object. `history_term` is that of its checkpoint.
+  ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match, Term history_term);
 
   // True if the events have grown so large that a seed may omit the older ones.
   [[nodiscard]] bool exceeds_seed() const;
@@ -23,8 +24,12 @@ class ReplicaEvents {
   // Spools the older saved events, and frees those that no client needs. All clients have
   // acknowledged the events before `acknowledged_end`.
   void move_to_spool(Tick saved_tick, EventSequence acknowledged_end);
-  // Returns the first event of a seed. The earlier ones are saved, so all members agree on them.
-  [[nodiscard]] EventSequence find_seed_start(Tick saved_tick) const;
+  // Returns the first of the newest events. The earlier ones are saved, so all members agree on
+  // them.
+  [[nodiscard]] EventSequence find_tail_start(Tick saved_tick) const;
+  // Copies the state with the events that a new replica needs to serve the clients.
+  [[nodiscard]] Result<CheckpointContent> capture_seed(Tick saved_tick,
+                                                       EventSequence acknowledged_end) const;
 
   // Passes the events from `first` on: at least one unless `first == end`, at most up to `end`, and
   // about `byte_count` bytes at most. The error is kUnavailable if this replica lacks them.
@@ -40,6 +45,10 @@ class ReplicaEvents {
   [[nodiscard]] bool is_damaged() const { return progress_->is_damaged; }
 
   [[nodiscard]] bool has_history() const { return !history_; }
+  // Returns Checkpoint::history_term, or nullopt if `has_history()`.
+  [[nodiscard]] std::optional<Term> get_missing_history_term() const {
+    return history_ ? std::optional(history_term_) : std::nullopt;
+  }
   // These three require `!has_history()`. The range is the part that is missing.
   [[nodiscard]] std::pair<EventSequence, EventSequence> get_missing_range() const;
   void append_history(const EventLog& events);
@@ -64,6 +73,7 @@ class ReplicaEvents {
 
   WorkerContext& context_;
   Match& match_;
+  Term history_term_;
   std::optional<EventLog> history_;  // The part of the history that has arrived so far.
   std::shared_ptr<EventSpool> spool_;
   std::shared_ptr<SpoolProgress> progress_ = std::make_shared<SpoolProgress>();

@@ -61,9 +61,6 @@ void ReplicaJournal::append_close(CloseKind kind, std::string reason) {
 std::optional<Tick> ReplicaJournal::take_durable_tick(std::uint64_t durable_record_count) {
   std::erase_if(undurable_history_records_,
                 [&](std::uint64_t number) { return number <= durable_record_count; });
-  if (lacks_history_ || !undurable_history_records_.empty()) {
-    return std::nullopt;
-  }
   const auto end = std::ranges::upper_bound(pending_ticks_, durable_record_count, {},
                                             &PendingTick::record_number);
   if (end == pending_ticks_.begin()) {

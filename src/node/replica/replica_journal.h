@@ -14,12 +14,15 @@ class ReplicaJournal {
   ReplicaJournal(WorkerContext& context, ReplicaId replica_id)
       : context_(context), replica_id_(replica_id) {}
 
-  // `checkpoint` is the state at `tick`. The other functions require this call. If `lacks_history`
-  // is set, no tick counts as durable until the last record of `append_history` is durable.
+  // `checkpoint` is the state at `tick`. The other functions require this call.
   void append_start(ByteSpan checkpoint, Tick tick, bool lacks_history);
   void append_history(const EventHistoryRecord& record, bool is_last);
   [[nodiscard]] std::size_t count_undurable_history_records() const {
     return undurable_history_records_.size();
+  }
+  // False from a start that `lacks_history` until the last record of `append_history` is durable.
+  [[nodiscard]] bool has_durable_history() const {
+    return !lacks_history_ && undurable_history_records_.empty();
   }
   // These two are the steps of a LogTrimmer. The first returns the record's number. `checkpoint` is
   // the state at get_last_tick(), and has the events after the copied ones.

@@ -174,9 +174,11 @@ struct MatchResult {
   // After an abort: replicas' nodes whose disks may hold further saved events. Not in messages,
   // because the node that answers the backend derives it from the match's record.
   std::vector<std::string> missing_nodes;
-  // After an abort: nothing proves that every saved event is in the result. Not in messages either.
+  // Nothing proves that every saved event is in the result. Not in messages either.
   bool may_lack_events = false;
-  TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick)
+  // The events from 1 to this one are only on the disks of earlier replicas, whose nodes are down.
+  EventSequence missing_event_count = 0;
+  TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick, missing_event_count)
 };
 
 // What a worker says about itself.

@@ -49,6 +49,7 @@ enum class RpcMethod : std::uint8_t {
   kAreEventsDurable,
   kListExpectedKeys,
   kReportChangedKeys,
+  kReadArchivedHistory,
 };
 
 struct RpcRequestMessage {

@@ -137,8 +137,11 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
       });
   context.rpc.serve<AreEventsDurableRequest>(
       [&matches](const AreEventsDurableRequest& request, const Callback<bool>& respond) {
-        const HostedMatch* const match = matches.find_replica(request.replica_id);
-        respond(match != nullptr && match->get_replica().has_durable_standby());
+        HostedMatch* const match = matches.find_replica(request.replica_id);
+        if (match != nullptr) {
+          match->add_history_source(request.holder);
+        }
+        respond(match != nullptr && match->get_replica().has_durable_standby(request.first_event));
       });
   context.rpc.serve<ServeRequest>(
       [&context, &directory, &matches](const ServeRequest& call,

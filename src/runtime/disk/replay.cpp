@@ -110,7 +110,8 @@ std::vector<ReplayEvent> Replay::list_events() const {
   const EventLog& log = state_->replay.get_match().get_event_log();
   const Tick tick = get_world().get_tick();
   std::vector<ReplayEvent> events;
-  for (EventSequence sequence = tick == 0 ? 1 : log.count_events_through(tick - 1) + 1;
+  for (EventSequence sequence = tick == 0 ? log.get_first_sequence()
+                                          : log.count_events_through(tick - 1) + 1;
        sequence < log.get_next_sequence(); ++sequence) {
     const EventView event = log.get_event(sequence);
     events.push_back({event.to_event(), event.audience});

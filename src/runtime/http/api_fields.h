@@ -171,6 +171,7 @@ inline void map_fields(JsonMapper& mapper, MatchResult& result) {
   mapper.map("saved_tick", result.saved_tick);
   mapper.map("missing_nodes", result.missing_nodes);
   mapper.map("may_lack_events", result.may_lack_events);
+  mapper.map("missing_event_count", result.missing_event_count);
 }
 
 }  // namespace tickwire

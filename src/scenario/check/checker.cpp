@@ -83,8 +83,7 @@ void check_clients(const MatchHistory& history, const MatchJournal& journal, con
   }
 }
 
-void check_without_journal(const MatchHistory& history, ViewCheck& views, CheckResult& result) {
-  views.check_remaining_views();
+void check_without_journal(const MatchHistory& history, CheckResult& result) {
   for (const ClientHistory& client : history.clients) {
     check_client_events(client, nullptr, EventLog(), 0, result);
     result.unchecked.inputs += client.inputs.size();
@@ -115,7 +114,8 @@ struct Checker::State {
       }
     }
     if (surviving_logs.empty()) {
-      check_without_journal(history, views, result);
+      views.check_remaining_views();
+      check_without_journal(history, result);
       return;
     }
 
@@ -140,6 +140,15 @@ struct Checker::State {
     }
     views.check_remaining_views();
     const EventLog& events = replay.get_match().get_event_log();
+    if (events.get_first_sequence() > 1) {
+      if (!options.allows_data_loss) {
+        result.add_violation(
+            ViolationKind::kEventLost,
+            fmt::format("no journal has the events 1 to {}", events.get_first_sequence() - 1));
+      }
+      check_without_journal(history, result);
+      return;
+    }
     check_clients(history, journal, events, sessions, output);
     check_event_copies(history, journal, events, copies, options.missing_disk_count, result);
   }

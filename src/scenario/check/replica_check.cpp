@@ -17,13 +17,15 @@ std::optional<TickVersion> find_version(const MatchJournal& journal, Tick tick) 
   return piece == nullptr ? std::nullopt : std::optional(piece->log->get_version(tick));
 }
 
-// Returns when `copy` had the event of `tick` on disk: the epoch if only the content is known, and
+// Returns when `copy` had `event` on disk: the epoch if only the content is known, and
 // kNever if it never had.
-TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy, Tick tick) {
+TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy,
+                            const EventView& event) {
   const ReplicaLog& log = *copy.log;
   // A seed and its history have all earlier events.
-  tick = std::max(tick, log.seed.tick);
-  if (tick > log.last_tick || log.seed.spec != journal.get_newest_log().seed.spec ||
+  const Tick tick = std::max(event.tick, log.seed.tick);
+  if (event.sequence < log.get_first_event() || tick > log.last_tick ||
+      log.seed.spec != journal.get_newest_log().seed.spec ||
       find_version(journal, tick).value_or(log.get_version(tick)) != log.get_version(tick)) {
     return kNever;
   }
@@ -36,9 +38,11 @@ TimePoint find_durable_time(const MatchJournal& journal, const SourcedLog& copy,
                          std::uint64_t{location.offset} + location.size)
         .value_or(kNever);
   };
-  // No reader uses the log before its history is complete.
+  // No reader uses the history before it is complete.
   return std::max(find_sync_time(log.get_location(tick)),
-                  log.history.empty() ? TimePoint() : find_sync_time(log.history.rbegin()->second));
+                  event.sequence >= log.first_seed_event
+                      ? TimePoint()
+                      : find_sync_time(log.history.rbegin()->second));
 }
 
 // Returns the time of the first delivery by sequence, or kNever.
@@ -103,10 +107,10 @@ void check_event_copies(const MatchHistory& history, const MatchJournal& journal
     if (delivery_times[sequence] == kNever) {
       continue;
     }
-    const Tick tick = events.get_event(sequence).tick;
+    const EventView event = events.get_event(sequence);
     machines.clear();
     for (const SourcedLog& copy : logs) {
-      if (find_durable_time(journal, copy, tick) <= delivery_times[sequence] &&
+      if (find_durable_time(journal, copy, event) <= delivery_times[sequence] &&
           std::ranges::count(machines, copy.source->machine) == 0) {
         machines.push_back(copy.source->machine);
       }
@@ -115,7 +119,7 @@ void check_event_copies(const MatchHistory& history, const MatchJournal& journal
       result.add_violation(
           ViolationKind::kEventUndone,
           fmt::format("event {} of tick {} was delivered while it was on {} of {} required disks",
-                      sequence, tick, machines.size(), required_count));
+                      sequence, event.tick, machines.size(), required_count));
     }
   }
 }

@@ -156,12 +156,7 @@ bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatc
 // True if faults during `interval` explain the match's abort.
 bool has_abort_cause(const RunState& state, const TrackedMatch& match,
                      const TimeInterval& interval) {
-  // Two replicas were lost: the first one's replacement was listed, but still lacked its history
-  // when the primary failed.
-  const bool was_replacing = match.abort_reason == kMissingHistoryEndReason &&
-                             match.replica_loss_time &&
-                             had_primary_fault(state, match, interval, is_replica_loss);
-  return state.options.allows_aborts || match.has_crashed_game || was_replacing ||
+  return state.options.allows_aborts || match.has_crashed_game ||
          has_lost_two_replicas(state, match, interval) ||
          had_fault_without_record(state, match, interval) ||
          was_primary_lost_during_divergence(state, match, interval);

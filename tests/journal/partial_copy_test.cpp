@@ -1,0 +1,86 @@
+// Archive files that lack the older events, and how they are completed.
+#include <gmock/gmock.h>
+
+#include "journal/match_export.h"
+#include "support/archive_bytes.h"
+#include "test_support/memory_file_system.h"
+
+namespace tickwire::test {
+namespace {
+
+// Event N is in tick N, and its type is the copy's replica id.
+class PartialCopyTest : public testing::Test {
+ protected:
+  void commit_copy(const ArchiveSummary& summary) {
+    EventLog events(summary.first_event);
+    const EventType type{static_cast<std::uint16_t>(summary.replica_id)};
+    for (Tick tick = summary.first_event; tick <= summary.position.tick; ++tick) {
+      events.append({.tick = tick, .type = type}, {});
+    }
+    ASSERT_TRUE(write_copy(store, "m", encode_archive(summary, events)).is_ok());
+  }
+
+  // Commits the two in either order, each time to an empty disk, and returns the outcome.
+  MatchExport merge_copies() {
+    MatchExport output;
+    for (const auto& [first, second] : {std::pair(older, newer), std::pair(newer, older)}) {
+      for (const std::vector<FileInfo> files = *disk.list_files(); const FileInfo& file : files) {
+        EXPECT_TRUE(disk.remove_file(file.name).is_ok());
+      }
+      commit_copy(first);
+      commit_copy(second);
+      const ArchiveSummary previous = output.summary;
+      output = *export_archive(*store.open_copy("m"));
+      EXPECT_TRUE(previous.match_id.empty() || previous == output.summary);
+      EXPECT_EQ(output.summary.position, newer.position);
+      // A copy that could not be merged stays as an orphaned file.
+      EXPECT_EQ(disk.list_files()->size(), output.summary.first_event == older.first_event ? 1 : 2);
+    }
+    return output;
+  }
+
+  MemoryFileSystem disk{"disk"};
+  ArchiveStore store{disk, {}};
+  ArchiveSummary older{.match_id = "m", .replica_id = 1, .position = {2, 60}, .saved_tick = 40};
+  ArchiveSummary newer{
+      .match_id = "m", .replica_id = 2, .position = {3, 100}, .first_event = 51, .history_term = 2};
+};
+
+TEST_F(PartialCopyTest, OlderCopySuppliesOnlyTheMissingEvents) {
+  const MatchExport output = merge_copies();
+  ASSERT_EQ(output.events.get_first_sequence(), 1U);
+  EXPECT_EQ(output.events.get_next_sequence(), 101U);
+  EXPECT_EQ(output.events.get_event(50).type.index, 1);
+  EXPECT_EQ(output.events.get_event(51).type.index, 2);
+}
+
+TEST_F(PartialCopyTest, CopyOfAnEarlierTermSuppliesOnlyWhatItKnowsToBeSaved) {
+  older.position.term = 1;
+  older.saved_tick = 49;
+  EXPECT_EQ(merge_copies().summary.first_event, 51U);
+  older.saved_tick = 50;
+  EXPECT_EQ(merge_copies().summary.first_event, 1U);
+}
+
+TEST_F(PartialCopyTest, CopyThatEndsTooEarlyIsNotMerged) {
+  older.position.tick = 49;
+  EXPECT_EQ(merge_copies().summary.first_event, 51U);
+}
+
+TEST_F(PartialCopyTest, CopyOfAnEarlierMatchWithTheSameIdIsNotMerged) {
+  newer.creation_time = older.creation_time + 1h;
+  EXPECT_EQ(merge_copies().summary.first_event, 51U);
+}
+
+TEST_F(PartialCopyTest, TwoPartialCopiesKeepTheEarlierGap) {
+  older.first_event = 11;
+  older.history_term = 1;
+  const MatchExport output = merge_copies();
+  EXPECT_EQ(output.summary.first_event, 11U);
+  EXPECT_EQ(output.summary.history_term, 1U);
+  EXPECT_EQ(store.open_copy("m")->read_events(10, [](const EventView&) { return true; }).get_code(),
+            StatusCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace tickwire::test
