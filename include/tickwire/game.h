@@ -122,7 +122,8 @@ class Game {
   // bytes that have changed go to each standby.
   virtual void save(Bytes& /*output*/) const {}
   // Continues the match from the World and the output of `save` at one tick. Called once, on an
-  // instance that has not run. Players may be waiting for it after a failover, so load the level in
+  // instance that has not run, and on another thread than the ticks. Both arguments are valid only
+  // during the call. Players may be waiting for it after a failover, so load the level in
   // GameDefinition::create_match. An error ends the match.
   virtual Status restore(const World& /*world*/, ByteSpan saved) { return load(saved); }
   // Override this instead of `restore` if the saved bytes suffice.

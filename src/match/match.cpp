@@ -12,7 +12,6 @@ namespace tickwire {
 namespace {
 
 thread_local std::atomic<const Match*> executing_match = nullptr;
-thread_local std::atomic<bool> is_restoring = false;
 
 // A signal handler that sees a match here may use everything else on this thread.
 void set_executing_match(const Match* match) {
@@ -282,17 +281,21 @@ Status Match::prepare_game(bool requires_equal_bytes) {
   if (!is_game_unused()) {
     return {};
   }
-  is_restoring = true;
-  const Status status = catch_game_exception([&] { return simulation.restore_game(); });
-  is_restoring = false;
-  TICKWIRE_RETURN_IF_ERROR(status);
-  if (requires_equal_bytes &&
-      !std::ranges::equal(simulation.save_game(), parts_->state.private_state.get_bytes())) {
-    return make_error(StatusCode::kDataLoss,
-                      "after Game::load of tick {}, Game::save writes other bytes than were loaded",
-                      get_tick());
-  }
-  return {};
+  std::unique_ptr<Game> game = simulation.detach_game();
+  Status status = restore_game_instance(*game, get_world(), parts_->state.private_state.get_bytes(),
+                                        requires_equal_bytes);
+  simulation.attach_game(std::move(game));
+  return status;
+}
+
+DetachedGame Match::detach_game() {
+  check(is_game_unused() && can_replace_game(), "detach_game requires an unused game");
+  return {parts_->simulation.detach_game(), get_world(), parts_->state.private_state.get_bytes()};
+}
+
+void Match::attach_game(std::unique_ptr<Game> game, Status status) {
+  parts_->simulation.attach_game(std::move(game));
+  error_ = std::move(status);
 }
 
 bool Match::is_game_outdated() const {
@@ -388,8 +391,6 @@ const std::string& Match::get_result() const { return parts_->state.header.resul
 bool Match::is_executing() const { return executing_match == this; }
 
 bool Match::is_executing_on_this_thread() { return executing_match != nullptr; }
-
-bool Match::is_restoring_on_this_thread() { return is_restoring; }
 
 PlayerIndex Match::get_executing_player() const {
   return parts_->simulation.get_executing_player();

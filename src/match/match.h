@@ -7,6 +7,7 @@
 #include "match/fault_injection.h"
 #include "match/frame.h"
 #include "match/game_log.h"
+#include "match/game_restore.h"
 #include "match/match_setup.h"
 #include "match/seat_table.h"
 
@@ -53,6 +54,11 @@ class Match {
   // Calls Game::restore if the game is unused. The steps that simulate do that themselves. If
   // `requires_equal_bytes`, returns kDataLoss unless Game::save then writes the restored bytes.
   Status restore_game(bool requires_equal_bytes);
+  // The same in two parts, for restore_game_instance on another thread. The first requires an
+  // unused game, which counts as outdated until the second. That requires that the tick has not
+  // changed. If `status` is an error, `game` may be null, and the next step fails with it.
+  DetachedGame detach_game();
+  void attach_game(std::unique_ptr<Game> game, Status status);
   // True if the game has run and the match has since advanced without it. No tick can then be
   // simulated before `replace_game`.
   [[nodiscard]] bool is_game_outdated() const;
@@ -87,6 +93,8 @@ class Match {
   EventLog& get_event_log();
   // True after the frame with `is_last`.
   [[nodiscard]] bool is_over() const;
+  // True while steps return the error of an earlier one.
+  [[nodiscard]] bool has_failed() const { return !error_.is_ok(); }
   [[nodiscard]] const std::string& get_result() const;
   // Returns the output of Game::save, for diagnostics.
   [[nodiscard]] Result<Bytes> save_private_state() const;
@@ -95,10 +103,9 @@ class Match {
   // and `is_executing` attributes its crash to this match.
   Status call_game_code(const std::function<void()>& function) const;
 
-  // These four are safe in a signal handler on the thread that steps the match.
+  // These three are safe in a signal handler on the thread that steps the match.
   [[nodiscard]] bool is_executing() const;
   [[nodiscard]] static bool is_executing_on_this_thread();  // Any match.
-  [[nodiscard]] static bool is_restoring_on_this_thread();  // Any match, in Game::restore.
   // The player whose join, input or command the game is handling, or kNoPlayer.
   [[nodiscard]] PlayerIndex get_executing_player() const;
 

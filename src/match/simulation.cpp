@@ -52,15 +52,14 @@ Status Simulation::start_game() {
   return {};
 }
 
-Status Simulation::restore_game() {
+std::unique_ptr<Game> Simulation::detach_game() {
   game_status_ = GameStatus::kOutdated;
-  if (const Status status = setup_.game->restore(state_.world, state_.private_state.get_bytes());
-      !status.is_ok()) {
-    return make_error(status.get_code(), "the game could not restore tick {}: {}",
-                      state_.header.tick, status.get_message());
-  }
+  return std::move(setup_.game);
+}
+
+void Simulation::attach_game(std::unique_ptr<Game> game) {
   game_status_ = GameStatus::kCurrent;
-  return {};
+  setup_.game = std::move(game);
 }
 
 ByteSpan Simulation::save_game() const {

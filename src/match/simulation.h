@@ -25,10 +25,12 @@ class Simulation final : public TickContext {
   // `state` must outlive the simulation.
   Simulation(MatchState& state, MatchSetup setup);
 
-  // Both require GameStatus::kUnused. The first commits tick 0, and the second requires
-  // MatchState::has_private_state.
+  // Both require GameStatus::kUnused. The first commits tick 0, and the second leaves the game
+  // outdated until `attach_game`.
   Status start_game();
-  Status restore_game();
+  std::unique_ptr<Game> detach_game();
+  // `game` has been restored to the match's tick.
+  void attach_game(std::unique_ptr<Game> game);
   // Returns the output of Game::save, which is valid until this thread calls it again.
   [[nodiscard]] ByteSpan save_game() const;
   // Returns the previous instance.

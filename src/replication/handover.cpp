@@ -65,8 +65,10 @@ bool Handover::is_deferrable(HandoverReason reason, TimePoint now) const {
 std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
   const bool is_releasing = state_.log.get_last_tick() - state_.replicated_tick <=
                             state_.count_ticks(kMaxUnreplicatedTimeWhileProbed);
-  first_update_time_ = std::min(first_update_time_, now);
-  const bool is_new = inherited_tick_ > 0 && now - first_update_time_ < kProbeGraceAfterPromotion;
+  if (state_.log.get_last_tick() == inherited_tick_) {
+    first_tick_time_ = now;  // The game may take long to restore.
+  }
+  const bool is_new = inherited_tick_ > 0 && now - first_tick_time_ < kProbeGraceAfterPromotion;
   if (is_releasing && !is_new && !state_.log.get_last_position().is_final &&
       std::ranges::any_of(followers_, is_probed)) {
     probed_since_ = probed_since_.value_or(now);

@@ -41,7 +41,7 @@ class Handover {
   FollowerSet& followers_;
   Tick inherited_tick_;  // The last one that this primary did not run itself.
   Stagger leave_stagger_{0ms, 300ms};
-  TimePoint first_update_time_ = kNever;
+  TimePoint first_tick_time_;  // Of this primary.
   std::optional<TimePoint> probed_since_;
   TimePoint reason_since_ = kNever;
   bool is_deferrable_ = false;  // Both as of the start of the handover.

@@ -159,8 +159,8 @@ class Replica {
   // Tells the standbys that this process is dying, so that they take over at once. Does not
   // allocate if `notice` has at most 256 bytes. Does nothing unless this is the primary.
   void send_crash_notice(ByteSpan notice);
-  // Keeps the standbys from taking over for one failure timeout, while the host is inside a tick.
-  // Does not allocate, and does nothing unless this is the primary.
+  // Keeps the standbys from taking over for one failure timeout, while the host is inside a tick or
+  // restores the game. Does not allocate, and does nothing unless this is the primary.
   void send_stall_notice();
   // Tells the other members where this log ends, so that a standby can take over without sealing
   // the other one. Requires that this replica handles no further message. Does not allocate.

@@ -244,6 +244,49 @@ TEST_F(GameLoadTest, StandbyWhoseGameHasOtherCapacitiesIsNotListed) {
   EXPECT_EQ(get_summary("m", find_uninvolved_node(match)).standbys.size(), 1U);
 }
 
+TEST_F(GameLoadTest, SlowRestoreDelaysOnlyItsOwnMatchAndCausesNoFurtherFailover) {
+  constexpr Duration kRestoreTime = 1500ms;
+  is_deterministic = false;
+  start_cluster({.cluster = {.node_count = 3}, .costs = {.game_restore = kRestoreTime}});
+  const MatchSummary match = create_match("m0");
+  const Client& client = join_match({"m0", "alice"}).get_client();
+  for (const std::string match_id : {"m1", "m2"}) {
+    ASSERT_NE(create_match(match_id).primary.worker.node, match.primary.worker.node);
+  }
+  const Client& other_client = join_match({"m1", "bob"}).get_client();
+  join_match({"m2", "carol"});
+  cluster->run_for(1s);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(50ms);
+  const Tick tick = client.get_view().get_tick();
+  const Tick other_tick = other_client.get_view().get_tick();
+  EXPECT_LT(measure_longest_view_gap(kRestoreTime), 50ms);
+  EXPECT_GE(other_client.get_view().get_tick(), other_tick + 88);
+  EXPECT_EQ(client.get_view().get_tick(), tick);
+  cluster->run_for(200ms);
+  EXPECT_GT(client.get_view().get_tick(), tick + 90);
+  cluster->run_for(5s);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+}
+
+TEST_F(GameLoadTest, MatchSurvivesTheLossOfAPrimaryDuringItsRestore) {
+  is_deterministic = false;
+  start_cluster({.cluster = {.node_count = 4}, .costs = {.game_restore = 500ms}});
+  const MatchSummary match = create_match("m");
+  const int api_node = find_uninvolved_node(match);
+  join_match({"m", "alice"});
+  cluster->run_for(1s);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(300ms);
+  ASSERT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+  SimulatedNode& node = cluster->find_node(get_summary("m", api_node).primary.worker.node);
+  node.set_conditions({.is_paused = true});
+  cluster->run_for(1s);
+  node.set_conditions({});
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 2);
+  EXPECT_LT(measure_longest_view_gap(1s), 50ms);
+}
+
 TEST_F(GameLoadTest, NodeThatCannotLoadIsReportedAndAvoided) {
   start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
   std::vector<int> failed_nodes;

@@ -20,8 +20,10 @@ struct CrashCause {
 
 using CrashNoticeBytes = std::array<std::byte, 19>;
 
-// Safe in a signal handler on the thread that steps `match`.
-[[nodiscard]] CrashNoticeBytes make_crash_notice(const Match& match);
+// Safe in a signal handler on the thread that steps `match`. `has_restore_crashed` attributes a
+// crash on another thread to it.
+[[nodiscard]] CrashNoticeBytes make_crash_notice(const Match& match,
+                                                 bool has_restore_crashed = false);
 // Reads the notice of a former primary, whose last ticks may differ from those of `seats`.
 [[nodiscard]] CrashCause find_crash_cause(ByteSpan notice, const SeatTable& seats);
 

@@ -20,12 +20,36 @@ void FrameFollower::poll() {
   if (!loader_.is_loading() && needs_unused_game()) {
     loader_.start_load([this](Result<MatchSetup> setup) {
       handle_loaded_game(std::move(setup));
-      // The handler may destroy this object.
-      const std::function<void()> handle_change = handle_change_;
-      handle_change();
+      notify_change();
     });
   }
+  if (const Tick tick = runner_.get_tick() + 1; runner_.get_match().is_game_unused() &&
+                                                !search_tick_ && tick <= replica_.get_last_tick() &&
+                                                get_frame_kind(tick) == FrameKind::kInput) {
+    restore_game(/*requires_equal_bytes=*/true);
+  }
 }
+
+void FrameFollower::restore_game(bool requires_equal_bytes) {
+  if (has_failed_ || !runner_.get_match().is_game_unused()) {
+    return;
+  }
+  is_restoring_game_ = true;
+  loader_.restore_game(
+      runner_.detach_game(), requires_equal_bytes,
+      [this, tick = runner_.get_tick()](Result<std::unique_ptr<Game>> game) {
+        is_restoring_game_ = false;
+        if (tick == runner_.get_tick() && !search_tick_ && !has_failed_) {
+          runner_.attach_game(game.is_ok() ? *std::move(game) : nullptr, game.get_status());
+        } else if (game.is_ok()) {
+          context_.background.destroy(*std::move(game));  // Another primary has continued.
+        }
+        notify_change();
+      });
+}
+
+// The handler may destroy this object, so a copy of it is called.
+void FrameFollower::notify_change() const { std::function{handle_change_}(); }
 
 FrameKind FrameFollower::get_frame_kind(Tick tick) const {
   return peek_frame(replica_.get_frame(tick)).value_or(FrameHeader()).kind;

@@ -10,7 +10,8 @@ namespace tickwire {
 
 class FrameFollower {
  public:
-  // The references must outlive this object. `handle_change` runs after a game has been loaded.
+  // The references must outlive this object. `handle_change` runs after a game has been loaded
+  // or restored.
   FrameFollower(WorkerContext& context, Replica& replica, MatchRunner& runner, GameLoader& loader,
                 std::function<void()> handle_change)
       : context_(context),
@@ -23,6 +24,10 @@ class FrameFollower {
   void poll();
   // Installs the instance if the match needs one. Requires that the replica has its seed.
   void handle_loaded_game(Result<MatchSetup> setup);
+  // Starts Game::restore on another thread, unless the game has run. The replica must be about to
+  // simulate a tick.
+  void restore_game(bool requires_equal_bytes);
+  [[nodiscard]] bool is_restoring_game() const { return is_restoring_game_; }
   // True if `apply_next_frame` would advance the match.
   [[nodiscard]] bool has_applicable_frame() const;
   void apply_next_frame();
@@ -38,6 +43,7 @@ class FrameFollower {
  private:
   [[nodiscard]] FrameKind get_frame_kind(Tick tick) const;
   [[nodiscard]] bool needs_unused_game() const;
+  void notify_change() const;
   Status recover_state();
   void report_progress();
   void stop_following();
@@ -49,6 +55,7 @@ class FrameFollower {
   std::function<void()> handle_change_;
   // Set from a divergence until the recovery: the last tick that was searched for a full state.
   std::optional<Tick> search_tick_;
+  bool is_restoring_game_ = false;
   bool has_failed_ = false;
   std::vector<Bytes> frames_at_failure_;  // A copy, because the log drops these frames.
 };

@@ -98,6 +98,17 @@ void GameLoader::start_match(Callback<Result<LoadedMatch>> callback) {
   run_task(BackgroundWork::kGameLoad, start, add_failure_report(std::move(callback)));
 }
 
+void GameLoader::restore_game(DetachedGame detached, bool requires_equal_bytes,
+                              Callback<Result<std::unique_ptr<Game>>> callback) {
+  auto restore = [detached = std::move(detached),
+                  requires_equal_bytes]() mutable -> Result<std::unique_ptr<Game>> {
+    TICKWIRE_RETURN_IF_ERROR(restore_game_instance(*detached.game, detached.world, detached.saved,
+                                                   requires_equal_bytes));
+    return std::move(detached.game);
+  };
+  run_task(BackgroundWork::kGameRestore, std::move(restore), std::move(callback));
+}
+
 void GameLoader::load_seed(Bytes seed, Tick tick, Callback<Result<LoadedMatch>> callback) {
   run_task(
       BackgroundWork::kCheckpoint,

@@ -1,5 +1,5 @@
 // Runs the calls of one replica that may take seconds on background threads: create_match, the
-// start of the match, and the decoding of a seed.
+// start of the match, the decoding of a seed, and Game::restore.
 #pragma once
 
 #include "node/replica/seed.h"
@@ -22,6 +22,9 @@ class GameLoader {
   void start_match(Callback<Result<LoadedMatch>> callback);
   // Decodes the seed of `tick` into a match that has no game instance yet.
   void load_seed(Bytes seed, Tick tick, Callback<Result<LoadedMatch>> callback);
+  // Passes the instance back once restore_game_instance has succeeded.
+  void restore_game(DetachedGame detached, bool requires_equal_bytes,
+                    Callback<Result<std::unique_ptr<Game>>> callback);
 
   void cancel() { handle_.reset(); }
   [[nodiscard]] bool is_loading() const { return handle_ != nullptr; }

@@ -99,6 +99,10 @@ void HostedMatch::handle_background_crash(std::uint64_t task_id) {
   if (!loader_.is_running_task(task_id)) {
     return;
   }
+  if (follower_ && follower_->is_restoring_game()) {
+    has_restore_crashed_ = true;
+    return;
+  }
   const Status error =
       make_error(StatusCode::kInternal, R"(the game crashed node "{}" in create_match or start)",
                  context_.options.endpoint.node);
@@ -115,7 +119,10 @@ void HostedMatch::start_runner(LoadedMatch loaded) {
   runner_->get_sessions().set_snapshot_rate_limit(snapshot_rate_limit_);
   trimmer_.emplace(context_, *runner_);
   pipeline_.emplace(context_, gateway_, replica_, *runner_);
-  follower_.emplace(context_, replica_, *runner_, loader_, [this] { poll_replica(); });
+  follower_.emplace(context_, replica_, *runner_, loader_, [this] {
+    batch_.start();  // Frames may have waited for the game.
+    poll_replica();
+  });
   context_.io.record_work(WorkKind::kCheckpoint, 1);
 }
 
@@ -175,14 +182,12 @@ void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
 
 void HostedMatch::send_crash_notice() {
   if (runner_) {
-    replica_.send_crash_notice(make_crash_notice(runner_->get_match()));
+    replica_.send_crash_notice(make_crash_notice(runner_->get_match(), has_restore_crashed_));
   }
 }
 
-// Also sent while another match on this thread is in Game::restore. If this match failed over, its
-// own restore would stall the next worker, and failovers would cascade.
 void HostedMatch::send_stall_notice() {
-  if (runner_ && (runner_->get_match().is_executing() || Match::is_restoring_on_this_thread())) {
+  if (runner_ && runner_->get_match().is_executing()) {
     replica_.send_stall_notice();
   }
 }
@@ -219,6 +224,9 @@ void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback ca
 
 // An empty seed is refused by the standby, and reported there.
 void HostedMatch::create_seed(ReplicaId spare_id) {
+  if (runner_->get_match().has_failed()) {
+    return;  // The match is about to be aborted or handed over.
+  }
   context_.io.record_work(WorkKind::kCheckpoint, 1);
   seed_tasks_[spare_id] = context_.background.submit(
       BackgroundWork::kCheckpoint,
@@ -323,6 +331,13 @@ void HostedMatch::poll_replica() {
     const bool is_new_term = is_active() && may_lead && pipeline_->update_leadership();
     if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
       handle_crash_notice(*notice, /*is_late=*/!is_new_term);
+    }
+    if (pipeline_->is_leading() && runner_->get_match().is_game_unused() &&
+        replica_.can_append_frame()) {
+      follower_->restore_game(/*requires_equal_bytes=*/false);
+    }
+    if (follower_->is_restoring_game()) {
+      replica_.send_stall_notice();  // A successor would have to restore its game too.
     }
   }
   // The copy of a finished match is made from the state after its last frame.
@@ -471,7 +486,8 @@ void HostedMatch::select_next_task() {
       next_task_ = {Kind::kSimulate, due_time,
                     std::min(deadline, limit_lead(is_primary() ? tick_time : standby_time))};
     }
-  } else if (pipeline_ && pipeline_->is_leading() && replica_.can_append_frame()) {
+  } else if (pipeline_ && pipeline_->is_leading() && !follower_->is_restoring_game() &&
+             replica_.can_append_frame()) {
     if (const TimePoint tick_time = pipeline_->get_next_tick_time(); tick_time < deadline) {
       next_task_ = {Kind::kTick, tick_time, limit_lead(tick_time)};
     }

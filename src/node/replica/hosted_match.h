@@ -168,6 +168,7 @@ class HostedMatch final : private ReplicaHost {
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;
   bool has_load_failed_ = false;
+  bool has_restore_crashed_ = false;
   std::string seeder_machine_;
   int snapshot_rate_limit_ = kMaxTickRate;
 

@@ -28,9 +28,13 @@ class MatchRunner {
 
   // Follows a frame that a primary produced. After an error the replica has diverged.
   Status apply_frame(ByteSpan frame_bytes);
-  // These two forward to the functions of Match with the same names.
+  // These four forward to the functions of Match with the same names.
   Status recover_frame(ByteSpan frame_bytes);
   MatchSetup replace_game(MatchSetup setup) { return match_->replace_game(std::move(setup)); }
+  DetachedGame detach_game() { return match_->detach_game(); }
+  void attach_game(std::unique_ptr<Game> game, Status status) {
+    match_->attach_game(std::move(game), std::move(status));
+  }
   // True if applying a frame of the last frame's kind runs the game.
   [[nodiscard]] bool is_simulating() const;
 

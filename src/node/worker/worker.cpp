@@ -320,7 +320,7 @@ void Worker::handle_background_crash(std::uint64_t task_id) {
   for (const auto& match : implementation_->matches.get_matches()) {
     match->handle_background_crash(task_id);
   }
-  implementation_->context.link.flush(implementation_->context.io.get_peer_sink());
+  send_crash_notice();
 }
 
 WorkerStats Worker::get_stats() const {

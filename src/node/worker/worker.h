@@ -66,8 +66,9 @@ class Worker {
   // this worker another datagram. It lets each match survive the loss of one more replica. It
   // allocates for a peer that this worker has not sent to.
   void send_exit_notice();
-  // Call when a task of BackgroundWork::kGameLoad has crashed, some milliseconds before the process
-  // ends. Fails the creation of that match, so that no other node loads it.
+  // Call when a task of BackgroundWork::kGameLoad or kGameRestore has crashed, some milliseconds
+  // before the process ends. Fails the creation of that match, or has the next primary abort it, so
+  // that no other node crashes.
   void handle_background_crash(std::uint64_t task_id);
 
   [[nodiscard]] WorkerStats get_stats() const;

@@ -89,12 +89,13 @@ void WorkerThread::submit_archive_task(std::uint64_t task_id, ArchiveTask task) 
 
 void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                           std::function<void()> task) {
-  if (kind != BackgroundWork::kGameLoad) {
+  const bool is_restore = kind == BackgroundWork::kGameRestore;
+  if (kind != BackgroundWork::kGameLoad && !is_restore) {
     background_.start_task(task_id, std::move(task));
     return;
   }
-  background_.start_task(task_id, [task_id, extra_cost = faults_.extra_load_cost,
-                                   crashed_task_id = crashed_task_id_, task = std::move(task)] {
+  auto run_game_code = [task_id, extra_cost = is_restore ? 0s : faults_.extra_load_cost,
+                        crashed_task_id = crashed_task_id_, task = std::move(task)] {
     const ThreadCrashHandler crash_handler([&] {
       *crashed_task_id = task_id;
       std::this_thread::sleep_for(kLoadCrashReportTime);
@@ -103,7 +104,9 @@ void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork 
     });
     consume_cpu_time(extra_cost);
     task();
-  });
+  };
+  // The match's players may be waiting for a restore.
+  background_.start_task(task_id, std::move(run_game_code), /*keeps_priority=*/is_restore);
 }
 
 void WorkerThread::complete_control_request(std::uint64_t request_id, ControlResponse response) {

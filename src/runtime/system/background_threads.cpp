@@ -28,7 +28,7 @@ struct BackgroundThreads::Task {
   std::uint64_t id = 0;
   clockid_t cpu_clock{};             // Valid once `thread_id` is set.
   std::atomic<pid_t> thread_id = 0;  // 0 before the start.
-  bool has_idle_priority = false;
+  bool has_final_priority = false;
   std::atomic<bool> is_complete = false;
 };
 
@@ -42,9 +42,11 @@ BackgroundThreads::~BackgroundThreads() {
   notifier_->wakeup = nullptr;
 }
 
-void BackgroundThreads::start_task(std::uint64_t task_id, std::function<void()> function) {
+void BackgroundThreads::start_task(std::uint64_t task_id, std::function<void()> function,
+                                   bool keeps_priority) {
   const auto task = tasks_.emplace_back(std::make_shared<Task>());
   task->id = task_id;
+  task->has_final_priority = keeps_priority;
   ++running_task_count;
   std::thread([task, notifier = notifier_, function = std::move(function)]() mutable {
     set_thread_name("background");
@@ -66,12 +68,12 @@ std::vector<std::uint64_t> BackgroundThreads::poll_tasks() {
       completed_ids.push_back(task->id);
       return true;
     }
-    if (timespec cpu_time{}; !task->has_idle_priority && task->thread_id != 0 &&
+    if (timespec cpu_time{}; !task->has_final_priority && task->thread_id != 0 &&
                              clock_gettime(task->cpu_clock, &cpu_time) == 0 &&
                              from_timespec(cpu_time) > kNormalPriorityCpuTime) {
       const sched_param parameters{};
       sched_setscheduler(task->thread_id, SCHED_IDLE, &parameters);
-      task->has_idle_priority = true;
+      task->has_final_priority = true;
     }
     return false;
   });

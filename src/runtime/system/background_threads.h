@@ -22,7 +22,9 @@ class BackgroundThreads {
   // Does not wait for the tasks.
   ~BackgroundThreads();
 
-  void start_task(std::uint64_t task_id, std::function<void()> function);
+  // A task that `keeps_priority` never changes to SCHED_IDLE.
+  void start_task(std::uint64_t task_id, std::function<void()> function,
+                  bool keeps_priority = false);
   // Returns the ids of the tasks that have completed since the last call, and lowers the priority
   // of those that have used their CPU time.
   std::vector<std::uint64_t> poll_tasks();

@@ -16,6 +16,7 @@ struct CpuCosts {
   Duration snapshot_encode = 5200ns;
   Duration checkpoint = 1ms;
   Duration game_load{};            // Added to the background task of a create_match.
+  Duration game_restore{};         // Added to that of a Game::restore.
   Duration background_task = 1ms;  // Elapses without occupying the worker.
   Duration datagram_receive = 2350ns;
   Duration datagram_send = 500ns;

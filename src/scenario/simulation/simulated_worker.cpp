@@ -290,10 +290,13 @@ void SimulatedWorker::submit_background_task(std::uint64_t task_id, BackgroundWo
   if (kind == BackgroundWork::kDestruction) {
     return;
   }
-  const Duration cost = environment_.options.costs.background_task +
-                        (kind == BackgroundWork::kGameLoad ? environment_.options.costs.game_load +
-                                                                 process_.conditions.extra_load_cost
-                                                           : Duration());
+  const CpuCosts& costs = environment_.options.costs;
+  Duration cost = costs.background_task;
+  if (kind == BackgroundWork::kGameLoad) {
+    cost += costs.game_load + process_.conditions.extra_load_cost;
+  } else if (kind == BackgroundWork::kGameRestore) {
+    cost += costs.game_restore;
+  }
   post_callback(cpu_time_ + cost, [self = std::weak_ptr(self_), task_id] {
     if (const auto driver = self.lock()) {
       (*driver)->post_message([task_id](Worker& worker, TimePoint now) {
