@@ -38,7 +38,9 @@ void FollowerSet::apply_config(TimePoint now) {
 
 void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint now) {
   const bool is_urgent =
-      state_.revision != 0 && std::ranges::all_of(followers_, &Follower::is_lost);
+      state_.revision != 0 && std::ranges::all_of(followers_, [](const Follower& follower) {
+        return follower.is_lost() || follower.get_progress().health.has_load_failed;
+      });
   const Duration backoff =
       is_urgent ? std::min(search_backoff_, kMaxUrgentSearchBackoff) : search_backoff_;
   if (search_state_ != SearchState::kIdle || now < search_start_time_ + backoff) {

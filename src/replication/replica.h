@@ -119,7 +119,8 @@ class Replica {
   // Reports that a frame could not be reproduced. The host stops simulating and reading frames; the
   // replica is replaced and never runs a tick.
   void set_diverged(std::string_view detail, TimePoint now);
-  // The same for a game that failed to load, which the host has reported already.
+  // The same for a game that failed to load, which the host has reported already. The host goes
+  // on reading frames.
   void set_game_failed(std::string_view detail, TimePoint now);
   // As `set_diverged` on a standby, but it keeps its frames and asks the primary for one with the
   // full state. It can lead again after a `set_simulated_tick` with a later tick.

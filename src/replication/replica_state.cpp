@@ -86,7 +86,8 @@ void ReplicaState::record_crash_notice(ReplicaId sender, ByteSpan notice) {
 }
 
 void ReplicaState::trim_log() {
-  log.trim(is_diverged && !awaits_full_state ? trim_tick : std::min(trim_tick, simulated_tick));
+  const bool reads_frames = !is_diverged || awaits_full_state || has_load_failed;
+  log.trim(reads_frames ? std::min(trim_tick, simulated_tick) : trim_tick);
 }
 
 }  // namespace tickwire::replication

@@ -234,6 +234,27 @@ TEST_F(GameLoadTest, OnlyStandbyWhoseLoadFailsLateIsReplacedOnAnotherNode) {
   EXPECT_NE(get_summary("m", api_node).standbys.at(0).worker.node, failing_node);
 }
 
+TEST_F(GameLoadTest, MatchSavesEventsWhileNoNodeCanLoadAndIsProtectedSoonAfterTheRepair) {
+  for (const bool uses_input_frames : {false, true}) {
+    is_deterministic = uses_input_frames;
+    const MatchSummary match = start_match_with_one_standby();
+    const int api_node = find_uninvolved_node(match);
+    set_all_conditions({.fails_game_load = true, .extra_load_cost = 50ms});
+    cluster->find_node(match.standbys[0].worker.node).kill();
+    cluster->run_for(1s);
+    for (int second = 0; second < 5; ++second) {
+      EXPECT_LT(measure_longest_view_gap(1s), 250ms);
+      const MatchProgress progress = *call<MatchStatus>(GetMatchRequest{"m"}, api_node).progress;
+      EXPECT_GT(progress.saved_tick + 20, progress.replicated_tick);
+    }
+    set_all_conditions({});
+    cluster->run_for(2s);
+    cluster->find_node(match.primary.worker.node).kill();
+    EXPECT_LT(measure_longest_view_gap(2s), 1500ms);
+    EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 1);
+  }
+}
+
 TEST_F(GameLoadTest, StandbyWhoseGameHasOtherCapacitiesIsNotListed) {
   start_cluster({.cluster = {.node_count = 4}});
   const MatchSummary match = create_match("m");

@@ -59,7 +59,7 @@ FrameKind FrameFollower::get_frame_kind(Tick tick) const {
 bool FrameFollower::needs_unused_game() const {
   const Match& match = runner_.get_match();
   const ReplicaRole role = replica_.get_role();
-  return match.can_replace_game() && !match.is_game_unused() &&
+  return !has_load_failed_ && match.can_replace_game() && !match.is_game_unused() &&
          (role == ReplicaRole::kStandby ||
           (role == ReplicaRole::kPrimary && match.is_game_outdated()));
 }
@@ -67,7 +67,7 @@ bool FrameFollower::needs_unused_game() const {
 void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
   const bool is_needed = !has_failed_ && needs_unused_game();
   if (is_needed && !setup.is_ok()) {
-    stop_following();
+    has_load_failed_ = true;  // Until it is replaced, its disk still saves the match's events.
     replica_.set_game_failed(setup.get_status().get_message(), context_.get_now());
   } else if (is_needed && setup->capacities != runner_.get_match().get_capacities()) {
     stop_following();
@@ -96,7 +96,7 @@ void FrameFollower::apply_next_frame() {
                             ? recover_state()
                             : runner_.apply_frame(replica_.get_frame(runner_.get_tick() + 1));
   if (!status.is_ok()) {
-    if (is_recovery || replica_.get_role() != ReplicaRole::kStandby) {
+    if (is_recovery || has_load_failed_ || replica_.get_role() != ReplicaRole::kStandby) {
       stop_following();
       replica_.set_diverged(status.get_message(), context_.get_now());
     } else {

@@ -56,6 +56,7 @@ class FrameFollower {
   // Set from a divergence until the recovery: the last tick that was searched for a full state.
   std::optional<Tick> search_tick_;
   bool is_restoring_game_ = false;
+  bool has_load_failed_ = false;
   bool has_failed_ = false;
   std::vector<Bytes> frames_at_failure_;  // A copy, because the log drops these frames.
 };
