@@ -170,8 +170,8 @@ void ClientLink::send_burst(ByteSpan payload, bool ignores_budget, TimePoint now
 }
 
 std::size_t ClientLink::send_path_probe(bool is_search_allowed, TimePoint now) {
-  const bool has_room =
-      is_search_allowed && !has_unsent_shards() && cap_idle_time_ <= now && budget_.has_credit(now + SendBudget::kBurstTime);
+  const bool has_room = is_search_allowed && !has_unsent_shards() && cap_idle_time_ <= now &&
+                        budget_.has_credit(now + SendBudget::kBurstTime);
   std::size_t byte_count = 0;
   const auto send_probe = [&](std::size_t size) {
     const std::span<std::byte> datagram = get_sink().add_datagram(*address_, size);
