@@ -36,7 +36,7 @@ tickwire_add_internal_executable(mbedtls_test
   SOURCES transport/aead_test.cpp transport/connect_token_test.cpp ${mbedtls_sources}
   LIBRARIES tickwire_transport ${MBEDCRYPTO_LIBRARY} GTest::gmock GTest::gtest_main rapidcheck)
 add_test(NAME mbedtls_test COMMAND mbedtls_test)
-tickwire_add_tests(client tickwire_client tickwire_runtime)
+tickwire_add_tests(client tickwire_client tickwire_runtime tickwire_test_support)
 tickwire_add_tests(c_api tickwire_c tickwire_client tickwire_node tickwire_test_support)
 tickwire_add_tests(match tickwire_test_support ${allocation_wrappers})
 tickwire_add_tests(journal tickwire_test_support)
