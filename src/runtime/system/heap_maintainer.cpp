@@ -9,11 +9,15 @@
 #include <algorithm>
 #include <fstream>
 #include <sstream>
+#include <tuple>
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kScanInterval = 500ms;
+// A conversion takes up to 10 ms. This spreads it over several time slices of a worker's core. At
+// a lower priority, a worker could wait long for a lock that this thread holds.
+constexpr int kNiceIncrement = 8;
 // With fewer page faults since the last scan, no further range can have become resident enough.
 constexpr std::int64_t kMinFaultCount = 128;
 // A larger mapping is a sparse reservation, such as a sanitizer's, and would take long to scan.
@@ -91,6 +95,7 @@ HeapMaintainer::HeapMaintainer() : thread_([this] { run_loop(); }) {}
 
 void HeapMaintainer::run_loop() {
   set_thread_name("heap");
+  std::ignore = nice(kNiceIncrement);  // On Linux, this affects only the calling thread.
   HugePageCollapser collapser;
   bool is_sparse = false;
   std::int64_t scanned_fault_count = 0;
