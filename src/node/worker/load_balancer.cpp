@@ -16,6 +16,9 @@ constexpr Duration kMeasurementTime = 1s;
 // The speed of a shared core varies for seconds at a time. This cooldown keeps a primary from
 // oscillating between two workers.
 constexpr Duration kAcceptCooldown = 10s;
+// For the same reason, balancing does not take a worker beyond the demand that has filled it within
+// this time.
+constexpr Duration kFullWorkerCooldown = 30s;
 
 // Returns the load of `match` as a primary, minus its load as a standby.
 double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
@@ -48,6 +51,10 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
 void LoadBalancer::update() {
   const TimePoint now = context_.get_now();
   std::erase_if(retry_times_, [&](const auto& entry) { return entry.second <= now; });
+  if (plan_.headroom.new_work <= 0) {
+    last_full_time_ = now;
+    full_demand_ = sum_demand(matches_, SeatCounting::kAdmitted);
+  }
   const std::optional<HandoverReason> reason = plan_.handover_reason;
   if (std::exchange(reason_, reason) != reason) {
     reason_start_time_ = now;
@@ -91,7 +98,8 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
   const OfferPrimaryRequest offer{.standby_id = candidate.standby.id,
                                   .is_at_min_rate = reason == HandoverReason::kOverload,
                                   .moved_load = candidate.moved_load,
-                                  .max_successor_load = plan_.max_successor_load};
+                                  .max_successor_load = plan_.max_successor_load,
+                                  .is_for_high_load = reason == HandoverReason::kHighLoad};
   transfer_ = {candidate.primary_id, ReplicaRole::kPrimary,
                context_.get_now() + kOfferTimeout + kHandoverTimeout};
   context_.rpc.call(
@@ -130,6 +138,11 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   // worker's cost exceeds the sender's.
   const double load = std::max(
       get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate), offer.moved_load);
+  if (offer.is_for_high_load && now < last_full_time_ + kFullWorkerCooldown &&
+      plan_.admitted_load + load >
+          costs_.get_recent_costs().project_load(full_demand_, kMaxSnapshotRateLimit)) {
+    return false;
+  }
   const bool has_failed_over_match = std::ranges::any_of(
       matches_, [](const auto& hosted) { return hosted->get_replica().get_term() > 1; });
   return offer.is_at_min_rate

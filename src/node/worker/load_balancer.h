@@ -20,7 +20,8 @@ struct OfferPrimaryRequest {
   // `is_at_min_rate`, and otherwise at the full rate.
   double moved_load = 0;
   double max_successor_load = 0;  // From the sender's plan.
-  TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load)
+  bool is_for_high_load = false;  // The reason is HandoverReason::kHighLoad.
+  TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load, is_for_high_load)
 };
 
 // A worker takes part in one handover at a time, and the receiver decides by its own current load,
@@ -62,7 +63,9 @@ class LoadBalancer {
   TimePoint reason_start_time_;
   Transfer transfer_;
   TimePoint earliest_accept_time_ = TimePoint::min();
-  std::map<WorkerId, TimePoint> retry_times_;  // Of the workers that have declined.
+  TimePoint last_full_time_ = TimePoint::min();  // When the plan last admitted no new work.
+  Demand full_demand_;                           // At that time.
+  std::map<WorkerId, TimePoint> retry_times_;    // Of the workers that have declined.
 };
 
 }  // namespace tickwire
