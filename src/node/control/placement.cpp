@@ -220,6 +220,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
         return;
       case Outcome::kOverloaded:
         failure_ = get_error(*response);
+        // One refusal confirms the probes. Each further one would cost a full worker more time.
+        if (replica_.is_primary) {
+          std::erase_if(candidates_, [](const Candidate& other) { return other.lacks_capacity; });
+        }
         break;
       case Outcome::kScoreChanged:
         ++score_change_count_;
