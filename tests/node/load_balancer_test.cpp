@@ -285,6 +285,30 @@ TEST_F(LoadBalancerTest, WorkerBelowTheMinimumRateHandsOverThroughASlowNetworkTo
   EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
+TEST_F(LoadBalancerTest, WorkerThatWasFullTakesAPrimaryOnlyAfterALastingSpeedup) {
+  start_matches({.node_count = 3}, 12, 1, 500us);
+  add_players({0, 1, 2}, 1);
+  cluster->run_for(3s);
+  set_tick_cost({0, 1, 2}, 2600us);
+  cluster->run_for(4s);
+  ASSERT_EQ(get_stats(0).snapshot_rate_limit, kMinSnapshotRate);
+  set_tick_cost({0}, {});
+  cluster->run_for(15s);
+  EXPECT_EQ(count_events(NodeEventKind::kHandoverStarted), 0);
+  cluster->run_for(20s);
+  EXPECT_GT(get_stats(0).primary_count, 4U);
+}
+
+TEST_F(LoadBalancerTest, RoundOfTicksThatOutlastsTheFailureTimeoutCausesNoTakeover) {
+  start_matches({.node_count = 3}, 24, 1, 500us);
+  cluster->run_for(3s);
+  set_tick_cost({0}, 20ms);
+  cluster->run_for(1s);
+  set_tick_cost({0}, {});
+  cluster->run_for(2s);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+}
+
 struct FullCluster {
   ClusterSection layout;
   int match_count = 0;

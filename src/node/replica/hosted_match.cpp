@@ -453,14 +453,15 @@ bool HostedMatch::has_unsimulated_frame() const {
 void HostedMatch::select_next_task() {
   using Kind = MatchTask::Kind;
   const TimePoint now = context_.get_now();
+  const TimePoint replica_deadline = is_closed_ ? kNever : replica_.get_next_deadline();
+  heartbeat_time_ = is_primary() ? replica_deadline : kNever;
   if (pipeline_ && pipeline_->is_encode_pending()) {
     next_task_ = {Kind::kEncode, std::min(replica_.get_tick_time(runner_->get_tick()), now),
                   pipeline_->get_next_tick_time()};
     return;
   }
   const TimePoint deadline =
-      std::min(is_closed_ ? kNever : replica_.get_next_deadline(),
-               runner_ ? runner_->get_sessions().get_next_deadline() : kNever);
+      std::min(replica_deadline, runner_ ? runner_->get_sessions().get_next_deadline() : kNever);
   next_task_ = {Kind::kTimeout, deadline, deadline};
   if (const TimePoint release_time = pipeline_ ? pipeline_->poll_release_time() : kNever;
       release_time != kNever) {
@@ -530,6 +531,11 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   }
   poll_replica();
   return work;
+}
+
+void HostedMatch::send_heartbeat() {
+  replica_.handle_timeout(context_.get_now());
+  poll_replica();
 }
 
 void HostedMatch::record_simulation_end() {

@@ -58,6 +58,10 @@ class HostedMatch final : private ReplicaHost {
   [[nodiscard]] const MatchTask& get_next_task() const { return next_task_; }
   // Requires that the next task is due.
   std::optional<TaskWork> run_next_task();
+  // Returns when the replica of a primary is due to send a heartbeat, or kNever.
+  [[nodiscard]] TimePoint get_heartbeat_time() const { return heartbeat_time_; }
+  // Sends it ahead of the next task. Requires that `get_heartbeat_time` has passed.
+  void send_heartbeat();
   // Call when a task that has simulated a tick is over, with the context's time advanced past it.
   void record_simulation_end();
   // True once the worker may destroy this object.
@@ -150,6 +154,7 @@ class HostedMatch final : private ReplicaHost {
   ArchiveManager& archives_;
   std::function<StandbyRank()> get_worker_rank_;
   MatchTask next_task_;
+  TimePoint heartbeat_time_ = kNever;
   ReplicaId id_;
   MatchSpec spec_;
   Replica replica_;
