@@ -52,6 +52,17 @@ TEST_F(MatchSweeperTest, AbortsSilentMembersOnlyAfterTenSeconds) {
   EXPECT_EQ(read_phase(), MatchPhase::kAborted);
 }
 
+TEST_F(MatchSweeperTest, WorkersReadASinglePageOfRecordsLessOften) {
+  cluster->run_for(5s);
+  int page_count = 0;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    page_count += request.range_end == kMatchKeyRangeEnd ? 1 : 0;
+  });
+  cluster->run_for(1min);
+  cluster->get_store().set_observer({});
+  EXPECT_NEAR(page_count, 10 * cluster->get_node_count(), 10);
+}
+
 TEST_F(MatchSweeperTest, KeepsTheRecordUntilADayAfterItsAcknowledgement) {
   call<AppliedTick>(EndMatchRequest{"m"});
   cluster->run_for(1s);
