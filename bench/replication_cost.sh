@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures what replication costs a game. Plays a scenario without faults on a standalone node and
-# then on a cluster of four, and prints one JSON line for each. Needs curl and jq.
+# on a cluster of four, and prints one JSON line for each. Both play at the same time, because the
+# speed of a shared machine varies by more than their difference. Needs curl and jq.
 #
 #   bench/replication_cost.sh GAME_SERVER SCENARIO_FILE [OPTION_OF_BOTS...]
 #
@@ -53,18 +54,23 @@ measure_nodes() {
       journal_bytes_per_match_tick: (per_tick("journal") | round),
       view_lag_ms: (.view_lag_ms | { p50, p999 }), downlink_kbit_s: .downlink_kbit_s.mean }' \
     "$directory/$1.json"
-  stop_background_jobs
 }
 
 "$server" node --standalone --threads "${THREAD_COUNT:-1}" \
   --data-directory "$directory/standalone" 2>"$directory/node.log" &
-server_pids=($!)
-api_urls=(http://127.0.0.1:7400)
+standalone_pid=$!
 wait_until grep -q node_started "$directory/node.log"
-measure_nodes standalone "$directory/standalone/keys"
-
 "$server" cluster up --nodes 4 --directory "$directory/cluster" --json >"$directory/up.json" &
+cluster_pid=$!
 wait_until test -s "$directory/up.json"
-mapfile -t server_pids < <(pgrep --parent $!)
+
+server_pids=("$standalone_pid")
+api_urls=(http://127.0.0.1:7400)
+measure_nodes standalone "$directory/standalone/keys" &
+measurement_pid=$!
+
+mapfile -t server_pids < <(pgrep --parent "$cluster_pid")
 mapfile -t api_urls < <(jq -r '.nodes[].api_url' "$directory/up.json")
-measure_nodes cluster "$(jq -r .key_directory "$directory/up.json")"
+measure_nodes cluster "$(jq -r .key_directory "$directory/up.json")" >"$directory/cluster.line"
+wait "$measurement_pid"
+cat "$directory/cluster.line"
