@@ -411,10 +411,11 @@ class ReplicaCluster {
     if (!response.entries.empty() && response.entries.front().revision != revision_) {
       revision_ = response.entries.front().revision;
       const Result<MatchConfig> stored = parse_match_config(response.entries.front().value);
-      // After a deletion, a replica that has been cut off can write the abort.
-      require(stored.is_ok() &&
-                  (stored->term >= config.term || replication::is_of_lost_record(*stored)) &&
-                  config.phase == MatchPhase::kRunning,
+      // After a deletion, a former member can write the abort, and a takeover can be withdrawn.
+      const bool is_restoration = request.expected_revision == 0;
+      require(stored.is_ok() && config.phase == MatchPhase::kRunning &&
+                  (stored->term >= (is_restoration ? last_led_term_ : config.term) ||
+                   replication::is_of_lost_record(*stored)),
               "records are valid, terms do not decrease, and the end is final");
       if (stored.is_ok()) {
         config = *stored;
@@ -435,7 +436,8 @@ class ReplicaCluster {
       check_release(host);
     }
     if (replica.get_role() >= ReplicaRole::kFinished) {
-      require(replica.get_role() == ReplicaRole::kFinished || !config.has_member(host.endpoint.id),
+      require(replica.get_role() == ReplicaRole::kFinished ||
+                  !config.has_member(host.endpoint.id) || replication::is_of_lost_record(config),
               "a member is not discarded");
       discard_reasons.push_back(replica.get_discard_reason());
       hosts.erase(ReplicaId{host.endpoint.id});
@@ -556,6 +558,9 @@ class ReplicaCluster {
           std::max(max_release_gap, release_time == TimePoint() ? 0s : now - release_time);
       release_time = now;
     }
+    if (host.replica.get_role() == ReplicaRole::kPrimary) {
+      last_led_term_ = std::max(last_led_term_, host.replica.get_term());
+    }
     if (has_released || host.replica.get_role() == ReplicaRole::kPrimary) {
       check_configuration();
     }
@@ -590,6 +595,7 @@ class ReplicaCluster {
   Bytes message_buffer_;
   std::string event_log_;
   Revision revision_ = 0;
+  Term last_led_term_ = 0;
   FrameId frame_count_ = 0;
   std::map<FrameId, std::set<int>> memory_copies_;  // The machines that have held each frame.
   std::map<FrameId, std::set<int>> disk_copies_;
