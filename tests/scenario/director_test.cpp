@@ -88,6 +88,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   Status creation_status;
   bool answers_status_requests = true;
   bool acknowledges_inputs = true;
+  int takeover_count = 0;  // Each moves all replicas of a match to the next node.
   std::map<int, NodeConditions> conditions;
 
  private:
@@ -96,11 +97,12 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   }
 
   [[nodiscard]] MatchStatus get_status(const std::string& match_id) const {
-    const auto place_replica = [&](int node) {
+    const auto place_replica = [&](int position) {
+      const int node = position + takeover_count;
       return ReplicaEndpoint{static_cast<ReplicaId>(node + 1), {.node = get_node_name(node)}};
     };
     return {{.match_id = match_id,
-             .term = 1,
+             .term = static_cast<Term>(1 + takeover_count),
              .primary = place_replica(0),
              .standbys = scenario.cluster.standby_count == 1
                              ? std::vector{place_replica(1)}
@@ -333,6 +335,17 @@ TEST_F(DirectorTest, LevelLoadExemptsNoStallAfterOneFailure) {
 
     EXPECT_EQ(finish_run().failures.size(), 1) << load_time.count();
   }
+}
+
+TEST_F(DirectorTest, LevelLoadExemptsNoStallAfterALoadedStandbyHasTakenOver) {
+  start_run(kKillPrimary, {"cluster.standby_count=1", "match.extra_load_cost_ms=3000"});
+  run_until(2100ms);
+  takeover_count = 1;
+  report_event(1, NodeEventKind::kPrimaryChanged);
+  run_until(4s);
+  send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("resume")));
 }
 
 TEST_F(DirectorTest, DisconnectFailsUnlessTheLinkWasDown) {

@@ -172,14 +172,17 @@ bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoi
 }
 
 // A replica may load the game when it becomes a standby, after its seed or after a handover.
-bool has_become_standby_since(const TrackedMatch& match, ReplicaId id, TimePoint time) {
+bool has_become_standby(const TrackedMatch& match, ReplicaId id, const TimeInterval& interval) {
   for (const ObservedConfiguration& configuration : std::views::reverse(match.configurations)) {
+    if (configuration.time >= interval.end) {
+      continue;
+    }
     const Members replicas = configuration.replicas;
     const auto member = std::ranges::find(replicas, id, &PlacedReplica::id);
     if (member == replicas.end() || member == replicas.begin()) {
       return true;
     }
-    if (configuration.time <= time) {
+    if (configuration.time <= interval.start) {
       break;
     }
   }
@@ -197,7 +200,7 @@ bool was_waiting_for_game_load(const RunState& state, const TrackedMatch& match,
     return !replicas.empty() && is_disabled(replicas.front()) &&
            std::ranges::all_of(replicas.subspan(1), [&](const PlacedReplica& standby) {
              return is_disabled(standby) ||
-                    has_become_standby_since(match, standby.id, interval.start - load_time);
+                    has_become_standby(match, standby.id, {interval.start - load_time, part.end});
            });
   };
   return load_time >= kMinExemptLoadTime &&
