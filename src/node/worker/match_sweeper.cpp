@@ -213,10 +213,13 @@ void MatchSweeper::confirm_silence(const std::string& match_id, const StoredConf
         }
         const auto pending_count = std::make_shared<std::size_t>(witnesses.size());
         const auto handle_answer = [=, this](const Result<MemberState>& state) {
-          if (*pending_count == 0 || (!state.is_ok() && --*pending_count > 0)) {
+          if (*pending_count == 0) {
             return;
           }
-          *pending_count = 0;
+          *pending_count = state.is_ok() ? 0 : *pending_count - 1;
+          if (*pending_count > 0) {
+            return;
+          }
           if (state.is_ok() && *state != MemberState::kAlive) {
             abort_match(match_id, stored, "all its replicas are unreachable");
           } else {
