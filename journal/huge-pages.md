@@ -54,7 +54,10 @@ three cores at the same time, five of them gained 46 us. Memory rises by 0.3 MiB
   when both shared one core. This happens once per 2 MiB that the heap grows.
 - **A conversion takes 1.6 ms of CPU time on this VM, and 10 ms if the host has not backed the huge page yet.** Most of that is outside
   the lock. In a page fault the worker would have waited for all of it, which is why the heap is not simply advised. The thread pauses for 16 times
-  as long after each. It keeps the normal priority, because a worker would wait for it if it were preempted with the lock.
+  its CPU time after each.
+- **At the normal priority, conversions caused most late ticks of a pinned node** in `peak_failover`. The thread now has a niceness of 8 (ad9b0e9), and no lower
+  priority, because a worker would wait for it if it were preempted with the lock. While the pause followed the elapsed time, that niceness also lengthened the pauses:
+  after 8 s on saturated cores, three nodes had converted 18, 20 and 34 MiB, against 36 to 38.
 - **`malloc_trim` splits every huge page that has a free small page.** [The soak test](soak.md) had added a trim every 10 s. It now happens only
   while a quarter of the heap is free. The heaps of that test were 33 to 44% free, so they should still be trimmed; the test was not repeated.
   In that state only ranges without a free page are converted, or each trim would undo the conversions.

@@ -22,7 +22,7 @@ constexpr int kNiceIncrement = 8;
 constexpr std::int64_t kMinFaultCount = 128;
 // A larger mapping is a sparse reservation, such as a sanitizer's, and would take long to scan.
 constexpr std::uintptr_t kMaxMappingBytes = std::uintptr_t{64} << 30;
-// The pause after each conversion, as a multiple of its duration.
+// The pause after each conversion, as a multiple of its CPU time.
 constexpr int kPauseFactor = 16;
 // glibc keeps free pages in the middle of a heap, so resident memory would stay at its peak. A trim
 // locks each heap for about a millisecond (journal/soak.md), and splits the huge pages.
@@ -115,10 +115,10 @@ void HeapMaintainer::run_loop() {
     scanned_fault_count = fault_count;
     // A range of a sparse heap that lacks a page would be split again by the next trim.
     for (const std::uintptr_t start : collapser.find_ranges(is_sparse ? 1 : 0.25)) {
-      const TimePoint start_time = read_monotonic_clock();
+      const Duration previous_cpu_time = read_thread_cpu_time();
       collapser.collapse_range(start);
-      const TimePoint now = read_monotonic_clock();
-      if (stop_event_.wait_until(now + kPauseFactor * (now - start_time))) {
+      const Duration pause = kPauseFactor * (read_thread_cpu_time() - previous_cpu_time);
+      if (stop_event_.wait_until(read_monotonic_clock() + pause)) {
         return;
       }
     }
