@@ -146,6 +146,7 @@ void Follower::update(bool is_awaited, TimePoint now) {
   if (is_overdue_ && !is_silent_) {
     state_->store.poll_availability(half_timeout);
   }
+  detect_blocking(now);
   if (phase_ != Phase::kStreaming) {
     update_seeding(now);
   }
@@ -153,6 +154,23 @@ void Follower::update(bool is_awaited, TimePoint now) {
     unanswered_probe_count_ = std::min(unanswered_probe_count_ + 1, kMaxBackoffExponent);
     send_probe(now);
   }
+}
+
+// An only standby never reports that it lags, because the primary stops ticking before kMaxLag.
+// The backlog must last as long as a standby waits for a stalled primary, so that the standby acts
+// first if the primary's link is the cause. With few peers, a congested one looks like a local
+// cause, so that evidence only doubles the wait.
+void Follower::detect_blocking(TimePoint now) {
+  const Duration timeout = kStallTimeoutFactor * state_->options.failure_timeout;
+  const auto& standbys = state_->config.standbys;
+  const bool has_backlog =
+      standbys.size() == 1 && standbys.front().id == endpoint_.id && progress_.ack_time &&
+      progress_.held_tick + state_->count_ticks(timeout) <= state_->log.get_last_tick();
+  backlog_start_time_ =
+      has_backlog ? std::optional(backlog_start_time_.value_or(now)) : std::nullopt;
+  const bool is_local_cause_likely = state_->rank.is_slow || state_->host.has_local_queue();
+  is_blocking_ = has_backlog && (is_blocking_ || now - *backlog_start_time_ >=
+                                                     (is_local_cause_likely ? 2 : 1) * timeout);
 }
 
 TimePoint Follower::get_next_deadline() const {
@@ -303,7 +321,8 @@ bool Follower::is_lost() const {
 }
 
 bool Follower::is_fit() const {
-  return is_promotable() && !progress_.health.is_leaving && !progress_.health.is_lagging;
+  return is_promotable() && !progress_.health.is_leaving && !progress_.health.is_lagging &&
+         !is_blocking_;
 }
 
 bool Follower::is_responsive(TimePoint now) const {

@@ -74,6 +74,8 @@ class Follower {
   // True if it is gone or silent, has no game, or needs frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
+  // True if it is the only standby, and receives frames too slowly for the match to continue.
+  [[nodiscard]] bool is_blocking() const { return is_blocking_; }
   // True if there is no reason to replace it.
   [[nodiscard]] bool is_fit() const;
   // True if it has acknowledged its seed, and is answering now.
@@ -91,6 +93,7 @@ class Follower {
   enum class Phase : std::uint8_t { kQuerying, kLoadingGame, kAwaitingSeed, kSeeding, kStreaming };
 
   void update_seeding(TimePoint now);
+  void detect_blocking(TimePoint now);
   [[nodiscard]] LogOffset get_window_end() const;
   // Unless `is_last`, another message follows, and the follower answers only that one.
   void send_range(LogRange range, ByteSpan hints, bool is_last, TimePoint now);
@@ -131,10 +134,12 @@ class Follower {
 
   TimePoint send_time_;
   std::optional<TimePoint> unanswered_since_;
+  std::optional<TimePoint> backlog_start_time_;
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;
   bool is_overdue_ = false;
   bool is_silent_ = false;
+  bool is_blocking_ = false;
   bool is_gone_ = false;
 };
 

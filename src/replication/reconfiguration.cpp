@@ -105,7 +105,8 @@ void Reconfiguration::update_spares(TimePoint now) {
   };
   followers_.remove_spares(is_unusable, now);
   if (std::ranges::none_of(followers_, [&](const Follower& follower) {
-        return followers_.is_listed(follower) && follower.is_promotable();
+        return followers_.is_listed(follower) && follower.is_promotable() &&
+               !follower.is_blocking();
       })) {
     std::ranges::for_each(followers_, &Follower::skip_game_load);
   }
@@ -118,8 +119,10 @@ void Reconfiguration::update_spares(TimePoint now) {
   // The match is fully protected while a standby is merely leaving or lagging. With one standby
   // left it still runs, and loaded workers must first serve the takeovers of the failed machine.
   const bool is_repair = lacks_followers(&Follower::is_promotable);
-  const bool is_urgent = is_repair && (state_.rank.get_load() < kMinStaggeredRepairLoad ||
-                                       std::ranges::none_of(followers_, &Follower::is_promotable));
+  const bool is_urgent =
+      std::ranges::any_of(followers_, &Follower::is_blocking) ||
+      (is_repair && (state_.rank.get_load() < kMinStaggeredRepairLoad ||
+                     std::ranges::none_of(followers_, &Follower::is_promotable)));
   const bool uses_short_stagger = is_repair && state_.rank.get_load() < kMinSlowRepairLoad;
   if (is_urgent ||
       (uses_short_stagger ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
@@ -171,7 +174,7 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
     return followers_.lacks_history(*followers_.find(standby.id));
   };
   select([&](const Follower& follower) {
-    return is_promotable_standby(follower) &&
+    return is_promotable_standby(follower) && !follower.is_blocking() &&
            (!follower.get_progress().health.is_leaving || awaits_replacement ||
             std::ranges::all_of(selection, lacks_history));
   });

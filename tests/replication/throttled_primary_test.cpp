@@ -1,4 +1,4 @@
-// A primary whose link passes only a part of its frames.
+// A link, the primary's or its only standby's, that passes only a part of the frames.
 #include "replication/detection.h"
 #include "replication/messages.h"
 #include "replication/replica_fixture.h"
@@ -9,17 +9,19 @@ namespace {
 using enum ReplicaEventKind;
 
 // Passes every heartbeat of machine 0, but its frames only up to `share` of the match's tick rate.
-void throttle_frames(RunningMatch& match, double share) {
+// With a `receiver_id`, only the frames to that replica are limited.
+void throttle_frames(RunningMatch& match, double share, std::optional<ReplicaId> receiver_id = {}) {
   const ReplicaId primary_id = match.config.primary.id;
   const TimePoint start_time = match.now;
   const Tick start_tick = match.released.size();
   auto frame_ends = std::make_shared<std::map<Tick, replication::LogOffset>>();
-  match.message_hook = [=, &match](const ReplicaCluster::Host& sender, const ReplicaEndpoint&,
-                                   Bytes& bytes) {
+  match.message_hook = [=, &match](const ReplicaCluster::Host& sender,
+                                   const ReplicaEndpoint& receiver, Bytes& bytes) {
     replication::ReplicaMessage message;
     EXPECT_TRUE(replication::decode_message(bytes, message));
     auto* const stream = std::get_if<replication::StreamMessage>(&message.body);
-    if (sender.endpoint.id != primary_id || stream == nullptr) {
+    if (sender.endpoint.id != primary_id || stream == nullptr ||
+        receiver.id != receiver_id.value_or(receiver.id)) {
       return true;
     }
     (*frame_ends)[stream->last_tick] = stream->sent_offset;
@@ -83,6 +85,32 @@ TEST(ThrottledPrimaryTest, HandoverOfASlowMachineWaitsUntilItsSuccessorHasTheLas
   ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 300ms)) << match.describe_state();
   EXPECT_EQ(match.count_events(kHandoverStarted), 1);
   EXPECT_EQ(match.count_events(kTakeoverStarted), 0);
+}
+
+// The standby cannot take over, because its requests to the store cross the same link.
+TEST(ThrottledStandbyTest, OnlyStandbyThatReceivesFramesTooSlowlyIsReplaced) {
+  for (const double share : {0.0, 0.1}) {
+    for (const Duration load_time : {0s, 5s}) {
+      RunningMatch match({.standby_count = 1});
+      match.options.game_load_time = load_time;
+      const ReplicaEndpoint standby = match.config.standbys[0];
+      match.machines[ReplicaCluster::get_machine(standby)].can_reach_store = false;
+      throttle_frames(match, share, standby.id);
+      const std::size_t expected_tick_count = match.released.size() + 60;
+      match.run_for(1500ms);
+      EXPECT_FALSE(match.config.has_member(standby.id)) << match.describe_state();
+      EXPECT_GE(match.released.size(), expected_tick_count);
+      EXPECT_EQ(match.get_primary_machine(), 0);
+    }
+  }
+}
+
+TEST(ThrottledStandbyTest, OnlyStandbyResumesIfNoMachineCanReplaceIt) {
+  RunningMatch match({.machine_count = 2, .standby_count = 1});
+  throttle_frames(match, 0, match.config.standbys[0].id);
+  match.run_for(2s);
+  match.message_hook = nullptr;
+  EXPECT_TRUE(match.wait_until_steady());
 }
 
 }  // namespace
