@@ -106,12 +106,15 @@ TEST_F(PeerDelayTest, DelayThatNoRateRemovesBecomesTheBase) {
   EXPECT_FALSE(delay.is_congested(now));
 }
 
-TEST_F(PeerDelayTest, StandingQueueIsSlownessWithoutAnyProbeUnlessThePeersHaveOneToo) {
-  for (const auto& [peer_latency, is_slow] : {std::pair(1ms, true), {40ms, false}}) {
+TEST_F(PeerDelayTest, ProbesLostInAQueueAreSlownessUnlessThePeersHaveOneToo) {
+  for (const auto& [peer_latency, is_slow] : {std::pair(1ms, true), {150ms, false}}) {
     delay = {};
     add_probes(1, 1ms, peer_latency);
-    send_frames(1s, {2ms, 2ms});
-    send_frames(800ms, {40ms, 40ms});
+    send_frames(100ms, {2ms, 2ms});
+    for (int round = 0; round < 8; ++round) {
+      send_frames(100ms, {40ms, 40ms});
+      delay.add_probe_timeout(150ms, now);
+    }
     EXPECT_EQ(delay.is_slow(), is_slow);
   }
 }

@@ -63,19 +63,18 @@ void PeerDelay::add_frame_sample(std::string_view machine, Duration round_trip, 
       now - peer.window_start_time >= kMinWindowDuration) {
     peer.standing_delay = peer.window_min_delay;
     peer.window_sample_count = 0;
-    if (const Peer* const least_delayed = find_least_delayed_peer()) {
-      record_queue(least_delayed->standing_delay, now);
+    if (const Duration shared_delay = get_shared_delay(); shared_delay > Duration()) {
+      record_queue(shared_delay, now);
     }
   }
 }
 
-const PeerDelay::Peer* PeerDelay::find_least_delayed_peer() const {
+Duration PeerDelay::get_shared_delay() const {
   if (peers_.size() < 2) {
-    return nullptr;
+    return {};
   }
   const auto get_delay = [](const auto& entry) { return entry.second.standing_delay; };
-  const Peer& peer = std::ranges::min_element(peers_, {}, get_delay)->second;
-  return peer.standing_delay > Duration() ? &peer : nullptr;
+  return get_delay(*std::ranges::min_element(peers_, {}, get_delay));
 }
 
 void PeerDelay::record_queue(Duration delay, TimePoint now) {
@@ -95,10 +94,6 @@ void PeerDelay::update(TimePoint now) {
   if (score_time_ < now - kScoreLifetime) {
     slowness_score_ = 0;
     is_slow_ = false;
-  }
-  // A full queue delays and drops probes, so the round trips of frames serve as samples too.
-  if (const Peer* const least_delayed = find_least_delayed_peer()) {
-    update_slowness_score(least_delayed->base_round_trip + least_delayed->standing_delay, now);
   }
 }
 

@@ -67,8 +67,8 @@ class PeerDelay {
     int window_sample_count = 0;
   };
 
-  // Returns the peer with the lowest standing delay if every peer has one, and else null.
-  [[nodiscard]] const Peer* find_least_delayed_peer() const;
+  // Returns the lowest standing delay of all peers, or zero with fewer than two.
+  [[nodiscard]] Duration get_shared_delay() const;
   void record_queue(Duration delay, TimePoint now);
   void update_slowness_score(Duration latency, TimePoint now);
 
