@@ -135,11 +135,7 @@ void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePo
 void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   // The mean alone would lag when the whole network becomes slow at once.
   const Duration limit = std::max(mean_peer_latency_, last_peer_latency_) * 3 / 2 + kLatencyMargin;
-  // During a queue, a fast probe may only reflect the lowered snapshot rate, so it does not reduce
-  // the score.
-  const double min_excess = has_queue(now) ? 0 : -1;
-  const double excess =
-      std::clamp(to_seconds(latency) / to_seconds(limit) - 1, min_excess, kMaxSampleScore);
+  const double excess = std::min(to_seconds(latency) / to_seconds(limit) - 1, kMaxSampleScore);
   score_time_ = now;
   slowness_score_ = std::clamp(slowness_score_ + excess, 0.0, kSlowScore);
   is_slow_ = slowness_score_ >= (is_slow_ ? kRecoveredScore : kSlowScore);
