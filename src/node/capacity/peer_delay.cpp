@@ -27,7 +27,6 @@ constexpr int kPeerMeanSampleCount = 32;
 // kSlowScore, which takes at least seven samples.
 constexpr double kMaxSampleScore = 3;
 constexpr double kSlowScore = 20;
-constexpr double kRecoveredScore = 16;
 // The score resets after this time without a sample, as on a worker with no peer to probe.
 constexpr Duration kScoreLifetime = 1s;
 constexpr Duration kSlownessMemory = 15s;
@@ -93,7 +92,6 @@ void PeerDelay::update(TimePoint now) {
       peers_, [&](const auto& entry) { return entry.second.sample_time < now - kMemoryDuration; });
   if (score_time_ < now - kScoreLifetime) {
     slowness_score_ = 0;
-    is_slow_ = false;
   }
 }
 
@@ -138,16 +136,14 @@ void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   const double excess = std::min(to_seconds(latency) / to_seconds(limit) - 1, kMaxSampleScore);
   score_time_ = now;
   slowness_score_ = std::clamp(slowness_score_ + excess, 0.0, kSlowScore);
-  is_slow_ = slowness_score_ >= (is_slow_ ? kRecoveredScore : kSlowScore);
-  if (is_slow_) {
+  if (is_slow()) {
     slow_time_ = now;
   }
 }
 
-void PeerDelay::record_handover() {
-  slowness_score_ /= 2;
-  is_slow_ = false;
-}
+bool PeerDelay::is_slow() const { return slowness_score_ >= kSlowScore; }
+
+void PeerDelay::record_handover() { slowness_score_ /= 2; }
 
 bool PeerDelay::was_slow_recently(TimePoint now) const {
   return slow_time_ >= now - kSlownessMemory;

@@ -44,7 +44,7 @@ class PeerDelay {
     return queue_time_ > now - congestion_hold_;
   }
   [[nodiscard]] std::uint64_t get_queue_count() const { return queue_count_; }
-  [[nodiscard]] bool is_slow() const { return is_slow_; }
+  [[nodiscard]] bool is_slow() const;
   // Stays true for a while after `is_slow`, so that a worker that has recovered by handing matches
   // over does not accept the same load again.
   [[nodiscard]] bool was_slow_recently(TimePoint now) const;
@@ -85,8 +85,7 @@ class PeerDelay {
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
   int probe_sample_count_ = 0;  // Up to the length of the mean.
-  bool is_slow_ = false;
-  TimePoint slow_time_ = TimePoint::min();  // The last sample at which `is_slow_` was set.
+  TimePoint slow_time_ = TimePoint::min();  // The last sample at which `is_slow` was true.
 };
 
 }  // namespace tickwire
