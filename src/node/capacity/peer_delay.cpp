@@ -11,7 +11,8 @@ constexpr Duration kMinQueueDelay = 8ms;
 // The samples that one stall has delayed all arrive at once, and a lost frame delays only one.
 constexpr Duration kMinWindowDuration = 30ms;
 constexpr int kMinWindowSampleCount = 3;
-// The time constant of the decay of a queue's delay, and the lifetime of a peer's estimate.
+// The time constant of the decay of a queue's delay, and the time without a sample after which a
+// peer's estimate or the slowness score expires.
 constexpr Duration kMemoryDuration = 500ms;
 // A delay that persists for this long is treated as a longer path, and not as a queue.
 constexpr Duration kMaxQueueDuration = 2s;
@@ -27,8 +28,6 @@ constexpr int kPeerMeanSampleCount = 32;
 // kSlowScore, which takes at least seven samples.
 constexpr double kMaxSampleScore = 3;
 constexpr double kSlowScore = 20;
-// The score resets after this time without a sample, as on a worker with no peer to probe.
-constexpr Duration kScoreLifetime = 1s;
 constexpr Duration kSlownessMemory = 15s;
 
 }  // namespace
@@ -90,7 +89,7 @@ void PeerDelay::record_queue(Duration delay, TimePoint now) {
 void PeerDelay::update(TimePoint now) {
   std::erase_if(
       peers_, [&](const auto& entry) { return entry.second.sample_time < now - kMemoryDuration; });
-  if (score_time_ < now - kScoreLifetime) {
+  if (score_time_ < now - kMemoryDuration) {
     slowness_score_ = 0;
   }
 }
