@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "common/time.h"
@@ -62,9 +63,8 @@ class PeerDelay {
     Duration standing_delay{};
     TimePoint sample_time;
     TimePoint last_undelayed_time;
-    TimePoint window_start_time;
+    std::optional<TimePoint> window_start_time;
     Duration window_min_delay{};
-    int window_sample_count = 0;
   };
 
   // Returns the lowest standing delay of all peers, or zero with fewer than two.
