@@ -84,7 +84,7 @@ class PeerDelay {
   TimePoint score_time_ = TimePoint::min();  // The time of the score's last sample.
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
-  int probe_sample_count_ = 0;  // Up to the length of the mean.
+  int probe_sample_count_ = 0;              // Up to the length of the mean.
   TimePoint slow_time_ = TimePoint::min();  // The last sample at which `is_slow` was true.
 };
 

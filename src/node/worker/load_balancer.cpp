@@ -35,10 +35,7 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
     : context_(context), matches_(matches), costs_(costs), plan_(plan) {
   context_.rpc.serve<OfferPrimaryRequest>(
       [this](const OfferPrimaryRequest& offer, const Callback<bool>& respond) {
-        // The answer to the previous offer may have been lost.
-        const bool is_accepted = (has_open_transfer() && transfer_.replica_id == offer.standby_id &&
-                                  transfer_.initial_role == ReplicaRole::kStandby) ||
-                                 can_accept_offer(offer);
+        const bool is_accepted = can_accept_offer(offer);
         if (is_accepted) {
           earliest_accept_time_ = context_.get_now() + kMeasurementTime;
           transfer_ = {offer.standby_id, ReplicaRole::kStandby,
