@@ -13,7 +13,6 @@ constexpr Duration kMinProbingTime = 400ms;
 // For this long after a promotion, probes are about the previous primary: the first snapshot must
 // reach the clients, and their next message the standbys.
 constexpr Duration kProbeGraceAfterPromotion = 500ms;
-constexpr Duration kMaxUnreplicatedTimeWhileProbed = 200ms;
 // A proposal stops the match until the store answers, so the store must have just answered a read.
 constexpr Duration kMaxStoreAnswerAge = 50ms;
 constexpr Duration kRetryInterval = 500ms;
@@ -63,13 +62,11 @@ bool Handover::is_deferrable(HandoverReason reason, TimePoint now) const {
 }
 
 std::optional<HandoverReason> Handover::update_reason(TimePoint now) {
-  const bool is_releasing = state_.log.get_last_tick() - state_.replicated_tick <=
-                            state_.count_ticks(kMaxUnreplicatedTimeWhileProbed);
   if (state_.log.get_last_tick() == inherited_tick_) {
     first_tick_time_ = now;  // The game may take long to restore.
   }
   const bool is_new = inherited_tick_ > 0 && now - first_tick_time_ < kProbeGraceAfterPromotion;
-  if (is_releasing && !is_new && !state_.log.get_last_position().is_final &&
+  if (!is_new && !state_.log.get_last_position().is_final &&
       std::ranges::any_of(followers_, is_probed)) {
     probed_since_ = probed_since_.value_or(now);
     state_.probe_backoff.record_probe(now);
