@@ -23,8 +23,8 @@ constexpr Duration kMaxCongestionHold = 60s;
 // The latency limit is 1.5 times the peers' latency, plus this margin.
 constexpr Duration kLatencyMargin = 3ms;
 constexpr int kPeerMeanSampleCount = 32;
-// Scores are in units of the latency limit. The cap per sample keeps a single pause from reaching
-// kSlowScore, which takes at least seven samples.
+// The cap per sample keeps a single pause from reaching kSlowScore, which takes at least seven
+// samples.
 constexpr double kMaxSampleScore = 3;
 constexpr double kSlowScore = 20;
 constexpr Duration kSlownessMemory = 15s;
@@ -130,7 +130,10 @@ void PeerDelay::add_probe_sample(Duration latency, Duration peer_latency, TimePo
 void PeerDelay::update_slowness_score(Duration latency, TimePoint now) {
   // The mean alone would lag when the whole network becomes slow at once.
   const Duration limit = std::max(mean_peer_latency_, last_peer_latency_) * 3 / 2 + kLatencyMargin;
-  const double excess = std::min(to_seconds(latency) / to_seconds(limit) - 1, kMaxSampleScore);
+  // A queue adds the same delay to a long path as to a short one.
+  const Duration unit = std::min(limit, kMinQueueDelay);
+  const double excess =
+      std::clamp(to_seconds(latency - limit) / to_seconds(unit), -1.0, kMaxSampleScore);
   score_time_ = now;
   slowness_score_ = std::clamp(slowness_score_ + excess, 0.0, kSlowScore);
   if (is_slow()) {

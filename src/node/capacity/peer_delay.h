@@ -80,7 +80,7 @@ class PeerDelay {
   Duration congestion_hold_{};
   std::uint64_t queue_count_ = 0;
 
-  double slowness_score_ = 0;  // The cumulative excess latency, in units of the latency limit.
+  double slowness_score_ = 0;                // The cumulative excess latency above the limit.
   TimePoint score_time_ = TimePoint::min();  // The time of the score's last sample.
   Duration last_peer_latency_{};
   Duration mean_peer_latency_{};
