@@ -149,6 +149,19 @@ TEST_F(GameLoadTest, BurstOnAFreshClusterWaitsForTheFirstLoads) {
   }
 }
 
+TEST_F(GameLoadTest, BurstOfAKnownLevelTakesTwoLoadTimes) {
+  start_cluster({.cluster = {.node_count = 3}});
+  load_level_on_every_node();
+  set_all_conditions({.extra_load_cost = kLoadTime});
+  for (int index = 0; index < 12; ++index) {
+    submit_creation(fmt::format("m{}", index), index % 3);
+  }
+  ASSERT_TRUE(wait_for_responses(2 * kLoadTime + 2s));
+  for (const ControlResponse& response : responses) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+}
+
 TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {
   for (int victim = 1; victim < 5; ++victim) {
     start_cluster({.cluster = {.node_count = 5}});
@@ -160,6 +173,23 @@ TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {
     ASSERT_TRUE(wait_for_responses(kLoadTime + 4s)) << victim;
     EXPECT_TRUE(responses.back().status.is_ok()) << responses.back().status.get_message();
     EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
+  }
+}
+
+TEST_F(GameLoadTest, CreationOfANewLevelSurvivesTheLossOfEachLoadingNode) {
+  // The first kill is during the primary's load, and the second during the standbys'.
+  for (const Duration kill_delay : {kLoadTime / 2, kLoadTime * 3 / 2}) {
+    for (int victim = 1; victim < 5; ++victim) {
+      SCOPED_TRACE(fmt::format("node {} after {} ms", victim, to_milliseconds(kill_delay)));
+      start_cluster({.cluster = {.node_count = 5}});
+      set_all_conditions({.extra_load_cost = kLoadTime});
+      submit_creation("slow");
+      cluster->run_for(kill_delay);
+      cluster->get_node(victim).kill();
+      ASSERT_TRUE(wait_for_responses(2 * kLoadTime + 4s));
+      EXPECT_TRUE(responses.back().status.is_ok()) << responses.back().status.get_message();
+      EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
+    }
   }
 }
 
@@ -219,6 +249,29 @@ TEST_F(GameLoadTest, MatchEndsWhileItsOnlyStandbyLoads) {
   cluster->run_for(1s);
   cluster->find_node(match.primary.worker.node).kill();
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, api_node).last_tick, last_tick);
+}
+
+// The standby never has an instance of the game, and the other copy of the events is destroyed.
+TEST_F(GameLoadTest, EventsSurviveOnAStandbyWhoseLoadFailsAfterThePrimaryIsLost) {
+  for (const bool uses_input_frames : {false, true}) {
+    SCOPED_TRACE(uses_input_frames);
+    is_deterministic = uses_input_frames;
+    const MatchSummary match = start_match_with_one_standby();
+    const int api_node = find_uninvolved_node(match);
+    set_all_conditions({.fails_game_load = true, .extra_load_cost = 3s});
+    cluster->find_node(match.standbys[0].worker.node).kill();
+    cluster->run_for(1s);
+    const Tick event_tick = call<AppliedTick>(SendCommandRequest{"m", "emit"}, api_node).tick;
+    cluster->run_for(200ms);
+    const auto saved_events = call<EventPage>(ReadEventsRequest{"m", 1}, api_node).events;
+    ASSERT_GE(saved_events.back().event.tick, event_tick);
+    cluster->find_node(match.primary.worker.node).wipe_disk();
+    cluster->run_for(40s);
+
+    EXPECT_EQ(get_summary("m", api_node).phase, MatchPhase::kAborted);
+    EXPECT_GE(call<EventPage>(ReadEventsRequest{"m", 1}, api_node).events.size(),
+              saved_events.size());
+  }
 }
 
 TEST_F(GameLoadTest, OnlyStandbyWhoseLoadFailsLateIsReplacedOnAnotherNode) {
