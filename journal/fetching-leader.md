@@ -20,7 +20,7 @@ The omitted events were saved before the seed was cut, so they are on two disks 
 | Merging | In `commit_copy`, whenever the newer of two copies starts later. The holder of a partial copy fetches any listed copy that starts earlier. | It reuses the transfer of copies. A partial copy does not count as a replica of a complete one, so a draining holder passes its own on. |
 
 **Which events of an old copy are right?** A deposed primary's log can have other events under the same sequences. The first idea was to trust a copy up to its
-recorded saved tick. That record lags by an fsync, and a kill loses it, so the last events before the seed could not be proved. A seed now names its term:
+recorded saved tick. That record lags by an fsync, and a kill loses it, so the last events before the seed could not be proved. A seed now names the term of its last omitted event:
 a log of that term or a later one agrees with it as far as both reach. An earlier term's log is trusted up to its saved tick. A copy whose creation
 time differs by more than 5 minutes is taken for an earlier match with the same id; the file has no exact identity, and adding one would make 0.2.0 refuse all new files.
 
@@ -31,7 +31,11 @@ Only a partial file has the header's version 2, so complete files are unchanged,
 The 500 ms wait before a fetching spare was listed, the unpaced mode of the fetch with its 250 ms detector, and the abort with its excuse in the checks. The fetch's
 longest timeout rose from 400 ms to 2 s, because it made no progress on a disk with slower reads. One timer is new: the 30 s after which missing events are reported.
 
-## A wrong guess
+## Wrong guesses
+
+The seed first named its own term. That is safe, but right after a takeover no disk may have a frame of that term. Two of 100,000 sweep seeds (6006718, 6078986) lost the other
+replicas at that moment, and the intact disks were then refused, so delivered events were reported as missing. The two disks that saved an event always reach that event's term. Each replica
+therefore keeps the first event of every term, and passes that list on in its seeds.
 
 Since the new disk counts at once, every spare was at first listed at once. A test that kills the three original replicas in turn, each as soon as the record
 lists two standbys again, then left the older events on dead nodes only. An operator waits for the same signal. So a fetching spare is listed only if the match has no other standby.

@@ -31,8 +31,8 @@ struct Checkpoint {
   ByteSpan compressed_state;   // Everything else.
   // Of `compressed_events`. Version 1 lacks the field, and has all events.
   EventSequence first_event = 1;
-  // Only if `first_event` is above 1: every log of this or a later term agrees on the earlier
-  // events, as far as it reaches.
+  // Only if `first_event` is above 1: the term of the event before it, which was saved. Every log
+  // that ends in this or a later term agrees on the events up to that one, as far as it reaches.
   Term history_term = 0;
 
   TICKWIRE_FIELDS(header, compressed_events, compressed_state, first_event)
@@ -43,7 +43,7 @@ struct CheckpointContent {
   CheckpointHeader header;
   EventLog events;
   Bytes state;
-  Term history_term = header.term;  // See Checkpoint.
+  Term history_term = 0;  // See Checkpoint.
 };
 
 [[nodiscard]] Bytes encode_checkpoint(const CheckpointContent& content);

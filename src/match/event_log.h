@@ -1,6 +1,7 @@
 // The events of a match that are in memory: a contiguous range of sequences up to the newest.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -10,6 +11,9 @@ namespace tickwire {
 
 // A match whose `get_total_bytes` exceeds this ends with an error.
 inline constexpr std::size_t kMaxEventLogBytes = std::size_t{256} << 20;
+
+// The first event of each term that has events, and that term.
+using EventTerms = std::map<EventSequence, Term>;
 
 // Grows in chunks, so appending never copies old events, and a payload span stays valid until its
 // event is dropped. Not thread-safe, even for reads, but a slice may be passed to another thread.

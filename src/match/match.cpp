@@ -326,9 +326,9 @@ Result<CheckpointContent> Match::capture_checkpoint(EventSequence first_event) c
   TICKWIRE_RETURN_IF_ERROR(error_);
   return catch_game_exception([&]() -> Result<CheckpointContent> {
     const MatchState& state = parts_->state;
-    return CheckpointContent{state.header,
-                             state.events.slice(first_event, state.events.get_next_sequence()),
-                             state.save_section(get_private_bytes())};
+    return CheckpointContent{
+        state.header, state.events.slice(first_event, state.events.get_next_sequence()),
+        state.save_section(get_private_bytes()), find_term_before(first_event)};
   });
 }
 
@@ -383,6 +383,16 @@ const SeatTable& Match::get_seat_table() const { return parts_->state.seats; }
 const EventLog& Match::get_event_log() const { return parts_->state.events; }
 
 EventLog& Match::get_event_log() { return parts_->state.events; }
+
+const EventTerms& Match::get_event_terms() const { return parts_->state.event_terms; }
+
+void Match::set_event_terms(EventTerms terms) { parts_->state.event_terms = std::move(terms); }
+
+Term Match::find_term_before(EventSequence sequence) const {
+  const EventTerms& terms = get_event_terms();
+  const auto later = terms.lower_bound(sequence);
+  return later == terms.begin() ? get_term() : std::prev(later)->second;
+}
 
 bool Match::is_over() const { return parts_->state.header.is_over; }
 

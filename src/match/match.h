@@ -91,6 +91,11 @@ class Match {
   [[nodiscard]] const EventLog& get_event_log() const;
   // For dropping and prepending old events. Only a step may append.
   EventLog& get_event_log();
+  // A checkpoint lacks these, so set them after `load` if the match is to omit events from one.
+  [[nodiscard]] const EventTerms& get_event_terms() const;
+  void set_event_terms(EventTerms terms);
+  // Returns the term of the frame that has the event before `sequence`, or get_term() if unknown.
+  [[nodiscard]] Term find_term_before(EventSequence sequence) const;
   // True after the frame with `is_last`.
   [[nodiscard]] bool is_over() const;
   // True while steps return the error of an earlier one.

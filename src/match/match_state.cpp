@@ -77,6 +77,10 @@ Status MatchState::verify_hash(const Frame& frame, std::uint64_t state_hash) {
 }
 
 void MatchState::append_events(const Frame& frame) {
+  if (!frame.events.empty() &&
+      (event_terms.empty() || event_terms.rbegin()->second != frame.term)) {
+    event_terms[events.get_next_sequence()] = frame.term;
+  }
   for (std::size_t index = 0; index < frame.events.size(); ++index) {
     events.append(frame.get_event(index), frame.events[index].group_members);
   }

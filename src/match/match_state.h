@@ -44,6 +44,7 @@ struct MatchState {
   // True after a state frame or a checkpoint. After an input frame, only the game has that state.
   bool has_private_state = false;
   PrivateState private_state;
+  EventTerms event_terms;
 };
 
 }  // namespace tickwire

@@ -231,9 +231,10 @@ void HostedMatch::create_seed(ReplicaId spare_id) {
   seed_tasks_[spare_id] = context_.background.submit(
       BackgroundWork::kCheckpoint,
       [capacities = runner_->get_match().get_capacities(),
+       event_terms = runner_->get_match().get_event_terms(),
        content = runner_->get_events().capture_seed(
            replica_.get_saved_tick(), runner_->get_sessions().find_acknowledged_end())] {
-        return content.is_ok() ? encode_seed(*content, capacities) : Bytes();
+        return content.is_ok() ? encode_seed(*content, capacities, event_terms) : Bytes();
       },
       [this, spare_id](Bytes seed) {
         seed_tasks_.erase(spare_id);

@@ -9,7 +9,7 @@ MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, Replica
     : context_(context),
       match_(match.release(), {&context.background}),
       sessions_(gateway, *match_, replica_id, context.get_now()),
-      events_(context, replica_id, *match_, decode_checkpoint(checkpoint)->history_term),
+      events_(context, replica_id, *match_),
       journal_(context, replica_id),
       tick_(match_->get_tick()) {
   match_->set_crash_hook(context.options.crash_hook);

@@ -23,11 +23,9 @@ constexpr int kMaxPendingHistoryReadCount = 4;
 
 }  // namespace
 
-ReplicaEvents::ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match,
-                             Term history_term)
+ReplicaEvents::ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match)
     : context_(context),
       match_(match),
-      history_term_(history_term),
       spool_(std::make_shared<EventSpool>(match.get_spec().match_id, replica_id)) {
   if (match.get_event_log().get_first_sequence() > 1) {
     history_.emplace();
@@ -44,13 +42,14 @@ EventSequence ReplicaEvents::find_tail_start(Tick saved_tick) const {
 Result<CheckpointContent> ReplicaEvents::capture_seed(Tick saved_tick,
                                                       EventSequence acknowledged_end) const {
   const EventSequence first_event = match_.get_event_log().get_first_sequence();
-  Result<CheckpointContent> content = match_.capture_checkpoint(
+  return match_.capture_checkpoint(
       history_ ? first_event
                : std::clamp(acknowledged_end, first_event, find_tail_start(saved_tick)));
-  if (content.is_ok() && history_) {
-    content->history_term = history_term_;
-  }
-  return content;
+}
+
+std::optional<Term> ReplicaEvents::get_missing_history_term() const {
+  return history_ ? std::optional(match_.find_term_before(get_missing_range().second))
+                  : std::nullopt;
 }
 
 bool ReplicaEvents::exceeds_seed() const {

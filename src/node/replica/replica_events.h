@@ -14,8 +14,8 @@ namespace tickwire {
 // range can go missing.
 class ReplicaEvents {
  public:
-  // `match` must outlive this object. `history_term` is that of its checkpoint.
-  ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match, Term history_term);
+  // `match` must outlive this object.
+  ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match);
 
   // True if the events have grown so large that a seed may omit the older ones.
   [[nodiscard]] bool exceeds_seed() const;
@@ -46,9 +46,7 @@ class ReplicaEvents {
 
   [[nodiscard]] bool has_history() const { return !history_; }
   // Returns Checkpoint::history_term, or nullopt if `has_history()`.
-  [[nodiscard]] std::optional<Term> get_missing_history_term() const {
-    return history_ ? std::optional(history_term_) : std::nullopt;
-  }
+  [[nodiscard]] std::optional<Term> get_missing_history_term() const;
   // These three require `!has_history()`. The range is the part that is missing.
   [[nodiscard]] std::pair<EventSequence, EventSequence> get_missing_range() const;
   void append_history(const EventLog& events);
@@ -73,7 +71,6 @@ class ReplicaEvents {
 
   WorkerContext& context_;
   Match& match_;
-  Term history_term_;
   std::optional<EventLog> history_;  // The part of the history that has arrived so far.
   std::shared_ptr<EventSpool> spool_;
   std::shared_ptr<SpoolProgress> progress_ = std::make_shared<SpoolProgress>();

@@ -13,15 +13,16 @@ struct TypeCapacity {
 
 struct Seed {
   std::vector<TypeCapacity> capacities;
+  EventTerms event_terms;
   Bytes checkpoint;
-  TICKWIRE_FIELDS(capacities, checkpoint)
+  TICKWIRE_FIELDS(capacities, event_terms, checkpoint)
 };
 
 }  // namespace
 
-Bytes encode_seed(const CheckpointContent& content,
-                  const std::map<TypeId, std::size_t>& capacities) {
-  Seed seed{.checkpoint = encode_checkpoint(content)};
+Bytes encode_seed(const CheckpointContent& content, const std::map<TypeId, std::size_t>& capacities,
+                  const EventTerms& event_terms) {
+  Seed seed{.event_terms = event_terms, .checkpoint = encode_checkpoint(content)};
   for (const auto& [type, capacity] : capacities) {
     seed.capacities.push_back({type.index, capacity});
   }
@@ -43,6 +44,7 @@ Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spe
   if ((*match)->get_tick() != tick || (*match)->get_spec() != spec) {
     return make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
   }
+  (*match)->set_event_terms(std::move(decoded.event_terms));
   return LoadedMatch{*std::move(match), std::move(decoded.checkpoint)};
 }
 

@@ -11,9 +11,10 @@ struct LoadedMatch {
   Bytes checkpoint;  // Of `match`.
 };
 
-// `capacities` is from Match::get_capacities.
+// `capacities` and `event_terms` are those of the Match.
 [[nodiscard]] Bytes encode_seed(const CheckpointContent& content,
-                                const std::map<TypeId, std::size_t>& capacities);
+                                const std::map<TypeId, std::size_t>& capacities,
+                                const EventTerms& event_terms);
 
 // Returns a match without a game instance, or kDataLoss unless `seed` is of `spec` at `tick`.
 Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spec, ByteSpan seed,
