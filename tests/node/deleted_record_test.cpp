@@ -179,6 +179,38 @@ TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kAborted);
 }
 
+TEST_F(DeletionTest, RestartedNodesDoNotGiveAwayTheIdOfAMatchWhoseKeysAreGone) {
+  play_match();
+  delete_keys(/*deletes_all=*/true);
+  const int node_index = find_uninvolved_node(match);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    SimulatedNode& node = cluster->get_node(index);
+    if (node.get_worker_stats().primary_count + node.get_worker_stats().standby_count == 0) {
+      node.kill();
+      node.restart();
+    }
+  }
+  MatchSpec spec = make_test_spec("m");
+  spec.allows_fault_injection = true;
+  EXPECT_EQ(call<MatchStatus>(CreateMatchRequest{spec}, node_index).summary.primary, match.primary);
+  expect_running_match();
+}
+
+TEST_F(DeletionTest, CreationWhoseKeysAreDeletedBeforeItsAnswerIsNeverDenied) {
+  start_cluster();
+  // The repeat finds the record of an attempt whose primary is gone.
+  match = create_match("m");
+  cluster->find_node(match.primary.worker.node).kill();
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    cluster->find_node(standby.worker.node).wipe_disk();
+  }
+  cluster->get_queue().post(cluster->get_time() + 100ms,
+                            [&] { delete_keys(/*deletes_all=*/true); });
+  EXPECT_EQ(
+      get_error(CreateMatchRequest{make_test_spec("m")}, find_uninvolved_node(match)).get_code(),
+      StatusCode::kUnavailable);
+}
+
 TEST_F(DeletionTest, CreationsResumeSecondsAfterTheStoreIsEmptied) {
   start_cluster({.cluster = {.node_count = 4, .threads_per_node = 2}});
   cluster->run_for(5s);

@@ -37,11 +37,11 @@ TEST(ResultCheckTest, ResultThatLacksADeliveredEventFails) {
   PlayerRecord players;
   players.matches["m"].history = {.match_id = "m",
                                   .clients = {{.player_id = "p", .events = {{.sequence = 99}}}}};
-  EXPECT_THAT(check_results(cluster, {}, players,
-                            /*allows_data_loss=*/false),
+  EXPECT_THAT(check_results(cluster, {}, players, {}),
               Contains(HasSubstr("lack event 99, which p received")));
   // The match has ended, so its result claims to be complete.
-  EXPECT_THAT(check_results(cluster, {}, players, /*allows_data_loss=*/true),
+  EXPECT_THAT(check_results(cluster, {}, players,
+                            {.allows_data_loss = true, .were_all_keys_deleted = true}),
               Contains(HasSubstr("lack event 99, which p received")));
 }
 

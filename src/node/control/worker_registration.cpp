@@ -74,6 +74,7 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
   }
   revision_ = response.get_revision();
   const bool has_record = revision_ != 0 && response.entries.front().value == record_;
+  has_found_other_record_ |= revision_ != 0 && !has_record;
   if (is_suspended_) {
     if (has_record) {
       submit_request(Kind::kCompareAndDelete);

@@ -17,6 +17,8 @@ class WorkerRegistration {
   [[nodiscard]] bool is_registered() const { return is_registered_; }
   // Returns the revision of the first registration. Requires that there has been one.
   [[nodiscard]] Revision get_first_revision() const { return first_revision_; }
+  // True if the key has held the record of another process, such as an earlier one of this node.
+  [[nodiscard]] bool has_found_other_record() const { return has_found_other_record_; }
   [[nodiscard]] Revision get_revision() const { return revision_; }
   [[nodiscard]] const std::string& get_key() const { return key_; }
   // Reads the record now, unless it is being written.
@@ -43,6 +45,7 @@ class WorkerRegistration {
   std::uint64_t request_count_ = 0;  // A request supersedes earlier ones and their timers.
   bool is_write_pending_ = false;
   bool is_registered_ = false;
+  bool has_found_other_record_ = false;
   bool is_suspended_ = false;
   bool is_deregistered_ = false;
 };

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <limits>
 #include <map>
 #include <memory>
 #include <optional>
@@ -38,9 +39,16 @@ class StoreDispatcher final : public StoreClient {
     return creation_guard_;
   }
   void set_creation_guard(KeyRevision guard) { creation_guard_ = std::move(guard); }
+  // Sets a guard that holds in no store.
+  void suspend_creations() { creation_guard_.revision = kUnreachableRevision; }
+  [[nodiscard]] bool are_creations_suspended() const {
+    return creation_guard_.revision == kUnreachableRevision;
+  }
   void handle_response(std::uint64_t attempt_id, const StoreResponse& response);
 
  private:
+  static constexpr Revision kUnreachableRevision = std::numeric_limits<std::int64_t>::max();
+
   struct Call {
     StoreRequest request;
     Callback callback;  // Empty once the call has finished.
@@ -86,7 +94,7 @@ class StoreDispatcher final : public StoreClient {
   WorkerIo& io_;
   Scheduler& scheduler_;
   StoreOptions options_;
-  std::optional<KeyRevision> creation_guard_;
+  KeyRevision creation_guard_{"availability", kUnreachableRevision};
   std::array<Queue, kStorePriorityCount> queues_;
   std::map<std::uint64_t, Attempt> attempts_;
   std::uint64_t last_attempt_id_ = 0;

@@ -19,6 +19,7 @@ struct WorkerOptions {
   StoreOptions store;
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
   bool is_standalone = false;        // Matches get no standby.
+  bool has_earlier_run = false;      // The journal has segments of an earlier process.
   // A record outlives its acknowledgement by this time, so that a late create request cannot start
   // the match again.
   Duration record_retention = 24h;

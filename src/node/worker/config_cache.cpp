@@ -51,13 +51,21 @@ void ConfigCache::start_read(const std::string& match_id) {
 
 void ConfigCache::confirm_absence(const std::string& match_id, const Status& not_found,
                                   Callback<Status> callback) {
+  const KeyRevision guard = *context_.store.get_creation_guard();
   context_.store.submit(
-      {.key = get_claim_key(match_id)},
+      {.key = get_claim_key(match_id), .guards = {guard}},
       [=, callback = std::move(callback)](const StoreResponse& claim, TimePoint) {
         if (!claim.is_answered) {
           callback(claim.get_status());
+        } else if (!claim.entries.empty()) {
+          callback(make_missing_record_error(match_id));
+        } else if (claim.get_other_entry(guard.key).revision != guard.revision) {
+          callback(make_error(StatusCode::kUnavailable,
+                              R"(match "{}" has no record, but etcd may have lost it recently, )"
+                              "because it has lacked this node's registration too",
+                              match_id));
         } else {
-          callback(claim.entries.empty() ? not_found : make_missing_record_error(match_id));
+          callback(not_found);
         }
       });
 }

@@ -71,7 +71,10 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
   const bool is_free =
       existing == nullptr ||
       (!replica.is_new_match && existing->get_replica().get_role() == ReplicaRole::kCreating);
-  return is_allowed && replica.spec.build == context_.game.build && is_free;
+  // Its standbys can keep a primary on a new node from taking the id of a match whose claim is
+  // lost.
+  const bool is_suspended = replica.is_new_match && context_.store.are_creations_suspended();
+  return is_allowed && !is_suspended && replica.spec.build == context_.game.build && is_free;
 }
 
 // A standby costs little until it is promoted. Ranked by load alone, standbys would gather on the

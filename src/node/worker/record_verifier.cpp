@@ -10,8 +10,6 @@ constexpr Duration kMinRoundInterval = 2s;
 // The fleet as a whole makes about one request in this time.
 constexpr Duration kFleetRequestInterval = 10ms;
 constexpr Duration kSiblingTimeout = 200ms;
-// No key has this revision, so a guard with it always fails.
-constexpr Revision kUnreachableRevision = std::numeric_limits<std::int64_t>::max();
 
 // The caller is about to read these keys, so the receiver postpones its own round.
 struct ListExpectedKeysRequest {
@@ -33,7 +31,6 @@ struct ReportChangedKeysRequest {
 RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches,
                                WorkerRegistration& registration, MachineTraffic& machine)
     : context_(context), matches_(matches), registration_(registration), machine_(machine) {
-  context_.store.set_creation_guard({registration_.get_key(), kUnreachableRevision});
   context_.rpc.serve<ListExpectedKeysRequest>(
       [this](const ListExpectedKeysRequest&, const Callback<std::vector<KeyRevision>>& respond) {
         postpone_round();
@@ -46,22 +43,31 @@ RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches
       });
 }
 
-// A store that has lost the registration may have lost claims too. So this worker creates no match
-// until every machine has had a round, and its primaries have restored their records.
+// A store that has lost the registration may have lost claims too. So this worker takes part in no
+// creation until every machine has had a round, and its primaries have restored their records.
 void RecordVerifier::handle_registration() {
   const KeyRevision guard{registration_.get_key(), registration_.get_revision()};
   const Revision previous_revision = std::exchange(registration_revision_, guard.revision);
-  if (previous_revision == 0) {
-    context_.store.set_creation_guard(guard);
-    schedule_round(context_.draw_delay(get_interval()));
-  } else if (previous_revision != guard.revision) {
-    machine_.verify_registration();
-    context_.scheduler.run_after(get_interval() * 3 / 2, [this, guard] {
-      if (registration_revision_ == guard.revision) {
-        context_.store.set_creation_guard(guard);
-      }
-    });
+  if (previous_revision == guard.revision) {
+    return;
   }
+  if (previous_revision == 0) {
+    schedule_round(context_.draw_delay(get_interval()));
+    // A restarted node cannot tell a lost registration from one that its drain has deleted.
+    if (!context_.options.has_earlier_run || context_.options.is_standalone ||
+        registration_.has_found_other_record()) {
+      context_.store.set_creation_guard(guard);
+      return;
+    }
+  } else {
+    machine_.verify_registration();
+  }
+  context_.store.suspend_creations();
+  context_.scheduler.run_after(get_interval() * 3 / 2, [this, guard] {
+    if (registration_revision_ == guard.revision) {
+      context_.store.set_creation_guard(guard);
+    }
+  });
 }
 
 Duration RecordVerifier::get_interval() const {

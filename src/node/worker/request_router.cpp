@@ -42,6 +42,11 @@ std::uint64_t hash_spec(MatchSpec spec) {
 }  // namespace
 
 struct RequestRouter::Operation {
+  void request_created_match() {
+    creation = std::get<CreateMatchRequest>(std::move(request));
+    request = GetMatchRequest{creation->spec.match_id};
+  }
+
   std::uint64_t request_id = 0;
   ControlRequest request;
   TimePoint start_time;
@@ -51,6 +56,7 @@ struct RequestRouter::Operation {
   std::optional<WorkerEndpoint>
       busy_primary;  // It has answered the last attempt with kUnavailable.
   std::vector<ReplicaEndpoint> cached_members;  // Of a running match, before its record was read.
+  std::optional<CreateMatchRequest> creation;   // The original request, once its match exists.
   bool is_finished = false;
 };
 
@@ -232,7 +238,7 @@ void RequestRouter::create_match(const OperationPointer& operation,
     finish(operation, {make_error(StatusCode::kAlreadyExists,
                                   R"(match "{}" exists with other settings)", spec.match_id)});
   } else {
-    operation->request = GetMatchRequest{spec.match_id};
+    operation->request_created_match();
     route_request(operation, existing);
   }
 }
@@ -265,7 +271,7 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
         const StatusCode code = replica.get_status().get_code();
         if (replica.is_ok()) {
           add_scan_boundary(context_, get_match_id(operation->request));
-          operation->request = GetMatchRequest{get_match_id(operation->request)};
+          operation->request_created_match();
           operation->start_time = context_.get_now();
           call_replica(operation, replica->worker);
         } else if (code == StatusCode::kUnavailable || code == StatusCode::kAlreadyExists) {
@@ -294,6 +300,10 @@ void RequestRouter::route_request(const OperationPointer& operation,
     }
     const std::vector<ReplicaEndpoint> members = get_members(*cached);
     call_replica(operation, members[(operation->attempt_count - 1) % members.size()].worker);
+  } else if (stored.get_status().get_code() == StatusCode::kNotFound && operation->creation) {
+    // The match may have been lost with its record.
+    operation->request = *std::exchange(operation->creation, std::nullopt);
+    retry(operation, make_missing_record_error(match_id));
   } else if (stored.get_status().get_code() == StatusCode::kNotFound) {
     search_primary(operation, stored.get_status());
   } else if (!stored.is_ok()) {

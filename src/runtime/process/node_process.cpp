@@ -141,6 +141,7 @@ class NodeProcess {
   std::unique_ptr<JournalThread> journal_;
   std::vector<WorkerEndpoint> endpoints_;
   std::vector<std::unique_ptr<WorkerThread>> workers_;
+  bool has_earlier_run_ = false;
   std::unique_ptr<ArchiveThread> archive_;
   std::unique_ptr<StoreService> store_;
   const EtcdClient* etcd_ = nullptr;  // `store_`, unless the node is standalone.
@@ -225,6 +226,7 @@ Status NodeProcess::start_journal() {
   SystemEntropy entropy;
   auto writer = JournalWriter::open(*journal_files_, config_.journal, entropy);
   TICKWIRE_RETURN_IF_ERROR(writer);
+  has_earlier_run_ = (*writer)->get_recovery_range().last != 0;
   archive_ = std::make_unique<ArchiveThread>(
       ArchiveStore(*journal_files_, (*writer)->get_recovery_range()));
   journal_ = std::make_unique<JournalThread>(
@@ -273,6 +275,7 @@ Status NodeProcess::start_workers() {
                                     config_.etcd.request_timeout},
                           .failure_timeout = config_.failure_timeout,
                           .is_standalone = config_.is_standalone,
+                          .has_earlier_run = has_earlier_run_,
                           .record_retention = config_.record_retention,
                           .allows_fault_injection = config_.enables_fault_injection};
     options.get_unready_reason = [this] { return get_process_state().unready_reason; };

@@ -97,7 +97,8 @@ bool claims_complete_result(SimulatedCluster& cluster, int node_index,
 }  // namespace
 
 std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterSection& section,
-                                       const PlayerRecord& players, bool allows_data_loss) {
+                                       const PlayerRecord& players,
+                                       const ResultCheckOptions& options) {
   undo_faults(cluster, section);
   const Status agreement = poll_until_ok(cluster, [&](int node_index) {
     TICKWIRE_RETURN_IF_ERROR(end_running_matches(cluster, node_index));
@@ -110,7 +111,12 @@ std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterS
   for (const auto& [match_id, match] : players.matches) {
     const auto compare = [&, &history = match.history](int node_index) {
       const Status status = compare_events(cluster, node_index, history);
-      return allows_data_loss && !status.is_ok() &&
+      if (options.were_all_keys_deleted && status.get_code() == StatusCode::kNotFound &&
+          std::ranges::all_of(history.clients,
+                              [](const ClientHistory& client) { return client.events.empty(); })) {
+        return Status();
+      }
+      return options.allows_data_loss && !status.is_ok() &&
                      !claims_complete_result(cluster, node_index, history.match_id)
                  ? Status()
                  : status;

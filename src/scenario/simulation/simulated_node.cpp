@@ -170,6 +170,7 @@ void SimulatedNode::restart() {
 void SimulatedNode::start_process() {
   const auto worker_count = static_cast<std::size_t>(environment_.options.cluster.threads_per_node);
   process_.has_crashed = false;
+  const bool has_earlier_run = !disk_->list_files()->empty();
   process_.journal = std::make_unique<SimulatedJournal>(
       environment_.queue, *disk_, process_.conditions, worker_count,
       environment_.random.draw_bits(),
@@ -184,6 +185,7 @@ void SimulatedNode::start_process() {
     WorkerOptions options{.endpoint = endpoint_,
                           .worker_index = index,
                           .keyring = environment_.keyring,
+                          .has_earlier_run = has_earlier_run,
                           .record_retention = environment_.options.record_retention,
                           .allows_fault_injection = true};
     options.store.member_count =

@@ -84,7 +84,10 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     if (scenario_.cluster.node_count <= kMaxResultCheckNodeCount) {
       stop_scenario();
       std::ranges::move(
-          check_results(cluster_, scenario_.cluster, result.record.players, allows_data_loss),
+          check_results(
+              cluster_, scenario_.cluster, result.record.players,
+              {allows_data_loss, std::ranges::count(scenario_.faults, FaultAction::kDeleteAllKeys,
+                                                    &Fault::action) > 0}),
           std::back_inserter(result.record.director.failures));
     }
     std::vector<JournalSource> sources = cluster_.shut_down();
