@@ -23,9 +23,7 @@ void FrameFollower::poll() {
       notify_change();
     });
   }
-  if (const Tick tick = runner_.get_tick() + 1; runner_.get_match().is_game_unused() &&
-                                                !search_tick_ && tick <= replica_.get_last_tick() &&
-                                                get_frame_kind(tick) == FrameKind::kInput) {
+  if (runner_.get_match().is_game_unused() && is_input_frame_next()) {
     restore_game(/*requires_equal_bytes=*/true);
   }
 }
@@ -40,7 +38,7 @@ void FrameFollower::restore_game(bool requires_equal_bytes) {
       [this, tick = runner_.get_tick()](Result<std::unique_ptr<Game>> game) {
         is_restoring_game_ = false;
         if (tick == runner_.get_tick() && !search_tick_ && !has_failed_) {
-          runner_.attach_game(game.is_ok() ? *std::move(game) : nullptr, game.get_status());
+          runner_.attach_game(game.is_ok() ? std::move(*game) : nullptr, game.get_status());
         } else if (game.is_ok()) {
           context_.background.destroy(*std::move(game));  // Another primary has continued.
         }
@@ -55,11 +53,19 @@ FrameKind FrameFollower::get_frame_kind(Tick tick) const {
   return peek_frame(replica_.get_frame(tick)).value_or(FrameHeader()).kind;
 }
 
-// Game::restore requires an instance that has not run.
+bool FrameFollower::is_input_frame_next() const {
+  const Tick tick = runner_.get_tick() + 1;
+  return !search_tick_ && tick <= replica_.get_last_tick() &&
+         get_frame_kind(tick) == FrameKind::kInput;
+}
+
+// Game::restore requires an instance that has not run. One that has just been restored for an input
+// frame is kept while that frame waits, or it would be loaded and restored over and over.
 bool FrameFollower::needs_unused_game() const {
   const Match& match = runner_.get_match();
   const ReplicaRole role = replica_.get_role();
   return !has_load_failed_ && match.can_replace_game() && !match.is_game_unused() &&
+         (match.is_game_outdated() || !is_input_frame_next()) &&
          (role == ReplicaRole::kStandby ||
           (role == ReplicaRole::kPrimary && match.is_game_outdated()));
 }
@@ -74,7 +80,7 @@ void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
     replica_.set_diverged("create_match returned other MatchSetup::capacities than on the primary",
                           context_.get_now());
   } else if (is_needed) {
-    *setup = runner_.replace_game(*std::move(setup));
+    *setup = runner_.replace_game(std::move(*setup));
     report_progress();
   }
   if (setup.is_ok() && setup->game) {

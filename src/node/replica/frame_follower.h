@@ -42,6 +42,7 @@ class FrameFollower {
 
  private:
   [[nodiscard]] FrameKind get_frame_kind(Tick tick) const;
+  [[nodiscard]] bool is_input_frame_next() const;
   [[nodiscard]] bool needs_unused_game() const;
   void notify_change() const;
   Status recover_state();
