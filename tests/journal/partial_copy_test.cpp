@@ -3,6 +3,7 @@
 
 #include "journal/match_export.h"
 #include "support/archive_bytes.h"
+#include "support/scripted_match.h"
 #include "test_support/memory_file_system.h"
 
 namespace tickwire::test {
@@ -80,6 +81,25 @@ TEST_F(PartialCopyTest, TwoPartialCopiesKeepTheEarlierGap) {
   EXPECT_EQ(output.summary.history_term, 1U);
   EXPECT_EQ(store.open_copy("m")->read_events(10, [](const EventView&) { return true; }).get_code(),
             StatusCode::kUnavailable);
+}
+
+// The disks that have saved an event may have no frame of a later term.
+TEST(HistoryTermTest, CheckpointNamesTheTermOfItsLastOmittedEvent) {
+  const GameDefinition game = make_test_game();
+  const auto play_term = [](ScriptedMatch& primary) {
+    primary.get_next_frame().backend_commands = {"emit"};
+    primary.run_tick();
+    return primary.get_match().get_event_log().get_next_sequence();
+  };
+  ScriptedMatch first(game);
+  const EventSequence first_end = play_term(first);
+  ScriptedMatch second(*Match::load(game, *first.get_match().save_checkpoint()), /*term=*/2);
+  second.get_match().set_event_terms(first.get_match().get_event_terms());
+  const EventSequence second_end = play_term(second);
+  for (const auto& [first_event, term] : {std::pair(first_end, 1U), {second_end, 2U}}) {
+    const Bytes bytes = encode_checkpoint(*second.get_match().capture_checkpoint(first_event));
+    EXPECT_EQ(decode_checkpoint(bytes)->history_term, term);
+  }
 }
 
 }  // namespace

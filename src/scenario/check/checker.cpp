@@ -146,7 +146,10 @@ struct Checker::State {
             ViolationKind::kEventLost,
             fmt::format("no journal has the events 1 to {}", events.get_first_sequence() - 1));
       }
-      check_without_journal(history, result);
+      for (const ClientHistory& client : history.clients) {
+        result.unchecked.inputs += client.inputs.size();
+        result.unchecked.events += client.events.size();
+      }
       return;
     }
     check_clients(history, journal, events, sessions, output);
