@@ -121,6 +121,14 @@ TEST_F(GameLoadTest, NewLevelIsLoadedOnOneNodeFirst) {
   EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
 }
 
+TEST_F(GameLoadTest, ChangeToInputFramesLoadsNoFurtherGame) {
+  is_deterministic = true;
+  start_cluster({.cluster = {.node_count = 3}});
+  create_match("m");
+  cluster->run_for(5s);
+  EXPECT_EQ(load_count, 3);
+}
+
 TEST_F(GameLoadTest, RepeatedRequestsWaitForOneLoad) {
   start_cluster({.cluster = {.node_count = 5}});
   load_level_on_every_node();
