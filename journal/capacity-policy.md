@@ -122,6 +122,8 @@ D's two changes were not measured separately on real processes.
 
 ## Left open
 
+[Worker stalls](worker-stalls.md) later traced the stalls and the two bursts of this list.
+
 - `overload` passed three runs of three, which does not show that it always does. The stalls of 100 ms and more in A, B and C have no known cause, and
   neither change addresses them directly. The same holds for C's refusals above the minimum rate.
 - `density` and `peak_failover` were not repeated on an idle VM with the quadratic ramp, which lowers the rate inside the ramp by up to 10 snapshots/s.
