@@ -251,6 +251,29 @@ TEST_F(CheckerTest, EventThatOnlyLostDisksHoldIsUndone) {
   EXPECT_THAT(check_history(sources, {.allows_data_loss = true}).failures, IsEmpty());
 }
 
+TEST_F(CheckerTest, LossOfTheOlderEventsExemptsNoOtherViolation) {
+  const Match& match = primary.get_match();
+  const EventSequence first_event = match.get_event_log().get_next_sequence();
+  nodes.clear();
+  journaling_nodes = {&nodes.emplace_back("d")};
+  nodes[0].append({1, ReplicaStartRecord{.checkpoint = encode_checkpoint(
+                                             *match.capture_checkpoint(first_event))}});
+  play_ticks(60);
+  EXPECT_THAT(find_violations(), Contains(kEventLost));
+  const auto check_after_loss = [&] {
+    return list_kinds(
+        check_history(get_sources(), {.missing_disk_count = 2, .allows_data_loss = true}));
+  };
+  EXPECT_THAT(check_after_loss(), IsEmpty());
+
+  std::vector<EventRecord>& events = get_client().events;
+  std::swap(events[0], events[1]);
+  ++events.back().content_hash;
+  get_client().inputs.pop_back();
+  EXPECT_THAT(check_after_loss(),
+              testing::UnorderedElementsAre(kEventReordered, kEventUndone, kInputDuplicated));
+}
+
 TEST_F(CheckerTest, OlderViewAfterANewerOneIsARegression) {
   std::swap(get_client().views[20], get_client().views[21]);
   EXPECT_THAT(find_violations(), ElementsAre(kSnapshotRegressed));

@@ -43,8 +43,8 @@ std::optional<Tick> find_session_tick(const ClientHistory& client, const EventLo
   if (!client.views.empty()) {
     return client.views.front().tick;
   }
-  if (!client.events.empty() &&
-      client.events.front().sequence - 1 < events.get_next_sequence() - 1) {
+  if (!client.events.empty() && client.events.front().sequence >= events.get_first_sequence() &&
+      client.events.front().sequence < events.get_next_sequence()) {
     return events.get_event(client.events.front().sequence).tick;
   }
   return std::nullopt;
@@ -140,17 +140,10 @@ struct Checker::State {
     }
     views.check_remaining_views();
     const EventLog& events = replay.get_match().get_event_log();
-    if (events.get_first_sequence() > 1) {
-      if (!options.allows_data_loss) {
-        result.add_violation(
-            ViolationKind::kEventLost,
-            fmt::format("no journal has the events 1 to {}", events.get_first_sequence() - 1));
-      }
-      for (const ClientHistory& client : history.clients) {
-        result.unchecked.inputs += client.inputs.size();
-        result.unchecked.events += client.events.size();
-      }
-      return;
+    if (events.get_first_sequence() > 1 && !options.allows_data_loss) {
+      result.add_violation(
+          ViolationKind::kEventLost,
+          fmt::format("no journal has the events 1 to {}", events.get_first_sequence() - 1));
     }
     check_clients(history, journal, events, sessions, output);
     check_event_copies(history, journal, events, copies, options.missing_disk_count, result);

@@ -57,6 +57,10 @@ bool is_addressed_to(const ReplayedSession& session, const EventLog& events,
          events.is_in_audience(sequence, session.player);
 }
 
+std::uint64_t hash_content(const EventView& event) {
+  return hash_event(event.tick, event.type, event.payload);
+}
+
 }  // namespace
 
 std::vector<Tick> check_client_inputs(const ClientHistory& client, const ReplayedSession& session,
@@ -112,15 +116,15 @@ void check_client_events(const ClientHistory& client, const ReplayedSession* ses
   EventSequence highest_sequence = 0;
   for (const EventRecord& record : client.events) {
     const EventSequence sequence = record.sequence;
-    ++result.checked.events;
+    const bool is_missing = sequence != 0 && sequence < events.get_first_sequence();
+    ++(is_missing ? result.unchecked : result.checked).events;
     if (sequence == 0 || sequence >= events.get_next_sequence()) {
       report(ViolationKind::kEventUndone, sequence, "was delivered, but is in no journal");
       continue;
     }
-    const EventView event = events.get_event(sequence);
-    if (record.content_hash != hash_event(event.tick, event.type, event.payload)) {
+    if (!is_missing && record.content_hash != hash_content(events.get_event(sequence))) {
       report(ViolationKind::kEventUndone, sequence, "differs from the journal's");
-    } else if (session != nullptr && !is_addressed_to(*session, events, sequence)) {
+    } else if (!is_missing && session != nullptr && !is_addressed_to(*session, events, sequence)) {
       report(ViolationKind::kEventUndone, sequence, "was delivered outside its audience");
     } else if (is_delivered[sequence]) {
       report(ViolationKind::kEventDuplicated, sequence, "was delivered again");
@@ -134,7 +138,7 @@ void check_client_events(const ClientHistory& client, const ReplayedSession* ses
   if (session == nullptr) {
     return;
   }
-  for (EventSequence sequence = session->seat.first_event;
+  for (EventSequence sequence = std::max(session->seat.first_event, events.get_first_sequence());
        sequence <= std::max(highest_sequence, required_sequence); ++sequence) {
     if (!is_delivered[sequence] && is_addressed_to(*session, events, sequence)) {
       report(ViolationKind::kEventLost, sequence,

@@ -12,7 +12,8 @@ std::vector<Tick> check_client_inputs(const ClientHistory& client, const Replaye
                                       bool is_session_complete, CheckResult& result);
 
 // Without a `session`, the audience is unknown, and only content and order are checked. The client
-// must have every event of its audience up to `required_sequence`.
+// must have every event of its audience up to `required_sequence`. Before the first of `events`,
+// only the order is checked.
 void check_client_events(const ClientHistory& client, const ReplayedSession* session,
                          const EventLog& events, EventSequence required_sequence,
                          CheckResult& result);

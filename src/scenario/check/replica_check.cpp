@@ -103,7 +103,8 @@ void check_event_copies(const MatchHistory& history, const MatchJournal& journal
   const std::size_t required_count = has_standby && missing_disk_count == 0 ? 2 : 1;
   const std::vector<TimePoint> delivery_times = find_first_deliveries(history, events);
   std::vector<std::string_view> machines;
-  for (EventSequence sequence = 1; sequence < delivery_times.size(); ++sequence) {
+  for (EventSequence sequence = events.get_first_sequence(); sequence < delivery_times.size();
+       ++sequence) {
     if (delivery_times[sequence] == kNever) {
       continue;
     }
