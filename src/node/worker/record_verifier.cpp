@@ -7,6 +7,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kMinRoundInterval = 2s;
+constexpr Duration kMaxRoundInterval = 5s;
 // The fleet as a whole makes about one request in this time.
 constexpr Duration kFleetRequestInterval = 10ms;
 constexpr Duration kSiblingTimeout = 200ms;
@@ -63,16 +64,18 @@ void RecordVerifier::handle_registration() {
     machine_.verify_registration();
   }
   context_.store.suspend_creations();
-  context_.scheduler.run_after(get_interval() * 3 / 2, [this, guard] {
+  // Another machine's estimate of the fleet's size can be twice this one's.
+  context_.scheduler.run_after(get_interval(/*fleet_scale=*/2) * 3 / 2, [this, guard] {
     if (registration_revision_ == guard.revision) {
       context_.store.set_creation_guard(guard);
     }
   });
 }
 
-Duration RecordVerifier::get_interval() const {
+Duration RecordVerifier::get_interval(int fleet_scale) const {
   const std::size_t machine_count = worker_count_ / (machine_.list_siblings().size() + 1);
-  return std::max(kMinRoundInterval, kFleetRequestInterval * static_cast<int>(machine_count));
+  return std::clamp(kFleetRequestInterval * fleet_scale * static_cast<int>(machine_count),
+                    kMinRoundInterval, kMaxRoundInterval);
 }
 
 void RecordVerifier::schedule_round(Duration delay) {

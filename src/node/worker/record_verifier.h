@@ -14,7 +14,7 @@ class RecordVerifier {
   RecordVerifier(WorkerContext& context, const MatchTable& matches,
                  WorkerRegistration& registration, MachineTraffic& machine);
 
-  // The interval grows with the fleet, so that the fleet's rate of requests is bounded.
+  // The interval grows with the fleet, up to a limit, so that the store gets few requests.
   void set_worker_count(std::size_t worker_count) { worker_count_ = worker_count; }
   // Call whenever the registration is known to be in the store. The first call starts the rounds.
   void handle_registration();
@@ -36,7 +36,7 @@ class RecordVerifier {
                       const StoreResponse& response);
   void handle_changed_keys(const std::vector<KeyRevision>& keys);
   [[nodiscard]] std::vector<KeyRevision> list_expected_keys() const;
-  [[nodiscard]] Duration get_interval() const;
+  [[nodiscard]] Duration get_interval(int fleet_scale = 1) const;
 
   WorkerContext& context_;
   const MatchTable& matches_;
