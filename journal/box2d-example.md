@@ -34,6 +34,8 @@ replication adds, so no single ratio means much. The standalone node also journa
 
 ## Where the rest of the CPU goes
 
+[replication-cost.md](replication-cost.md) continues this section, and has later figures.
+
 Per match tick with one match, from the scheduler's statistics of each thread. The primary's worker took 5,200 to 5,600 us.
 
 | Part | Cost | What was done |

@@ -60,7 +60,7 @@ copies and scheduling the rest. On a full worker no difference could be resolved
 On a lightly loaded worker the arena stays on state frames, although [they cost it slightly more](state-frames.md). The policy
 compares the primary's whole tick with about 210 us, and cold caches probably put it above that. The game and the frames then take 152 us instead of 128,
 and nodes exchange 5.0 KB per tick instead of the 2.8 of 44952ff. A higher threshold would cost a game with 0.1 ms more simulation about
-200 us, so it stays. The better fix is to time only the game's step.
+200 us, so it stays. The better fix is to time only the game's step, which [has since been done](replication-cost.md#the-kind-of-frame).
 
 ## The roofline
 
