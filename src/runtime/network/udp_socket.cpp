@@ -221,7 +221,7 @@ std::span<std::byte> SendBatch::add_datagram(const Address& destination, std::si
     payload_.resize(2 * payload_size_);
   }
   // The buffer has left the cache since the last tick, and the cipher would wait for it.
-  if (payload_size_ + kPrefetchDistanceBytes <= payload_.size()) {
+  if (payload_size_ + kPrefetchDistanceBytes < payload_.size()) {
     prefetch_bytes(&payload_[payload_size_ - size + kPrefetchDistanceBytes], size);
   }
   return std::span(payload_).subspan(payload_size_ - size, size);
