@@ -104,7 +104,7 @@ The idle VM, three runs, at f0df68e. `heavy_peak` alternated with 2ca37d4.
 | Its view lag over the floor at p99.9, at most 10 ms | 7.2 / 6.5 / 5.8; before, 7.4 / 6.8 / 6.3 | Yes |
 | Its failover gap at p99, at most 250 ms | 202 / 199 / 218; before, 216 / 202 / 200 | Yes |
 
-One match misses by about 100 us. Since the runs of the single changes, every machine [verifies its records](deleted-records.md) every 2 s, which is about 70 us
+One match misses by about 100 us. Since the runs of the single changes, every machine verifies its records every 2 s, which is about 70 us
 here (computed from its requests). The three experiments above that gain anything would together save about 100 us, and each has a price that matters more. The gain of `heavy_peak` is
 within the old version's range, and includes that period's work on the client-facing path. On the busy VM with a contended host it measured 4,020 us once.
 
