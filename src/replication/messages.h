@@ -51,10 +51,11 @@ struct StandbyHealth {
   bool is_lagging = false;  // In simulation or on disk.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;  // It could not send to every client at once.
+  bool has_spare = false;           // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
   TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, has_load_failed, first_event,
-                  is_leaving, is_lagging, is_probed_by_clients, is_missing_clients, rank)
+                  is_leaving, is_lagging, is_probed_by_clients, is_missing_clients, has_spare, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.

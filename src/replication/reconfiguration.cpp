@@ -46,7 +46,7 @@ void Reconfiguration::update(TimePoint now) {
   const TimePoint seal_time = get_first_seal_time();
   const bool is_reelection = seal_time != kNever;
   if (state_.store.get_proposal() != nullptr ||
-      (is_reelection && now - seal_time < kReelectionDelay)) {
+      (is_reelection && (now - seal_time < kReelectionDelay || should_yield_to_candidate()))) {
     return;
   }
   std::vector<ReplicaEndpoint> standbys = select_standbys(now);
@@ -69,6 +69,7 @@ void Reconfiguration::update(TimePoint now) {
     // A sealed standby cannot catch up in this term. One of the listed ones holds min_tick.
     standbys = state_.config.standbys;
   }
+  reelection_tick_ = is_reelection ? state_.log.get_last_tick() : reelection_tick_;
   MatchConfig proposal = state_.config;
   proposal.term += is_reelection ? 1 : 0;
   proposal.standbys = std::move(standbys);
@@ -77,6 +78,16 @@ void Reconfiguration::update(TimePoint now) {
                               fmt::format("proposing term {} with {} of {} standbys", proposal.term,
                                           proposal.standbys.size(), proposal.standby_count));
   state_.propose(std::move(proposal), now);
+}
+
+// A re-election restarts the candidate's search for a spare. A primary that is slow, or that has
+// not replicated its log since its previous re-election, would only stall again.
+bool Reconfiguration::should_yield_to_candidate() const {
+  const auto has_spare = [](const Follower& follower) {
+    return !follower.is_lost() && follower.get_progress().health.has_spare;
+  };
+  return (state_.rank.is_slow || state_.replicated_tick < reelection_tick_) &&
+         std::ranges::any_of(followers_, has_spare);
 }
 
 void Reconfiguration::update_spares(TimePoint now) {

@@ -27,11 +27,13 @@ class Reconfiguration {
   [[nodiscard]] bool has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
                                 TimePoint now) const;
   [[nodiscard]] TimePoint get_first_seal_time() const;
+  [[nodiscard]] bool should_yield_to_candidate() const;
   [[nodiscard]] bool is_steady() const;
 
   ReplicaState& state_;
   FollowerSet& followers_;
   std::vector<ReplicaEndpoint> intended_standbys_;
+  Tick reelection_tick_ = 0;  // The log's last tick at the previous re-election.
   Stagger short_stagger_{30ms, 200ms};
   Stagger long_stagger_{100ms, 600ms};
 };

@@ -147,6 +147,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
                      .is_lagging = is_lagging,
                      .is_probed_by_clients = state_.is_probed_by_clients,
                      .is_missing_clients = state_.is_missing_clients,
+                     .has_spare = spares_.size() > 0,
                      .rank = state_.rank}};
 }
 
