@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kMinQueueDelay = 8ms;
 // The samples that one stall has delayed all arrive at once, and a lost frame delays only one.
 constexpr Duration kMinWindowDuration = 30ms;
+constexpr int kMinWindowSampleCount = 3;
 // The time constant of the decay of a queue's delay, and the time without a sample after which a
 // peer's estimate or the slowness score expires.
 constexpr Duration kMemoryDuration = 500ms;
@@ -45,20 +46,21 @@ void PeerDelay::add_frame_sample(std::string_view machine, Duration round_trip, 
   const Duration delay = round_trip - read_delay - peer.base_round_trip;
   if (delay < kMinQueueDelay) {
     peer.last_undelayed_time = now;
-    peer.window_start_time.reset();
+    peer.window_sample_count = 0;
     peer.standing_delay = {};
     is_queue_standing_ = false;
     return;
   }
-  if (!peer.window_start_time) {
+  if (peer.window_sample_count++ == 0) {
     peer.window_start_time = now;
     peer.window_min_delay = delay;
   }
   peer.window_min_delay = std::min(peer.window_min_delay, delay);
   peer.standing_delay = std::min(peer.standing_delay, delay);
-  if (now - *peer.window_start_time >= kMinWindowDuration) {
+  if (peer.window_sample_count >= kMinWindowSampleCount &&
+      now - peer.window_start_time >= kMinWindowDuration) {
     peer.standing_delay = peer.window_min_delay;
-    peer.window_start_time.reset();
+    peer.window_sample_count = 0;
     if (const Duration shared_delay = get_shared_delay(); shared_delay > Duration()) {
       record_queue(shared_delay, now);
     }
@@ -101,7 +103,7 @@ Duration PeerDelay::get_queue_delay(TimePoint now) const {
 }
 
 bool PeerDelay::has_queue(TimePoint now) const {
-  const TimePoint start_time = now - kMinWindowDuration;
+  const TimePoint start_time = now - kMinWindowSampleCount * kMinWindowDuration;
   bool has_recent_sample = false;
   bool has_undelayed_sample = false;
   for (const auto& [machine, peer] : peers_) {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string>
 
 #include "common/time.h"
@@ -63,8 +62,9 @@ class PeerDelay {
     Duration standing_delay{};
     TimePoint sample_time;
     TimePoint last_undelayed_time;
-    std::optional<TimePoint> window_start_time;
+    TimePoint window_start_time;
     Duration window_min_delay{};
+    int window_sample_count = 0;
   };
 
   // Returns the lowest standing delay of all peers, or zero with fewer than two.
