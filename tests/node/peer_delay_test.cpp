@@ -119,6 +119,18 @@ TEST_F(PeerDelayTest, ProbesLostInAQueueAreSlownessUnlessThePeersHaveOneToo) {
   }
 }
 
+TEST_F(PeerDelayTest, LostProbesAreSlownessOnlyWhileFramesAreAcknowledged) {
+  for (const bool has_acknowledgements : {true, false}) {
+    delay = {};
+    add_probes(1, 1ms, 1ms);
+    for (int round = 0; round < 8; ++round) {
+      has_acknowledgements ? send_frames(100ms, {2ms}) : send_frames(100ms, {});
+      delay.add_probe_timeout(150ms, now);
+    }
+    EXPECT_EQ(delay.is_slow(), has_acknowledgements);
+  }
+}
+
 TEST_F(PeerDelayTest, LargeExcessIsDetectedSoonerThanSmallExcess) {
   add_probes(7, 40ms, 4ms);
   EXPECT_TRUE(delay.is_slow());

@@ -113,10 +113,10 @@ bool PeerDelay::has_queue(TimePoint now) const {
   return (has_recent_sample && !has_undelayed_sample) || get_queue_delay(now) >= kMinQueueDelay;
 }
 
-// A timeout counts as a sample only during a local queue, which drops probes. Other timeouts are
-// left to failure detection.
+// A timeout counts as a sample only while frames are being acknowledged, as on a link that drops a
+// part of its traffic. Complete silence is left to failure detection.
 void PeerDelay::add_probe_timeout(Duration timeout, TimePoint now) {
-  if (has_queue(now) && probe_sample_count_ > 0) {
+  if (!peers_.empty() && probe_sample_count_ > 0) {
     update_slowness_score(timeout, now);
   }
 }
