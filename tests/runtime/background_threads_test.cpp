@@ -49,6 +49,29 @@ TEST(BackgroundThreadsTest, LongTaskGetsTheIdlePriority) {
   EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(60s));
 }
 
+TEST(BackgroundThreadsTest, LongTaskThatKeepsItsPriorityIsNotLowered) {
+  const WakeupEvent wakeup;
+  BackgroundThreads threads(wakeup);
+  std::atomic<int> poll_count = 0;
+  const auto task = [&poll_count] {
+    const sched_param parameters{};
+    sched_setscheduler(0, SCHED_OTHER, &parameters);
+    const int initial_policy = sched_getscheduler(0);
+    for (timespec cpu_time{};
+         from_timespec(cpu_time) < 2 * BackgroundThreads::kNormalPriorityCpuTime;) {
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
+    }
+    for (const int start_count = poll_count; poll_count < start_count + 2;) {
+    }
+    EXPECT_EQ(sched_getscheduler(0), initial_policy);
+  };
+  threads.start_task(1, task, /*keeps_priority=*/true);
+  for (; threads.poll_tasks().empty(); ++poll_count) {
+    std::ignore = wakeup.wait_until(read_monotonic_clock() + 1ms);
+  }
+  EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(60s));
+}
+
 TEST(BackgroundThreadsTest, ReportsTheWaitOfTasksThatShareACore) {
   const WakeupEvent wakeup;
   BackgroundThreads threads(wakeup);

@@ -90,8 +90,10 @@ void WorkerThread::submit_archive_task(std::uint64_t task_id, ArchiveTask task) 
 void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                           std::function<void()> task) {
   const bool is_restore = kind == BackgroundWork::kGameRestore;
+  // The match's players may be waiting for a restore, or for the checkpoint of its only standby.
+  const bool keeps_priority = is_restore || kind == BackgroundWork::kCheckpoint;
   if (kind != BackgroundWork::kGameLoad && !is_restore) {
-    background_.start_task(task_id, std::move(task));
+    background_.start_task(task_id, std::move(task), keeps_priority);
     return;
   }
   auto run_game_code = [task_id, extra_cost = is_restore ? 0s : faults_.extra_load_cost,
@@ -105,8 +107,7 @@ void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork 
     consume_cpu_time(extra_cost);
     task();
   };
-  // The match's players may be waiting for a restore.
-  background_.start_task(task_id, std::move(run_game_code), /*keeps_priority=*/is_restore);
+  background_.start_task(task_id, std::move(run_game_code), keeps_priority);
 }
 
 void WorkerThread::complete_control_request(std::uint64_t request_id, ControlResponse response) {
