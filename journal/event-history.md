@@ -39,7 +39,7 @@ This changed twice.
 3. **Both**, as built. A spare is listed early only if the match has no other standby and the fetch has taken 500 ms. A replica that is replaced, or recovered
    after a restart, keeps an archive copy until the primary confirms a standby with everything on disk. The same two checks then had gaps of 0.69 s (real, one run each).
 
-Not built: counting the new disk for new events at once, and letting a fetching replica lead. Either would need export and archives to merge partial logs. So while an
+Not built then, but [later](fetching-leader.md): counting the new disk for new events at once, and letting a fetching replica lead. Either would need export and archives to merge partial logs. So while an
 only standby fetches, snapshots and inputs flow but new events wait. If the primary fails in that time the match is aborted, as it was when a seed had not
 arrived. The sweep found that case once in 20,000 seeds (203448), because `standby_set_complete` had claimed protection too early. The event now waits for the history,
 and the check counts that loss as the second.

@@ -25,7 +25,7 @@ The times above the load's own are its wait for a core at the lowest priority.
 | The spare exists at once, and reports its phase to its seeder | Built. All three replicas load together, and the existing silence, dismissal and drain rules apply to a loading spare. |
 | The spare acknowledges frames before it has a game | It would let a match with no other standby play during the load. The world's layout comes from `create_match`, so the spare could not restore its seed, and would hold 10 s of frames and catch up. Not built. |
 
-The last row is the remaining limit: a match that is down to one replica stalls for one load. A test with one standby showed
+The last row [was built later](loading-standby.md). Until then it was the remaining limit: a match that is down to one replica stalls for one load. A test with one standby showed
 that its clients then timed out after 10 s, because only ticks made a primary send. It now answers their probes.
 
 ## The create request

@@ -46,3 +46,34 @@ The last 10,000 of them were run again with that fix and with 4bce6c8. 2008655 s
 - **2007622, `history_forked`.** The match has a level load of 4.6 s, and 12% of the writes to etcd time out. 1.5 s after `delete_record`, and before
   the primary has noticed it, a second match with the same id starts on other nodes, apparently from a repeated attempt of the original creation. The first match
   is aborted, and its events stay in orphaned files. No match has ended by then, so the fix above is not involved. Open.
+
+## The open seeds, again
+
+To tell a fix from a change of timing, each seed's scenario file was also run with `--seed 1` to 100, or to 60.
+
+| Seed | Cause | Outcome |
+| --- | --- | --- |
+| 1008776 | Under a cap of 79 kbit/s, a joining client gets about one large datagram per round trip, so the three losses that suggest a black hole took most of a second. The probes that followed then used up the cap. | Fixed. Failures in 100 runs: 58 before, 7 once a single loss suffices while the size is unconfirmed, and 0 once the next first view no longer waits for the deficit. |
+| 1054358, 1063751 | The check. The clients played until the handover, and the isolation of the successor is a second fault with a deadline of its own. | The check now treats it like other later faults: it excuses the first deadline only for a client that played until then. None of 60 runs fails. |
+| 1065098, 2008655 | A throttled primary, and an early refusal | Both pass, as do 60 runs of each. No change here explains that. |
+| 1042003 | Overload | It passes, but 2 of 60 runs fail: one second with 18 snapshots, and one early refusal. |
+| 1029478 | Probably this: a tick takes 23.5 of its 33 ms, so the match catches up for seconds after its stall. It then encodes every second tick, 21 times a second, and the cap of 67 kbit/s skips a few of those. | Recorded. 5 of 60 runs have a second with 17 to 19 snapshots. |
+
+A first version of the second fix reset the deficit only when the datagram size fell, and left 1 of 100. Joins on `peak.toml` with an MTU of 800 now take
+554 / 891 ms at p50 / p99, and as long as before with 1,500.
+
+## Seeds from 4,000,000
+
+About 26,000 seeds from 4,100,000 ran at d52c5d4 before the run was stopped, and 13,000 others on the commits around it. None had a violation, but two of 100,000
+from 6,000,000 did: see [the wrong guesses](fetching-leader.md#wrong-guesses) of that change.
+
+| Seed | Failure | Outcome |
+| --- | --- | --- |
+| 4000607 | No view for 600 ms after a rebind, under a cap of 68 kbit/s | Fixed: probes for a larger datagram size had ignored the cap. |
+| 6012449, 6024352 | A late first view after `client_restart`, under caps of about 70 kbit/s | Both pass with the fix of 1008776. With other random seeds, the second still misses its 1.5 s in 3 of 100 runs. |
+| 6055548 | The longest failover gap is 131 ms, but a later view lag of 875 ms, under a cap of 75 kbit/s with bursts of loss, falls on the deadline. | Open, and not analysed further. None of 100 other runs fails. |
+| 4102158, 4111163 | One second with 18 snapshots | Recorded. |
+| 4012160, 4117116, 4121287, 4125884 | Several seconds below 20 snapshots, with a throttled or delayed node, or a join storm with 13% loss between nodes | Not analysed here. |
+
+The sweep rarely has a leader that lacks older events. So 600 scenarios were generated with 12,000 events, no resident ones, and up to five kills, pauses, isolations
+and drains in 1.2 s. All passed, and 15 matches were aborted, against 86 before [such a replica could lead](fetching-leader.md).

@@ -52,7 +52,7 @@ except for the at most 1.5% that become overload scenarios.
 
 ## Open faults
 
-The files are in [open-faults/](open-faults). Run one with `tickwire scenario sim FILE --trace`. Most come from the sweep, and depend on the exact timing.
+The files were in `journal/open-faults/`, until each fault was fixed. Most come from the sweep, and depend on the exact timing.
 
 | | Fault | Needs | File |
 | --- | --- | --- | --- |
@@ -62,6 +62,8 @@ The files are in [open-faults/](open-faults). Run one with `tickwire scenario si
 | 4 | The match is aborted although all its replicas run. | A deletion during a handover | `deletion_in_handover.toml` |
 | 5 | The API lacks a delivered event, which `match export` finds. | A removed standby, a destroyed disk and a power loss | `removed_standby_event.toml`, which fails only without `may_have_one_listed_copy` |
 | 6 | Clients do not resume within 2 s. | One fault: a primary whose link drops much of its traffic | `throttled_primary.toml` |
+
+Faults (1) and (2) have since been fixed: see [loading-standby.md](loading-standby.md) and [fetching-leader.md](fetching-leader.md).
 
 The window of (2) opens only if the fetch takes over 500 ms while the match has no other standby. On a link of 1 ms, the fetch took 29 ms for
 24,000 events (20 minutes at 20 a second), 274 ms for 240,000, and 488 ms for a million. So an ordinary match has no such window, and a longer one has the rest of its fetch.
