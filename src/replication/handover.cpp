@@ -25,8 +25,10 @@ constexpr Duration kMaxShortStall = 50ms;  // One tick at the lowest tick rate.
 // From a standby's listing until distant clients have heard of it and have connected to it.
 constexpr Duration kClientHandshakeTime = 700ms;
 
+// A standby that is leaving counts too: it serves the clients until it has another successor.
 bool is_probed(const Follower& follower) {
-  return follower.is_fit() && follower.get_progress().health.is_probed_by_clients;
+  const StandbyHealth& health = follower.get_progress().health;
+  return follower.is_promotable() && !health.is_lagging && health.is_probed_by_clients;
 }
 
 // True if clients receive the primary late or not at all, so that a stall costs them little.
@@ -112,14 +114,16 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
   return followers_.is_listed(follower) && follower.is_responsive(now) &&
          !follower.get_progress().seal_time && health.diverged_tick == 0 &&
          !health.is_game_outdated &&
-         (state_.is_diverged ? follower.is_promotable() : follower.is_fit() && is_known_to_clients);
+         (state_.is_diverged ? follower.is_promotable()
+                             : (follower.is_fit() || (probed_since_ && is_probed(follower))) &&
+                                   is_known_to_clients);
 }
 
 // Prefers a standby that the clients reach, and then the one with the lower rank. The handovers of
 // one drain all see the same loads, so a random term spreads them over standbys of similar load.
 Follower* Handover::select_successor(TimePoint now) {
   Follower* successor = nullptr;
-  std::tuple<bool, bool, bool, bool, bool, std::uint64_t> lowest_rank;
+  std::tuple<bool, bool, bool, bool, bool, bool, std::uint64_t> lowest_rank;
   for (Follower& follower : followers_) {
     const StandbyHealth& health = follower.get_progress().health;
     // Another standby may replace the requested successor, which a congested link may not reach.
@@ -131,8 +135,8 @@ Follower* Handover::select_successor(TimePoint now) {
       continue;
     }
     const std::tuple rank(
-        is_alternative_successor, !is_probed(follower), followers_.lacks_history(follower),
-        health.rank.is_slow, health.is_missing_clients,
+        is_alternative_successor, !is_probed(follower), health.is_leaving,
+        followers_.lacks_history(follower), health.rank.is_slow, health.is_missing_clients,
         health.rank.load_permille + state_.host.get_entropy().draw_id() % kLoadSpreadPermille);
     if (successor == nullptr || rank < lowest_rank) {
       successor = &follower;

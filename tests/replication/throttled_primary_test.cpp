@@ -113,5 +113,15 @@ TEST(ThrottledStandbyTest, OnlyStandbyResumesIfNoMachineCanReplaceIt) {
   EXPECT_TRUE(match.wait_until_steady());
 }
 
+TEST(ThrottledPrimaryTest, PrimaryThatClientsDoNotHearHandsOverToALeavingStandbyToo) {
+  RunningMatch match({.machine_count = 2, .standby_count = 1});
+  const ReplicaId standby_id = match.config.standbys[0].id;
+  match.set_leaving(match.get_standby_machine(0), true);
+  match.run_for(1s);
+  match.get_standby(0).replica.set_probed_by_clients(true);
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 600ms)) << match.describe_state();
+  EXPECT_EQ(match.config.primary.id, standby_id);
+}
+
 }  // namespace
 }  // namespace tickwire::test
