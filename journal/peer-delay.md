@@ -38,3 +38,4 @@ seeds had another cause: once a standby was removed, the other measured its own 
 With the sweep's random clusters, 10 of 400 seeds with a throttled machine still miss the 2 s. Their link carries about half of the traffic, or frames are large, so the
 successor cannot catch up through it; [the failure model](../docs/failure-model.md#beyond-that) lists this case. Suspecting the local link as soon as no peer acknowledges in time
 also gave 10 of 400, and was dropped. The standbys would have to take over from a primary that they still hear. Until then the sweep throttles only a standby.
+[throttled-primary.md](throttled-primary.md) continues from here.
