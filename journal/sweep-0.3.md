@@ -59,8 +59,12 @@ To tell a fix from a change of timing, each seed's scenario file was also run wi
 | 1042003 | Overload | It passes, but 2 of 60 runs fail: one second with 18 snapshots, and one early refusal. |
 | 1029478 | Probably this: a tick takes 23.5 of its 33 ms, so the match catches up for seconds after its stall. It then encodes every second tick, 21 times a second, and the cap of 67 kbit/s skips a few of those. | Recorded. 5 of 60 runs have a second with 17 to 19 snapshots. |
 
-A first version of the second fix reset the deficit only when the datagram size fell, and left 1 of 100. Joins on `peak.toml` with an MTU of 800 now take
-554 / 891 ms at p50 / p99, and as long as before with 1,500.
+The second fix has two rules. The deficit is reset when the datagram size falls, which left 1 of 100, and under a cap it is also limited after any lost first view.
+658509c had the second rule alone, for all links. `NewPrimaryDoesNotFloodTheLink` then failed, so links without a cap are back to the first rule. That test's failure came
+11 s after the joins, and its scenario also failed with seed 3 before the change. So on a link of 400 kbit/s a client can lack a view for 500 ms, 2 s after a failover
+with an event storm, and the test passes by its seed. That is open.
+
+Joins on `peak.toml` with an MTU of 800 take 540 / 870 ms at p50 / p99, and as long as before with 1,500.
 
 ## Seeds from 4,000,000
 
@@ -70,8 +74,11 @@ from 6,000,000 did: see [the wrong guesses](fetching-leader.md#wrong-guesses) of
 | Seed | Failure | Outcome |
 | --- | --- | --- |
 | 4000607 | No view for 600 ms after a rebind, under a cap of 68 kbit/s | Fixed: probes for a larger datagram size had ignored the cap. |
-| 6012449, 6024352 | A late first view after `client_restart`, under caps of about 70 kbit/s | Both pass with the fix of 1008776. With other random seeds, the second still misses its 1.5 s in 3 of 100 runs. |
+| 6012449, 6024352 | A late first view after `client_restart`, under caps of about 70 kbit/s | The first passes with the fix of 1008776. The second is open: it misses its 1.5 s, as do 3 of 100 other runs. |
 | 6055548 | The longest failover gap is 131 ms, but a later view lag of 875 ms, under a cap of 75 kbit/s with bursts of loss, falls on the deadline. | Open, and not analysed further. None of 100 other runs fails. |
+| 7106031 | A `client_restart` on a path of 800 bytes, just after the loss of the primary and of etcd's leader. The new primary starts 0.9 s into the client's 1.5 s. | Open. |
+| 7027024 | The only standby of a misdeclared game diverges, and the primary is isolated before it has sent the full state. The match waits 7 s for it. | A limit that the failure model states. The check excuses the abort that can follow, but not the wait. |
+| 7052485, 7059768 | With 64 KiB of changes at 128 ticks/s and 16 to 19 ms of jitter between nodes, the standbys keep sealing or replacing a live primary, and clients get a few snapshots per second. | Open, and not analysed further. The first also fails at 2ca37d4, and the second does not. |
 | 4102158, 4111163 | One second with 18 snapshots | Recorded. |
 | 4012160, 4117116, 4121287, 4125884 | Several seconds below 20 snapshots, with a throttled or delayed node, or a join storm with 13% loss between nodes | Not analysed here. |
 

@@ -138,6 +138,11 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   if (sent_tick_ == tick || baseline_ >= tick || link.flow == LinkFlow::kDown) {
     return;
   }
+  if (std::exchange(max_shard_size_, link.max_shard_size) > link.max_shard_size &&
+      !has_had_baseline_) {
+    // The first view did not fit the path. Its bytes must not delay the next attempt.
+    reset_sent_tick();
+  }
   if (link.shard_loss_rate > kOverflowLossRate) {
     // The queue overflows. Small chained deltas would hide that their baseline never arrives.
     chain_.clear();
@@ -152,11 +157,12 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
   const double allowance = get_allowance(link, is_recovery);
   const Tick elapsed = tick - std::exchange(planned_tick_, tick);
   deficit_ = std::max(deficit_ - allowance * static_cast<double>(elapsed), -allowance);
-  if (!has_had_baseline_ && recovery_tick_ && link.reported_packet > recovery_end_) {
-    // The first view was lost. The bytes that followed it must not delay the next attempt.
-    deficit_ = std::min(
-        deficit_,
-        std::max(recovery_bytes_ - allowance * static_cast<double>(tick - *recovery_tick_), 0.0));
+  if (!has_had_baseline_ && recovery_tick_ && link.reported_packet > recovery_end_ &&
+      context_.match.get_spec().max_downlink_kbit_s != 0) {
+    // The first view was lost. A cap has no queue, so the bytes that followed that view need not
+    // delay the next attempt.
+    const double paid_bytes = allowance * static_cast<double>(tick - *recovery_tick_);
+    deficit_ = std::min(deficit_, std::max(recovery_bytes_ - paid_bytes, 0.0));
   }
   window_ <<= elapsed;
   const bool is_limit_minimal = context_.snapshot_rate_limit == kMinSnapshotRate;

@@ -75,7 +75,8 @@ class SendPolicy {
   std::bitset<kMaxTickRate> window_;
   bool was_limit_minimal_ = false;  // The rate limit was kMinSnapshotRate at `planned_tick_`.
   Tick planned_tick_ = 0;
-  Tick full_tail_tick_ = 0;  // When the old events were last repeated.
+  std::size_t max_shard_size_ = 0;  // Of the link at `planned_tick_`.
+  Tick full_tail_tick_ = 0;         // When the old events were last repeated.
   // In bytes, as sent.
   double deficit_ = 0;  // The excess over the accumulated allowance.
   double recovery_bytes_ = 0;
