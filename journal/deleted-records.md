@@ -112,6 +112,9 @@ etcd 3.4 appears to apply its quota to read-only transactions too, so the API's 
 ## What remains
 
 - A match is still aborted if its primary or only standby fails while the record is missing.
-- After all keys are deleted, a second match can take the id of one that is cut off from etcd for the whole wait, or with two new nodes that start in it.
+- After all keys are deleted, a repeated creation can take the id of a match that cannot restore its record during the wait, or do so on two new
+  nodes that start in it. Seed 7026765 at 9bac086, one in 100,000, had the former: the backend was still repeating its request, the only standby was paused and the primary was
+  killed. The first match's events are then only in orphaned files. Untried: let any worker that has a replica or a copy of the id veto the
+  placement, which would help only where the probes reach it.
 - A match that loses all keys and all its nodes before they have written a tick does not exist afterwards. It has delivered no event, and the checker allows exactly that.
 - If etcd's revisions go back, the running matches are aborted.

@@ -177,6 +177,7 @@ TEST_F(DeletionTest, MatchThatLosesItsNodesBeforeItsFirstTickIsAborted) {
   restart_cluster_after_power_loss();
   cluster->run_for(10s);
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}).phase, MatchPhase::kAborted);
+  EXPECT_EQ(create_match("m").phase, MatchPhase::kAborted);
 }
 
 TEST_F(DeletionTest, RestartedNodesDoNotGiveAwayTheIdOfAMatchWhoseKeysAreGone) {

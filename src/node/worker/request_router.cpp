@@ -233,7 +233,8 @@ void RequestRouter::create_match(const OperationPointer& operation,
     place_primary(operation);
   } else if (!existing.is_ok()) {
     retry(operation, existing.get_status());
-  } else if (existing->config.spec_hash != hash_spec(spec) ||
+  } else if ((existing->config.spec_hash != hash_spec(spec) &&
+              existing->config.end_reason != kRestoredEndReason) ||  // An archive file has no hash.
              (!spec.build.empty() && spec.build != existing->config.build)) {
     finish(operation, {make_error(StatusCode::kAlreadyExists,
                                   R"(match "{}" exists with other settings)", spec.match_id)});
