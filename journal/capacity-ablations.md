@@ -97,4 +97,5 @@ On a 32-core VM that other work kept busy, with `scenario run` and the default f
 | A `join_storm` of 700 two-player matches on three pinned nodes | **Missed.** About 285 were admitted. Five runs had 18, 3, 18, 1 and 2 primary changes, two had takeovers, and a third started one. In the runs that logged the cause, a match had been silent for over 100 ms while its worker's views were 400 to 700 ms late. |
 
 The handovers in those runs went to a worker that was at the full rate for a moment, or were for a worker below the minimum rate. The runs precede the cooldown of a full worker.
+Three runs on the final code had no completed takeover and 0, 0 and 1 handovers, but in the last one the stall rule started a takeover. Each still had about 100 client-seconds below 20 snapshots.
 In the simulator, `BurstOfSmallMatchesChangesNoPrimary` and `EquallyOverloadedWorkersKeepTheirPrimaries` hold.

@@ -51,11 +51,13 @@ changes in 2,500 seeds of the whole sweep, which has 3,362. Last, a primary that
 ## Left open
 
 The bound does not hold on every seed. Of 11 seeds with a late resume or a second without snapshots, from a sweep of 100,000 before the last changes, four still failed afterwards; the others may only have another timing.
-The rate with a forced fault was not measured again after those changes. Before them it was 7 of 1,775 seeds, and those seven now pass.
+On the final code, 4 of 1,733 new seeds with a forced limit on a primary fail, three of them by a late resume: 0.2%.
+That set is seeds 5,000,000 to 5,003,999, and its four failures are not analysed.
 
 | Case | Why |
 | --- | --- |
 | An earlier crash or drain has left the candidate no machine for a spare, or none that it knows | A second failure. The sweep leaves out the limit on two machines, on three after a drain or a lasting fault, and with a misdeclared game. |
 | The only standby is leaving, and only a minority of the clients is cut off | Its worker declines the offer. |
 | The only standby is throttled, and the third machine that the primary probes is down | The primary finds itself slow, and hands over to the throttled machine. |
+| Frames of 64 KiB at 128 ticks/s cross a link with 16 ms of jitter | New primaries are replaced while they catch up. Of 12 runs of seed 7059768, 7 fail with 65 primary changes, and 7 with 51 under the old stall rule. Crediting progress twice gave 4 with 55, but more lag behind a limit, and was dropped. |
 | Other machines are 20 to 100 ms away, with jitter or about 10% loss | The latency limit is 1.5 times the peers' latency, which a queue of 40 ms hardly exceeds. Some seconds have under 20 snapshots. |
