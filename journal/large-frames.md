@@ -31,6 +31,19 @@ not measured by itself.
 Frames of up to 4 KiB still travel as one message. Simulated on a clean link, 256 KiB and 1,000 KiB per tick also keep 60
 snapshots/s through two kills.
 
+## The replay window
+
+The limit on repairs left the first transmission unlimited. A primary that catches up at 128 ticks/s sends up to 4 MB at once, in about 3,400
+datagrams, and with 16 to 19 ms of jitter most of them arrived behind the peer link's window of 960. The standby then made no progress, and took
+over from a live primary, which started the next burst. The window between peers is now 8,128, which takes 1 KiB per peer.
+
+| Simulated, `--seed 1` to 40 | Window of 960 | 8,128 |
+| --- | --- | --- |
+| Sweep seed 7052485: runs that fail | 38 | 0 |
+| Sweep seed 7059768 | 18 | 0 |
+
+A game that saves several times as much can still exceed the window on a path that reorders by that much.
+
 ## What is left
 
 On a long and lossy link, a frame of 64 slices almost always needs a second round trip, so ticks are released in groups.

@@ -78,7 +78,7 @@ from 6,000,000 did: see [the wrong guesses](fetching-leader.md#wrong-guesses) of
 | 6055548 | The longest failover gap is 131 ms, but a later view lag of 875 ms, under a cap of 75 kbit/s with bursts of loss, falls on the deadline. | Open, and not analysed further. None of 100 other runs fails. |
 | 7106031 | A `client_restart` on a path of 800 bytes, just after the loss of the primary and of etcd's leader. The new primary starts 0.9 s into the client's 1.5 s. | Open. |
 | 7027024 | The only standby of a misdeclared game diverges, and the primary is isolated before it has sent the full state. The match waits 7 s for it. | A limit that the failure model states. The check excuses the abort that can follow, but not the wait. |
-| 7052485, 7059768 | With 64 KiB of changes at 128 ticks/s and 16 to 19 ms of jitter between nodes, the standbys keep sealing or replacing a live primary, and clients get a few snapshots per second. | Open, and not analysed further. The first also fails at 2ca37d4, and the second does not. |
+| 7052485, 7059768 | With 64 KiB of changes at 128 ticks/s and 16 to 19 ms of jitter between nodes, the standbys keep sealing or replacing a live primary, and clients get a few snapshots per second. | Fixed by a wider [replay window](large-frames.md#the-replay-window) between peers. |
 | 4102158, 4111163 | One second with 18 snapshots | Recorded. |
 | 4012160, 4117116, 4121287, 4125884 | Several seconds below 20 snapshots, with a throttled or delayed node, or a join storm with 13% loss between nodes | Not analysed here. |
 

@@ -8,13 +8,15 @@ namespace tickwire {
 
 // Accepts each packet sequence number at most once. Call `is_fresh` before decrypting a packet, and
 // `record` only after its tag has been verified, so that a forged packet cannot move the window.
-class ReplayWindow {
+template <std::uint64_t kWordCount>
+class BasicReplayWindow {
  public:
-  // A packet is refused once a number this much greater has been recorded.
-  static constexpr std::uint64_t kWidth = 960;
+  // A packet is refused once a number this much greater has been recorded. `words_` is a ring,
+  // whose extra word lets the window advance by clearing whole words.
+  static constexpr std::uint64_t kWidth = 64 * (kWordCount - 1);
 
   // Numbers below `first_sequence` are refused.
-  explicit ReplayWindow(std::uint64_t first_sequence = 0)
+  explicit BasicReplayWindow(std::uint64_t first_sequence = 0)
       : first_sequence_(first_sequence), highest_sequence_(first_sequence) {}
 
   [[nodiscard]] bool is_fresh(std::uint64_t sequence) const {
@@ -42,12 +44,14 @@ class ReplayWindow {
   [[nodiscard]] std::uint64_t get_highest_sequence() const { return highest_sequence_; }
 
  private:
-  // A ring. The extra word lets the window advance by clearing whole words.
-  static constexpr std::uint64_t kWordCount = kWidth / 64 + 1;
-
   std::uint64_t first_sequence_;
   std::uint64_t highest_sequence_;
   std::array<std::uint64_t, kWordCount> words_{};
 };
+
+using ReplayWindow = BasicReplayWindow<16>;
+// A primary that catches up on large state frames sends thousands of datagrams at once, and the
+// path may reorder all of them.
+using PeerReplayWindow = BasicReplayWindow<128>;
 
 }  // namespace tickwire

@@ -61,6 +61,19 @@ TEST_F(PeerLinkTest, MessagesOfEverySizeArriveOnceDespiteReorderingAndDuplicates
   }
 }
 
+// Half a second of 64 KiB frames at 128 ticks/s is about this many datagrams.
+TEST_F(PeerLinkTest, ReversedBurstOfThousandsOfDatagramsArrivesOnce) {
+  constexpr std::size_t kDatagramCount = 4000;
+  std::vector<test::RecordedDatagram> datagrams;
+  while (datagrams.size() < kDatagramCount) {
+    datagrams.push_back(sender.send(receiver.peer, message).at(0));
+  }
+  std::ranges::reverse(datagrams);
+  receiver.receive(datagrams);
+  receiver.receive(datagrams);
+  EXPECT_EQ(receiver.messages.size(), kDatagramCount);
+}
+
 TEST_F(PeerLinkTest, ALostFragmentLosesOnlyItsMessage) {
   for (int count = 0; count < 100; ++count) {
     auto datagrams = sender.send(receiver.peer, make_message(5000));

@@ -41,7 +41,7 @@ struct PeerState {
   TimePoint next_gone_reply_time = TimePoint::min();
 
   std::optional<KeyedCipher> receive_cipher;
-  ReplayWindow replay_window;
+  PeerReplayWindow replay_window;
   std::optional<Reassembler> reassembler;
 };
 
@@ -134,7 +134,7 @@ class PeerLink::Implementation {
       // No sequence number so far exceeds the count of sealed datagrams, so a peer whose earlier
       // state has expired never sees a nonce again.
       state.next_sequence = sealed_datagram_count_ + 1;
-      state.replay_window = ReplayWindow(get_first_fresh_sequence(peer.id));
+      state.replay_window = PeerReplayWindow(get_first_fresh_sequence(peer.id));
     }
     state.peer = peer;
     state.last_use_time = now;
