@@ -1,4 +1,5 @@
-// A node whose sockets stay full of invalid datagrams keeps its matches.
+// A node whose sockets stay full of invalid datagrams is not mistaken for a failed one. If the
+// flood makes it slower than its peers, it may hand its matches over.
 #include "runtime/network/udp_socket.h"
 #include "support/cluster_fixture.h"
 
@@ -23,7 +24,7 @@ void send_junk(const std::stop_token& stop, const Address& destination) {
 class JunkDatagramsTest : public ClusterTest,
                           public testing::WithParamInterface<Address WorkerEndpoint::*> {};
 
-TEST_P(JunkDatagramsTest, CauseNoChangeOfThePrimary) {
+TEST_P(JunkDatagramsTest, CauseNoTakeover) {
   start_cluster({.node_count = 3});
   const MatchSummary match = create_match(0, "m");
   const TestPlayer player(issue_token(0, "m", "p"));
@@ -33,7 +34,9 @@ TEST_P(JunkDatagramsTest, CauseNoChangeOfThePrimary) {
     std::this_thread::sleep_for(2s);  // Twice the failure timeout.
   }
   EXPECT_TRUE(player.wait_for_progress());
-  EXPECT_EQ(call_api<MatchStatus>(0, GetMatchRequest{"m"}).summary.term, 1U);
+  for (const auto& node : cluster->get_nodes()) {
+    EXPECT_THAT(*read_file(node.log_file), testing::Not(testing::HasSubstr("takeover_started")));
+  }
   EXPECT_THAT(http.call({.url = get_url(get_node_index(match.primary)) + "/metrics"}).body,
               testing::ContainsRegex("tickwire_rejected_datagrams_total[^ ]* [1-9][0-9.e+]{3}"));
 }
