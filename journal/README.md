@@ -46,11 +46,16 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The CPU time of an fsync](journal-sync.md)
 - [Keeping finished matches](archive.md)
 - [How does a standby follow a game that is not deterministic?](state-frames.md)
+- [What replication costs beyond a standalone node](replication-cost.md)
+- [Game::restore off the worker's thread](restore-thread.md)
 - [How does the frame stream carry 64 KiB per tick?](large-frames.md)
 - [What a game learns about its match: id, round trips, log, primary](game-context.md)
 - [Level loads off the tick path](level-loads.md)
+- [A standby that follows before its level has loaded](loading-standby.md)
+- [A replica that lacks the older events may lead](fetching-leader.md)
 - [Nothing grows with a match's age](event-history.md)
 - [When the record and the replicas disagree](aborts-and-lost-records.md)
+- [Writes that race with a deleted record](deleted-records.md)
 - [Whose store is it?](store-identity.md)
 - [A journal that is deleted under a running node](deleted-journals.md)
 
@@ -75,8 +80,13 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A node with other cluster keys](key-mismatch.md)
 - [A soak with match turnover and faults](soak.md)
 - [One capacity policy](capacity-policy.md)
+- [Ablations of the capacity code](capacity-ablations.md)
+- [Why a worker's ticks started late](worker-stalls.md)
 - [Which side of a link is slow](peer-delay.md)
+- [Replacing a throttled primary](throttled-primary.md)
 - [The cost of a match tick after the new send policy](tick-cost-0.3.md)
+- [Twelve matches per core: the fifth round](tick-cost-density.md)
+- [Huge pages for the heap](huge-pages.md)
 - [AF_XDP for the players' datagrams](af-xdp.md)
 - [Keeping DNS and TLS out of a failover](etcd-connections.md)
 - [The loss of a zone made etcd collapse](zone-loss.md)
@@ -103,5 +113,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Review of the tests that changed for 0.3](test-review-0.3.md)
 - [A game on stock Box2D](box2d-example.md)
 - [A target for production servers](production-target.md)
+- [Test code in a production server](test-only-code.md)
+- [The 0.3 manual on a fresh machine](new-reader-trial-0.3.md)
 - [A client that is one file](self-contained-client.md)
 - [The bounds of version 0.3, and what is left](bounds-0.3.md)

@@ -93,7 +93,7 @@ On a 32-core VM that other work kept busy, with `scenario run` and the default f
 | Case | Result |
 | --- | --- |
 | A standby of a full match is 20 ms slow half of the time | 59.9 snapshots/s and no primary change, in one run |
-| Junk datagrams at either socket | No primary change (`JunkDatagramsTest`, whose failure timeout is 1 s) |
+| Junk datagrams at either socket | No takeover (`JunkDatagramsTest`, whose failure timeout is 1 s). Under ASan, a flooded node was slow enough to hand over. |
 | A `join_storm` of 700 two-player matches on three pinned nodes | **Missed.** About 285 were admitted. Five runs had 18, 3, 18, 1 and 2 primary changes, two had takeovers, and a third started one. In the runs that logged the cause, a match had been silent for over 100 ms while its worker's views were 400 to 700 ms late. |
 
 The handovers in those runs went to a worker that was at the full rate for a moment, or were for a worker below the minimum rate. The runs precede the cooldown of a full worker.
