@@ -52,7 +52,7 @@ except for the at most 1.5% that become overload scenarios.
 
 ## Second review
 
-Another reviewer, who also wrote none of the code, covered the changes from 2ca37d4 to ee166f6 and five earlier ones. No file in `scenarios/` changed.
+Another reviewer, who also wrote none of the code, covered the changes from 2ca37d4 to 0915c14 and five earlier ones. No file in `scenarios/` changed.
 
 | Change | Verdict | Outcome |
 | --- | --- | --- |
@@ -69,6 +69,7 @@ Another reviewer, who also wrote none of the code, covered the changes from 2ca3
 | `CapacityPolicyTest` with the quadratic ramp | As strict. The old input remains with its new rate, and a new row fixes the ramp. | Kept. |
 | `allow_abrupt_exit` | It turns off only the reports of unjoined threads and of calls in a signal handler. A data race still fails the test through the node's log, and ctest gives each test its own process. | Kept. |
 | `EventHistoryTest`, `GameLoadTest`, `DirectorTest` on level loads, `EtcdGatewayTest` | Stricter, or as strict: the match must now play and save where it could stall. | Kept. |
+| `JunkDatagramsTest` requires no `takeover_started` instead of term 1 | Looser by a handover, which is the designed response of a machine that a flood makes slow, as under AddressSanitizer. Stricter in that a failed takeover counts too. No test now bounds the flood that a release build absorbs without a handover. | Kept. |
 | `StandingQueueIsSlownessWithoutAnyProbe…` | Obsolete with its rule. The replacement has the same two outcomes for lost probes. | Kept. |
 
 The changes to replication, the node, the journal, the match and the runtime were read for lost events, repeated inputs, forks, races and misuse of memory. These suspicions were wrong:
