@@ -64,3 +64,38 @@ was 14.8 ms at p99.9 without it, and 10.1 to 17.3 with it. What the players gain
 
 Other suspects were small. Fitting tables, creating a replica and encoding a seed each take about 1 ms at a time, and logs and etcd requests less, so they stayed where they are.
 Promoted matches keep their phase, and two that tick together delay each other by 0.8 ms. A page of the record sweep takes 3 to 7 ms every 6 s.
+## The bounds
+
+Each row is one run of `tickwire scenario run` on an idle VM. The first series had the tracing build, and lacked the last balancing rule and the last three rows
+of the small matches' table. The second series is ee166f6. Bold values miss.
+
+| `overload` | Worst tick, ms | View lag p99, ms (150) | Degraded share (0.5) | Primary changes (0) | Refused joins |
+| --- | --- | --- | --- | --- | --- |
+| First series | 91 | 110 | 0.60 | **1** | 30 |
+| | 20 | 112 | 0.72 | 0 | 30 |
+| | 19 | 122 | 0.94 | 0 | 30 |
+| Second series | 10 | 123 | 0.95 | 0 | 176 |
+| | 11 | 108 | 0.56 | 0 | 30 |
+| | 8 | 123 | 0.95 | 0 | 32 |
+
+| `peak_failover` | Tick start delay p99.9, ms (8) | View lag p99.9, ms (100) | Mean rate (59) | CPU per match tick, us |
+| --- | --- | --- | --- | --- |
+| First series | 7.9 | 99.6 | 59.9 | 1,357 |
+| | **11.8** | **104.2** | **58.0** | 1,557 |
+| | 6.9 | 99.0 | 59.9 | 1,440 |
+| Second series | 3.6 | 98.0 | 60.0 | 1,320 |
+| | 3.3 | 98.7 | 60.0 | 1,315 |
+| | 6.0 | 98.5 | 59.9 | 1,422 |
+
+At ee166f6, `density` had a mean of 52.8 snapshots/s and no refusal. `gray_failures` and `rolling_drain` passed once each at 0c0d63a.
+The curve in `docs/capacity.md` was measured at 130e5ee.
+
+## Left open
+
+- **The burst of 700 small matches still stalls.** At ee166f6 its worst tick was 390 ms late, with 13 client-seconds below 20 snapshots, four refusals above the minimum
+  rate, and one primary change with a gap of 381 ms. The run of 148 ms above was a better case. The refused requests still cost half a core for a second, and are
+  served ahead of ticks. Serving them after ticks was not built, because the backend repeats a request that has waited for 500 ms.
+- `overload` has little margin in its degraded share. A worker that admits in a slow period has room for more than 30 snapshots/s later, and uses it.
+- `peak_failover` fails on a host that is slow enough to saturate ten matches per core, as in the run with 1,557 us.
+- Eight of 100,000 sweep seeds, of which those examined have snapshots of 2 to 4 ms, miss the minimum rate or refuse above it. In two (7062206 and 7015814), a full cluster hands
+  the primaries of one node to a single standby, which passes on only about one a second.
