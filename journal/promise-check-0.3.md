@@ -122,3 +122,80 @@ The first had three possible fixes:
 - It destroyed three disks under a finished match within 4 s, and expected the result. A lost copy takes 8 s to replace.
 - Its overload was too light for a quiet machine, so at 76951a8 no join was refused. It is heavier now, and requires a refusal.
 - It expected replays of logs that the quota or destroyed disks had removed, and filled a disk once, although the node frees space.
+
+## The repeat on the release's last changes
+
+A second reviewer, who had written none of the product or of the check, repeated it after the work on deleted records, loading and
+fetching standbys, throttled primaries, the journal's commit interval and the faster codecs. The machine was the same, and so was the noise.
+
+### What the check lacked
+
+| gap | addition |
+| --- | --- |
+| The game had one integer motion, so the vectorized prediction never ran. | Up to 1,003 bodies with five fractional, accelerated or wrapping motions, values at the limits of 32 bits, references and bytes. Most scenarios have 24. |
+| `restore` verified only the private state. | It also verifies a digest of the `World`. |
+| A 404 for an unacknowledged match, and a gap in a live page of events, passed. | Both are violations. |
+| It excused an only standby's level load, an abort during its fetch, and 85 s without creations after etcd was emptied. | The first two excuses are gone, and the third is 5 s, after the same 12 s wait. |
+| No scenario showed that an event waits for two fsyncs. | With two of three disks frozen, no new event may arrive. With one, they must. Power is also cut while every tick has an event. |
+
+There are now 85 scenarios. The other new ones delete records at the creation, in a handover and at the end; empty etcd under repeated
+creations; fail replicas during a load, a restore or a fetch; limit a primary's or a standby's link to between 30 kbit/s and 55 Mbit/s; and send
+bursts of 60 creation requests.
+
+The check can fail. Besides the 13 corrupted records, it detects a game that applies one input twice, and nodes whose fsync does nothing. At 2ca37d4,
+before these changes, it finds two matches with one id, a stall of 12 s for a level load, and 2.3 s behind a throttled primary.
+
+### Runs
+
+| | 27bee7c, the old scenarios | 21ddf9d | 453299f, the final code |
+| --- | --- | --- | --- |
+| Load average | 20 to 150 | 60 to 160 | 40 to 65 |
+| Scenarios that passed | 51 of 59 | 70 of 84 | 82 of 85 |
+| Faults | 558 | 834 | 863 |
+| Primary changes | 385 | 531 | 486 |
+| Acknowledged inputs and commands | 2,144,857 | 2,647,735 | 2,518,835 |
+| Saved events | 14,051,216 | 16,507,682 | 16,728,704 |
+| Events received by clients | 314,344 | 466,436 | 477,359 |
+| Views | 1,546,826 | 1,843,783 | 2,169,364 |
+| HTTP requests | 56,888 | 80,066 | 83,972 |
+| Lost, repeated or wrong inputs, saved events or views | 0 | 0 | 0 |
+
+The zero excludes one result at 21ddf9d, two of whose disks the scenario had destroyed by mistake. Each failure of the first two runs is explained below,
+or was a late resume, a late replacement, a drain that timed out or a refused join that passed when repeated at a lower load.
+
+Of the final run's three failures, one was the scenario's error: it killed a primary whose only standby was loading, which is a documented wait. The other two are the first miss below.
+The view lag's p99.9 was 99.0 ms with state frames and 94.9 ms with input frames (100.2 and 100.6 at 27bee7c), and 124.6 ms under a cap of 400 kbit/s. The longest
+gap between views was 0.50 s with process faults, 1.04 s with partitions, and 0.82 s behind a throttled link. Overloaded workers sent 19 to 20.5 snapshots/s.
+
+### Faults that the repeat found
+
+| fault | cause | after | commit |
+| --- | --- | --- | --- |
+| A match stood still for as long as its only standby's ingress was throttled, 4 to 5 s in 3 of 3 runs. | A standby reports a lag of 1 s, but the primary stops ticking 0.5 s ahead, so the standby stayed fit. | Gaps of 0.7 to 0.95 s | 21ddf9d |
+| A takeover on saturated cores waited until they had idle time again, over 5 s in 3 of 3 runs. | A checkpoint that needed over 10 ms of CPU time fell to `SCHED_IDLE`. | Gaps of 1.1 to 1.5 s | 82a880e |
+| All clients were disconnected as `too_far_behind`, 27 s after a missing map had returned. | An only standby whose load had failed saved no events, and no other was tried for 30 s. | Events continue. | 152bd38 |
+| An exception in `restore` raised `standby_diverged`. | The failed primary sent an empty checkpoint. | Only the abort | 2b0ba8e |
+| After etcd had lost its data, the abort's reason blamed restarted nodes. | One message served both causes. | It names both. | 64d35ef |
+
+The first fix at first ignored a backlog while the primary measured a local queue. That left two of six limits unfixed, because with one active peer, its queue
+looks local. The evidence now only doubles the wait. The second fault first looked like noise of the loaded machine, and passed when repeated. Pinning each node
+beside a busy process reproduced it. The repository's test covers the priority option, but not that checkpoints use it.
+
+### Misses at 453299f
+
+- **An only standby's takeover sends its spare every event that it has in memory.** A standby applies the primary's hints about the clients' acknowledgements
+  only at its promotion, so until then all events count as unacknowledged, and it keeps those of up to 35 s. After a storm of 150,000 events/s, on links of 100 Mbit/s, the takeover took
+  1.7 s. One client's acknowledgements resumed after 2.04 s, and a second kill within that time aborted the match, whose events were all in the result.
+  A trial build that applies the hints before it captures the checkpoint had gaps of 0.15 to 0.2 s in four runs, instead of 1.8 s.
+- **A primary that loses a part of its incoming datagrams stays.** Behind an ingress limit of 500 kbit/s with a queue of 20 ms, a lossless client got 11 to 15 views/s for the
+  whole fault, in 3 of 3 runs at 0e8a86f and 82a880e. Longer queues and lower limits cause a handover or a takeover. The scenario draws its queue length, and passed in the final run.
+- **Events that the server cannot save for 30 s count against the clients,** which are then disconnected as `too_far_behind`.
+- **`tickwire_unprotected_matches` is 0 while an only standby loads,** although a failover would wait for that load.
+- **A drain of a long match can time out on starved cores.** At load averages above 100, spares were replaced every 6 to 10 s and began their fetch again. The cause was not isolated.
+
+Not checked, besides the first list: delay and random loss between nodes, since this kernel has no netem; more than 63 matches; and a real disk's cache.
+
+### Where the new scenarios were wrong
+
+Two destroyed two disks of one finished match within 3 s. One expected matches to survive etcd's loss of revisions, one took a loading standby for
+a complete one, and one expected a hanging `restore` to abort its match before the documented 60 s.
