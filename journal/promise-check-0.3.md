@@ -186,7 +186,7 @@ beside a busy process reproduced it. The repository's test covers the priority o
 - **An only standby's takeover sends its spare every event that it has in memory.** A standby applies the primary's hints about the clients' acknowledgements
   only at its promotion, so until then all events count as unacknowledged, and it keeps those of up to 35 s. After a storm of 150,000 events/s, on links of 100 Mbit/s, the takeover took
   1.7 s. One client's acknowledgements resumed after 2.04 s, and a second kill within that time aborted the match, whose events were all in the result.
-  A trial build that applies the hints before it captures the checkpoint had gaps of 0.15 to 0.2 s in four runs, instead of 1.8 s.
+  The next change applies the hints before it captures the checkpoint, and had gaps of 0.15 to 0.2 s in four runs, instead of 1.8 s.
 - **A primary that loses a part of its incoming datagrams stays.** Behind an ingress limit of 500 kbit/s with a queue of 20 ms, a lossless client got 11 to 15 views/s for the
   whole fault, in 3 of 3 runs at 0e8a86f and 82a880e. Longer queues and lower limits cause a handover or a takeover. The scenario draws its queue length, and passed in the final run.
 - **Events that the server cannot save for 30 s count against the clients,** which are then disconnected as `too_far_behind`.

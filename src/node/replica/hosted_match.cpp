@@ -227,6 +227,8 @@ void HostedMatch::create_seed(ReplicaId spare_id) {
   if (runner_->get_match().has_failed()) {
     return;  // The match is about to be aborted or handed over.
   }
+  // A candidate's seed would otherwise include every event that it has in memory.
+  runner_->get_sessions().assume_hinted_progress();
   context_.io.record_work(WorkKind::kCheckpoint, 1);
   seed_tasks_[spare_id] = context_.background.submit(
       BackgroundWork::kCheckpoint,

@@ -155,6 +155,12 @@ void MatchSessions::apply_hints(ByteSpan hints) {
   }
 }
 
+void MatchSessions::assume_hinted_progress() {
+  if (const Implementation& self = *implementation_; self.context.term == 0) {
+    apply_session_hints(self.hints, self.table);
+  }
+}
+
 TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
 
 void MatchSessions::handle_timeout(TimePoint now) {

@@ -56,6 +56,8 @@ class MatchSessions {
   void write_hints(Bytes& output) const;
   // Standby: takes hints at any time. Lost, late or invalid hints cost only bytes after a failover.
   void apply_hints(ByteSpan hints);
+  // On a standby, updates the sessions from the newest hints before it becomes the primary.
+  void assume_hinted_progress();
 
   // Usually kNever: the ticks drive all periodic work.
   [[nodiscard]] TimePoint get_next_deadline() const;
