@@ -10,7 +10,7 @@ TESTS=(world_test snapshot_test transport_test client_test journal_test)
 
 sysroot=$PWD/build/arm64-sysroot
 mapfile -t libraries < <(printf '%s\n' "${BUILD_PACKAGES[@]}" | grep -e '-dev$' |
-  grep -v -E 'sdl2|ipsec-mb')
+  grep -v -E 'dpkg|sdl2|ipsec-mb')
 download_arm64_sysroot "$sysroot" libc6-dev "${libraries[@]}"
 PKG_CONFIG_SYSROOT_DIR=$sysroot \
   PKG_CONFIG_LIBDIR=$sysroot/usr/lib/aarch64-linux-gnu/pkgconfig:$sysroot/usr/share/pkgconfig \
