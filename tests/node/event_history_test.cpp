@@ -376,6 +376,21 @@ TEST_F(EventHistoryTest, LaggingClientGetsEveryEventFromAReplacement) {
   EXPECT_EQ(std::ranges::count_if(player.get_events(), is_injected), 10 * kStormEventCount);
 }
 
+// The standby knows the player's acknowledgements only from the primary's hints. All events would
+// take over 2 s on its link.
+TEST_F(EventHistoryTest, TakeoverOfAnOnlyStandbyDoesNotWaitForAcknowledgedEvents) {
+  create_storm_match(/*standby_count=*/1);
+  find_node(match.standbys[0]).set_conditions({.blocks_client_input = true});
+  const SimulatedClient& player = join_match({"m", "alice"});
+  emit_storms();
+  ASSERT_TRUE(cluster->run_until(
+      [&] { return player.get_events().size() >= kStormCount * kStormEventCount; }, 30s));
+  cluster->run_for(500ms);
+  find_node(match.standbys[0]).set_conditions({.blocks_client_input = true, .egress_kbit_s = 5000});
+  find_node(match.primary).kill();
+  EXPECT_TRUE(wait_for_replacement(match.primary, 1s));
+}
+
 TEST_F(EventHistoryTest, JournalAboveItsQuotaDropsOldFramesButNoEvent) {
   journal_options = {.segment_bytes = 64 << 10, .quota_bytes = 1 << 20};
   play_long_match();
