@@ -1,6 +1,6 @@
 # Version 0.3 on real machines
 
-All figures are from real processes on VMs of shared hosts. `docs/scale.md` has the set-ups and the final figures. All runs here took about 400 core-hours.
+All figures are from real processes on VMs of shared hosts. `docs/scale.md` has the set-ups and the final figures. All runs here took about 460 core-hours.
 
 ## Twelve servers with ten full matches each
 
@@ -11,11 +11,15 @@ All figures are from real processes on VMs of shared hosts. `docs/scale.md` has 
 | 2 | both | lost | Six runs. The bots' reports exceeded a transfer limit, and the machines were released before that was noticed. None had a violation; two bot machines had seconds below 20 snapshots. |
 | 3 | 44952ff | 107, 232, 179; 106, 130, 106; 115, 455, 445 | The order was old, new, new, old, old, new. |
 | 3 | 186eb7f | 186, 109, 114; 106, 105, 106; 493, 141, 180 | |
+| 4 | 44952ff | 207, 122, 110; 115, 118, 110; 2,017, 176, 122 | Other VMs, in the same order. Several servers lost up to 2.3 of 8 cores to steal time. |
+| 4 | 0915c14 | 112, 118, 110; 110, 114, 107; 131, 133, 126 | The series in `docs/scale.md`. No violation in 46 million inputs. |
 
 Series 1 found two regressions that no simulation had shown. The new cost model took its first, cold and preempted samples for
 the cost of a seat (fixed in 034081c). And the CPU time led to the [lost GSO](tick-cost-0.3.md).
 
-**The goal of 100 ms is missed, and the median bot machine has not improved.** A fifth fewer packets leave a server, and the median view lag
+**The goal of 100 ms is missed.** On the quieter servers of series 3 the median bot machine did not improve, and on the contended ones of series 4 it
+gained 3 to 5 ms. There, the mean time until a standby has a tick followed each server's steal time, from 1.8 ms with none to 10.6 ms with two cores stolen.
+In series 3, a fifth fewer packets leave a server, and the median view lag
 is 0.5 ms lower. The pooled p99.9 of a run follows how late the bots themselves sent, so it measures their hosts more than either release.
 
 Of the 8 ms above the ideal sender at the median, 3.3 to 3.7 pass on the server, and the largest part of that is simulation and the round trip to
@@ -66,6 +70,7 @@ A first series of seven runs was void, because the machines had rounded the comm
 | First | 400 x 2 | ef1871c | 3,001 / 41,468 / 41,561 | **Failed.** [etcd collapsed](zone-loss.md) when the zone was killed. No input or event was lost. |
 | Second | 400 x 2 | 4bce6c8 | 504 / 767 / 851 | Passed |
 
+The run was not repeated after the claims and the verification per machine were added. `fleet.toml` still passes in the simulator at 9bac086.
 Every machine sent one datagram to every other each 10 s, to keep the idle tunnels open.
 
 ## The larger runs of 0.2.0

@@ -84,3 +84,26 @@ from 6,000,000 did: see [the wrong guesses](fetching-leader.md#wrong-guesses) of
 
 The sweep rarely has a leader that lacks older events. So 600 scenarios were generated with 12,000 events, no resident ones, and up to five kills, pauses, isolations
 and drains in 1.2 s. All passed, and 15 matches were aborted, against 86 before [such a replica could lead](fetching-leader.md).
+
+## The last four sweeps
+
+Each has 100,000 new seeds, and took about a minute on 160 to 200 cores. The generator now also throttles primaries, combines overload with a fault, and deletes
+records of any age and all keys at once, so the counts are not comparable with the nine misses above.
+
+| Commit | First seed | Seeds that fail | With a violation | Outcome |
+| --- | --- | --- | --- | --- |
+| 0960804 | 6,000,000 | 28 | 3 | Two lost events through [a wrong term in a checkpoint](fetching-leader.md#wrong-guesses), and one forked after the deletion of all keys. Fixed. |
+| 9bac086 | 7,000,000 | 41 | 1 | 7026765 forks after the deletion of all keys and further faults. [Open](deleted-records.md#what-remains); it passes on later commits by its timing. |
+| 0915c14 | 8,000,000 | 22 | 0 | Nine have a late resume, eight of them with `slow_network`. |
+| 513ac94 | 9,000,000 | 27 | 0 | The last product code. 575,068 faults and 131,945 primary changes; 73.9 million inputs, 26.9 million events and 65.2 million views checked. |
+
+| Failure at 513ac94 | Seeds |
+| --- | --- |
+| **A late resume**, all but 9077911 with `slow_network` | 9015182, 9019465, 9046965, 9056059, 9067730, 9077911, 9091874 |
+| Seconds below 20 snapshots in an overloaded cluster, with 10 at worst | 9000524, 9001962, 9002779, 9005119, 9017432, 9031613, 9046226, 9071591, 9082363, 9089242, 9093678, 9097863 |
+| Seconds below 20 snapshots otherwise; 9077891 has two with none | 9035577, 9051595, 9064655, 9077891, 9084275, 9089442 |
+| A refusal above 20 snapshots/s | 9080033 |
+| A creation without an outcome by the end of the run, after the deletion of all keys | 9097695 |
+
+These were not analysed one by one. In the three throttled seeds of the second sweep that were (7086787, 7094328, 7027427), only two machines were left. The standby cannot take over
+alone while a dead replica is still listed, and the primary's link carries too little to remove that one or to hand over.

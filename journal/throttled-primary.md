@@ -59,5 +59,5 @@ That set is seeds 5,000,000 to 5,003,999, and its four failures are not analysed
 | An earlier crash or drain has left the candidate no machine for a spare, or none that it knows | A second failure. The sweep leaves out the limit on two machines, on three after a drain or a lasting fault, and with a misdeclared game. |
 | The only standby is leaving, and only a minority of the clients is cut off | Its worker declines the offer. |
 | The only standby is throttled, and the third machine that the primary probes is down | The primary finds itself slow, and hands over to the throttled machine. |
-| Frames of 64 KiB at 128 ticks/s cross a link with 16 ms of jitter | New primaries are replaced while they catch up. Of 12 runs of seed 7059768, 7 fail with 65 primary changes, and 7 with 51 under the old stall rule. Crediting progress twice gave 4 with 55, but more lag behind a limit, and was dropped. |
+| Frames of 64 KiB at 128 ticks/s cross a link with 16 ms of jitter | New primaries are replaced while they catch up. Of 12 runs of seed 7059768, 7 fail with 65 primary changes, and 7 with 51 under the old stall rule. Crediting progress twice gave 4 with 55, but more lag behind a limit, and was dropped. The cause turned out to be [the replay window](large-frames.md#the-replay-window), and is fixed. |
 | Other machines are 20 to 100 ms away, with jitter or about 10% loss | The latency limit is 1.5 times the peers' latency, which a queue of 40 ms hardly exceeds. Some seconds have under 20 snapshots. |
