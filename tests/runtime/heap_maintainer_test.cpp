@@ -57,6 +57,8 @@ TEST_F(HugePageCollapserTest, KeepsTheContentAndFindsARangeAgainOnlyAfterItIsSpl
   EXPECT_EQ(std::ranges::count(range, 7), kHugePageBytes / 2);
   EXPECT_THAT(collapser.find_ranges(0.25), Not(Contains(get_start(0))));
 
+  // Otherwise the kernel's own thread could collapse the range again before it is scanned.
+  madvise(mapping, kMappingBytes, MADV_NOHUGEPAGE);
   madvise(range.data(), kHugePageBytes / 2, MADV_DONTNEED);
   EXPECT_THAT(collapser.find_ranges(0.25), Contains(get_start(0)));
 }
