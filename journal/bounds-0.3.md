@@ -1,51 +1,53 @@
 # The bounds of version 0.3, and what is left
 
-Figures are from real processes unless marked. Most were taken at commits shortly before the last one; each linked entry names its own.
-Twelve scenario files were run again on the final code (below).
+Figures are from real processes unless marked. They were taken at various commits of the release, and each linked entry names its own.
 
-| Bound | Measured | Holds | Entry |
-| --- | --- | --- | --- |
-| Slowest of ten takeovers with TLS, 250 ms | 123 to 181 ms | Yes | [etcd connections](etcd-connections.md) |
-| A throttled machine hands over in 2 s, twenty seeds | All (simulated) | Yes | [Peer delay](peer-delay.md) |
-| The same in random clusters | 10 of 400 seeds miss (simulated) | **No** | [Test review](test-review-0.3.md) |
-| `heavy_peak`, 4,000 us | 3,786 and 3,853 on a quiet host; 4,075 and 4,186 on a contended one | 2 of 4 runs | [State frames](state-frames.md) |
-| Box2D, failover gap p99 over ten kills, 250 ms | 203 to 208 ms | Yes | [Box2D](box2d-example.md) |
-| Box2D, CPU against a standalone node, 1.25 | 1.35 to 1.42 for one match with etcd; 1.18 to 1.25 for four (busy machine) | **No** | [Box2D](box2d-example.md) |
-| 100,000 sweep seeds without a violation | None; nine liveness misses. Of 14,000 further seeds, two had one: one is fixed, and `open-faults/repeated_creation.toml` is open (simulated). | **Not entirely** | [Sweep](sweep-0.3.md) |
-| `peak_failover`, p99.9 view lag of 103 ms, loopback | 98.0, 100.8, 102.4 ms | Yes | [Capacity policy](capacity-policy.md) |
-| `peak_failover` whole, on veth | 0 of 3 runs with sockets, 2 of 3 with AF_XDP | **No** | [AF_XDP](af-xdp.md) |
-| `peak_failover`, tick start delay p99.9, 8 ms | 10.5 to 23.3 ms | **No** | [Capacity policy](capacity-policy.md) |
-| `overload`, three runs of three | Three of three in one series, then a failure on the last commit (below) | **No** | [Capacity policy](capacity-policy.md) |
-| `density`: no refusal and 45 snapshots/s | None; 53.2 (one run, before the quadratic ramp) | Yes | [Capacity policy](capacity-policy.md) |
-| `density`, 1,000 us | 1,374 with sockets, 1,278 with AF_XDP, on veth | **No** | [Tick cost](tick-cost-0.3.md) |
-| A tick at 20 snapshots/s costs 65% of one at 60 | 60% | Yes | [Capacity policy](capacity-policy.md) |
-| `near_capacity` and `byte_cap`, three seeds | Pass | Yes | [Send policy](send-policy.md) |
-| `peak` at MTU 1,500, 85 datagrams/s | 83.8 to 84.6 | Yes | [Send policy](send-policy.md) |
-| `peak`, goal of 600 kbit/s | 652 (simulated) | **No** | [Send policy](send-policy.md) |
-| `lte`, goal of 100 ms above the ideal sender at p99 | 96 to 136 ms (simulated) | **No** | [Send policy](send-policy.md) |
-| `stale_baselines` halves its excess | 74 to 34 ms (simulated) | Yes | [Send policy](send-policy.md) |
-| A shrinking path costs a few snapshots | One round trip: 4 at 40 ms, 13 at 200 ms (simulated) | Partly | [Path MTU](path-mtu.md) |
-| AF_XDP saves 15% | 15.7% at the median, within noise of the rule | Narrowly | [AF_XDP](af-xdp.md) |
-| Real machines, p99.9 view lag of 100 ms | 105 to 106 ms on the median bot machine | **No** | [Real machines](real-machines-0.3.md) |
-| 400 servers, every client resumes in 2 s | 977 ms at most | Yes | [Real machines](real-machines-0.3.md) |
-| The client library, 3 MB | 1.1 to 2.4 MB | Yes | [Client](self-contained-client.md) |
+## Missed
 
-## On the last commit
+| Bound | Measured | Entry |
+| --- | --- | --- |
+| Play resumes within 2 s, on every seed | 7 of 100,000 seeds resume late, six of them with a slow or throttled machine; 20 more miss the minimum rate or another liveness check (simulated) | [Sweep](sweep-0.3.md#the-last-four-sweeps) |
+| A throttled machine hands over in 2 s, in random clusters | 4 of 1,733 seeds with a forced limit fail (simulated) | [Throttled primary](throttled-primary.md) |
+| A burst of 700 small matches causes no takeover | A tick 390 ms late and one primary change, in one run on an idle VM | [Late ticks](worker-stalls.md) |
+| Half of the capacity constants | 49 of 66 remain, or 92 of 106 by a wider count | [Ablations](capacity-ablations.md) |
+| Box2D, CPU against a standalone node, 1.25 (goal 1.1) | 1.28, 1.28, 1.24 for one match with etcd; 1.15 for four | [Replication cost](replication-cost.md) |
+| `density`, 1,000 us | 1,322 to 1,351 unchanged; 1,225 to 1,332 with AF_XDP on veth | [Tick cost](tick-cost-density.md) |
+| `peak_failover` whole, on veth | 0 of 3 runs with sockets, 2 of 3 with AF_XDP | [Tick cost](tick-cost-density.md) |
+| Real machines, p99.9 view lag of 100 ms | 110 to 118 ms pooled, 107 to 114 on the median bot machine | [Real machines](real-machines-0.3.md) |
+| `peak`, goal of 600 kbit/s | 652 (simulated) | [Send policy](send-policy.md) |
+| `lte`, goal of 100 ms above the ideal sender at p99 | 96 to 136 ms (simulated) | [Send policy](send-policy.md) |
+| A shrinking path costs a few snapshots | One round trip: 4 at 40 ms, 13 at 200 ms (simulated) | [Path MTU](path-mtu.md) |
 
-One run of each with `tickwire scenario run`, at d0c8b30 on an otherwise idle 32-core VM. The link scenarios ran three at a time. None had a violation.
+## Held
 
-| Scenario | Outcome |
-| --- | --- |
-| `near_capacity`, `byte_cap`, `peak`, `on_screen`, `full_world`, `hard_motion`, `stale_baselines`, `event_storm`, `lte` | Pass. `peak` has a p99.9 view lag of 98.6 ms, at 654 kbit/s. |
-| `heavy_peak` | **Fails:** 4,159 us against 4,000, at 60 snapshots/s. |
-| `peak_failover` | **Fails:** 100.9 ms against 100, at 59.4 snapshots/s. The tick start delay is 17 ms at p99.9. |
-| `overload` | **Fails:** ticks started up to 0.4 s late, 1,020 client seconds had fewer than 20 snapshots, and p99 view lag was 347 ms against 150. So its three passes on another VM did not show that the stalls are gone. Their cause is unknown. |
+| Bound | Measured | Entry |
+| --- | --- | --- |
+| 100,000 new sweep seeds without a violation | None in the last two sweeps (simulated). An earlier one had a fork after the deletion of all etcd keys and further faults, which is still possible. | [Sweep](sweep-0.3.md#the-last-four-sweeps) |
+| `heavy_peak`, 4,000 us | 3,498, 3,485, 3,512; 4,020 once on a contended host | [Replication cost](replication-cost.md) |
+| `peak_failover` whole, on loopback | 3 of 3: 98.0, 98.7, 98.5 ms. It fails on a host too slow for ten matches per core. | [Late ticks](worker-stalls.md) |
+| Its tick start delay at p99.9, 8 ms | 3.6, 3.3, 6.0 ms | [Late ticks](worker-stalls.md) |
+| `overload`, three runs of three | 3 of 3; the worst tick was 11 ms late | [Late ticks](worker-stalls.md) |
+| `density`: no refusal and 45 snapshots/s | None; 52.5 to 54.8 | [Tick cost](tick-cost-density.md) |
+| Slowest of ten takeovers with TLS, 250 ms | 123 to 181 ms | [etcd connections](etcd-connections.md) |
+| A throttled machine hands over in 2 s, twenty seeds | All (simulated) | [Peer delay](peer-delay.md) |
+| Box2D, failover gap p99 over ten kills, 250 ms | 203 to 208 ms | [Box2D](box2d-example.md) |
+| A tick at 20 snapshots/s costs 65% of one at 60 | 60% | [Capacity policy](capacity-policy.md) |
+| `near_capacity` and `byte_cap`, three seeds | Pass | [Send policy](send-policy.md) |
+| `peak` at MTU 1,500, 85 datagrams/s | 83.8 to 84.6 | [Send policy](send-policy.md) |
+| `stale_baselines` halves its excess | 74 to 34 ms (simulated) | [Send policy](send-policy.md) |
+| AF_XDP saves 15% | 15.7% at the median, within noise of the rule | [AF_XDP](af-xdp.md) |
+| 400 servers, every client resumes in 2 s | 977 ms at most | [Real machines](real-machines-0.3.md) |
+| The client library, 3 MB | 1.1 to 2.4 MB | [Client](self-contained-client.md) |
 
-The [test review](test-review-0.3.md#open-faults) lists the open faults, with a scenario for each.
+The [test review](test-review-0.3.md#open-faults) lists the open faults, with scenarios.
 
-## Not done
+## Compatibility
 
-- This version has not been timed against `v0.1.0`, and three tables of `docs/capacity.md` are still those of 0.2.0.
-- The reference pages have not been rewritten for a newcomer, and there is no glossary.
-- The README's commands have not been run in a minimal Debian root since the new build dependencies.
-- The independent check of the promises ran before the last few fixes.
+The hockey server and its C++, C and C# clients, as 44952ff has them, build unchanged against an installation of cbca8e9. They play `failover.toml`, and
+one match together through a kill of its primary. `tests/end_to_end/upgrade_test.cpp` opens a cluster that 44952ff stored.
+
+## A minimal Debian 12 root
+
+In a `debootstrap --variant=minbase` root with `git` and `sudo`, `scripts/demo.sh` and `scripts/test.sh release` passed as an ordinary user at 2ca37d4, which skips
+the 14 tests that need network namespaces. The whole `scripts/test.sh`, as root, then found two faults. `dpkg-dev`, a new build package, had put ARM64 programs
+into the cross-compiler's sysroot. And a test of huge pages failed once under ASan, probably because the kernel collapsed its range again; 300 repeats did not reproduce that.

@@ -64,3 +64,6 @@ three cores at the same time, five of them gained 46 us. Memory rises by 0.3 MiB
 - AF_XDP pins its frames, so they are advised before they are registered.
 
 `MADV_COLLAPSE` needs Linux 6.1, and ignores the setting `never`. On an older kernel the call fails, and nothing else changes.
+
+Nine minutes of `soak_bench` at d9cd807, with 4,372 matches, kept the three nodes that never restart between 34 and 38 MiB, without a trend. The hour-long run
+in `docs/scale.md` predates huge pages, and had 31 MiB.

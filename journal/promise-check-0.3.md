@@ -199,3 +199,9 @@ Not checked, besides the first list: delay and random loss between nodes, since 
 
 Two destroyed two disks of one finished match within 3 s. One expected matches to survive etcd's loss of revisions, one took a loading standby for
 a complete one, and one expected a hanging `restore` to abort its match before the documented 60 s.
+
+## The last commit
+
+The same 85 scenarios ran once more at d9cd807, twelve at a time beside clang-tidy, at load averages of 43 to 53. No input, saved event or view was lost, repeated
+or wrong, in 876 faults, 2.5 million inputs, 16.9 million saved events and 2.2 million views. The two failures of the only standby's takeover were gone. Three other
+scenarios missed a timing check: a view lag of 107 ms at p99.9, 18.5 snapshots/s under overload, and a primary change of another match during slow loads.
