@@ -41,6 +41,20 @@ Figures are from real processes unless marked. They were taken at various commit
 
 The [test review](test-review-0.3.md#open-faults) lists the open faults, with scenarios.
 
+## Every scenario file, on the last code
+
+All twenty ran unchanged at d9cd807 on a 32-core VM: `power_loss` in the simulator, and the others on real processes. The sixteen small ones ran three at a time.
+None had a violation. Fifteen passed. The bots reported a lack of CPU time in three of the first four runs below, and the host took up to 20 CPU seconds per run just afterwards. So
+those four were repeated alone, with the steal time measured.
+
+| Scenario | First run | Alone |
+| --- | --- | --- |
+| `rolling_drain` | **Fails:** failover gap p99 of 97 ms (60) | Passes twice: 28.7 and 28.3 ms. The code before the last changes had 28.3 in between. |
+| `peak` | **Fails:** view lag p99.9 of 100.3 ms (100), event lag p99 of 71.3 (68) and p99.9 of 100.6 (100) | Passes twice: 96.7 and 96.9 ms, with events at 66.6 and 65.5. The earlier code had 98.7 and 65.8. |
+| `peak_failover` | **Fails:** 106.6 ms (100), at 57.9 snapshots/s (59) | Passes once, with 0.13 s stolen: 98.5 ms at 59.9 |
+| `heavy_peak` | **Fails:** 4,161 us (4,000) | Passes once, with 0.05 s stolen: 3,340 us |
+| `density` | **Fails:** 1,367 us (1,000), a median of 51 snapshots/s (59), 117.9 ms (100) | Not repeated |
+
 ## Compatibility
 
 The hockey server and its C++, C and C# clients, as 44952ff has them, build unchanged against an installation of cbca8e9. They play `failover.toml`, and
@@ -51,3 +65,4 @@ one match together through a kill of its primary. `tests/end_to_end/upgrade_test
 In a `debootstrap --variant=minbase` root with `git` and `sudo`, `scripts/demo.sh` and `scripts/test.sh release` passed as an ordinary user at 2ca37d4, which skips
 the 14 tests that need network namespaces. The whole `scripts/test.sh`, as root, then found two faults. `dpkg-dev`, a new build package, had put ARM64 programs
 into the cross-compiler's sysroot. And a test of huge pages failed once under ASan, probably because the kernel collapsed its range again; 300 repeats did not reproduce that.
+With both fixed, the whole script passed there at d9cd807, in 1,013 s with a warm compiler cache.
