@@ -201,8 +201,9 @@ TEST_F(EventHistoryTest, MatchPlaysAndSavesWhileItsOnlyStandbyFetches) {
     const ReplicaEndpoint lost = kills_primary ? match.primary : match.standbys[0];
     find_node(lost).kill();
     ASSERT_TRUE(wait_for_replacement(lost, 1500ms));
-    cluster->run_for(700ms);
+    cluster->run_for(200ms);
     EXPECT_GT(get_progress().replicated_tick, failure_tick + 30);
+    cluster->run_for(500ms);
     EXPECT_GT(get_progress().saved_tick, failure_tick + 30);
     EXPECT_EQ(count_events(NodeEventKind::kStandbySetComplete), 0);
     events.clear();
