@@ -214,6 +214,21 @@ TEST_F(EventHistoryTest, MatchPlaysAndSavesWhileItsOnlyStandbyFetches) {
 }
 
 // The disk of the other original replica is destroyed while the new standby is still fetching.
+TEST_F(EventHistoryTest, NoEventIsSavedWhileTheDiskOfAFetchingOnlyStandbyStalls) {
+  play_long_match(/*standby_count=*/1);
+  throttle_nodes();
+  find_node(match.standbys[0]).kill();
+  ASSERT_TRUE(wait_for_replacement(match.standbys[0], 1500ms));
+  find_node(read_record().standbys[0]).set_conditions({.fsync_delay = 10s});
+  const auto get_progress = [&] { return *call<MatchStatus>(GetMatchRequest{"m"}).progress; };
+  // A tick without events needs no fsync.
+  const Tick event_tick =
+      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1)}).tick;
+  cluster->run_for(800ms);
+  EXPECT_GT(get_progress().replicated_tick, event_tick + 30);
+  EXPECT_LT(get_progress().saved_tick, event_tick);
+}
+
 TEST_F(EventHistoryTest, ReplacedReplicaKeepsItsEventsUntilItsReplacementHasThem) {
   for (const int variant : {0, 1, 2, 3}) {
     SCOPED_TRACE(variant);

@@ -86,6 +86,14 @@ class GameLoadTest : public ClusterTest {
     return longest_gap;
   }
 
+  // Runs for one second, and returns by how many ticks the last player's view has advanced.
+  Tick measure_view_tick_rate() {
+    const Client& client = players.back().get_client();
+    const Tick start_tick = client.get_view().get_tick();
+    cluster->run_for(1s);
+    return client.get_view().get_tick() - start_tick;
+  }
+
   std::optional<bool> is_deterministic;
   bool adds_capacity = false;
   int load_count = 0;
@@ -231,6 +239,7 @@ TEST_F(GameLoadTest, MatchPlaysAndSavesWhileItsOnlyStandbyLoads) {
     EXPECT_GT(status.progress->saved_tick + 60, status.progress->replicated_tick);
 
     EXPECT_LT(measure_longest_view_gap(2s), 100ms);
+    EXPECT_GT(measure_view_tick_rate(), 50U);
     EXPECT_EQ(count_events(NodeEventKind::kStandbySeeded), 2);
     cluster->find_node(status.summary.primary.worker.node).kill();
     EXPECT_LT(measure_longest_view_gap(2s), 250ms);
@@ -246,6 +255,7 @@ TEST_F(GameLoadTest, StandbyThatLosesItsPrimaryDuringItsLoadTakesOverAfterwards)
   cluster->run_for(kLoadTime + 3s);
   EXPECT_LT(measure_longest_view_gap(1s), 100ms)
       << to_string(players.back().get_client().get_disconnect_reason());
+  EXPECT_GT(measure_view_tick_rate(), 50U);
 }
 
 TEST_F(GameLoadTest, MatchEndsWhileItsOnlyStandbyLoads) {
