@@ -221,7 +221,6 @@ TEST_F(EventHistoryTest, NoEventIsSavedWhileTheDiskOfAFetchingOnlyStandbyStalls)
   ASSERT_TRUE(wait_for_replacement(match.standbys[0], 1500ms));
   find_node(read_record().standbys[0]).set_conditions({.fsync_delay = 10s});
   const auto get_progress = [&] { return *call<MatchStatus>(GetMatchRequest{"m"}).progress; };
-  // A tick without events needs no fsync.
   const Tick event_tick =
       call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1)}).tick;
   cluster->run_for(800ms);
