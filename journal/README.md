@@ -117,3 +117,6 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The 0.3 manual on a fresh machine](new-reader-trial-0.3.md)
 - [A client that is one file](self-contained-client.md)
 - [The bounds of version 0.3, and what is left](bounds-0.3.md)
+
+## Bugs
+
