@@ -16,7 +16,10 @@ struct NodeConditions {
   bool blocks_client_output = false;
   // The node reaches only other partitioned nodes. Only the simulator reads this.
   bool is_partitioned = false;
-  bool is_disk_full = false;     // Journal writes fail with ENOSPC.
+  // The same, but the node still reaches the store. Only the simulator reads this.
+  bool is_partitioned_from_peers = false;
+  bool blocks_store = false;  // Its requests to the store are lost. Only the simulator reads this.
+  bool is_disk_full = false;  // Journal writes fail with ENOSPC.
   bool fails_game_load = false;  // Only a simulated node reads it: create_match returns an error.
   Duration fsync_delay{};        // Added to each fsync of the journal.
   Duration extra_tick_cost{};    // CPU time added to each match tick of each replica.

@@ -101,7 +101,7 @@ void SimulatedNode::set_conditions(const NodeConditions& conditions) {
   for (int index = 0; index < environment_.options.cluster.threads_per_node; ++index) {
     environment_.network.set_partitioned(
         Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstPeerPort + index),
-        conditions.is_partitioned);
+        conditions.is_partitioned || conditions.is_partitioned_from_peers);
   }
   for (const auto& worker : workers_) {
     worker->resume();

@@ -237,7 +237,7 @@ void SimulatedWorker::submit_store_attempt(std::uint64_t attempt_id, StoreAttemp
     queue.post(timeout_time, [respond] { respond({}); });
   };
   if (process_.conditions.blocks_cluster_output || process_.conditions.is_partitioned ||
-      has_crashed()) {
+      process_.conditions.blocks_store || has_crashed()) {
     apply_effect(respond_with_timeout);
     return;
   }
