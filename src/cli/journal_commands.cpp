@@ -106,7 +106,7 @@ void print_export(const MatchExport& output, const Schema* schema,
   for (EventSequence sequence = summary.first_event; sequence <= last_event; ++sequence) {
     const EventView view = output.events.get_event(sequence);
     const ReplayEvent event{view.to_event(), view.audience};
-    const bool is_confirmed = view.tick <= summary.saved_tick;
+    const bool is_confirmed = sequence <= output.events.count_saved_events(summary.saved_tick);
     if (prints_json) {
       Json json = format_event_json(schema, event);
       json["is_confirmed"] = is_confirmed;
@@ -121,7 +121,7 @@ void print_export(const MatchExport& output, const Schema* schema,
   }
   fmt::print("match {}: {} events, {} of them unconfirmed; last tick {}, saved tick {}; {}\n",
              summary.match_id, last_event + 1 - summary.first_event,
-             last_event - output.events.count_events_through(summary.saved_tick),
+             last_event - output.events.count_saved_events(summary.saved_tick),
              summary.position.tick, summary.saved_tick,
              summary.is_over ? fmt::format("result {:?}", summary.result) : "no result");
 }

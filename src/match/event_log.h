@@ -35,6 +35,11 @@ class EventLog {
   // Returns the sequence number of the last event with a tick of at most `tick`. Dropped events are
   // counted regardless of their tick.
   [[nodiscard]] EventSequence count_events_through(Tick tick) const;
+  // As `count_events_through`, but a `saved_tick` of 0 means that nothing is saved: the events of
+  // Game::start, which have tick 0, are saved with tick 1.
+  [[nodiscard]] EventSequence count_saved_events(Tick saved_tick) const {
+    return saved_tick == 0 ? first_sequence_ - 1 : count_events_through(saved_tick);
+  }
   // Returns an upper bound for the last dropped event in `viewer`'s audience.
   [[nodiscard]] EventSequence get_last_dropped_sequence(PlayerIndex viewer) const;
   // The memory that the appended events take, or took before they were dropped.

@@ -28,8 +28,9 @@ Follower::Follower(ReplicaState& state, ReplicaEndpoint endpoint)
 void Follower::send_seed(Bytes seed) { seed_sender_.emplace(std::move(seed), seed_position_); }
 
 void Follower::update_seeding(TimePoint now) {
+  // A diverged replica has no valid state, and its log may have dropped `simulated_tick`.
   if ((phase_ == Phase::kAwaitingSeed || (skips_game_load_ && is_loading_game())) &&
-      state_->has_loaded_game) {
+      state_->has_loaded_game && !state_->is_diverged) {
     phase_ = Phase::kSeeding;
     seed_position_ = state_->log.get_position(state_->simulated_tick);
     progress_.held_tick = seed_position_.tick;  // Keeps the later frames in the log.

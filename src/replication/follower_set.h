@@ -10,6 +10,11 @@
 
 namespace tickwire::replication {
 
+[[nodiscard]] inline bool is_on_same_machine(const ReplicaEndpoint& first,
+                                             const ReplicaEndpoint& second) {
+  return first.worker.machine == second.worker.machine;
+}
+
 class FollowerSet {
  public:
   // `listener` runs after the host has answered a search. `state` must outlive the set.

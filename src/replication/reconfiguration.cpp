@@ -14,10 +14,6 @@ constexpr double kMinStaggeredRepairLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
 constexpr double kMinSlowRepairLoad = 0.6;
 
-bool is_on_same_machine(const ReplicaEndpoint& first, const ReplicaEndpoint& second) {
-  return first.worker.machine == second.worker.machine;
-}
-
 }  // namespace
 
 std::span<const ReplicaEndpoint> Reconfiguration::get_next_standbys() const {

@@ -41,7 +41,7 @@ void ReplicaState::send(const ReplicaEndpoint& destination, const MessageBody& b
                         Revision known_revision) {
   ReplicaMessage message{.sender = get_id(), .revision = revision, .body = body};
   if (known_revision < revision) {
-    message.config = config;
+    message.config = committed_config.value_or(config);
   }
   encode_message(message, message_buffer_);
   host.send_message(destination, message_buffer_);

@@ -57,6 +57,8 @@ class ReplicaState {
 
   MatchConfig config;
   Revision revision = 0;
+  // The value at `revision`, if this replica has finished without a record and has edited `config`.
+  std::optional<MatchConfig> committed_config;
   Term sealed_term = 0;
   // Of a takeover that may have committed before the record was deleted. It is never adopted.
   std::optional<std::uint64_t> withdrawn_attempt_id;

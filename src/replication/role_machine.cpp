@@ -322,7 +322,8 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
 
   // An abort that was written after the record's loss may omit current members, so this replica
   // keeps its copy even if `config` does not list it.
-  const bool keeps_copy = is_of_lost_record(config) && previous.term != 0;
+  const bool keeps_copy =
+      config.phase == MatchPhase::kAborted && is_of_lost_record(config) && previous.term != 0;
   if (!config.has_member(state_.get_id()) && !may_be_listed_later() && !keeps_copy) {
     discard(
         get_role() == ReplicaRole::kCreating
@@ -416,6 +417,7 @@ void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
   role_.emplace<Finished>();
   const bool has_ended = state_.config.phase == MatchPhase::kEnded;
   if (has_ended) {
+    // This replica is a member, or its last frame is saved, so its log has no tick of a fork.
     state_.replicated_tick = state_.saved_tick = state_.log.get_last_tick();
   }
   if (is_own_proposal) {
@@ -427,6 +429,7 @@ void RoleMachine::finish(bool is_own_proposal, TimePoint now) {
 
 void RoleMachine::finish_without_record(std::string reason, TimePoint now) {
   MatchConfig& config = state_.config;
+  state_.committed_config = config;
   config.phase = is_end_saved(state_) ? MatchPhase::kEnded : MatchPhase::kAborted;
   config.end_reason = std::move(reason);
   config.end_time = state_.host.get_wall_time();

@@ -246,7 +246,13 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
     spare_deadline_ = now + kSpareTimeout;
     spares_.exclude_worker(state_.config.primary.worker.id, now);
   }
-  spares_.remove_spares([](const Follower& spare) { return !spare.is_fit(); }, now);
+  // A spare that was placed while the peer was dropped can be on the peer's machine.
+  spares_.remove_spares(
+      [&](const Follower& spare) {
+        return !spare.is_fit() ||
+               (peer_ && is_on_same_machine(peer_->endpoint, spare.get_endpoint()));
+      },
+      now);
   if (spares_.size() == 0) {
     spares_.search_spare(peer_ ? &peer_->endpoint : nullptr, now);
     return nullptr;

@@ -13,11 +13,12 @@ constexpr Duration kMaxRetainedTime = 30s;
 // Large frames are retained for this long, also beyond kMaxRetainedBytes.
 constexpr Duration kMinRetainedTime = 2s;
 
-Tick get_highest_acknowledged_tick(const FollowerSet& followers,
+Tick get_highest_acknowledged_tick(const ReplicaState& state, const FollowerSet& followers,
                                    std::span<const ReplicaEndpoint> standbys) {
   Tick tick = 0;
   for (const ReplicaEndpoint& standby : standbys) {
-    if (const Follower* follower = followers.find(standby.id)) {
+    if (const Follower* follower = followers.find(standby.id);
+        follower != nullptr && !is_on_same_machine(standby, state.options.endpoint)) {
       tick = std::max(tick, follower->get_progress().acknowledged_tick);
     }
   }
@@ -44,17 +45,22 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
 
 }  // namespace
 
-// Members are on distinct machines, so the second highest durable tick is on two machines.
 Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers,
                             EventSequence first_event) {
   Tick highest_tick = state.first_event <= first_event ? state.durable_tick : 0;
-  Tick second_highest_tick = 0;
+  const ReplicaEndpoint* highest_member = &state.options.endpoint;
+  Tick second_highest_tick = 0;  // On another machine than `highest_member`.
   for (const Follower& follower : followers) {
     if (followers.is_listed(follower) &&
         follower.get_progress().health.first_event <= first_event) {
       const Tick tick = follower.get_progress().durable_tick;
-      second_highest_tick = std::max(second_highest_tick, std::min(highest_tick, tick));
-      highest_tick = std::max(highest_tick, tick);
+      if (!is_on_same_machine(follower.get_endpoint(), *highest_member)) {
+        second_highest_tick = std::max(second_highest_tick, std::min(highest_tick, tick));
+      }
+      if (tick > highest_tick) {
+        highest_tick = tick;
+        highest_member = &follower.get_endpoint();
+      }
     }
   }
   return second_highest_tick;
@@ -65,12 +71,12 @@ void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
   Tick replicated_tick = state.log.get_last_tick();
   Tick durable_tick = state.durable_tick;
   if (state.config.standby_count > 0) {
-    replicated_tick = get_highest_acknowledged_tick(followers, state.config.standbys);
+    replicated_tick = get_highest_acknowledged_tick(state, followers, state.config.standbys);
     durable_tick = get_twice_durable_tick(state, followers);
   }
   if (!next_standbys.empty()) {
     replicated_tick =
-        std::min(replicated_tick, get_highest_acknowledged_tick(followers, next_standbys));
+        std::min(replicated_tick, get_highest_acknowledged_tick(state, followers, next_standbys));
   }
   state.advance_replicated_tick(replicated_tick, now);
   state.saved_tick = std::max(state.saved_tick, std::min(state.replicated_tick, durable_tick));

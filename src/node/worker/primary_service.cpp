@@ -82,7 +82,7 @@ ControlResponse issue_token(const IssueTokenRequest& request, const MatchConfig&
 void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick saved_tick,
                  const Callback<ServeRequest::Response>& respond) {
   const EventSequence saved_end =
-      runner.get_match().get_event_log().count_events_through(saved_tick) + 1;
+      runner.get_match().get_event_log().count_saved_events(saved_tick) + 1;
   const EventSequence first = std::min(request.first_sequence, saved_end);
   runner.get_events().read_events(first, std::min(saved_end, first + request.limit),
                                   EventPageBuilder::kMaxPageBytes,

@@ -1,0 +1,131 @@
+// Output is released only from the match's own history, and only if two machines have it.
+#include "replication/replica_fixture.h"
+#include "replication/watermarks.h"
+
+namespace tickwire::test {
+namespace {
+
+using enum ReplicaEventKind;
+using namespace replication;
+
+// Bypasses the cluster, which would destroy `receiver` as soon as it has finished.
+void deliver_message(ReplicaCluster::Host& receiver, const WorkerEndpoint& sender,
+                     const ReplicaMessage& message) {
+  Bytes bytes;
+  encode_message(message, bytes);
+  ASSERT_TRUE(receiver.replica.handle_message(sender, bytes, receiver.cluster.now));
+}
+
+class DeposedPrimaryTest : public testing::Test {
+ protected:
+  // Machine 0 keeps ticks that no other replica has. Its successor saves the last frame, and cannot
+  // record the end.
+  void SetUp() override {
+    match.isolate_machine(0, true);
+    ASSERT_TRUE(match.wait_for_event(kPrimaryChanged));
+    ASSERT_TRUE(match.run_until([&] { return match.config.standbys.size() == 2; }, 1s));
+    match.run_for(50ms);
+    match.is_store_up = false;
+    match.final_tick = match.released.size() + 5;
+    ASSERT_TRUE(match.run_until([&] { return match.saved_tick == match.final_tick; }, 1s));
+    ASSERT_GT(deposed.replica.get_last_tick(), deposed.replica.get_replicated_tick());
+  }
+
+  RunningMatch match;
+  ReplicaCluster::Host& deposed = match.get_primary();
+};
+
+TEST_F(DeposedPrimaryTest, GetsOnlyTheCommittedRecordFromAReplicaThatHasFinishedWithoutOne) {
+  ReplicaCluster::Host& successor = match.get_primary();
+  const Revision revision = successor.replica.get_revision();
+  MatchConfig restored = match.config;
+  restored.phase = MatchPhase::kAborted;
+  restored.end_reason = kRestoredEndReason;
+  deliver_message(
+      successor, deposed.endpoint.worker,
+      {.sender = 1, .revision = revision + 1, .config = restored, .body = ConfigNotice{}});
+  ASSERT_EQ(successor.replica.get_config().phase, MatchPhase::kEnded);
+
+  std::optional<MatchConfig> sent_config;
+  match.isolate_machine(0, false);
+  match.message_hook = [&](const auto& /*sender*/, const auto& /*destination*/, Bytes& bytes) {
+    ReplicaMessage message;
+    EXPECT_TRUE(decode_message(bytes, message));
+    sent_config = message.config;
+    return false;
+  };
+  deliver_message(successor, deposed.endpoint.worker,
+                  {.sender = deposed.endpoint.id,
+                   .revision = deposed.replica.get_revision(),
+                   .body = StreamMessage{.term = 1}});
+  EXPECT_EQ(sent_config, match.config);
+}
+
+TEST_F(DeposedPrimaryTest, ReleasesNothingForAnEndedRecordThatDoesNotListIt) {
+  const Tick replicated_tick = deposed.replica.get_replicated_tick();
+  MatchConfig ended = match.config;
+  ended.phase = MatchPhase::kEnded;
+  ended.end_reason = kLostRecordEndReason;
+  deliver_message(deposed, match.config.primary.worker,
+                  {.sender = match.config.primary.id,
+                   .revision = match.get_primary().replica.get_revision(),
+                   .config = ended,
+                   .body = ConfigNotice{}});
+  EXPECT_EQ(deposed.replica.get_role(), ReplicaRole::kDiscarded);
+  EXPECT_EQ(deposed.replica.get_replicated_tick(), replicated_tick);
+  EXPECT_LE(deposed.replica.get_saved_tick(), replicated_tick);
+}
+
+TEST(SharedMachineTest, TakeoverDoesNotListASpareBesideAStandbyThatReturns) {
+  RunningMatch match({.machine_count = 4});
+  const int candidate_machine = match.get_standby_machine(0);
+  const int peer_machine = match.get_standby_machine(1);
+  const int free_machine = 1 + 2 + 3 - candidate_machine - peer_machine;
+  match.machines[free_machine].worker.machine = match.machines[peer_machine].worker.machine;
+  match.isolate_machine(peer_machine, true);
+  match.machines[peer_machine].can_reach_store = false;
+  match.run_for(40ms);
+  match.crash_machine(0);
+  const auto has_spare = [&] {
+    return std::ranges::any_of(
+        match.hosts, [&](const auto& entry) { return entry.second->machine == free_machine; });
+  };
+  ASSERT_TRUE(match.run_until(has_spare, 1s));
+  match.pause_machine(free_machine, 30ms);
+  match.isolate_machine(peer_machine, false);
+
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged, 2s)) << match.describe_state();
+  ASSERT_EQ(match.config.standbys.size(), 1U);
+  EXPECT_EQ(match.get_standby_machine(0), peer_machine);
+}
+
+// Returns the replicated and the saved tick of a primary on the machine "a" that has one frame and
+// has not fsynced it. Standbys on `standby_machines` have fsynced it.
+std::pair<Tick, Tick> compute_watermarks(const std::vector<std::string>& standby_machines) {
+  ReplicaCluster cluster({});
+  ReplicaCluster::Host host(cluster, 0);
+  ReplicaState state({.match_id = "m", .endpoint = {1, {.machine = "a"}}}, host, host, {},
+                     cluster.now);
+  state.config = {.standby_count = 2, .term = 1, .primary = state.options.endpoint};
+  for (const std::string& machine : standby_machines) {
+    state.config.standbys.push_back({2 + state.config.standbys.size(), {.machine = machine}});
+  }
+  state.log.append_frame({}, {.has_events = true});
+  FollowerSet followers(state, {});
+  followers.apply_config(cluster.now);
+  for (Follower& follower : followers) {
+    follower.handle_ack({.term = 1, .last_tick = 1, .durable_tick = 1}, 0, cluster.now);
+  }
+  advance_watermarks(state, followers, {}, cluster.now);
+  return {state.replicated_tick, state.saved_tick};
+}
+
+TEST(SharedMachineTest, WatermarksCountMachines) {
+  using Ticks = std::pair<Tick, Tick>;
+  EXPECT_EQ(compute_watermarks({"b", "c"}), Ticks(1, 1));
+  EXPECT_EQ(compute_watermarks({"b", "b"}), Ticks(1, 0));
+  EXPECT_EQ(compute_watermarks({"a"}), Ticks(0, 0));
+}
+
+}  // namespace
+}  // namespace tickwire::test
