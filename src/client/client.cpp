@@ -152,8 +152,8 @@ class Client::Implementation {
   }
 
   [[nodiscard]] bool is_event_due(const Event& event) const {
-    // After a disconnect no later view comes, so waiting would lose the last events.
-    if (options.event_timing == EventTiming::kImmediate ||
+    // If no later view comes, waiting would lose the last events.
+    if (options.event_timing == EventTiming::kImmediate || connection.is_event_lane_blocked() ||
         connection.get_state() == ConnectionState::kDisconnected) {
       return true;
     }

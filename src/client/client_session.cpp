@@ -28,6 +28,13 @@ constexpr std::size_t kMaxInputDatagramCount = 6;
 constexpr int kClosingRoundCount = 3;
 constexpr Duration kClosingInterval = 50ms;
 
+// True if the player can return to the seat with a new token.
+bool keeps_seat(DisconnectReason reason) {
+  return reason == DisconnectReason::kTimedOut || reason == DisconnectReason::kTooFarBehind ||
+         reason == DisconnectReason::kProtocolError || reason == DisconnectReason::kViewTooLarge ||
+         reason == DisconnectReason::kPathMtuTooSmall;
+}
+
 }  // namespace
 
 ClientSession::ClientSession(const Schema& schema, const SessionKeys& keys,
@@ -53,6 +60,12 @@ DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan dat
     return delivery.fault;
   }
   const ServerMessage& message = *delivery.message;
+  if (message.disconnect_reason != DisconnectReason::kNone) {
+    path->record_reported_end();
+  }
+  if (end_reason_ != DisconnectReason::kNone) {
+    return DatagramFault::kNone;
+  }
   if (message.term == 0) {
     handle_standby_message(*path, message, now);
     return DatagramFault::kNone;
@@ -151,6 +164,7 @@ void ClientSession::record_snapshot(Tick tick, TimePoint now) {
       8;
   newest_tick_ = tick;
   snapshot_time_ = now;
+  is_event_lane_blocked_ = false;
   is_stalled_ = now - get_probe_start_time() >= kStallDelay;
   clock_.record_arrival(tick, now);
 }
@@ -160,7 +174,6 @@ void ClientSession::end(DisconnectReason reason) {
     return;
   }
   end_reason_ = reason;
-  // After a timeout the seat stays, so that the player can return to it with a new token.
   closing_round_count_ = reason == DisconnectReason::kTimedOut ? 0 : kClosingRoundCount;
 }
 
@@ -183,6 +196,7 @@ void ClientSession::send_datagrams(DatagramSink& sink, TimePoint now) {
   }
   const Duration probe_duration = now - get_probe_start_time();
   is_stalled_ = probe_duration >= kStallDelay;
+  is_event_lane_blocked_ = is_event_lane_blocked_ || (is_stalled_ && events_.is_full());
   for (const auto& path : replicas_.get_paths()) {
     if (get_send_time(*path) > now) {
       continue;
@@ -221,7 +235,10 @@ void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {
   --closing_round_count_;
   closing_time_ = now + kClosingInterval;
   for (const auto& path : replicas_.get_paths()) {
-    path->send(make_message(), sink, now);
+    // A replica on which the session has not ended takes the closing flag for a quit.
+    if (!keeps_seat(end_reason_) || path->has_reported_end()) {
+      path->send(make_message(), sink, now);
+    }
   }
 }
 

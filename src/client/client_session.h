@@ -36,6 +36,7 @@ class ClientSession {
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
   [[nodiscard]] DisconnectReason get_end_reason() const { return end_reason_; }
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  [[nodiscard]] bool is_event_lane_blocked() const { return is_event_lane_blocked_; }
   // Fills all but the counters.
   void describe_link(ConnectionStats& stats) const;
 
@@ -71,6 +72,7 @@ class ClientSession {
   TimePoint snapshot_time_;  // Of the last newer snapshot.
   Duration snapshot_gap_;    // Smoothed.
   bool is_stalled_ = false;
+  bool is_event_lane_blocked_ = false;
   LinkStatus link_status_;
   // A primary sends the status only while it hears the client.
   TimePoint link_status_time_ = TimePoint::min();

@@ -103,12 +103,9 @@ std::optional<ReceivedSnapshot> ClientConnection::handle_datagram(const Address&
   self.stats.received_byte_count += datagram.size();
   std::optional<ReceivedSnapshot> snapshot;
   DatagramFault fault = DatagramFault::kNone;
-  if (!self.handshake) {
-    return std::nullopt;
-  }
   if (self.session && !is_handshake_reply(datagram)) {
     fault = self.session->handle_datagram(source, datagram, now, snapshot);
-  } else if (self.handshake->is_active()) {
+  } else if (self.handshake && self.handshake->is_active()) {
     fault = self.handshake->handle_datagram(source, datagram, now);
   }
   self.update_handshake(now);
@@ -135,6 +132,11 @@ std::optional<Event> ClientConnection::poll_event() {
 const Event* ClientConnection::peek_event() const {
   auto& session = implementation_->session;
   return session ? session->get_events().peek_event() : nullptr;
+}
+
+bool ClientConnection::is_event_lane_blocked() const {
+  const auto& session = implementation_->session;
+  return session && session->is_event_lane_blocked();
 }
 
 Result<InputSequence> ClientConnection::submit_input(const Input& input, const ViewTime& view_time,

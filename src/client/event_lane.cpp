@@ -27,7 +27,7 @@ bool EventLane::queue_new_events(ByteSpan block) {
     if (reader.get_next_sequence() <= next_sequence_) {
       continue;
     }
-    if (queue_.size() >= kMaxQueuedEventCount || queued_payload_bytes_ >= kMaxQueuedPayloadBytes) {
+    if (is_full()) {
       return false;
     }
     next_sequence_ = reader.get_next_sequence();
@@ -35,6 +35,10 @@ bool EventLane::queue_new_events(ByteSpan block) {
     queued_payload_bytes_ += queue_.back().payload.size();
   }
   return true;
+}
+
+bool EventLane::is_full() const {
+  return queue_.size() >= kMaxQueuedEventCount || queued_payload_bytes_ >= kMaxQueuedPayloadBytes;
 }
 
 void EventLane::hold_block(ByteSpan block) {

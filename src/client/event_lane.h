@@ -24,6 +24,7 @@ class EventLane {
   [[nodiscard]] const Event* peek_event() const {
     return queue_.empty() ? nullptr : &queue_.front();
   }
+  [[nodiscard]] bool is_full() const;
   // Every event of this client's audience below the result has been queued.
   [[nodiscard]] EventSequence get_next_sequence() const { return next_sequence_; }
   // Returns ClientMessage::event_ranges.

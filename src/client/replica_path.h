@@ -34,6 +34,7 @@ class ReplicaPath {
   void set_confirmed(bool is_confirmed);
   void prefer_family_of(const Address& example) { replica_.prefer_family_of(example); }
   void request_send() { is_send_requested_ = true; }
+  void record_reported_end() { has_reported_end_ = true; }
   // Releases the reassembly buffers.
   void discard_shards() { reassembler_ = Reassembler(); }
 
@@ -43,6 +44,8 @@ class ReplicaPath {
 
   [[nodiscard]] const ReplicaAddress& get_replica() const { return replica_; }
   [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
+  // True if the replica has sent a disconnect reason.
+  [[nodiscard]] bool has_reported_end() const { return has_reported_end_; }
   // Returns when a datagram is due if they are sent every `interval`.
   [[nodiscard]] TimePoint get_send_time(Duration interval) const {
     return is_send_requested_ ? last_send_time_ : last_send_time_ + interval;
@@ -59,6 +62,7 @@ class ReplicaPath {
   TimePoint last_send_time_;
   bool is_send_requested_ = true;
   bool is_confirmed_ = false;
+  bool has_reported_end_ = false;
   int unanswered_count_ = 0;
   ReplicaAddress replica_;             // Its `address` is the one in use.
   TimePoint alternate_time_ = kNever;  // After this time, the other address is tried too.

@@ -5,10 +5,18 @@
 namespace tickwire {
 namespace {
 
-// A record must outlive its token on every replica, also one whose wall clock is an hour behind.
+// Records are evicted only from a table of at least this size, and this long after their expiry.
+// Both make it unlikely that a wrong wall clock causes the refusal of an unused token.
+constexpr std::size_t kMinEvictedTableSize = 1024;
 constexpr Duration kUsedTokenRetention = 2h;
 // Expired records are removed each time the table has grown to a multiple of this size.
 constexpr std::size_t kUsedTokenSweepInterval = 64;
+// The key of the record that holds the latest expiry of all evicted records. Token ids are random.
+constexpr TokenId kEvictedExpiryKey = [] {
+  TokenId id{};
+  id.fill(std::byte{0xff});
+  return id;
+}();
 
 std::size_t count_occupied(std::span<const Seat> seats) {
   return seats.size() -
@@ -62,6 +70,11 @@ bool SeatTable::is_token_used(const TokenId& token_id) const {
   return used_token_expiries_.contains(token_id);
 }
 
+bool SeatTable::is_expiry_evicted(WallTime expiry_time) const {
+  const auto record = used_token_expiries_.find(kEvictedExpiryKey);
+  return record != used_token_expiries_.end() && expiry_time <= record->second;
+}
+
 bool SeatTable::apply_change(const SeatChange& change, Tick tick, EventSequence next_event) {
   if (change.player >= seats_.size()) {
     return false;
@@ -95,13 +108,25 @@ void SeatTable::start_session(Seat& seat, const SeatChange& change, Tick tick,
   seat.session_tick = tick;
   seat.first_input_sequence = seat.next_input_sequence;
   seat.first_event = next_event;
-  if (used_token_expiries_.size() % kUsedTokenSweepInterval == 0 &&
-      change.wall_time > WallTime(kUsedTokenRetention)) {
-    const WallTime oldest_expiry = change.wall_time - kUsedTokenRetention;
-    std::erase_if(used_token_expiries_,
-                  [&](const auto& record) { return record.second < oldest_expiry; });
+  if (used_token_expiries_.size() >= kMinEvictedTableSize &&
+      used_token_expiries_.size() % kUsedTokenSweepInterval == 0) {
+    evict_used_tokens(change.wall_time);
   }
   used_token_expiries_[change.session.token_id] = change.session.token_expiry;
+}
+
+void SeatTable::evict_used_tokens(WallTime wall_time) {
+  if (wall_time <= WallTime(kUsedTokenRetention)) {
+    return;
+  }
+  WallTime& evicted_expiry = used_token_expiries_[kEvictedExpiryKey];
+  std::erase_if(used_token_expiries_, [&](const auto& record) {
+    if (record.first == kEvictedExpiryKey || record.second >= wall_time - kUsedTokenRetention) {
+      return false;
+    }
+    evicted_expiry = std::max(evicted_expiry, record.second);
+    return true;
+  });
 }
 
 void SeatTable::save(ByteWriter& writer) const {

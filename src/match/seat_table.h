@@ -50,6 +50,9 @@ class SeatTable {
   [[nodiscard]] std::size_t count_spectators() const;
   // True if a join or rejoin has presented the token. A record outlives the token's expiry.
   [[nodiscard]] bool is_token_used(const TokenId& token_id) const;
+  // True if the record of a token that expires at `expiry_time` may have been evicted. Such a token
+  // must be refused even if it is valid by the wall clock.
+  [[nodiscard]] bool is_expiry_evicted(WallTime expiry_time) const;
   // Increases with every seat change, so that a reader can skip an unchanged table.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
@@ -63,6 +66,7 @@ class SeatTable {
 
  private:
   void start_session(Seat& seat, const SeatChange& change, Tick tick, EventSequence next_event);
+  void evict_used_tokens(WallTime wall_time);
 
   std::size_t player_capacity_;
   std::vector<Seat> seats_;

@@ -156,6 +156,10 @@ void write_input_block(std::span<const InputFieldInfo> fields, InputSequence fir
   output.resize(first_byte + (writer.count_bits_from(&output[first_byte]) + 7) / 8);
 }
 
+InputSequence peek_first_sequence(ByteSpan block) {
+  return BitReader(block).read_golomb(kCounterOrder);
+}
+
 bool read_input_block(std::span<const InputFieldInfo> fields, InputSequence next_sequence,
                       ByteSpan block, std::vector<InputEntry>& entries) {
   entries.clear();

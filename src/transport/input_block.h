@@ -24,6 +24,9 @@ struct InputEntry {
 void write_input_block(std::span<const InputFieldInfo> fields, InputSequence first_sequence,
                        std::span<const InputEntry> entries, Bytes& output);
 
+// Returns the sequence of the oldest entry. Requires a block that `read_input_block` accepts.
+[[nodiscard]] InputSequence peek_first_sequence(ByteSpan block);
+
 // Replaces `entries` with those of `block` from `next_sequence` on, oldest first: none if the block
 // ends before `next_sequence` or starts after it. Returns false if `block` is malformed.
 [[nodiscard]] bool read_input_block(std::span<const InputFieldInfo> fields,

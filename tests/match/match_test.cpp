@@ -104,20 +104,26 @@ TEST(MatchTest, RejoinKeepsTheSeatAndItsInputSequence) {
 TEST(MatchTest, UsedTokenIsEvictedOnlyLongAfterItsExpiry) {
   SeatTable seats(1, 0);
   const WallTime start(1000h);
-  const auto present_token = [&](std::uint8_t id, WallTime now) {
+  const auto make_token_id = [](int index) {
+    return TokenId{static_cast<std::byte>(index), static_cast<std::byte>(index >> 8)};
+  };
+  const auto present_token = [&](int index, WallTime now) {
     SeatChange change{.kind = seats.is_occupied(0) ? Kind::kRejoin : Kind::kJoin, .wall_time = now};
-    change.session = {.token_id = {std::byte{id}}, .token_expiry = now + 60s};
+    change.session = {.token_id = make_token_id(index), .token_expiry = now + 60s};
     ASSERT_TRUE(seats.apply_change(change, 1, 1));
   };
-  for (std::uint8_t id = 0; id < 100; ++id) {
-    present_token(id, start + (id == 0 ? 0h : 1h));
+  for (int index = 0; index < 1100; ++index) {
+    present_token(index, start + (index == 0 ? 0h : 1h));
   }
-  EXPECT_TRUE(seats.is_token_used({}));
-  for (std::uint8_t id = 100; id < 200; ++id) {
-    present_token(id, start + 3h);
+  EXPECT_TRUE(seats.is_token_used(make_token_id(0)));
+  EXPECT_FALSE(seats.is_expiry_evicted(start + 60s));
+  for (int index = 1100; index < 1200; ++index) {
+    present_token(index, start + 3h);
   }
-  EXPECT_FALSE(seats.is_token_used({}));
-  EXPECT_TRUE(seats.is_token_used({std::byte{1}}));
+  EXPECT_FALSE(seats.is_token_used(make_token_id(0)));
+  EXPECT_TRUE(seats.is_token_used(make_token_id(1)));
+  EXPECT_TRUE(seats.is_expiry_evicted(start + 60s));
+  EXPECT_FALSE(seats.is_expiry_evicted(start + 61s));
 }
 
 TEST(MatchTest, PrimaryDropsWhatDoesNotFitAndClampsTheRest) {

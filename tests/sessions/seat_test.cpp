@@ -103,7 +103,8 @@ TEST(SeatTest, KickReachesTheClientAcrossAFailover) {
 
 TEST(SeatTest, ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused) {
   for (const Reason reason : {Reason::kKicked, Reason::kReplaced}) {
-    SessionCluster cluster;
+    // Without events, because a client that lacks one is not told kKicked.
+    SessionCluster cluster(make_spec(20, 0));
     cluster.step = 4ms;
     SessionClient& client = cluster.join_client("alice");
     client.is_frozen = true;

@@ -15,7 +15,7 @@ constexpr std::size_t kMaxUnspooledHistoryBytes = std::size_t{4} << 20;
 // A standby learns the clients' acknowledgements from hints, and a delayed client datagram can
 // lower one. So acknowledged events stay in memory for this long.
 constexpr Duration kMinRetention = 2s;
-// A client that lacks an older event is disconnected before it could receive it.
+// A client that lacks an event this long after it was saved has been disconnected.
 constexpr Duration kMaxRetention = kMaxEventBacklogAge + 5s;
 // A fetcher repeats its request after a timeout. On a disk that is slower than that timeout, the
 // queue of the archive thread would grow without bound.
@@ -26,6 +26,7 @@ constexpr int kMaxPendingHistoryReadCount = 4;
 ReplicaEvents::ReplicaEvents(WorkerContext& context, ReplicaId replica_id, Match& match)
     : context_(context),
       match_(match),
+      save_history_(kMaxRetention * match.get_spec().tick_rate / 1s),
       spool_(std::make_shared<EventSpool>(match.get_spec().match_id, replica_id)) {
   if (match.get_event_log().get_first_sequence() > 1) {
     history_.emplace();
@@ -67,15 +68,14 @@ void ReplicaEvents::move_to_spool(Tick saved_tick, EventSequence acknowledged_en
   const EventSequence end = history_ ? log.get_next_sequence() : find_tail_start(saved_tick);
   write_spool(log, std::min(end, progress_->end + kMaxMovedEventCount));
 
-  const auto find_retained_start = [&](Duration retention) {
-    const Tick tick_count = retention * match_.get_spec().tick_rate / 1s;
-    return match_.get_tick() < tick_count
-               ? 1
-               : log.count_events_through(match_.get_tick() - tick_count) + 1;
-  };
-  log.drop_before(std::min({end, progress_->end, log.get_first_sequence() + kMaxMovedEventCount,
-                            std::max(std::min(acknowledged_end, find_retained_start(kMinRetention)),
-                                     find_retained_start(kMaxRetention))}));
+  const Tick tick = match_.get_tick();
+  save_history_.record_saved_end(match_.get_event_log().count_events_through(saved_tick) + 1, tick);
+  const Tick min_tick_count = kMinRetention * match_.get_spec().tick_rate / 1s;
+  const EventSequence recent_start =
+      tick < min_tick_count ? 1 : log.count_events_through(tick - min_tick_count) + 1;
+  log.drop_before(std::min(
+      {end, progress_->end, log.get_first_sequence() + kMaxMovedEventCount,
+       std::max(std::min(acknowledged_end, recent_start), save_history_.get_delayed_end())}));
 }
 
 void ReplicaEvents::write_spool(const EventLog& log, EventSequence end) {

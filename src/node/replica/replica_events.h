@@ -6,6 +6,7 @@
 #include "journal/event_spool.h"
 #include "match/match.h"
 #include "node/services/worker_context.h"
+#include "node/sessions/save_history.h"
 
 namespace tickwire {
 
@@ -72,6 +73,7 @@ class ReplicaEvents {
   WorkerContext& context_;
   Match& match_;
   std::optional<EventLog> history_;  // The part of the history that has arrived so far.
+  SaveHistory save_history_;
   std::shared_ptr<EventSpool> spool_;
   std::shared_ptr<SpoolProgress> progress_ = std::make_shared<SpoolProgress>();
   TimePoint next_move_time_ = TimePoint::min();

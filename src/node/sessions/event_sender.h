@@ -12,7 +12,7 @@
 
 namespace tickwire {
 
-// A client that has not acknowledged an event of this age is disconnected.
+// A client that has not acknowledged an event this long after it was saved is disconnected.
 inline constexpr Duration kMaxEventBacklogAge = std::chrono::seconds(30);
 
 // Limits on the already sent events that a tail repeats.
@@ -45,6 +45,10 @@ class EventSender {
   // Takes what another replica says that the client has acknowledged, until the client speaks.
   void assume_acknowledged(EventSequence next_event);
   [[nodiscard]] EventSequence get_acknowledged() const { return acknowledged_; }
+  // True if the client itself has acknowledged every event of its audience below `end`.
+  bool is_delivered(EventSequence end) {
+    return end <= first_event_ || (!is_assumed_ && !find_oldest_tick(end));
+  }
   // Every event of the audience below the result has been sent by this sender, or was not needed.
   [[nodiscard]] EventSequence get_sent_end() const { return sent_end_; }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/sessions/save_history.h"
 #include "node/sessions/session_hints.h"
 #include "node/sessions/update_queue.h"
 
@@ -40,8 +41,12 @@ class MatchSessions::Implementation {
 
   void continue_closing(TimePoint now) {
     closing_time = now + kClosingInterval;
-    const bool is_replicated = context.match.get_tick() <= context.replicated_tick;
-    const bool is_complete = closing_reason == DisconnectReason::kMatchEnded && is_replicated;
+    const bool is_complete = closing_reason == DisconnectReason::kMatchEnded;
+    if (is_complete && (context.replicated_tick < context.match.get_tick() ||
+                        context.saved_event_end < context.event_log.get_next_sequence())) {
+      closing_time = kNever;  // The last events cannot be sent, so another replica has to.
+      return;
+    }
     if (is_complete && context.is_primary() && final_snapshot_count++ < kFinalSnapshotRepeatCount) {
       for (const std::unique_ptr<Session>& session : table.get_sessions()) {
         if (session) {
@@ -62,7 +67,8 @@ class MatchSessions::Implementation {
   SessionContext context;
   TickHistory history;
   SessionTable table;
-  std::optional<UpdateQueue> updates;  // On a primary.
+  std::optional<UpdateQueue> updates;       // On a primary.
+  std::optional<SaveHistory> save_history;  // On a primary.
   Tick saved_tick = 0;
   Bytes hints;  // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
@@ -87,6 +93,7 @@ void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint no
     // The game may be a new instance.
     self.history.set_rule(self.context.match.get_relevance_rule());
     self.updates.emplace(self.context, self.table, self.history);
+    self.save_history.emplace(self.context.count_ticks(kMaxEventBacklogAge));
     const Duration tick_period = get_tick_offset(1, self.context.tick_rate);
     self.context.rate_phase = static_cast<Tick>(start_time.time_since_epoch() / tick_period) +
                               self.context.gateway.next_rate_phase++;
@@ -105,7 +112,10 @@ void MatchSessions::set_replicas(std::span<const ReplicaEndpoint> replicas) {
 }
 
 void MatchSessions::fill_frame(Frame& frame, TimePoint now) {
-  implementation_->table.fill_frame(frame, now);
+  Implementation& self = *implementation_;
+  self.save_history->record_saved_end(self.context.saved_event_end, frame.tick);
+  self.context.overdue_event_end = self.save_history->get_delayed_end();
+  self.table.fill_frame(frame, now);
 }
 
 void MatchSessions::prepare_tick() {

@@ -23,6 +23,14 @@ constexpr int kMaxEventDatagramsPerSecond = 1200;
 constexpr Duration kOtherSenderTimeout = 500ms;
 // A client that still asks to join this long after it got its seat does not hear the primary.
 constexpr Duration kMaxAdmissionDelay = 500ms;
+// A client splits a large backlog of inputs into a few blocks, so a loss causes a short run of
+// blocks that start after the next input. After this many, the client no longer has that input.
+constexpr int kMaxInputGapCount = 64;
+
+// True if `reason` tells a client that it has every event of its session.
+bool implies_all_events(DisconnectReason reason) {
+  return reason == DisconnectReason::kMatchEnded || reason == DisconnectReason::kKicked;
+}
 
 // Without the token's key, the keys are random: the session is unreachable and times out.
 SessionKeys derive_keys(GatewayState& gateway, const SessionIdentity& identity) {
@@ -62,12 +70,13 @@ Session::Session(SessionContext& context, PlayerIndex player, TimePoint now)
       player_(player),
       receive_time_(now),
       join_tick_(context.seats.get_seat(player).session_tick),
-      released_input_(context.seats.get_seat(player).first_input_sequence - 1),
       initial_input_offset_(get_input_offset(context, player)),
       inputs_(context.seats.get_seat(player).next_input_sequence, 0, context.tick_rate),
       events_(context.event_log, player, context.seats.get_seat(player).first_event),
       policy_(context, join_tick_),
       identity_(context.seats.get_seat(player).session),
+      first_input_(context.seats.get_seat(player).first_input_sequence),
+      first_event_(context.seats.get_seat(player).first_event),
       link_(context.gateway, derive_keys(context.gateway, identity_), context.replica_id,
             context.tick_rate, context.max_rate) {
   context_.gateway.sessions[make_connection_id(identity_.token_id, context_.replica_id)] = this;
@@ -127,6 +136,7 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
   handshake_cipher_.reset();
   receive_time_ = now;
   if (takes_inputs) {
+    check_input_gap(message->input_block, now);
     const Duration offset = get_tick_offset(context_.match.get_tick() + 1, context_.tick_rate);
     inputs_.add_entries(entries, context_.start_time + offset - receive_time);
   }
@@ -146,6 +156,14 @@ bool Session::is_consistent_with_match(const ClientMessage& message) const {
   }
   return !context_.is_primary() || (message.next_event <= context_.event_log.get_next_sequence() &&
                                     message.baseline_tick <= context_.match.get_tick());
+}
+
+void Session::check_input_gap(ByteSpan input_block, TimePoint now) {
+  const bool has_gap = peek_first_sequence(input_block) > inputs_.get_next_sequence();
+  input_gap_count_ = has_gap ? input_gap_count_ + 1 : 0;
+  if (input_gap_count_ == kMaxInputGapCount) {
+    end(DisconnectReason::kProtocolError, true, now);
+  }
 }
 
 void Session::handle_progress(const ClientMessage& message, TimePoint now) {
@@ -196,7 +214,6 @@ void Session::handle_join_request(JoinRequest request, TimePoint now) {
 }
 
 void Session::send_admission() {
-  const Seat& seat = context_.seats.get_seat(player_);
   const WorldLayout& layout = context_.match.get_world().get_layout();
   ConnectReply reply = context_.make_connect_reply();
   reply.token_id = identity_.token_id;
@@ -205,8 +222,8 @@ void Session::send_admission() {
                      .tick_rate = context_.tick_rate,
                      .player_capacity = context_.match.get_spec().player_capacity,
                      .viewer_capacity = layout.viewer_capacity,
-                     .first_input = seat.first_input_sequence,
-                     .first_event = seat.first_event};
+                     .first_input = first_input_,
+                     .first_event = first_event_};
   for (const TypeRange& range : layout.ranges) {
     reply.admission->object_capacities.push_back(range.capacity);
   }
@@ -219,7 +236,10 @@ void Session::start_leading(TimePoint now) {
   link_.restart();
   is_progress_current_ = false;
   is_client_stalled_ = false;
+  released_position_.reset();
+  input_gap_count_ = 0;
   if (ending_) {
+    receive_time_ = ending_->progress_time = now;
     return;
   }
   const Seat& seat = context_.seats.get_seat(player_);
@@ -263,19 +283,22 @@ SendPlan Session::plan_tick(const TickHistory& history, TimePoint now) {
 }
 
 ServerMessage Session::make_message() const {
+  // A message with a term acknowledges inputs. One without is like a standby's.
+  if (!released_position_) {
+    return {};
+  }
   // The lead is that of the oldest input in a datagram, which must arrive in time too.
   const Duration lead = inputs_.get_excess_lead() - context_.get_input_batch_delay();
   const auto lead_ms = std::clamp<std::int64_t>(lead / 1ms, -127, 127);
   return {.term = context_.term,
-          .tick = released_tick_,
-          .applied_input = static_cast<std::uint16_t>(released_input_),
+          .tick = released_position_->tick,
+          .applied_input = static_cast<std::uint16_t>(released_position_->applied_input),
           .input_lead_ms = static_cast<std::int8_t>(lead_ms),
           .inputs_per_datagram = static_cast<std::uint8_t>(context_.get_inputs_per_datagram())};
 }
 
 void Session::send_update(const TickUpdate& update, TimePoint now) {
-  released_tick_ = update.tick;
-  released_input_ = update.applied_input;
+  released_position_ = {update.tick, update.applied_input};
   if (!can_send()) {
     return;
   }
@@ -362,12 +385,8 @@ EventSequence Session::get_event_end() const {
                  : context_.saved_event_end;
 }
 
-Tick Session::measure_event_backlog() {
-  if (!is_progress_current_) {
-    return 0;
-  }
-  const Tick tick = context_.match.get_tick();
-  return tick - events_.find_oldest_tick(get_event_end()).value_or(tick);
+bool Session::has_overdue_event() {
+  return is_progress_current_ && events_.find_oldest_tick(context_.overdue_event_end);
 }
 
 ByteSpan Session::write_event_tail(const EventPlan& plan, ByteSpan snapshot) {
@@ -425,20 +444,21 @@ void Session::send_event_blocks(const EventPlan& plan, Duration interval, TimePo
 }
 
 void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
-  if (ending_) {
+  if (ending_ && (!is_abandoned || is_ending_released())) {
     return;
   }
   const Seat& seat = context_.seats.get_seat(player_);
-  Ending ending{reason, released_tick_, released_input_, context_.saved_event_end, now, now};
-  if (!is_abandoned) {
-    ending.tick = context_.match.get_tick();
-    ending.event_end = context_.event_log.get_next_sequence();
-    if (seat.session == identity_) {
-      ending.applied_input = seat.next_input_sequence - 1;
-    } else {
-      // The seat has a new holder, whose events and inputs are not this client's.
-      ending.event_end = seat.first_event;
-    }
+  Ending ending{reason, std::nullopt, context_.saved_event_end, now, now};
+  if (!is_abandoned && seat.session == identity_) {
+    const Tick tick = seat.state == SeatState::kFree ? seat.state_tick : context_.match.get_tick();
+    ending.position = {tick, seat.next_input_sequence - 1};
+    ending.event_end = context_.event_log.count_events_through(tick) + 1;
+  } else if (!is_abandoned) {
+    // A rejoin has taken the seat, and the later events and inputs are not this client's.
+    ending.position = {seat.session_tick, seat.first_input_sequence - 1};
+    ending.event_end = seat.first_event;
+  } else if (ending_) {
+    ending.event_end = std::min(ending.event_end, ending_->event_end);
   }
   if (reason == DisconnectReason::kTooFarBehind || reason == DisconnectReason::kPathMtuTooSmall) {
     ending.event_end = 0;
@@ -446,28 +466,51 @@ void Session::end(DisconnectReason reason, bool is_abandoned, TimePoint now) {
   ending_ = ending;
 }
 
+bool Session::is_ending_replicated() const {
+  return !ending_->position || ending_->position->tick <= context_.replicated_tick;
+}
+
+bool Session::is_ending_released() const {
+  return is_ending_replicated() && ending_->event_end <= context_.saved_event_end;
+}
+
+DisconnectReason Session::find_final_reason() {
+  return implies_all_events(ending_->reason) && !events_.is_delivered(ending_->event_end)
+             ? DisconnectReason::kTimedOut
+             : ending_->reason;
+}
+
 void Session::send_ending(TimePoint now) {
-  // The client has stopped taking events. The end of its match would tell it that it has them all.
+  // The time that the client waits for this replica does not count against it.
+  if (!is_ending_replicated() ||
+      (!is_ending_released() && !events_.find_oldest_tick(get_event_end()))) {
+    ending_->progress_time = now;
+  }
+  // The client has stopped taking events.
   if (now - ending_->progress_time >= kSessionTimeout &&
       events_.find_oldest_tick(ending_->event_end)) {
-    if (ending_->reason == DisconnectReason::kMatchEnded) {
+    if (implies_all_events(ending_->reason)) {
       ending_->reason = DisconnectReason::kTooFarBehind;
     }
     ending_->event_end = 0;
     ending_->progress_time = now;
   }
-  if (context_.is_primary() && now - link_.get_send_time() >= kEndingInterval) {
+  // A client cannot tell whether a message without a term is from a deposed primary.
+  const bool has_term = ending_->position || released_position_;
+  if (context_.is_primary() && (has_term || is_client_stalled_) &&
+      now - link_.get_send_time() >= kEndingInterval) {
     send_ending_messages(now);
   }
 }
 
 void Session::send_ending_messages(TimePoint now) {
-  if (!can_send() || ending_->tick > context_.replicated_tick) {
+  if (!can_send() || !is_ending_replicated()) {
     return;
   }
-  released_tick_ = ending_->tick;
-  released_input_ = ending_->applied_input;
-  if (events_.find_oldest_tick(ending_->event_end)) {
+  if (ending_->position) {
+    released_position_ = ending_->position;
+  }
+  if (!events_.is_delivered(ending_->event_end)) {
     // Without a block, the message only makes the client report what it has received.
     const EventPlan plan = SendPolicy::plan_final_events(get_link_state(now));
     send_events(write_event_tail(plan), now);

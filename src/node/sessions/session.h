@@ -53,8 +53,9 @@ class Session {
   void send_update(const TickUpdate& update, TimePoint now);
   void send_new_events(TimePoint now);
 
-  // Ends the session with the match's current tick. The client is told once that tick is replicated
-  // and it has all its events up to there, or just the saved ones if the tick `is_abandoned`.
+  // Ends the session with the tick in which it lost its seat, or else the match's current tick. The
+  // client is told once that tick is replicated and it has all its events up to there, or just the
+  // saved ones if the tick `is_abandoned`. Replaces an earlier end only if that is never released.
   void end(DisconnectReason reason, bool is_abandoned, TimePoint now);
   // Repeats the remaining events or the disconnect, if that is due.
   void send_ending(TimePoint now);
@@ -64,13 +65,13 @@ class Session {
   [[nodiscard]] const SessionIdentity& get_identity() const { return identity_; }
   [[nodiscard]] Tick get_join_tick() const { return join_tick_; }
   [[nodiscard]] TimePoint get_receive_time() const { return receive_time_; }
-  [[nodiscard]] bool has_received_datagram() const { return has_received_datagram_; }
+  // True if the client has sent a message since this replica's promotion.
+  [[nodiscard]] bool is_progress_current() const { return is_progress_current_; }
   // The client has proved that it receives at an address.
   [[nodiscard]] bool has_address() const { return link_.get_address().has_value(); }
   [[nodiscard]] bool has_ended() const { return ending_.has_value(); }
-  [[nodiscard]] DisconnectReason get_end_reason() const {
-    return ending_ ? ending_->reason : DisconnectReason::kNone;
-  }
+  // Returns the reason to give the client after this ended session is deleted.
+  DisconnectReason find_final_reason();
   [[nodiscard]] bool has_client_closed() const { return has_client_closed_; }
   [[nodiscard]] bool is_client_stalled() const { return is_client_stalled_; }
   [[nodiscard]] std::optional<Tick> get_baseline() const { return policy_.get_baseline(); }
@@ -83,23 +84,27 @@ class Session {
     return link_.get_path_mtu().get_size_index();
   }
   [[nodiscard]] EventSequence get_acknowledged_event() const { return events_.get_acknowledged(); }
-  // Returns how many ticks old the oldest unacknowledged saved event is. Returns 0 if there is
-  // none, and until the client has told this primary: a newly seeded one knows only its first
-  // event.
-  Tick measure_event_backlog();
+  // True if the client lacks an event that has been sent for kMaxEventBacklogAge. False until the
+  // client has reported to this primary: a newly seeded one knows only its first event.
+  bool has_overdue_event();
 
  private:
   using TailMode = EventSender::TailMode;
-  struct Ending {
-    DisconnectReason reason = DisconnectReason::kNone;
+  // What a message of a primary says about the match.
+  struct Position {
     Tick tick = 0;
     InputSequence applied_input = 0;
+  };
+  struct Ending {
+    DisconnectReason reason = DisconnectReason::kNone;
+    std::optional<Position> position;  // Nullopt if the last tick was abandoned.
     EventSequence event_end = 0;
     TimePoint progress_time;       // Of the end, or of a later acknowledgement of events.
     TimePoint standby_start_time;  // Until then, a standby sends no events.
   };
 
   [[nodiscard]] bool is_consistent_with_match(const ClientMessage& message) const;
+  void check_input_gap(ByteSpan input_block, TimePoint now);
   void handle_progress(const ClientMessage& message, TimePoint now);
   void answer_on_standby(const ClientMessage& message, TimePoint now);
   void send_admission();
@@ -118,6 +123,8 @@ class Session {
   // Sends what the budget allows until the next call, which is due after `interval`. If `plan`
   // repeats events, the budget that the backlog leaves goes to the blocks in flight.
   void send_event_blocks(const EventPlan& plan, Duration interval, TimePoint now);
+  [[nodiscard]] bool is_ending_replicated() const;
+  [[nodiscard]] bool is_ending_released() const;
   void send_ending_messages(TimePoint now);
 
   SessionContext& context_;
@@ -131,10 +138,11 @@ class Session {
   // Twice what the client library can send. It bounds the time spent on decoding one client.
   RateLimiter<1000, 512> datagram_limiter_;
   Tick join_tick_;
-  Tick released_tick_ = 0;
-  InputSequence released_input_;
-  Tick status_tick_ = 0;  // Of the last LinkStatus.
-  Tick list_tick_ = 0;    // Of the last replica list.
+  // Nullopt until this replica has released a tick to the session since its promotion.
+  std::optional<Position> released_position_;
+  int input_gap_count_ = 0;  // Consecutive input blocks that started after the next input.
+  Tick status_tick_ = 0;     // Of the last LinkStatus.
+  Tick list_tick_ = 0;       // Of the last replica list.
   // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
   // number of ticks that had no input.
   std::int64_t initial_input_offset_;
@@ -144,6 +152,9 @@ class Session {
   std::optional<Ending> ending_;
   std::optional<Aead> handshake_cipher_;  // Until the client has spoken.
   SessionIdentity identity_;
+  // Copied from the seat, which an ended session can outlive.
+  InputSequence first_input_;
+  EventSequence first_event_;
   ClientLink link_;  // Last, because it ends with the part that `prefetch` leaves out.
 };
 

@@ -48,6 +48,8 @@ struct SessionContext {
   std::uint16_t replica_list_hash = 0;
   Tick replicated_tick = 0;
   EventSequence saved_event_end = 1;  // The events below it are saved.
+  // Primary: it has been sending the events below this for kMaxEventBacklogAge.
+  EventSequence overdue_event_end = 1;
 };
 
 }  // namespace tickwire

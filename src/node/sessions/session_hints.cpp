@@ -45,10 +45,10 @@ void write_session_hints(const SessionContext& context, const SessionTable& tabl
   for (const std::unique_ptr<Session>& session : table.get_sessions()) {
     const std::optional<Tick> baseline = session ? session->get_baseline() : std::nullopt;
     writer.write_varint(baseline && *baseline <= tick ? tick + 1 - *baseline : 0);
-    writer.write_varint(session ? (next_event - session->get_acknowledged_event()) *
-                                          kDatagramSizes.size() +
-                                      session->get_datagram_size_index()
-                                : 0);
+    // A standby may still have a session that has ended here, so no session means no progress.
+    const EventSequence acknowledged = session ? session->get_acknowledged_event() : 0;
+    writer.write_varint((next_event - acknowledged) * kDatagramSizes.size() +
+                        (session ? session->get_datagram_size_index() : 0));
   }
 }
 
@@ -64,7 +64,7 @@ void apply_session_hints(ByteSpan hints, const SessionTable& table) {
     if (!reader.is_ok() || baseline_distance > tick || event_distance > next_event) {
       return;
     }
-    if (session && session->get_join_tick() <= tick) {
+    if (session && session->get_join_tick() <= tick && event_distance < next_event) {
       session->assume_progress(
           baseline_distance != 0 ? std::optional(tick + 1 - baseline_distance) : std::nullopt,
           next_event - event_distance);

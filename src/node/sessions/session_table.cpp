@@ -67,19 +67,23 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
     send_reply(request, find_end_reason(request.identity));
     return;
   }
-  const std::optional<PlayerIndex> seat = context_.seats.find_player(request.claims.player_id);
-  Session* const session = seat && *seat < sessions_.size() ? sessions_[*seat].get() : nullptr;
-  const bool is_repeat = session != nullptr && session->get_identity() == request.identity;
+  Session* const session = find_session(request.identity);
   if (!context_.is_primary()) {
     // The primary decides. A standby only says where the replicas are.
     send_reply(request, closed_reason_);
   }
-  if (is_repeat) {
+  // A session that has ended admits its client too, and then sends its events and its reason.
+  if (session != nullptr) {
     session->handle_join_request(std::move(request), now);
     return;
   }
   if (!context_.is_primary()) {
     record_waiting_join(std::move(request), now);
+    return;
+  }
+  if (const DisconnectReason reason = find_end_reason(request.identity);
+      reason != DisconnectReason::kNone) {
+    send_reply(request, reason);
     return;
   }
   // A second token of a player whose join is pending waits for its next repeat.
@@ -95,7 +99,8 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
       reason = check_seat(request);
     }
     if (reason == DisconnectReason::kNone) {
-      pending_joins_.push_back({std::move(request), seat.has_value()});
+      const bool is_rejoin = context_.seats.find_player(request.claims.player_id).has_value();
+      pending_joins_.push_back({std::move(request), is_rejoin});
       return;
     }
     // A successor of this primary may have freed a seat. The client repeats its request.
@@ -183,10 +188,16 @@ double SessionTable::get_probing_share(TimePoint now) const {
   return static_cast<double>(probing_count) / static_cast<double>(std::max<std::size_t>(count, 1));
 }
 
+Session* SessionTable::find_session(const SessionIdentity& identity) const {
+  const auto& sessions = context_.gateway.sessions;
+  const auto entry = sessions.find(make_connection_id(identity.token_id, context_.replica_id));
+  return entry != sessions.end() && entry->second->get_identity() == identity ? entry->second
+                                                                              : nullptr;
+}
+
 // A session that still exists here tells its client itself, after its remaining events.
 DisconnectReason SessionTable::find_end_reason(const SessionIdentity& identity) const {
-  if (!context_.is_primary() || context_.gateway.sessions.contains(
-                                    make_connection_id(identity.token_id, context_.replica_id))) {
+  if (!context_.is_primary() || find_session(identity) != nullptr) {
     return DisconnectReason::kNone;
   }
   if (const auto record = std::ranges::find(end_records_, identity, &EndRecord::identity);
@@ -199,7 +210,10 @@ DisconnectReason SessionTable::find_end_reason(const SessionIdentity& identity) 
   if (seat == seats.end() || seat->state_tick > context_.replicated_tick) {
     return DisconnectReason::kNone;
   }
-  return seat->state == SeatState::kFree ? get_end_reason(*seat) : DisconnectReason::kTimedOut;
+  // This replica does not know whether a kicked client has its events.
+  return seat->state == SeatState::kFree && seat->leave_reason != LeaveReason::kKicked
+             ? get_end_reason(*seat)
+             : DisconnectReason::kTimedOut;
 }
 
 DisconnectReason SessionTable::check_token(const JoinRequest& request) const {
@@ -221,8 +235,11 @@ DisconnectReason SessionTable::check_token(const JoinRequest& request) const {
     case TokenTimeliness::kValid:
       break;
   }
-  return context_.seats.is_token_used(request.identity.token_id)
-             ? DisconnectReason::kTokenAlreadyUsed
+  if (context_.seats.is_token_used(request.identity.token_id)) {
+    return DisconnectReason::kTokenAlreadyUsed;
+  }
+  return context_.seats.is_expiry_evicted(request.claims.expiry_time)
+             ? DisconnectReason::kTokenExpired
              : DisconnectReason::kNone;
 }
 
@@ -318,7 +335,7 @@ std::optional<SeatChange> SessionTable::plan_seat_change(PlayerIndex player, Tim
   const bool is_alive = session != nullptr && !session->has_ended() &&
                         now - session->get_receive_time() < kSessionTimeout;
   if (seat.state == SeatState::kDisconnected) {
-    if (is_alive && session->has_received_datagram()) {
+    if (is_alive && session->is_progress_current()) {
       return SeatChange{.kind = Kind::kReconnect};
     }
     if (context_.match.get_tick() - seat.state_tick >= context_.count_ticks(kSeatGracePeriod)) {
@@ -326,7 +343,7 @@ std::optional<SeatChange> SessionTable::plan_seat_change(PlayerIndex player, Tim
     }
     return std::nullopt;
   }
-  if (is_alive && session->measure_event_backlog() > context_.count_ticks(kMaxEventBacklogAge)) {
+  if (is_alive && session->has_overdue_event()) {
     session->end(DisconnectReason::kTooFarBehind, true, now);
   }
   if (session != nullptr && session->has_ended()) {
@@ -342,10 +359,8 @@ void SessionTable::follow_seats(TimePoint now) {
     create_sessions(now);
   }
   for (PendingJoin& join : pending_joins_) {
-    const auto player = context_.seats.find_player(join.request.claims.player_id);
-    if (player && sessions_[*player] &&
-        sessions_[*player]->get_identity() == join.request.identity) {
-      sessions_[*player]->handle_join_request(std::move(join.request), now);
+    if (Session* const session = find_session(join.request.identity)) {
+      session->handle_join_request(std::move(join.request), now);
     }
   }
   pending_joins_.clear();
@@ -371,7 +386,13 @@ void SessionTable::create_sessions(TimePoint now) {
       sessions_[player]->end(get_end_reason(seat), false, now);
       retire_session(player);
     }
-    if (is_occupied) {
+    // The game can remove a player in the tick of its join, or just before this replica's seed.
+    const bool is_removed =
+        !is_occupied && join_ticks_[player] != seat.session_tick &&
+        (seat.leave_reason == LeaveReason::kKicked ||
+         seat.leave_reason == LeaveReason::kCrashedGame) &&
+        context_.match.get_tick() - seat.state_tick < context_.count_ticks(kSeatGracePeriod);
+    if (is_occupied || is_removed) {
       sessions_.resize(std::max(sessions_.size(), index + 1));
       sessions_[player] = std::make_unique<Session>(context_, player, now);
       if (small_size_index) {
@@ -383,24 +404,27 @@ void SessionTable::create_sessions(TimePoint now) {
         return join.request.claims.player_id == seat.player_id;
       });
     }
+    if (is_removed) {
+      sessions_[player]->end(get_end_reason(seat), false, now);
+      retire_session(player);
+    }
   }
 }
 
 void SessionTable::retire_session(PlayerIndex player) {
   if (ended_sessions_.size() == kMaxEndedSessionCount) {
+    record_end(*ended_sessions_.front());
     ended_sessions_.erase(ended_sessions_.begin());
   }
+  ended_sessions_.push_back(std::move(sessions_[player]));
+}
+
+void SessionTable::record_end(Session& session) {
   if (end_records_.size() == kMaxEndedSessionCount) {
     end_records_.erase(end_records_.begin());
   }
-  const Session& session = *sessions_[player];
-  // A client that needs the record has outlived its session, and kMatchEnded would tell it that it
-  // has every event.
-  const DisconnectReason reason = session.get_end_reason() == DisconnectReason::kMatchEnded
-                                      ? DisconnectReason::kTimedOut
-                                      : session.get_end_reason();
-  end_records_.push_back({session.get_identity(), reason, context_.match.get_tick()});
-  ended_sessions_.push_back(std::move(sessions_[player]));
+  end_records_.push_back(
+      {session.get_identity(), session.find_final_reason(), context_.match.get_tick()});
 }
 
 void SessionTable::start_leading(TimePoint now) {
@@ -420,6 +444,9 @@ void SessionTable::start_leading(TimePoint now) {
 }
 
 void SessionTable::end_sessions(DisconnectReason reason, bool is_abandoned, TimePoint now) {
+  for (const std::unique_ptr<Session>& session : ended_sessions_) {
+    session->end(reason, is_abandoned, now);
+  }
   for (std::size_t player = 0; player < sessions_.size(); ++player) {
     if (sessions_[player]) {
       sessions_[player]->end(reason, is_abandoned, now);
@@ -429,10 +456,14 @@ void SessionTable::end_sessions(DisconnectReason reason, bool is_abandoned, Time
 }
 
 void SessionTable::serve_ended_sessions(TimePoint now) {
-  for (const std::unique_ptr<Session>& session : ended_sessions_) {
+  for (std::unique_ptr<Session>& session : ended_sessions_) {
     session->send_ending(now);
+    if (session->is_finished(now)) {
+      record_end(*session);
+      session.reset();
+    }
   }
-  std::erase_if(ended_sessions_, [&](const auto& session) { return session->is_finished(now); });
+  std::erase(ended_sessions_, nullptr);
 }
 
 }  // namespace tickwire

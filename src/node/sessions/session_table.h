@@ -68,6 +68,8 @@ class SessionTable {
   [[nodiscard]] bool is_connected(std::size_t player) const;
   [[nodiscard]] bool is_waiting(const WaitingJoin& join, TimePoint now) const;
   void create_sessions(TimePoint now);
+  // Includes the ended sessions. Returns null if there is none.
+  [[nodiscard]] Session* find_session(const SessionIdentity& identity) const;
   // Returns why the session of `identity` is over, or kNone if it is not or that is unknown.
   [[nodiscard]] DisconnectReason find_end_reason(const SessionIdentity& identity) const;
   [[nodiscard]] DisconnectReason check_token(const JoinRequest& request) const;
@@ -76,6 +78,8 @@ class SessionTable {
   void add_joins(Frame& frame);
   [[nodiscard]] std::optional<SeatChange> plan_seat_change(PlayerIndex player, TimePoint now);
   void retire_session(PlayerIndex player);
+  // Call just before an ended session is deleted.
+  void record_end(Session& session);
 
   SessionContext& context_;
   std::vector<std::unique_ptr<Session>> sessions_;
