@@ -120,3 +120,10 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 
 ## Bugs
 
+- [A new primary acknowledged inputs that it never got](bug-false-input-acknowledgement.md)
+- [A client was told `kMatchEnded` or `kKicked` without its last events](bug-reason-without-last-events.md)
+- [Clients were dropped as too far behind when a stalled disk recovered](bug-backlog-of-unsaved-events.md)
+- [A client that held events for their view lost the last ones](bug-held-events-deadlock.md)
+- [A used token was accepted again after a step of the wall clock](bug-used-token-after-clock-step.md)
+- [A player who was kicked at the join was told `kTokenAlreadyUsed`](bug-end-before-admission.md)
+- [A failover freed the seat of a dropped client](bug-seat-lost-after-drop.md)
