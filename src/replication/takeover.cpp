@@ -19,6 +19,8 @@ constexpr Duration kAnsweringPeerPreferenceDelay = 500ms;
 constexpr Duration kSingleReaderTime = 600ms;
 // The time in which a candidate tries to give a second replica the longest log.
 constexpr Duration kSpareTimeout = 300ms;
+// A suspicion that starts after this much silence is confirmed within kUnreachableTimeout.
+constexpr Duration kSuspicionDelay = kUnreachableTimeout - kVetoTimeout - 500ms;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
     : state_(state),
       spares_(spares),
       selection_(state.config.standbys.front().id == state.get_id()),
+      suspicion_(state.store.get_client()),
       start_time_(now),
       query_time_(now),
       observation_start_(now) {
@@ -56,7 +59,8 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   if (state_.store.get_proposal() != nullptr) {
     return;
   }
-  if (const std::string_view reason = find_abort_reason(primary, now); !reason.empty()) {
+  const std::string_view reason = find_abort_reason(primary, now - kUnreachableTimeout);
+  if (poll_suspicion(primary, now) && !reason.empty()) {
     state_.propose_finish(MatchPhase::kAborted, std::string(reason), now);
   } else if (has_sealed_all()) {
     propose_if_ready(now);
@@ -271,14 +275,31 @@ void Takeover::append_fetched_frames() {
 }
 
 // Silence counts only while the store answers: a live primary would have removed this standby.
-std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary, TimePoint now) const {
-  const auto is_unreachable = [&](TimePoint message_time) {
-    return now - std::max(message_time, observation_start_) >= kUnreachableTimeout;
-  };
-  if (!primary.is_gone() && !is_unreachable(primary.get_message_time())) {
+bool Takeover::is_silent(TimePoint message_time, TimePoint silence_start) const {
+  return std::max(message_time, observation_start_) <= silence_start;
+}
+
+bool Takeover::poll_suspicion(const PrimaryMonitor& primary, TimePoint now) {
+  const TimePoint silence_start = now - kSuspicionDelay;
+  std::vector<WorkerId> silent_worker_ids;
+  if (!find_abort_reason(primary, silence_start).empty()) {
+    if (!primary.is_gone()) {
+      silent_worker_ids.push_back(state_.config.primary.worker.id);
+    }
+    if (peer_ && !peer_->is_gone && is_silent(peer_->message_time, silence_start)) {
+      silent_worker_ids.push_back(peer_->endpoint.worker.id);
+    }
+  }
+  return suspicion_.poll_verdict(silent_worker_ids, now) == WorkerSuspicion::Verdict::kConfirmed;
+}
+
+std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary,
+                                             TimePoint silence_start) const {
+  if (!primary.is_gone() && !is_silent(primary.get_message_time(), silence_start)) {
     return {};
   }
-  const bool is_peer_lost = peer_ && (peer_->is_gone || is_unreachable(peer_->message_time));
+  const bool is_peer_lost =
+      peer_ && (peer_->is_gone || is_silent(peer_->message_time, silence_start));
   if (!has_sealed_all()) {
     return is_peer_lost ? "the primary and a standby are both gone" : "";
   }

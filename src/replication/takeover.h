@@ -3,6 +3,7 @@
 
 #include "replication/candidate_selection.h"
 #include "replication/follower_set.h"
+#include "replication/store/worker_suspicion.h"
 
 namespace tickwire::replication {
 
@@ -69,15 +70,20 @@ class Takeover {
   [[nodiscard]] bool can_lead() const;
   [[nodiscard]] bool can_peer_lead() const;
   [[nodiscard]] bool is_peer_preferred() const;
-  // Returns why the match cannot be recovered, or an empty string.
+  // Returns why the match cannot be recovered if the members are lost that have been silent since
+  // `silence_start`, or an empty string.
   [[nodiscard]] std::string_view find_abort_reason(const PrimaryMonitor& primary,
-                                                   TimePoint now) const;
+                                                   TimePoint silence_start) const;
+  [[nodiscard]] bool is_silent(TimePoint message_time, TimePoint silence_start) const;
+  // Returns whether the silent members that an abort would give up have failed to veto it.
+  bool poll_suspicion(const PrimaryMonitor& primary, TimePoint now);
 
   ReplicaState& state_;
   FollowerSet& spares_;
   std::optional<Peer> peer_;
   std::optional<Peer> dropped_peer_;  // At most one of the two is set.
   CandidateSelection selection_;
+  WorkerSuspicion suspicion_;
   TimePoint start_time_;
   TimePoint query_time_;
   LogOffset fetch_end_offset_ = 0;  // Where the answer to the last query ends at most.

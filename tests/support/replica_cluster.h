@@ -408,7 +408,8 @@ class ReplicaCluster {
 
   StoreResponse execute_store_request(const StoreRequest& request) {
     StoreResponse response = store.execute(request);
-    if (!response.entries.empty() && response.entries.front().revision != revision_) {
+    if (request.key.starts_with(kMatchKeyPrefix) && !response.entries.empty() &&
+        response.entries.front().revision != revision_) {
       revision_ = response.entries.front().revision;
       const Result<MatchConfig> stored = parse_match_config(response.entries.front().value);
       // After a deletion, a former member can write the abort, and a takeover can be withdrawn.

@@ -26,6 +26,8 @@ constexpr int kSilentRoundCount = 9;
 constexpr std::size_t kMaxWitnessCount = 8;
 // Longer than the RecordVerifier of a large fleet takes to read every record.
 constexpr int kAnnouncementRoundCount = 300;
+constexpr std::uint64_t kPagesPerSuspicionSweep = 64;
+constexpr Duration kMinSuspicionLifetime = 1min;
 
 struct ProbeMembersRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kProbeMembers;
@@ -58,10 +60,10 @@ MatchSweeper::MatchSweeper(WorkerContext& context, const WorkerRegistration& reg
         const HostedMatch* const match = matches_.find_replica(request.replica_id);
         respond(match != nullptr && match->is_active());
       });
-  context_.rpc.serve<ProbeMembersRequest>(
-      [this](const ProbeMembersRequest& request, const Callback<MemberState>& respond) {
-        probe_members(request.members, respond);
-      });
+  context_.rpc.serve<ProbeMembersRequest>([this](const ProbeMembersRequest& request,
+                                                 const Callback<MemberState>& respond) {
+    probe_members(request.members, [respond](const ProbeResult& result) { respond(result.state); });
+  });
   // After a restart of the whole cluster, the first page finds the matches that were lost.
   schedule_next_page(0s);
 }
@@ -96,6 +98,9 @@ void MatchSweeper::sweep_page(const StoreEntry& cursor, const StoreResponse& pag
                            .priority = StorePriority::kBackground});
   }
   sweep_records(page.entries);
+  if (++page_count_ % kPagesPerSuspicionSweep == 0) {
+    delete_stale_suspicions();
+  }
   const bool has_all_records = page.is_answered && cursor.value.empty() && last_match_id.empty();
   schedule_next_page(has_all_records ? kSinglePageInterval : kMinPageInterval);
 }
@@ -137,17 +142,33 @@ void MatchSweeper::sweep_records(const std::vector<StoreEntry>& entries) {
   delete_expired_records(context_, std::move(expired_records));
 }
 
+// A dead worker does not delete its key, and no suspecting worker knows that it is the last.
+void MatchSweeper::delete_stale_suspicions() {
+  context_.store.submit({.kind = StoreRequest::Kind::kList,
+                         .key = std::string(kSuspicionKeyPrefix),
+                         .range_end = std::string(kSuspicionKeyRangeEnd),
+                         .limit = kPageSize,
+                         .priority = StorePriority::kBackground},
+                        [this](const StoreResponse& response, TimePoint) {
+                          for (const StoreEntry& entry : response.entries) {
+                            context_.scheduler.run_after(kMinSuspicionLifetime, [this, entry] {
+                              context_.store.submit(make_delete_request(entry));
+                            });
+                          }
+                        });
+}
+
 void MatchSweeper::check_match(const std::string& match_id, const StoredConfig& stored) {
   if (matches_.find_match(match_id) == nullptr && checked_match_ids_.insert(match_id).second) {
-    run_probe_round(match_id, stored, 1);
+    start_probe_rounds(match_id, stored);
   }
 }
 
 // Asks one member at a time, so that a healthy match costs one call.
 void MatchSweeper::probe_members(const std::vector<ReplicaEndpoint>& members,
-                                 Callback<MemberState> callback) {
+                                 Callback<ProbeResult> callback) {
   if (members.empty()) {
-    callback(MemberState::kGone);
+    callback({});
     return;
   }
   context_.rpc.call(members.front().worker, FindReplicaRequest{members.front().id},
@@ -161,22 +182,30 @@ void MatchSweeper::probe_members(const std::vector<ReplicaEndpoint>& members,
                                                     ? MemberState::kAlive
                                                     : to_member_state(is_found);
                       if (state == MemberState::kAlive) {
-                        callback(state);
+                        callback({state});
                       } else {
-                        probe_members(others, [state, callback](MemberState best) {
-                          callback(std::min(state, best));
+                        probe_members(others, [=](ProbeResult result) {
+                          result.state = std::min(state, result.state);
+                          if (state == MemberState::kSilent) {
+                            result.silent_worker_ids.push_back(worker_id);
+                          }
+                          callback(std::move(result));
                         });
                       }
                     });
 }
 
+void MatchSweeper::start_probe_rounds(const std::string& match_id, const StoredConfig& stored) {
+  run_probe_round(match_id, stored, 1, std::make_shared<WorkerSuspicion>(context_.store));
+}
+
 void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConfig& stored,
-                                   int round) {
+                                   int round, const std::shared_ptr<WorkerSuspicion>& suspicion) {
   const TimePoint start_time = context_.get_now();
-  probe_members(get_members(stored.config), [=, this](MemberState state) {
-    if (state == MemberState::kAlive) {
+  probe_members(get_members(stored.config), [=, this](const ProbeResult& result) {
+    if (result.state == MemberState::kAlive) {
       checked_match_ids_.erase(match_id);
-    } else if (state == MemberState::kGone) {
+    } else if (result.state == MemberState::kGone) {
       abort_match(
           match_id, stored,
           "all its replicas are gone: their nodes have restarted, or etcd has lost revisions");
@@ -186,9 +215,15 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
         // abort would commit once it heals. So a silent round counts only while the store answers.
         context_.store.poll_availability(kProbeTimeout);  // For the next rounds.
         if (!context_.store.poll_availability(kMaxStoreSilence)) {
-          run_probe_round(match_id, stored, 1);
-        } else if (round < kSilentRoundCount) {
-          run_probe_round(match_id, stored, round + 1);
+          start_probe_rounds(match_id, stored);
+          return;
+        }
+        const WorkerSuspicion::Verdict verdict =
+            suspicion->poll_verdict(result.silent_worker_ids, context_.get_now());
+        if (verdict == WorkerSuspicion::Verdict::kVetoed) {
+          checked_match_ids_.erase(match_id);
+        } else if (round < kSilentRoundCount || verdict == WorkerSuspicion::Verdict::kPending) {
+          run_probe_round(match_id, stored, round + 1, suspicion);
         } else {
           confirm_silence(match_id, stored);
         }
@@ -197,8 +232,8 @@ void MatchSweeper::run_probe_round(const std::string& match_id, const StoredConf
   });
 }
 
-// A worker that is itself isolated must not abort its peers' matches. So it first probes several
-// other workers, since the failure may affect many nodes, and the first answer decides.
+// Members that have lost the store cannot veto, but other workers may still reach them. So this
+// worker asks several, since the failure may affect many nodes, and the first answer decides.
 void MatchSweeper::confirm_silence(const std::string& match_id, const StoredConfig& stored) {
   directory_.get_sample(
       context_.game.build, SampleAge::kUsable, [=, this](WorkerDirectory::Sample witnesses) {

@@ -9,6 +9,7 @@
 #include "node/worker/config_cache.h"
 #include "node/worker/match_table.h"
 #include "node/worker/record_verifier.h"
+#include "replication/store/worker_suspicion.h"
 
 namespace tickwire {
 
@@ -27,17 +28,24 @@ class MatchSweeper {
                RecordVerifier& verifier);
 
   // Aborts the match if every member is gone, or if those that are not stay silent for 10 s both
-  // to this worker and to one on another machine.
+  // to this worker and to one on another machine, and do not veto through the store.
   void check_match(const std::string& match_id, const StoredConfig& stored);
 
  private:
+  struct ProbeResult {
+    MemberState state = MemberState::kGone;  // The best of any member.
+    std::vector<WorkerId> silent_worker_ids;
+  };
+
   void schedule_next_page(Duration min_interval);
   void read_next_page();
   void sweep_page(const StoreEntry& cursor, const StoreResponse& page);
   void sweep_records(const std::vector<StoreEntry>& entries);
-  // Passes the best state of any member to `callback`.
-  void probe_members(const std::vector<ReplicaEndpoint>& members, Callback<MemberState> callback);
-  void run_probe_round(const std::string& match_id, const StoredConfig& stored, int round);
+  void delete_stale_suspicions();
+  void probe_members(const std::vector<ReplicaEndpoint>& members, Callback<ProbeResult> callback);
+  void start_probe_rounds(const std::string& match_id, const StoredConfig& stored);
+  void run_probe_round(const std::string& match_id, const StoredConfig& stored, int round,
+                       const std::shared_ptr<WorkerSuspicion>& suspicion);
   void confirm_silence(const std::string& match_id, const StoredConfig& stored);
   void abort_match(const std::string& match_id, const StoredConfig& stored, std::string reason);
   // A silent primary may still be running, so the abort is sent to it repeatedly until it has
@@ -52,6 +60,7 @@ class MatchSweeper {
   RecordVerifier& verifier_;
   ContinuityRecorder continuity_{context_, registration_};
   std::set<std::string> checked_match_ids_;
+  std::uint64_t page_count_ = 0;
 };
 
 }  // namespace tickwire

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <set>
 
+#include "replication/store/worker_suspicion.h"
+
 namespace tickwire {
 namespace {
 
 constexpr Duration kMinRoundInterval = 2s;
 constexpr Duration kMaxRoundInterval = 5s;
+static_assert(kMaxRoundInterval + 2s <= kVetoTimeout);
 // The fleet as a whole makes about one request in this time.
 constexpr Duration kFleetRequestInterval = 10ms;
 constexpr Duration kSiblingTimeout = 200ms;
@@ -162,6 +165,12 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
     if (key == registration_.get_key() && revision == 0) {
       registration_.verify();
     }
+    if (key == get_suspicion_key(context_.options.endpoint.id)) {
+      context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
+                             .key = key,
+                             .expected_revision = revision,
+                             .priority = StorePriority::kMembership});
+    }
     for (const auto& match : matches_.get_matches()) {
       if (get_match_key(match->get_spec().match_id) == key &&
           match->get_replica().get_revision() != revision) {
@@ -172,7 +181,7 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
 }
 
 std::vector<KeyRevision> RecordVerifier::list_expected_keys() const {
-  std::vector<KeyRevision> keys;
+  std::vector<KeyRevision> keys{{get_suspicion_key(context_.options.endpoint.id), 0}};
   if (registration_.is_registered()) {
     keys.push_back({registration_.get_key(), registration_revision_});
   }

@@ -28,6 +28,7 @@ class ConfigChannel {
   // progress. The caller repeats the call for as long as it needs the answer.
   void refresh(Duration max_age, TimePoint now);
   bool poll_availability(Duration max_age) { return store_.poll_availability(max_age); }
+  [[nodiscard]] StoreClient& get_client() const { return store_; }
   // Requires that no proposal is pending.
   void propose(MatchConfig config, StorePriority priority, bool is_handover, TimePoint now);
   // Requires is_key_missing. Makes the pending proposal, or else the next, create the key.
