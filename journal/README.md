@@ -127,3 +127,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A used token was accepted again after a step of the wall clock](bug-used-token-after-clock-step.md)
 - [A player who was kicked at the join was told `kTokenAlreadyUsed`](bug-end-before-admission.md)
 - [A failover freed the seat of a dropped client](bug-seat-lost-after-drop.md)
+- [Two cut-off machines aborted every healthy match](bug-minority-aborts.md)
