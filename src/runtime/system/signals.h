@@ -11,8 +11,8 @@
 
 namespace tickwire {
 
-// Turns signals into values that one thread reads. Construct it before any other thread starts,
-// because threads inherit the blocked signals. They stay blocked, so that a late one cannot
+// Turns signals into values that one thread reads, whichever thread of the process the kernel
+// delivers them to. One at a time. The handlers stay installed, so that a late signal cannot
 // interrupt the shutdown.
 class SignalReceiver {
  public:
@@ -23,7 +23,7 @@ class SignalReceiver {
                                                    const WakeupEvent* wakeup = nullptr) const;
 
  private:
-  FileDescriptor descriptor_;
+  const WakeupEvent& signal_event_;
 };
 
 // Ends the process with status 142 (128 + SIGALRM) if it still exists after `timeout`, whatever
