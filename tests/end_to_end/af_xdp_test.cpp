@@ -1,6 +1,7 @@
 // AF_XDP channels on a veth link in private namespaces, with the kernel's UDP sockets as players.
 #include "runtime/network/xdp/route_cache.h"
 #include "runtime/network/xdp/xdp_channel.h"
+#include "support/namespace_fixture.h"
 #include "support/private_network.h"
 
 namespace tickwire::test {
@@ -163,6 +164,24 @@ TEST_F(AfXdpTest, DatagramAboveTheMtuIsCountedAsDropped) {
   channel->get_sink().add_datagram(player.get_local_address(), 1433);
   channel->flush();
   EXPECT_EQ(channel->get_send_counters().dropped_datagram_count, 1);
+}
+
+// The offset is below kMaxDatagramAge, so only a conversion gives the right time.
+TEST_F(AfXdpTest, ArrivalTimeIsOnTheClockOfTheTimeNamespace) {
+  if (is_in_test_namespaces()) {
+    expect_echoes_without_kernel(*open_channel("10.88.0.1:7000"), open_player("10.88.0.2:0"),
+                                 "10.88.0.1:7000");
+    return;
+  }
+  if (!can_create_namespaces("-Tf")) {
+    GTEST_SKIP() << "time namespaces are not available";
+  }
+  const std::string test_name = "AfXdpTest.ArrivalTimeIsOnTheClockOfTheTimeNamespace";
+  EXPECT_THAT(
+      run_command({"env", "-u", "GTEST_TOTAL_SHARDS", "-u", "GTEST_SHARD_INDEX",
+                   "TICKWIRE_TEST_NAMESPACES=1", "unshare", "-T", "--monotonic=5", "--kill-child",
+                   std::filesystem::read_symlink("/proc/self/exe"), "--gtest_filter=" + test_name}),
+      exits_with(0, "[  PASSED  ] 1 test"));
 }
 
 TEST_F(AfXdpTest, KilledNodeLeavesNoProgramAndRestarts) {

@@ -14,8 +14,6 @@ namespace {
 // A GSO message holds at most 64 segments and 65,507 bytes.
 constexpr std::size_t kMaxSegmentCount = 65507 / kMaxDatagramBytes;
 constexpr std::size_t kPrefetchDistanceBytes = 2 * kMaxDatagramBytes;
-// A kernel timestamp is on the wall clock. A greater age means that the clock has stepped.
-constexpr Duration kMaxDatagramAge = 10s;
 
 void set_socket_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
@@ -37,7 +35,7 @@ std::optional<Value> find_control_value(msghdr& header, int level, int type) {
 Duration get_datagram_age(msghdr& header, WallTime wall_time) {
   const auto timestamp = find_control_value<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS);
   const Duration age = wall_time.time_since_epoch() - from_timespec(timestamp.value_or(timespec{}));
-  return age >= Duration::zero() && age <= kMaxDatagramAge ? age : Duration::zero();
+  return validate_datagram_age(age);
 }
 
 IpAddress get_local_ip(msghdr& header) {

@@ -16,6 +16,13 @@ namespace tickwire {
 
 inline constexpr int kServerSocketBufferBytes = 4 << 20;
 inline constexpr std::size_t kMaxGroMessageBytes = 65536;
+inline constexpr Duration kMaxDatagramAge = 10s;
+
+// Returns zero for an `age` that shows that the kernel's timestamp is on a stepped or shifted
+// clock.
+inline Duration validate_datagram_age(Duration age) {
+  return age >= Duration::zero() && age <= kMaxDatagramAge ? age : Duration::zero();
+}
 
 // An Address in the form of the socket API.
 struct SocketAddress {

@@ -12,6 +12,8 @@
 #include "common/error.h"
 #include "common/prefetch.h"
 #include "runtime/network/xdp/route_cache.h"
+#include "runtime/network/xdp/xdp_clock.h"
+#include "runtime/network/xdp/xdp_send_ring.h"
 #include "runtime/system/heap_maintainer.h"
 
 namespace tickwire {
@@ -122,14 +124,9 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
     if (!pending_frames_.empty()) {
       submit_frames();
     }
-    // In copy mode, one call sends 32 frames. Frames that the device refuses wait for the next
-    // flush.
-    for (std::uint32_t previous_count = 0, free_count = 0;
-         (free_count = xsk_prod_nb_free(&xdp_.send_ring, kRingSize)) < kRingSize &&
-         free_count != previous_count && xsk_ring_prod__needs_wakeup(&xdp_.send_ring) != 0;
-         previous_count = free_count) {
-      sendto(descriptor_, nullptr, 0, MSG_DONTWAIT, nullptr, 0);
-    }
+    send_ring_.send_frames([this] {
+      return sendto(descriptor_, nullptr, 0, MSG_DONTWAIT, nullptr, 0) < 0 ? errno : 0;
+    });
   }
 
   void discard_output() override {
@@ -150,11 +147,14 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
       prefetch_elements(
           xdp_.get_frame(*xsk_ring_cons__rx_desc(&xdp_.receive_ring, ring_index + index)));
     }
+    const TimePoint now = count == 0 ? TimePoint() : read_monotonic_clock();
     for (std::uint32_t index = 0; index < count; ++index) {
       const xdp_desc& frame = *xsk_ring_cons__rx_desc(&xdp_.receive_ring, ring_index + index);
       received_addresses_.push_back(frame.addr);
       if (const std::optional<ReceivedDatagram> datagram = parse_frame(xdp_.get_frame(frame))) {
         datagrams_.push_back(*datagram);
+        datagrams_.back().receive_time =
+            convert_arrival_time(datagram->receive_time, clock_offset_, now);
         if (bound_ip_ != IpAddress()) {
           datagrams_.back().local_ip = {};
         }
@@ -199,6 +199,7 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
     const std::size_t header_bytes = get_frame_header_bytes(destination);
     // The socket also refuses and counts a datagram that exceeds the MTU.
     if (route == nullptr || free_addresses_.empty() ||
+        !send_ring_.has_free_entries(pending_frames_.size() + 1) ||
         header_bytes + size > kEthernetHeaderBytes + route->mtu) {
       return fallback_.get_sink().select_source(local_ip_).add_datagram(destination, size);
     }
@@ -225,13 +226,7 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
 
   void submit_frames() {
     finish_last_frame();
-    std::uint32_t ring_index = 0;
-    check(xsk_ring_prod__reserve(&xdp_.send_ring, pending_frames_.size(), &ring_index) != 0,
-          "the AF_XDP send ring has fewer entries than there are frames");
-    for (const xdp_desc& frame : pending_frames_) {
-      *xsk_ring_prod__tx_desc(&xdp_.send_ring, ring_index++) = frame;
-    }
-    xsk_ring_prod__submit(&xdp_.send_ring, pending_frames_.size());
+    send_ring_.submit_frames(pending_frames_);
     sent_datagram_count_ += pending_frames_.size();
     sent_byte_count_ += pending_byte_count_;
     pending_frames_.clear();
@@ -252,8 +247,9 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
   void refill_receive_frames() {
     std::uint32_t ring_index = 0;
     const std::uint32_t count = received_addresses_.size();
-    check(xsk_ring_prod__reserve(&xdp_.fill_ring, count, &ring_index) == count,
-          "the AF_XDP fill ring is full");
+    if (xsk_ring_prod__reserve(&xdp_.fill_ring, count, &ring_index) != count) {
+      return;  // The next call retries.
+    }
     for (const std::uint64_t address : received_addresses_) {
       *xsk_ring_prod__fill_addr(&xdp_.fill_ring, ring_index++) = address;
     }
@@ -270,7 +266,9 @@ class XdpChannel final : public DatagramChannel, private DatagramSink {
   IpAddress bound_ip_{};  // All zeros for a wildcard.
   SocketChannel fallback_;
   XdpSocket xdp_;
+  XdpSendRing send_ring_{xdp_.send_ring};
   int descriptor_ = -1;
+  Duration clock_offset_ = read_monotonic_clock_offset();
 
   IpAddress local_ip_{};
   TimePoint batch_start_time_;
