@@ -3,16 +3,30 @@
 #include <exception>
 
 #include "common/error.h"
+#include "tickwire/game.h"
 
 namespace tickwire {
+
+// An error of the game becomes part of peer messages and records, whose sizes are limited.
+inline Status truncate_game_error(const Status& error) {
+  const std::string& message = error.get_message();
+  return message.size() <= kMaxLogMessageBytes
+             ? error
+             : Status(error.get_code(), message.substr(0, kMaxLogMessageBytes) + "...");
+}
 
 // Returns the result of `function`, or the exception of the game as an error.
 template <class Function>
 auto catch_game_exception(Function function) -> decltype(function()) {
   try {
-    return function();
+    auto result = function();
+    if (!result.is_ok()) {
+      result = truncate_game_error(to_status(result));
+    }
+    return result;
   } catch (const std::exception& exception) {
-    return make_error(StatusCode::kInternal, "the game threw an exception: {}", exception.what());
+    return truncate_game_error(
+        make_error(StatusCode::kInternal, "the game threw an exception: {}", exception.what()));
   } catch (...) {
     return make_error(StatusCode::kInternal, "the game threw an exception of an unknown type");
   }

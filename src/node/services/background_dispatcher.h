@@ -19,7 +19,9 @@ class BackgroundDispatcher {
 
   // Calls `continuation(task())` on the worker's thread, after returning. `task` may outlive the
   // worker, so it must capture only values and the GameDefinition. It may be move-only, and it is
-  // destroyed on its own thread, as is a result whose continuation was cancelled.
+  // destroyed on its own thread, as is a result whose continuation was cancelled. A
+  // kGameLoad task must return a Result, which is an error if WorkerIo completed it without a
+  // thread.
   template <class Task, class Continuation>
   [[nodiscard]] BackgroundHandle submit(BackgroundWork kind, Task task, Continuation continuation) {
     struct State {
@@ -31,6 +33,13 @@ class BackgroundDispatcher {
     BackgroundHandle handle = std::make_shared<std::uint64_t>(task_id);
     continuations_.add_continuation(task_id, [this, state, owner = std::weak_ptr(handle),
                                               continuation = std::move(continuation)] {
+      if constexpr (std::is_constructible_v<std::invoke_result_t<Task&>, Status>) {
+        if (!state->result) {
+          state->result.emplace(Status(StatusCode::kResourceExhausted,
+                                       "cannot start a thread: the process is at its limit of "
+                                       "tasks (TasksMax, pids.max or ulimit -u) or out of memory"));
+        }
+      }
       if (owner.expired()) {
         destroy(std::move(*state->result));
       } else {

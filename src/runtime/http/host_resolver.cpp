@@ -4,9 +4,9 @@
 #include <netdb.h>
 
 #include <array>
-#include <thread>
 
 #include "common/error.h"
+#include "runtime/system/detached_thread.h"
 
 namespace tickwire {
 namespace {
@@ -48,7 +48,11 @@ std::optional<HostResolver::Addresses> HostResolver::poll_addresses(const std::s
     std::packaged_task<Addresses()> task([host] { return look_up_addresses(host); });
     entry.lookup = task.get_future();
     // getaddrinfo cannot be cancelled, so a join would last until DNS times out.
-    std::thread(std::move(task)).detach();
+    if (!start_detached_thread(std::move(task))) {
+      entry.lookup = {};
+      entry.addresses = entry.addresses.value_or(make_error(
+          StatusCode::kUnavailable, "cannot start a thread to resolve the host name {}", host));
+    }
   }
   return entry.addresses;
 }

@@ -129,7 +129,14 @@ void NodeMonitor::handle_etcd_request(const Status& status, Duration latency) {
 }
 
 void NodeMonitor::log_etcd_findings(const EtcdOptions& options) const {
-  for (const Finding& finding : diagnose_etcd(options)) {
+  std::vector<Finding> findings;
+  try {
+    findings = diagnose_etcd(options);
+  } catch (const std::system_error& error) {  // Its HTTP client needs a thread.
+    logger_.log(LogLevel::kWarning, "etcd_request_failed",
+                {{"detail", fmt::format("cannot check etcd's settings: {}", error.what())}});
+  }
+  for (const Finding& finding : findings) {
     if (finding.severity != Severity::kOk) {
       logger_.log(finding.severity == Severity::kError ? LogLevel::kError : LogLevel::kWarning,
                   finding.check, {{"detail", finding.message}});

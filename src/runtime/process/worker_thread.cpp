@@ -14,6 +14,8 @@ constexpr Duration kMaxValidBusyTime = 50ms;
 constexpr Duration kCrashFlushTime = 30ms;
 // After a level load has crashed, its worker has this long to fail the creation.
 constexpr Duration kLoadCrashReportTime = 300ms;
+// A level load that has got no thread by then fails, so that another node can take the replica.
+constexpr Duration kLoadThreadTimeout = 20ms;
 // A worker that is awake this long before its next report is due saves the wake-up for it.
 constexpr Duration kReportLead = 20ms;
 
@@ -107,7 +109,8 @@ void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork 
     consume_cpu_time(extra_cost);
     task();
   };
-  background_.start_task(task_id, std::move(run_game_code), keeps_priority);
+  background_.start_task(task_id, std::move(run_game_code), keeps_priority,
+                         is_restore ? kNever : read_monotonic_clock() + kLoadThreadTimeout);
 }
 
 void WorkerThread::complete_control_request(std::uint64_t request_id, ControlResponse response) {

@@ -11,6 +11,8 @@
 #include <mutex>
 #include <thread>
 
+#include "runtime/system/detached_thread.h"
+
 namespace tickwire {
 namespace {
 
@@ -26,6 +28,9 @@ struct BackgroundThreads::Notifier {
 // The owner neither locks nor joins, which would be a priority inversion with a SCHED_IDLE thread.
 struct BackgroundThreads::Task {
   std::uint64_t id = 0;
+  std::function<void()> function;
+  TimePoint start_deadline;
+  bool has_thread = false;
   clockid_t cpu_clock{};             // Valid once `thread_id` is set.
   std::atomic<pid_t> thread_id = 0;  // 0 before the start.
   bool has_final_priority = false;
@@ -43,27 +48,43 @@ BackgroundThreads::~BackgroundThreads() {
 }
 
 void BackgroundThreads::start_task(std::uint64_t task_id, std::function<void()> function,
-                                   bool keeps_priority) {
+                                   bool keeps_priority, TimePoint start_deadline) {
   const auto task = tasks_.emplace_back(std::make_shared<Task>());
   task->id = task_id;
+  task->function = std::move(function);
+  task->start_deadline = start_deadline;
   task->has_final_priority = keeps_priority;
+  start_thread(task);
+}
+
+void BackgroundThreads::start_thread(const std::shared_ptr<Task>& task) {
   ++running_task_count;
-  std::thread([task, notifier = notifier_, function = std::move(function)]() mutable {
+  task->has_thread = start_detached_thread([task, notifier = notifier_] {
     set_thread_name("background");
     pthread_getcpuclockid(pthread_self(), &task->cpu_clock);
     task->thread_id = gettid();
-    std::exchange(function, nullptr)();
+    std::exchange(task->function, nullptr)();
     task->is_complete = true;
     if (const std::scoped_lock lock(notifier->mutex); notifier->wakeup != nullptr) {
       notifier->wakeup->notify();
     }
     --running_task_count;
-  }).detach();
+  });
+  if (!task->has_thread) {
+    --running_task_count;
+    start_retry_time_ = read_monotonic_clock() + kStartRetryInterval;
+  }
 }
 
 std::vector<std::uint64_t> BackgroundThreads::poll_tasks() {
   std::vector<std::uint64_t> completed_ids;
   std::erase_if(tasks_, [&](const std::shared_ptr<Task>& task) {
+    if (!task->has_thread && read_monotonic_clock() >= start_retry_time_) {
+      start_thread(task);
+    }
+    if (!task->has_thread && read_monotonic_clock() >= task->start_deadline) {
+      task->is_complete = true;
+    }
     if (task->is_complete) {
       completed_ids.push_back(task->id);
       return true;

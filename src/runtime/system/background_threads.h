@@ -16,15 +16,18 @@ namespace tickwire {
 class BackgroundThreads {
  public:
   static constexpr Duration kNormalPriorityCpuTime = 10ms;
+  static constexpr Duration kStartRetryInterval = 10ms;
 
   // Notifies `wakeup`, which must outlive this object, after each task.
   explicit BackgroundThreads(const WakeupEvent& wakeup);
   // Does not wait for the tasks.
   ~BackgroundThreads();
 
-  // A task that `keeps_priority` never changes to SCHED_IDLE.
+  // A task that `keeps_priority` never changes to SCHED_IDLE. If the system refuses a thread,
+  // `poll_tasks` retries. From `start_deadline` on, it reports the task as complete without running
+  // it.
   void start_task(std::uint64_t task_id, std::function<void()> function,
-                  bool keeps_priority = false);
+                  bool keeps_priority = false, TimePoint start_deadline = kNever);
   // Returns the ids of the tasks that have completed since the last call, and lowers the priority
   // of those that have used their CPU time.
   std::vector<std::uint64_t> poll_tasks();
@@ -39,8 +42,11 @@ class BackgroundThreads {
   struct Notifier;
   struct Task;
 
+  void start_thread(const std::shared_ptr<Task>& task);
+
   std::shared_ptr<Notifier> notifier_;
   std::vector<std::shared_ptr<Task>> tasks_;
+  TimePoint start_retry_time_;
 };
 
 }  // namespace tickwire

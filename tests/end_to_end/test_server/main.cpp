@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "support/test_game.h"
+#include "support/thread_start_failure.h"
 #include "tickwire/server.h"
 
 namespace {
@@ -29,7 +30,8 @@ class DivergingGame : public tickwire::test::TestGame {
   tickwire::Status load(tickwire::ByteSpan /*saved*/) override { return {}; }
 };
 
-// Never returns from the commands "loop" and "block", of a player or of the backend.
+// Never returns from the commands "loop" and "block", of a player or of the backend. After the
+// backend's command "exhaust-threads", the process can start no thread.
 class LoopingGame : public tickwire::test::TestGame {
  public:
   using TestGame::TestGame;
@@ -42,6 +44,9 @@ class LoopingGame : public tickwire::test::TestGame {
 
   void handle_backend_command(tickwire::TickContext& context, std::string_view command) override {
     loop_on_command(command);
+    if (command == "exhaust-threads") {
+      static const tickwire::test::ThreadStartFailure failure;
+    }
     TestGame::handle_backend_command(context, command);
   }
 
@@ -76,12 +81,22 @@ int main(int argc, char** argv) {
                ? tickwire::MatchSetup{.game = std::make_unique<UnrestorableGame>(info)}
                : create(info);
   };
+  // NOLINTNEXTLINE(concurrency-mt-unsafe)
+  if (std::getenv("TEST_SERVER_STARTS_THREAD") != nullptr) {
+    std::thread([] { std::this_thread::sleep_for(std::chrono::hours(1)); }).detach();
+  }
   game.build = TEST_SERVER_BUILD;
   game.create_match =
       [create_setup = game.create_match](
           const tickwire::MatchInfo& info) -> tickwire::Result<tickwire::MatchSetup> {
     if (info.match_id == "missing-map") {
       return tickwire::Status(tickwire::StatusCode::kNotFound, "cannot open dust.map");
+    }
+    if (info.match_id == "long-error") {
+      return tickwire::Status(tickwire::StatusCode::kNotFound, std::string(300'000, 'x'));
+    }
+    if (info.match_id == "long-exception") {
+      throw std::runtime_error(std::string(300'000, 'x'));
     }
     if (info.match_id == "crashes-in-load") {
       std::abort();
