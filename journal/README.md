@@ -128,3 +128,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A player who was kicked at the join was told `kTokenAlreadyUsed`](bug-end-before-admission.md)
 - [A failover freed the seat of a dropped client](bug-seat-lost-after-drop.md)
 - [Two cut-off machines aborted every healthy match](bug-minority-aborts.md)
+- [SIGHUP and SIGTERM killed a node whose program had a thread](bug-signals-with-own-thread.md)
+- [AF_XDP aborted the node on Linux 6.1](bug-xdp-send-ring.md)
+- [With AF_XDP in a time namespace, clients got two views per second](bug-xdp-time-namespace.md)
+- [A node aborted when it could not start a thread](bug-thread-start.md)
+- [A long error message of the game aborted the node](bug-long-game-error.md)
