@@ -1,5 +1,6 @@
-// cluster-0.2.0 holds what a real cluster of release 0.2.0 had stored when its three nodes were
-// killed, and the answers that its API had given. Never replace it.
+// Each directory cluster-VERSION holds what a real cluster of that release had stored when its
+// three nodes were killed, and the answers that its API had given. Never replace them. In
+// cluster-0.3.0, node-2 still has its copy of the acknowledged match.
 #include "support/cluster_fixture.h"
 
 namespace tickwire::test {
@@ -7,17 +8,32 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kFixture = TICKWIRE_SOURCE_DIRECTORY "/tests/end_to_end/cluster-0.2.0";
-constexpr const char* kEndedMatch = "bots-89dca3ccfe3888d8-0";
-constexpr const char* kAcknowledgedMatch = "bots-89dca3ccfe3888d8-1";
-constexpr const char* kRunningMatch = "bots-32c1efcb6f18745c-0";
+struct Release {
+  const char* name = "";
+  const char* directory = "";
+  const char* ended_match = "";
+  const char* acknowledged_match = "";
+  const char* running_match = "";
+};
 
-Json read_fixture(const std::string& name) {
-  return Json::parse(*read_file(fs::path(kFixture) / name));
-}
-
-class UpgradeTest : public ClusterTest {
+class UpgradeTest : public ClusterTest, public testing::WithParamInterface<Release> {
  protected:
+  static fs::path get_fixture_path(const std::string& name) {
+    return fs::path(TICKWIRE_SOURCE_DIRECTORY) / "tests/end_to_end" / GetParam().directory / name;
+  }
+  static Json read_fixture(const std::string& name) {
+    return Json::parse(*read_file(get_fixture_path(name)));
+  }
+
+  bool has_file_of(const std::string& match_id) {
+    return std::ranges::any_of(cluster->get_nodes(), [&](const LocalNode& node) {
+      return std::ranges::any_of(
+          fs::directory_iterator(node.journal_directory), [&](const auto& entry) {
+            return entry.path().filename().string().find(match_id) != std::string::npos;
+          });
+    });
+  }
+
   void call_etcd(const std::string& path, const Json& body) {
     const HttpReply reply =
         http.call({.method = "POST",
@@ -34,7 +50,7 @@ class UpgradeTest : public ClusterTest {
       cluster->signal_node(index, SIGKILL);
       fs::remove_all(node.data_directory);
       fs::create_directories(node.journal_directory);
-      fs::copy(fs::path(kFixture) / node.name, node.journal_directory);
+      fs::copy(get_fixture_path(node.name), node.journal_directory);
     }
     call_etcd("deleterange", {{"key", "AA=="}, {"range_end", "AA=="}});
     for (const Json& entry : read_fixture("etcd.json")) {
@@ -55,23 +71,35 @@ class UpgradeTest : public ClusterTest {
   }
 };
 
-TEST_F(UpgradeTest, NodesServeTheResultsAndEventsThatRelease020Stored) {
+TEST_P(UpgradeTest, NodesServeTheResultsAndEventsThatTheReleaseStored) {
+  const Release& release = GetParam();
   start_cluster_on_fixture();
 
-  EXPECT_EQ(read_match("result", kEndedMatch)["result"],
+  EXPECT_EQ(read_match("result", release.ended_match)["result"],
             read_fixture("ended_result.json")["result"]);
-  EXPECT_EQ(read_match("events", kEndedMatch)["events"],
+  EXPECT_EQ(read_match("events", release.ended_match)["events"],
             read_fixture("ended_events.json")["events"]);
 
-  EXPECT_EQ(read_match("result", kRunningMatch)["phase"], "aborted");
+  EXPECT_EQ(read_match("result", release.running_match)["phase"], "aborted");
   const Json delivered_events = read_fixture("running_events.json")["events"];
-  const Json events = read_match("events", kRunningMatch)["events"];
+  const Json events = read_match("events", release.running_match)["events"];
   ASSERT_GE(events.size(), delivered_events.size());
   EXPECT_TRUE(std::equal(delivered_events.begin(), delivered_events.end(), events.begin()));
 
-  EXPECT_THAT(run_api_command(1, {"match", "list"}), exits_with(0, kAcknowledgedMatch));
-  EXPECT_THAT(run_api_command(1, {"match", "acknowledge", kEndedMatch}), exits_with(0));
+  EXPECT_THAT(run_api_command(1, {"match", "list"}), exits_with(0, release.acknowledged_match));
+  EXPECT_THAT(run_api_command(1, {"match", "acknowledge", release.ended_match}), exits_with(0));
+  EXPECT_TRUE(wait_until([&] {
+    return !has_file_of(release.ended_match) && !has_file_of(release.acknowledged_match);
+  }));
 }
+
+INSTANTIATE_TEST_SUITE_P(
+    All, UpgradeTest,
+    testing::Values(Release{"Release020", "cluster-0.2.0", "bots-89dca3ccfe3888d8-0",
+                            "bots-89dca3ccfe3888d8-1", "bots-32c1efcb6f18745c-0"},
+                    Release{"Release030", "cluster-0.3.0", "bots-5f5c8812b69fd6d4-0",
+                            "bots-5f5c8812b69fd6d4-1", "bots-aa4d1061427db644-0"}),
+    [](const auto& test) { return test.param.name; });
 
 }  // namespace
 }  // namespace tickwire::test
