@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kFaultInjectionFlag = 1;
 constexpr std::uint64_t kDownlinkCapFlag = 2;
+constexpr std::uint64_t kIdentityFlag = 4;
 
 auto tie_fixed_fields(auto& spec) {
   return std::tie(spec.match_id, spec.build, spec.seed, spec.player_capacity,
@@ -36,10 +37,14 @@ void Serializer<MatchSpec>::write(ByteWriter& writer, const MatchSpec& spec) {
   std::apply([&](const auto&... fields) { write_values(writer, fields...); },
              tie_fixed_fields(spec));
   const bool has_cap = spec.max_downlink_kbit_s != 0;
+  const bool has_identity = spec.identity.incarnation != 0;
   writer.write_varint((spec.allows_fault_injection ? kFaultInjectionFlag : 0) |
-                      (has_cap ? kDownlinkCapFlag : 0));
+                      (has_cap ? kDownlinkCapFlag : 0) | (has_identity ? kIdentityFlag : 0));
   if (has_cap) {
     write_values(writer, spec.max_downlink_kbit_s);
+  }
+  if (has_identity) {
+    write_values(writer, spec.identity);
   }
 }
 
@@ -51,7 +56,11 @@ void Serializer<MatchSpec>::read(ByteReader& reader, MatchSpec& spec) {
   if ((flags & kDownlinkCapFlag) != 0) {
     read_values(reader, spec.max_downlink_kbit_s);
   }
-  if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag)) != 0) {
+  spec.identity = {};
+  if ((flags & kIdentityFlag) != 0) {
+    read_values(reader, spec.identity);
+  }
+  if ((flags & ~(kFaultInjectionFlag | kDownlinkCapFlag | kIdentityFlag)) != 0) {
     reader.fail();
   }
 }

@@ -11,6 +11,19 @@ namespace tickwire {
 inline constexpr int kMinDownlinkCapKbitS = 64;
 inline constexpr int kMaxDownlinkCapKbitS = 100'000;
 
+// Random, and drawn once per creation. It tells apart two matches that have the same id. It is 0 in
+// data of releases before 0.4.0.
+using Incarnation = std::uint64_t;
+
+// Assigned by the worker that creates the match, and empty in a request.
+struct MatchIdentity {
+  Incarnation incarnation = 0;
+  std::uint64_t spec_hash = 0;  // Of the request; see MatchConfig.
+
+  TICKWIRE_FIELDS(incarnation, spec_hash)
+  bool operator==(const MatchIdentity&) const = default;
+};
+
 // Everything that is fixed when a match is created.
 struct MatchSpec {
   std::string match_id;
@@ -25,12 +38,13 @@ struct MatchSpec {
   bool allows_fault_injection = false;
   // Per client, with IP and UDP headers. 0 means no cap.
   int max_downlink_kbit_s = 0;
+  MatchIdentity identity;
 
   bool operator==(const MatchSpec&) const = default;
 };
 
-// The last fixed field is a set of flags, one of which says that `max_downlink_kbit_s` follows. So
-// a spec without a cap has the same encoding and hash as in version 1 of each format.
+// The last fixed field is a set of flags, which say whether `max_downlink_kbit_s` and `identity`
+// follow. So a spec without them has the same encoding and hash as in version 1 of each format.
 template <>
 struct Serializer<MatchSpec> {
   static void write(ByteWriter& writer, const MatchSpec& spec);

@@ -49,10 +49,18 @@ Json format_position(LogPosition position) {
   return {{"last_term", position.term}, {"last_tick", position.tick}};
 }
 
+Json format_range(const CopyRange& range) {
+  Json object = format_position(range.position);
+  if (range.first_event != 1) {
+    object["first_event"] = range.first_event;
+  }
+  return object;
+}
+
 Json format_archive_copies(const std::vector<ArchiveCopy>& copies) {
   Json array = Json::array();
-  for (const auto& [worker, position] : copies) {
-    array.emplace_back(format_worker(worker)).update(format_position(position));
+  for (const ArchiveCopy& copy : copies) {
+    array.emplace_back(format_worker(copy.worker)).update(format_range(copy.get_range()));
   }
   return array;
 }
@@ -124,6 +132,11 @@ LogPosition parse_position(const Json& object) {
   return {parse_counter(object, "last_term"), parse_counter(object, "last_tick")};
 }
 
+CopyRange parse_range(const Json& object) {
+  return {parse_position(object),
+          object.contains("first_event") ? parse_counter(object, "first_event") : 1};
+}
+
 MatchConfig parse_record(const Json& record) {
   if (const std::uint64_t version = parse_counter(record, "version"); version != kFormatVersion) {
     throw std::invalid_argument(
@@ -133,6 +146,9 @@ MatchConfig parse_record(const Json& record) {
   record.at("build").get_to(config.build);
   config.spec_hash = parse_id(record, "spec_hash");
   config.standby_count = static_cast<int>(parse_counter(record, "standby_count", kMaxStandbyCount));
+  if (record.contains("incarnation")) {
+    config.incarnation = parse_id(record, "incarnation");
+  }
   config.term = parse_counter(record, "term");
   config.primary = parse_endpoint(record.at("primary"));
   for (const Json& standby : record.at("standbys").get_ref<const Json::array_t&>()) {
@@ -148,11 +164,16 @@ MatchConfig parse_record(const Json& record) {
   }
   record.at("is_result_acknowledged").get_to(config.is_result_acknowledged);
   for (const Json& copy : record.value("archive_copies", Json::array_t())) {
-    config.archive_copies.push_back({parse_worker(copy), parse_position(copy)});
+    const CopyRange range = parse_range(copy);
+    config.archive_copies.push_back({parse_worker(copy), range.position, range.first_event});
   }
   if (record.contains("complete_position")) {
     config.complete_position = parse_position(record.at("complete_position"));
   }
+  if (record.contains("acknowledged_range")) {
+    config.acknowledged_range = parse_range(record.at("acknowledged_range"));
+  }
+  config.unlisted_nodes = record.value("unlisted_nodes", std::vector<std::string>());
   return config;
 }
 
@@ -188,7 +209,9 @@ std::string get_claim_key(std::string_view match_id) {
 }
 
 std::string format_claim(const MatchConfig& config) {
-  return Json{{"version", kClaimFormatVersion}, {"attempt_id", format_id(config.attempt_id)}}
+  return Json{{"version", kClaimFormatVersion},
+              {"attempt_id", format_id(config.attempt_id)},
+              {"incarnation", format_id(config.incarnation)}}
       .dump();
 }
 
@@ -243,6 +266,15 @@ std::string format_match_config(const MatchConfig& config) {
               {"archive_copies", format_archive_copies(config.archive_copies)}};
   if (config.complete_position) {
     record["complete_position"] = format_position(*config.complete_position);
+  }
+  if (config.incarnation != 0) {
+    record["incarnation"] = format_id(config.incarnation);
+  }
+  if (config.acknowledged_range) {
+    record["acknowledged_range"] = format_range(*config.acknowledged_range);
+  }
+  if (!config.unlisted_nodes.empty()) {
+    record["unlisted_nodes"] = config.unlisted_nodes;
   }
   // An end reason may quote a game's exception, which need not be UTF-8.
   return record.dump(-1, ' ', false, Json::error_handler_t::replace);

@@ -7,7 +7,8 @@
 #include <vector>
 
 #include "common/endpoints.h"
-#include "journal/record.h"
+#include "journal/copy_range.h"
+#include "match/match_spec.h"
 #include "replication/store/config_store.h"
 
 namespace tickwire {
@@ -38,6 +39,9 @@ inline constexpr std::size_t kMaxArchiveCopyCount = 8;
 struct ArchiveCopy {
   WorkerEndpoint worker;
   LogPosition position;
+  EventSequence first_event = 1;  // Only in the store, not in messages.
+
+  [[nodiscard]] CopyRange get_range() const { return {position, first_event}; }
 
   TICKWIRE_FIELDS(worker, position)
   bool operator==(const ArchiveCopy&) const = default;
@@ -48,6 +52,8 @@ struct MatchConfig {
   std::string build;
   std::uint64_t spec_hash = 0;  // Tells a repeated create request from a conflicting one.
   int standby_count = 0;
+  // 0 if a release before 0.4.0 has created the match, or has rewritten its record.
+  Incarnation incarnation = 0;
 
   Term term = 0;
   // A finished match keeps its last members.
@@ -62,17 +68,25 @@ struct MatchConfig {
   WallTime end_time;
   bool is_result_acknowledged = false;  // The backend has allowed the deletion of the copies.
   std::vector<ArchiveCopy> archive_copies;
-  // Of an aborted match: a copy that reaches this position has every saved event. Known only if
-  // the last primary has outlived the match.
+  // A copy that reaches this position has every saved event. For an ended match it is that of the
+  // last frame, and is written with the first complete copy. For an aborted match it is known only
+  // if the last primary has outlived the match.
   std::optional<LogPosition> complete_position;
-  WallTime acknowledgement_time;  // Only in the store, not in messages.
+
+  // The remaining fields are only in the store, not in messages.
+  WallTime acknowledgement_time;
+  // What the backend could read when it acknowledged. Releases before 0.4.0 do not record it.
+  std::optional<CopyRange> acknowledged_range;
+  // The nodes of the last members that were in `archive_copies`, and have been removed because
+  // another listed copy contains theirs.
+  std::vector<std::string> unlisted_nodes;
 
   // Returns the standby with `id`, or nullptr.
   [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;
   [[nodiscard]] bool has_member(ReplicaId id) const;
 
-  TICKWIRE_FIELDS(build, spec_hash, standby_count, term, primary, standbys, min_tick, attempt_id,
-                  phase, end_reason, end_time, is_result_acknowledged, archive_copies,
+  TICKWIRE_FIELDS(build, spec_hash, standby_count, incarnation, term, primary, standbys, min_tick,
+                  attempt_id, phase, end_reason, end_time, is_result_acknowledged, archive_copies,
                   complete_position)
   bool operator==(const MatchConfig&) const = default;
 };
@@ -80,7 +94,8 @@ struct MatchConfig {
 [[nodiscard]] std::string get_match_key(std::string_view match_id);
 // A match's claim exists from its creation until its result is acknowledged. Every write by which a
 // replica creates the record compares and rewrites it, and so commits at most once, even if the
-// record is deleted in between. Its value is the `attempt_id` of the last such write.
+// record is deleted in between. Its value has the `attempt_id` of the last such write, and the
+// `incarnation`.
 [[nodiscard]] std::string get_claim_key(std::string_view match_id);
 [[nodiscard]] std::string format_claim(const MatchConfig& config);
 // Returns kUnavailable, for a match that has a claim but no record.

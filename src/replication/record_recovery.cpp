@@ -123,6 +123,9 @@ bool is_of_lost_record(const MatchConfig& config) {
 }
 
 bool is_of_same_match(const MatchConfig& previous, const MatchConfig& next) {
+  if (previous.incarnation != 0 && next.incarnation != 0) {
+    return previous.incarnation == next.incarnation;
+  }
   const auto is_member = [&](const ReplicaEndpoint& replica) {
     return next.has_member(replica.id);
   };
@@ -131,8 +134,11 @@ bool is_of_same_match(const MatchConfig& previous, const MatchConfig& next) {
 }
 
 bool is_successor(const MatchConfig& previous, const MatchConfig& next) {
-  return next.spec_hash == previous.spec_hash && next.end_reason != kRestoredEndReason &&
-         next.min_tick >= previous.min_tick &&
+  // A node of an earlier release drops the incarnation when it aborts a match.
+  const bool has_same_incarnation = next.incarnation == previous.incarnation ||
+                                    (next.incarnation == 0 && next.phase != MatchPhase::kRunning);
+  return has_same_incarnation && next.spec_hash == previous.spec_hash &&
+         next.end_reason != kRestoredEndReason && next.min_tick >= previous.min_tick &&
          (next.term > previous.term ||
           (next.term == previous.term && next.primary.id == previous.primary.id));
 }
