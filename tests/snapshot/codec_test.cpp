@@ -123,6 +123,19 @@ TEST_F(CodecTest, ObjectMovesAfterIdlingPastSixteenAndThirtyTwoBitTicks) {
   EXPECT_EQ(decoder.get_newest_view()->get(avatar, y), 7);
 }
 
+TEST_F(CodecTest, ObjectThatLeavesBeforeTheFirstAcknowledgementIsNotDespawned) {
+  const ObjectId drone = spawn_unit(world, 2 * kRadius);
+  deliver(std::nullopt);
+  world.set(drone, x, 0);
+  deliver(0);
+  world.set(drone, x, 2 * kRadius);
+  encode(1);
+  encode(2);
+  encode(3);
+  ASSERT_EQ(decode(encode(0, 0)), StatusCode::kOk);
+  EXPECT_THAT(decoder.get_changes(), ElementsAre(ViewChange{drone, ChangeKind::kLeft}));
+}
+
 TEST_F(CodecTest, ReusedIndexOfAFullTypeIsADespawnAndASpawnWithoutOldFields) {
   while (!world.spawn(unit).is_null()) {
   }

@@ -40,9 +40,9 @@ struct Workspace {
         return std::span(masks).subspan((kind * requests.size() + position) * stride,
                                         plan.block_count);
       };
-      const Tick retained_age =
-          age == 0 ? kMaxBaselineAge
-                   : std::max(age, tick - std::min(tick, request.acknowledged.value_or(tick)));
+      const Tick retained_age = age == 0 || !request.acknowledged
+                                    ? kMaxBaselineAge
+                                    : std::max(age, tick - std::min(tick, *request.acknowledged));
       views[position] = {.request_index = index,
                          .viewer = request.viewer,
                          .age = age,

@@ -13,7 +13,8 @@ namespace tickwire {
 struct SnapshotRequest {
   PlayerIndex viewer = 0;
   std::optional<Tick> baseline;
-  // Set it if a later request may have this older baseline, so that view changes stay exact then.
+  // No later request has an older baseline than both this tick and `baseline`. Without it, the
+  // encoder keeps what exact view changes need for any baseline.
   std::optional<Tick> acknowledged;
   // Set by the encoder: the position of the payload in the output.
   std::size_t offset = 0;
