@@ -1,17 +1,21 @@
 #include "match/rewind_history.h"
 
 #include <algorithm>
+#include <stdexcept>
 
-#include "world/fields.h"
+#include "world/field_difference.h"
 
 namespace tickwire {
 namespace {
 
 constexpr int kFractionScale = 256;
 
-int find_wrap_bits(const Schema& schema, Column column) {
+const FieldInfo& require_field(const Schema& schema, Column column) {
   const FieldInfo* const field = find_field(schema.get_type(column.type), column);
-  return field == nullptr ? 0 : field->options.wrap_bits;
+  if (field == nullptr) {
+    throw std::logic_error("TickContext::rewind: the field is not part of the match's schema");
+  }
+  return *field;
 }
 
 }  // namespace
@@ -51,7 +55,18 @@ ViewTime RewindHistory::clamp_time(ViewTime time) const {
   const Tick oldest_tick = newest_tick_ - std::min<Tick>(newest_tick_, tick_capacity_ - 1);
   const Tick to_tick = std::clamp(time.to_tick, oldest_tick, newest_tick_);
   const Tick from_tick = std::clamp(time.from_tick, oldest_tick, to_tick);
-  return {from_tick, to_tick, from_tick == to_tick ? std::uint8_t{0} : time.fraction};
+  if (from_tick == to_tick) {
+    return {from_tick, to_tick, 0};
+  }
+  if (to_tick != time.to_tick) {
+    return {from_tick, to_tick, time.fraction};
+  }
+  // If the interval has become shorter, the same time has a smaller fraction.
+  const double remaining_fraction = (kFractionScale - time.fraction) *
+                                    static_cast<double>(to_tick - time.from_tick) /
+                                    static_cast<double>(to_tick - from_tick);
+  return {from_tick, to_tick,
+          static_cast<std::uint8_t>(std::max(0.0, kFractionScale - remaining_fraction))};
 }
 
 std::optional<RewindHistory::Samples> RewindHistory::find_samples(ViewTime time, ObjectId id,
@@ -87,16 +102,11 @@ std::optional<std::int32_t> RewindHistory::rewind(ViewTime time, ObjectId id,
   if (!samples) {
     return std::nullopt;
   }
-  std::int64_t difference = std::int64_t{samples->to} - samples->from;
-  std::int64_t value_mask = -1;
-  if (const int wrap_bits = find_wrap_bits(*layout_->schema, field); wrap_bits != 0) {
-    // Takes the shorter way around.
-    value_mask = (std::int64_t{1} << wrap_bits) - 1;
-    const std::int64_t half_range = value_mask / 2 + 1;
-    difference = ((difference + half_range) & value_mask) - half_range;
-  }
+  const FieldInfo& info = require_field(*layout_->schema, field);
+  const auto difference =
+      static_cast<std::int64_t>(subtract_stored_values(info, samples->to, samples->from));
   return static_cast<std::int32_t>(
-      (samples->from + difference * samples->fraction / kFractionScale) & value_mask);
+      (samples->from + difference * samples->fraction / kFractionScale) & get_value_mask(info));
 }
 
 std::optional<float> RewindHistory::rewind(ViewTime time, ObjectId id, FloatField field) const {
@@ -104,9 +114,15 @@ std::optional<float> RewindHistory::rewind(ViewTime time, ObjectId id, FloatFiel
   if (!samples) {
     return std::nullopt;
   }
-  const float from = field.dequantize(samples->from);
-  const float to = field.dequantize(samples->to);
-  return from + (to - from) * (static_cast<float>(samples->fraction) / kFractionScale);
+  const double difference =
+      subtract_stored_values(require_field(*layout_->schema, field), samples->to, samples->from);
+  if (difference == 0) {
+    return field.dequantize(samples->to);
+  }
+  // Replays depend on the rounding of floats here. Halving is exact, and avoids an overflow.
+  const float half_offset =
+      static_cast<float>(difference / 2) * (static_cast<float>(samples->fraction) / kFractionScale);
+  return static_cast<float>(field.dequantize(samples->from) + 2.0 * half_offset);
 }
 
 void RewindHistory::save(ByteWriter& writer) const {

@@ -29,10 +29,10 @@ class FieldBlender {
     const bool is_continuous =
         frame_.from.contains(id) &&
         (to_teleport_counts_.empty() || from_teleport_counts_[slot] == to_teleport_counts_[slot]);
-    const double remainder =
-        is_continuous ? subtract_stored_values(field_, from_values_[slot], target) : 0;
+    const double difference =
+        is_continuous ? subtract_stored_values(field_, target, from_values_[slot]) : 0;
     return wrap_value(field_,
-                      decode_stored_value(field_, target) + remainder * (1.0 - frame_.fraction));
+                      decode_stored_value(field_, target) - difference * (1.0 - frame_.fraction));
   }
 
  private:

@@ -4,29 +4,12 @@
 #include <cmath>
 
 #include "tickwire/world.h"
-#include "world/fields.h"
+#include "world/field_difference.h"
 
 namespace tickwire {
 
 inline std::int32_t get_stored_value(const World& world, ObjectId id, Column column) {
   return world.get(id, IntField{column});
-}
-
-// Returns the stored value of an integer or float field in the field's units.
-inline double decode_stored_value(const FieldInfo& field, std::int32_t stored) {
-  return field.kind == FieldKind::kFloat
-             ? double{FloatField{field.column, field.precision}.dequantize(stored)}
-             : stored;
-}
-
-// Returns `to - from` for two stored values of an integer or float field, in the field's units. A
-// wrapped field takes the shorter way round. Returns 0 unless both values are finite.
-inline double subtract_stored_values(const FieldInfo& field, std::int32_t to, std::int32_t from) {
-  const double difference = decode_stored_value(field, to) - decode_stored_value(field, from);
-  if (field.options.wrap_bits != 0) {
-    return std::remainder(difference, get_value_mask(field) + 1.0);
-  }
-  return std::isfinite(difference) ? difference : 0;
 }
 
 // Returns `value`, reduced to the range of `field` if that wraps.
