@@ -32,8 +32,8 @@ class ClientListener {
   // Every input and command up to `sequence` is applied and replicated. Called when it grows.
   virtual void handle_input_acknowledgement(InputSequence /*sequence*/) {}
   // The outcome of an InputContext::spawn in prediction. `spawn_key` is the value of the object's
-  // TypeInfo::spawn_key_field, which identifies it in every predicted world and view. A spawn is
-  // rejected if the first view that includes its input lacks the object.
+  // TypeInfo::spawn_key_field, which identifies it in predicted worlds and views for 63,000
+  // inputs. A spawn is rejected if the first view that includes its input lacks the object.
   virtual void handle_spawn_confirmed(std::int32_t /*spawn_key*/, ObjectId /*id*/) {}
   virtual void handle_spawn_rejected(std::int32_t /*spawn_key*/) {}
 };

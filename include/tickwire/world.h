@@ -67,9 +67,9 @@ struct Viewer {
   bool operator==(const Viewer&) const = default;
 };
 
-// Objects stored by column. Assigning between worlds of one layout does not allocate.
-// Field accessors require an `id` whose index belongs to the field's type. A call that violates a
-// requirement throws std::logic_error, which on a server aborts only that match.
+// Objects stored by column. Assigning within one layout does not allocate; a match's world accepts
+// only a copy of the same tick. Field accessors require an `id` of the field's type. A violation
+// aborts only that match on a server, and a call that detects one throws std::logic_error.
 class World {
  public:
   explicit World(std::shared_ptr<const WorldLayout> layout);
@@ -79,8 +79,8 @@ class World {
   [[nodiscard]] const Schema& get_schema() const { return *layout_->schema; }
   [[nodiscard]] Tick get_tick() const { return tick_; }
 
-  // Creates an object with all fields zero in the lowest free slot. Returns null if the type is at
-  // its capacity.
+  // Creates an object with all fields zero in the lowest free slot, but skips slots that have used
+  // all 65,535 generations while another is free. Returns null if the type is at its capacity.
   ObjectId spawn(TypeId type);
   // Does nothing if `id` is null or stale.
   void despawn(ObjectId id);

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "match/state_frame.h"
+#include "world/spawn_keys.h"
 #include "world/world_access.h"
 
 namespace tickwire {
@@ -30,6 +31,7 @@ ViewerMask select_group_members(const World& world, GroupId group) {
 
 Simulation::Simulation(MatchState& state, MatchSetup setup)
     : state_(state),
+      layout_(state.world.share_layout()),
       setup_(std::move(setup)),
       game_status_(setup_.game ? GameStatus::kUnused : GameStatus::kOutdated),
       log_(state.header.spec.tick_rate) {}
@@ -37,6 +39,7 @@ Simulation::Simulation(MatchState& state, MatchSetup setup)
 Status Simulation::start_game() {
   outputs_.first_event = state_.events.get_next_sequence();
   setup_.game->start(*this);
+  verify_world();
   if (outputs_.is_last) {
     record_error("the game called finish in Game::start");
   }
@@ -156,6 +159,7 @@ Status Simulation::complete_tick(const Frame& frame) {
       outputs_.state_change.kicked_players.push_back(player);
     }
   }
+  verify_world();
   TICKWIRE_RETURN_IF_ERROR(error_);
   outputs_.is_last |= frame.has_end_request;
   state_.seal_world();
@@ -219,6 +223,7 @@ void Simulation::run_input(const FrameInput& entry) {
     return;
   }
   state_.seats.advance_input_sequence(entry.player);
+  expire_spawn_keys(state_.world, entry.player, entry.sequence);
   set_executing_player(entry.player);
   if (!entry.command) {
     if (!state_.seats.is_spectator(entry.player)) {
@@ -303,9 +308,18 @@ void Simulation::finish(std::string result) {
   }
 }
 
+// An older copy would also set the generations back, so that later objects would get used ids.
+void Simulation::verify_world() {
+  if (state_.world.get_tick() != outputs_.tick || state_.world.share_layout() != layout_) {
+    record_error(
+        "the game assigned a World of another tick or layout to the match's world; to reset a "
+        "round, despawn and spawn its objects");
+  }
+}
+
 void Simulation::record_error(std::string_view message) {
   if (error_.is_ok()) {
-    error_ = make_error(StatusCode::kInternal, "tick {}: {}", state_.world.get_tick(), message);
+    error_ = make_error(StatusCode::kInternal, "tick {}: {}", outputs_.tick, message);
   }
 }
 

@@ -63,6 +63,7 @@ class Simulation final : public TickContext {
   // Unlike `emit_event`, this validates nothing.
   void append_event(EventType type, ByteSpan payload, Audience audience);
   // Keeps the first error, which the tick then returns.
+  void verify_world();
   void record_error(std::string_view message);
 
   World& get_world() override { return state_.world; }
@@ -89,6 +90,7 @@ class Simulation final : public TickContext {
   void run_input(const FrameInput& entry);
 
   MatchState& state_;
+  std::shared_ptr<const WorldLayout> layout_;
   MatchSetup setup_;
   GameStatus game_status_;
   GameLog log_;

@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include "world/fields.h"
+#include "world/spawn_keys.h"
 
 namespace tickwire {
 namespace {
 
 // A key repeats after 2^16 inputs, far more than a client can have unconfirmed.
 constexpr int kSequenceBits = 16;
+constexpr InputSequence kKeyPeriod = InputSequence{1} << kSequenceBits;
+// Keys expire this many inputs at a time, and at least this early, because clients predict ahead.
+constexpr InputSequence kExpiryInterval = 1024;
 constexpr int kMaxOrdinal = (1 << (31 - kSequenceBits)) - 2;
 
 }  // namespace
@@ -30,8 +34,27 @@ ObjectId InputContext::spawn(TypeId type) {
 }
 
 std::int32_t make_spawn_key(InputSequence sequence, int ordinal) {
-  const auto low_sequence = static_cast<std::int32_t>(sequence % (1U << kSequenceBits));
+  const auto low_sequence = static_cast<std::int32_t>(sequence % kKeyPeriod);
   return (std::min(ordinal, kMaxOrdinal) << kSequenceBits) + low_sequence + 1;
+}
+
+void expire_spawn_keys(World& world, PlayerIndex player, InputSequence sequence) {
+  if (sequence % kExpiryInterval != 0 || sequence + 2 * kExpiryInterval < kKeyPeriod) {
+    return;
+  }
+  TypeId type;
+  for (const TypeInfo& info : world.get_schema().get_types()) {
+    if (const auto& key_field = info.spawn_key_field) {
+      world.for_each(type, [&](ObjectId id) {
+        const auto low_sequence = static_cast<InputSequence>(world.get(id, *key_field)) - 1;
+        if (world.get_owner(id) == player &&
+            (low_sequence - sequence - 1) % kKeyPeriod < 2 * kExpiryInterval) {
+          world.set(id, *key_field, 0);
+        }
+      });
+    }
+    ++type.index;
+  }
 }
 
 }  // namespace tickwire

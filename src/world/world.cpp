@@ -15,6 +15,8 @@ namespace {
 // A bytes field packs its size and then its content into consecutive columns.
 using PackedBytes = std::array<char, 64>;
 
+constexpr std::uint16_t kMaxGeneration = 0xffff;  // Generation 0 is the null handle.
+
 constexpr std::string_view kNullIdMessage =
     "the ObjectId is null; spawn returns null when a type is at its capacity, and an avatar is "
     "null until set_viewer assigns one";
@@ -36,6 +38,28 @@ IntField get_required_field(const World& world, ObjectId id,
     fail_missing_option(type, function, option);
   }
   return *field;
+}
+
+// Returns the lowest free slot that has a generation left, or `generations.size()` if no slot is
+// free. Only when all free slots have used their last generation do they start again.
+std::size_t select_free_slot(std::span<const std::uint64_t> alive,
+                             std::span<std::uint16_t> generations) {
+  std::size_t first_free_slot = generations.size();
+  for (std::size_t block = 0; block < alive.size(); ++block) {
+    for (std::uint64_t bits = ~alive[block]; bits != 0; bits &= bits - 1) {
+      const std::size_t slot = block * 64 + static_cast<std::size_t>(std::countr_zero(bits));
+      if (slot < generations.size() && generations[slot] < kMaxGeneration) {
+        return slot;
+      }
+      first_free_slot = std::min(first_free_slot, slot);
+    }
+  }
+  for (std::size_t slot = first_free_slot; slot < generations.size(); ++slot) {
+    if (!test_bit(alive, slot)) {
+      generations[slot] = 0;
+    }
+  }
+  return first_free_slot;
 }
 
 Status validate_capacities(const Schema& schema, std::span<const std::size_t> capacities,
@@ -94,14 +118,9 @@ World::World(std::shared_ptr<const WorldLayout> layout)
 
 ObjectId World::spawn(TypeId type) {
   const TypeRange& range = get_range(type);
-  std::size_t slot = 0;
-  for (const std::uint64_t word : get_blocks(alive_.get_words(), range)) {
-    slot += static_cast<std::size_t>(std::countr_one(word));
-    if (~word != 0) {
-      break;
-    }
-  }
-  if (slot >= range.capacity) {
+  const std::span generations = std::span(generations_).subspan(range.first_index, range.capacity);
+  const std::size_t slot = select_free_slot(get_blocks(alive_.get_words(), range), generations);
+  if (slot == range.capacity) {
     return {};
   }
   for (std::size_t column = 0; column < get_schema().get_type(type).column_count; ++column) {
@@ -109,8 +128,7 @@ ObjectId World::spawn(TypeId type) {
   }
   const std::size_t index = range.first_index + slot;
   alive_.set(index);
-  // Generation 0 is the null handle.
-  generations_[index] = static_cast<std::uint16_t>(generations_[index] % 0xffff + 1);
+  ++generations_[index];
   return get_id(index);
 }
 

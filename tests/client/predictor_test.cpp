@@ -181,6 +181,21 @@ TEST_F(PredictorTest, ASpawnThatTheServerRefusesIsRejectedAndDisappears) {
   EXPECT_EQ(predictor.get_world().count_objects(rocket), 0);
 }
 
+TEST_F(PredictorTest, AnObjectOfTheSeatsFormerHolderConfirmsNoSpawn) {
+  const Input shot{{0, 0, 1}};
+  InputContext former_input{server, 0, shot, 1, InputMode::kServer, kTickRate};
+  apply_input(former_input);
+  InputPredictor successor{options, {0, false, kTickRate}, server, now};
+  successor.add_input(1, shot, {}, now);
+  InputContext own_input{server, 0, shot, 1, InputMode::kServer, kTickRate};
+  apply_input(own_input);
+  successor.reconcile(server, 1, now);
+  EXPECT_CALL(listener,
+              handle_spawn_confirmed(make_spawn_key(1, 0),
+                                     server.get_id(server.get_range(rocket).first_index + 1)));
+  successor.report_spawns(listener);
+}
+
 TEST_F(PredictorTest, ResimulationIsCappedAndResumesWhenTheServerCatchesUp) {
   for (std::size_t count = 0; count < 100; ++count) {
     ASSERT_EQ(submit(1), count < options.max_predicted_input_count);

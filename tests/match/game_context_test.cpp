@@ -32,6 +32,45 @@ void collect_log(Match& match, std::vector<GameLogMessage>& messages) {
   match.set_log_handler([&](GameLogMessage message) { messages.push_back(std::move(message)); });
 }
 
+TEST(GameContextTest, AssigningTheWorldOfAnEarlierTickAbortsTheMatch) {
+  std::optional<World> copy;
+  test::ScriptedMatch primary(make_game([&](TickContext& context) {
+    copy = copy.value_or(context.get_world());
+    context.get_world() = *copy;
+  }));
+  EXPECT_TRUE(primary.try_tick().is_ok());
+  EXPECT_THAT(primary.try_tick().get_message(),
+              testing::HasSubstr("tick 2: the game assigned a World of another tick"));
+}
+
+TEST(GameContextTest, NoTwoObjectsOfAPlayerShareASpawnKey) {
+  const test::TestSchema& schema = test::get_test_schema();
+  const IntField key_field = *schema.schema->get_type(schema.bullet).spawn_key_field;
+  // Its bullets never expire.
+  test::ScriptedMatch primary(make_game([](TickContext&) {}));
+  primary.add_players(1);
+  primary.run_tick();
+  Input shot;
+  shot.set(schema.fire, 1);
+  const auto run_inputs_until = [&](InputSequence last_sequence) {
+    const SeatTable& seats = primary.get_match().get_seat_table();
+    for (InputSequence sequence = seats.get_seat(0).next_input_sequence; sequence <= last_sequence;
+         ++sequence) {
+      primary.get_next_frame().inputs.push_back(
+          {0, sequence, sequence % 65'536 == 1 ? shot : Input()});
+      if (sequence % 4 == 0 || sequence == last_sequence) {
+        primary.run_tick();
+      }
+    }
+    std::vector<std::int32_t> keys;
+    const World& world = primary.get_match().get_world();
+    world.for_each(schema.bullet, [&](ObjectId id) { keys.push_back(world.get(id, key_field)); });
+    return keys;
+  };
+  EXPECT_THAT(run_inputs_until(63'487), ElementsAre(make_spawn_key(1, 0)));
+  EXPECT_THAT(run_inputs_until(65'537), ElementsAre(0, make_spawn_key(65'537, 0)));
+}
+
 TEST(GameContextTest, EveryReplicaGetsTheMatchId) {
   std::vector<std::string> match_ids;
   GameDefinition game = make_test_game();

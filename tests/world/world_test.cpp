@@ -62,6 +62,21 @@ TEST_F(WorldTest, GenerationWrapsWithoutBecomingNull) {
   }
 }
 
+TEST_F(WorldTest, NoIdRepeatsUntilEveryFreeSlotHasUsedAllItsGenerations) {
+  World small_world(*make_layout(3));
+  const ObjectId resident = small_world.spawn(unit);
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    ObjectId previous = resident;
+    for (int count = 0; count < 2 * 65'535; ++count) {
+      const ObjectId id = small_world.spawn(unit);
+      ASSERT_LT(previous, id);
+      small_world.despawn(id);
+      previous = id;
+    }
+  }
+  EXPECT_TRUE(small_world.contains(resident));
+}
+
 TEST_F(WorldTest, SpawnReturnsNullAtTheCapacity) {
   for (int count = 0; count < 70; ++count) {
     ASSERT_FALSE(world.spawn(unit).is_null());

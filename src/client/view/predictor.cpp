@@ -91,6 +91,9 @@ InputPredictor::InputPredictor(const ClientOptions& options, const SessionInfo& 
       world_(view.share_layout()),
       smoother_(options.correction_half_life, get_tick_offset(1, session.tick_rate)) {
   reconcile(view, 0, now);
+  inherited_objects_ = controlled_objects_;
+  std::ranges::transform(spawned_objects_, std::back_inserter(inherited_objects_),
+                         &SpawnedObject::id);
 }
 
 bool InputPredictor::add_input(InputSequence sequence, const Input& input,
@@ -236,7 +239,8 @@ void InputPredictor::retire_inputs(InputSequence last_applied_input) {
 ObjectId InputPredictor::find_spawned_object(std::int32_t spawn_key) const {
   const auto has_key = [&](ObjectId id) {
     const auto& field = world_.get_schema().get_type(world_.get_type(id)).spawn_key_field;
-    return field && world_.get(id, *field) == spawn_key;
+    return field && world_.get(id, *field) == spawn_key &&
+           std::ranges::count(inherited_objects_, id) == 0;
   };
   if (const auto spawned = std::ranges::find_if(spawned_objects_, has_key, &SpawnedObject::id);
       spawned != spawned_objects_.end()) {

@@ -75,6 +75,8 @@ class InputPredictor {
   std::vector<ObjectId>
       controlled_objects_;  // The avatar and the owned objects that are no spawns.
   std::vector<SpawnedObject> spawned_objects_;  // The owned objects of `predicted_spawn` types.
+  // Those of the first view. A former holder of the seat may have spawned them, with any key.
+  std::vector<ObjectId> inherited_objects_;
   std::vector<WrappedWord> wrapped_words_;
   ObjectMask alive_before_input_;
   std::vector<SpawnOutcome> spawn_outcomes_;

@@ -1,0 +1,12 @@
+// The reuse of spawn keys, which hold only the low bits of an input's sequence.
+#pragma once
+
+#include "tickwire/world.h"
+
+namespace tickwire {
+
+// Call on the server before each input or command of `player`. Shortly before an input would
+// produce the key of an object that the player still owns, this sets that object's key to 0.
+void expire_spawn_keys(World& world, PlayerIndex player, InputSequence sequence);
+
+}  // namespace tickwire
