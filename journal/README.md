@@ -133,3 +133,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [With AF_XDP in a time namespace, clients got two views per second](bug-xdp-time-namespace.md)
 - [A node aborted when it could not start a thread](bug-thread-start.md)
 - [A long error message of the game aborted the node](bug-long-game-error.md)
+- [Live objects were reported as despawned after a join](bug-false-despawn.md)
+- [A despawned id named a new object](bug-object-id-wrap.md)
+- [A predicted spawn was confirmed with an older object](bug-spawn-key-wrap.md)
+- [Rewind differed from what the client drew](bug-rewind-mismatch.md)
+- [Assigning a World made the standbys diverge](bug-world-assignment.md)
