@@ -19,6 +19,7 @@ Creation::Creation(ReplicaState& state, FollowerSet& spares, const MatchConfig& 
       proposal_{.build = config.build,
                 .spec_hash = config.spec_hash,
                 .standby_count = config.standby_count,
+                .incarnation = config.incarnation,
                 .term = 1,
                 .primary = state.options.endpoint},
       timeout_time_(now + kSeedingTimeout),

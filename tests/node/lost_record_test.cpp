@@ -164,6 +164,7 @@ TEST_F(LostRecordTest, EventsSurviveAStoreThatIsEmptiedOrRestoredUnderRunningNod
 
 TEST_F(LostRecordTest, MatchWhoseIdIsTakenAgainLeavesItsEventsOnDisk) {
   MatchConfig other = read_record();
+  ++other.incarnation;
   ++other.primary.id;
   other.standbys.clear();
   delete_record();

@@ -13,6 +13,7 @@ constexpr std::size_t kMaxLoadedLevelCount = 1024;
 std::uint64_t hash_level(MatchSpec spec) {
   spec.match_id.clear();
   spec.seed = 0;
+  spec.identity = {};
   const Bytes bytes = serialize(spec);
   return XXH3_64bits(bytes.data(), bytes.size());
 }

@@ -65,11 +65,14 @@ void HostedMatch::load_game() {
 void HostedMatch::create_match(std::uint64_t spec_hash,
                                std::function<TimePoint()> choose_start_time) {
   created_spec_hash_ = spec_hash;
+  spec_.identity = {.incarnation = id_, .spec_hash = spec_hash};
   choose_start_time_ = std::move(choose_start_time);
   replica_.set_first_load(!loader_.has_loaded_level());
-  replica_.create_match(
-      {.build = spec_.build, .spec_hash = spec_hash, .standby_count = spec_.standby_count},
-      context_.get_now());
+  replica_.create_match({.build = spec_.build,
+                         .spec_hash = spec_hash,
+                         .standby_count = spec_.standby_count,
+                         .incarnation = spec_.identity.incarnation},
+                        context_.get_now());
   poll_replica();
 }
 
