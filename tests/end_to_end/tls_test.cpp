@@ -2,6 +2,7 @@
 #include "local_cluster/local_certificates.h"
 #include "local_cluster/local_etcd.h"
 #include "runtime/etcd/etcd_protocol.h"
+#include "runtime/network/udp_socket.h"
 #include "support/cluster_fixture.h"
 #include "support/namespace_fixture.h"
 
@@ -111,6 +112,31 @@ TEST_F(TlsTest, ReloadTakesARenewedCertificateAndSurvivesABrokenOne) {
   create_certificate("api", "other-ca");
   node->send_signal(SIGHUP);
   EXPECT_TRUE(wait_until([&] { return is_ready("other-ca"); }));
+}
+
+TEST_F(TlsTest, UnfinishedHandshakeUsesNoCpuTime) {
+  start_node();
+  const FileDescriptor connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const auto address = SocketAddress::from_address(
+      *parse_address(api_url.substr(std::string_view("https://").size())), AF_INET);
+  ASSERT_EQ(connect(connection.get(), &address.generic, address.get_size()), 0);
+  // The header of a handshake record whose 512 bytes never follow.
+  ASSERT_EQ(send(connection.get(), "\x16\x03\x01\x02\x00", 5, MSG_NOSIGNAL), 5);
+
+  // A thread that spins is always runnable, however loaded the machine is.
+  const auto is_server_sleeping = [&] {
+    return std::ranges::any_of(
+        std::filesystem::directory_iterator(fmt::format("/proc/{}/task", node->get_pid())),
+        [](const std::filesystem::path& task) {
+          const Result<std::string> stat = read_file(task / "stat");
+          return stat.is_ok() && stat->find("(MHD-") != std::string::npos &&
+                 stat->find(") S ") != std::string::npos;
+        });
+  };
+  ASSERT_TRUE(is_ready("ca"));  // The server has now accepted the earlier connection.
+  const TimePoint start_time = read_monotonic_clock();
+  EXPECT_TRUE(wait_until(is_server_sleeping));
+  EXPECT_LT(read_monotonic_clock() - start_time, 25s) << "only the idle timeout ended the spin";
 }
 
 TEST_F(TlsTest, CaFileReplacesTheCertificatesOfTheSystem) {

@@ -186,6 +186,14 @@ TEST_F(ApiTest, BadPathOrQueryGetsASpecificError) {
   expect_refusal(send("GET", "/v1/matches?limt=1"), 400, "unknown field \"limt\"");
 }
 
+TEST_F(ApiTest, EncodedSlashIsPartOfTheMatchId) {
+  for (const std::string slash : {"%2F", "%2f"}) {
+    expect_refusal(send("POST", "/v1/matches/m" + slash + "end"), 405, "takes the methods GET");
+    expect_refusal(send("GET", "/v1/matches/m" + slash + "result"), 400, "match_id");
+    expect_refusal(send("GET", "/v1" + slash + "matches"), 404, "no operation");
+  }
+}
+
 TEST_F(ApiTest, BodyOverTheLimitIsRefusedWithOrWithoutALength) {
   const std::string body(kMaxRequestBodyBytes + 1, ' ');
 
@@ -232,6 +240,47 @@ std::string receive_text(const FileDescriptor& connection) {
   std::string text(4096, '\0');
   text.resize(std::max<ssize_t>(recv(connection.get(), text.data(), text.size(), 0), 0));
   return text;
+}
+
+TEST_F(ApiTest, AnswersExactly128RequestsThatArriveTogether) {
+  const std::string request = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
+  std::vector<FileDescriptor> connections;
+  std::mutex mutex;
+  // While the server's thread runs this route, all connections become readable.
+  router.add_route("GET", "/burst", std::nullopt, [&] {
+    const std::scoped_lock lock(mutex);
+    for (const FileDescriptor& connection : connections) {
+      ::send(connection.get(), request.data(), request.size(), MSG_NOSIGNAL);
+    }
+    return HttpResponse();
+  });
+  // The connection of "/burst" may be among the events too.
+  for (const std::size_t count : {127, 128}) {
+    while (connections.size() < count) {
+      const std::scoped_lock lock(mutex);
+      connections.push_back(open_connection(server->get_address(), request));
+      ASSERT_THAT(receive_text(connections.back()), HasSubstr("200 OK"));
+    }
+    ASSERT_EQ(http.call({.url = url + "/burst", .timeout = 20s}).status_code, 200);
+    const TimePoint start_time = read_monotonic_clock();
+    const std::scoped_lock lock(mutex);
+    for (const FileDescriptor& connection : connections) {
+      ASSERT_THAT(receive_text(connection), HasSubstr("200 OK"));
+    }
+    ASSERT_LT(read_monotonic_clock() - start_time, 25s) << "only the idle timeout woke the server";
+  }
+}
+
+TEST_F(ApiTest, RefusedCertificateLeavesPendingRequestsAlone) {
+  const FileDescriptor waiting = open_connection(
+      server->get_address(),
+      "GET /v1/matches/m HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer admin\r\n\r\n");
+  const HttpResponder responder = take_requests(1).front().second;
+
+  EXPECT_THAT(server->replace_certificate({"no certificate", "no key"}),
+              is_error(StatusCode::kInvalidArgument, "not a matching pair"));
+  responder({});
+  EXPECT_THAT(receive_text(waiting), HasSubstr("200 OK"));
 }
 
 TEST_F(ApiTest, SlowConnectionsDisplaceNeitherNewNorAuthenticatedOnes) {

@@ -123,18 +123,20 @@ const ControlRoute& get_control_route(const ControlRequest& request) {
   return *route;
 }
 
-std::optional<std::string> match_path(const std::string& pattern, const std::string& path) {
-  std::string match_id;
-  const auto match_segment = [&](const std::string& expected, const std::string& actual) {
-    if (expected == kMatchIdSegment) {
-      match_id = actual;
-    }
-    return expected == actual || expected == kMatchIdSegment;
-  };
-  if (!std::ranges::equal(split_text(pattern, '/'), split_text(path, '/'), match_segment)) {
+// Runs before the credential is checked, so its cost must not grow with the number of segments.
+std::optional<std::string> match_path(std::string_view pattern, std::string_view path) {
+  const std::size_t id_offset = pattern.find(kMatchIdSegment);
+  if (id_offset == std::string_view::npos) {
+    return path == pattern ? std::optional(std::string()) : std::nullopt;
+  }
+  if (!path.starts_with(pattern.substr(0, id_offset))) {
     return std::nullopt;
   }
-  return match_id;
+  const std::size_t id_end = std::min(path.find('/', id_offset), path.size());
+  if (path.substr(id_end) != pattern.substr(id_offset + kMatchIdSegment.size())) {
+    return std::nullopt;
+  }
+  return std::string(path.substr(id_offset, id_end - id_offset));
 }
 
 HttpCall encode_control_request(const ControlRequest& request) {

@@ -27,7 +27,7 @@ std::span<const ControlRoute> get_control_routes();
 const ControlRoute& get_control_route(const ControlRequest& request);
 
 // Returns the match id in `path` (empty if the pattern has none), or nullopt if it does not match.
-std::optional<std::string> match_path(const std::string& pattern, const std::string& path);
+std::optional<std::string> match_path(std::string_view pattern, std::string_view path);
 
 // Returns the call with the path and query in place of the URL, and no credential.
 HttpCall encode_control_request(const ControlRequest& request);

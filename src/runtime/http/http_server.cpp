@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <condition_variable>
 #include <cstdlib>
+#include <cstring>
 #include <mutex>
 #include <optional>
 
 #include "common/error.h"
+#include "runtime/http/batch_acceptor.h"
 #include "runtime/http/connection_table.h"
 #include "runtime/network/udp_socket.h"
 
@@ -31,11 +33,29 @@ int get_socket(MHD_Connection* connection) {
   return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
 
+std::string decode_url_component(std::string text) {
+  text.resize(MHD_http_unescape(text.data()));
+  return text;
+}
+
+// An encoded slash stays encoded.
+std::string decode_path(std::string_view path) {
+  std::string text;
+  for (std::size_t index = 0; (index = path.find('%')) != std::string_view::npos;) {
+    text += path.substr(0, index + 1);
+    path.remove_prefix(index + 1);
+    text += path.starts_with("2F") || path.starts_with("2f") ? "25" : "";
+  }
+  return decode_url_component(text.append(path));
+}
+
 HttpRequest read_request_head(MHD_Connection* connection, const char* method, const char* path) {
-  HttpRequest request{
-      .method = method, .path = path, .authorization = get_header(connection, "Authorization")};
+  HttpRequest request{.method = method,
+                      .path = decode_path(path),
+                      .authorization = get_header(connection, "Authorization")};
   const auto add_parameter = [](void* output, MHD_ValueKind, const char* key, const char* value) {
-    static_cast<HttpRequest*>(output)->query.emplace(key, value == nullptr ? "" : value);
+    static_cast<HttpRequest*>(output)->query.emplace(
+        decode_url_component(key), decode_url_component(value == nullptr ? "" : value));
     return MHD_YES;
   };
   MHD_get_connection_values(connection, MHD_GET_ARGUMENT_KIND, add_parameter, &request);
@@ -45,11 +65,9 @@ HttpRequest read_request_head(MHD_Connection* connection, const char* method, co
   return request;
 }
 
-// An encoded NUL would end the C string early, and so name another resource.
-std::size_t unescape_url(void* /*context*/, MHD_Connection* /*connection*/, char* text) {
-  const std::size_t size = MHD_http_unescape(text);
-  std::replace(text, text + size, '\0', '?');
-  return size;
+// Replaces the library's decoding, after which an encoded slash would separate path segments.
+std::size_t keep_url_encoded(void* /*context*/, MHD_Connection* /*connection*/, char* text) {
+  return std::strlen(text);
 }
 
 MHD_Result queue_response(MHD_Connection* connection, HttpResponse& response) {
@@ -68,8 +86,10 @@ MHD_Result queue_response(MHD_Connection* connection, HttpResponse& response) {
 // Collects each request, suspends its connection while the handler works, and resumes it.
 class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
  public:
-  Dispatcher(HttpResponse shutdown_response, HttpHandler handler)
-      : shutdown_response_(std::move(shutdown_response)), handler_(std::move(handler)) {}
+  Dispatcher(HttpResponse shutdown_response, HttpHandler handler, int listener)
+      : shutdown_response_(std::move(shutdown_response)),
+        handler_(std::move(handler)),
+        acceptor_(listener, kMaxConnectionCount) {}
 
   // The library calls this for the head, for each part of the body, at the end of the body, and
   // again after the connection is resumed. `*context` starts as null.
@@ -108,7 +128,11 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
     const std::scoped_lock lock(dispatcher.mutex_);
     if (code == MHD_CONNECTION_NOTIFY_STARTED) {
       dispatcher.connections_.add_connection(get_socket(connection), /*is_authenticated=*/false);
+      dispatcher.acceptor_.handle_connection_start(
+          MHD_get_connection_info(connection, MHD_CONNECTION_INFO_DAEMON)->daemon,
+          get_socket(connection));
     } else {
+      dispatcher.acceptor_.handle_connection_close();
       dispatcher.connections_.remove_connection(get_socket(connection));
     }
   }
@@ -189,6 +213,7 @@ class HttpServer::Dispatcher : public std::enable_shared_from_this<Dispatcher> {
 
   HttpResponse shutdown_response_;
   HttpHandler handler_;
+  BatchAcceptor acceptor_;
   std::mutex mutex_;
   std::condition_variable exchange_completed_;
   std::map<std::uint64_t, Exchange> exchanges_;
@@ -219,42 +244,47 @@ Result<std::unique_ptr<HttpServer>> HttpServer::bind(HttpServerOptions options) 
 HttpServer::~HttpServer() { stop_daemon(); }
 
 Status HttpServer::start(HttpHandler handler) {
-  handler_ = std::move(handler);
-  return start_daemon();
+  // During `replace_certificate`, two daemons have a thread each.
+  handler_ = [handler = std::move(handler), mutex = std::make_shared<std::mutex>()](
+                 const HttpRequest& request, HttpResponder responder) {
+    const std::scoped_lock lock(*mutex);
+    handler(request, std::move(responder));
+  };
+  return start_daemon(options_.tls);
 }
 
 Status HttpServer::replace_certificate(const TlsIdentity& tls) {
   if (tls == options_.tls) {
     return {};
   }
-  stop_daemon();
-  const TlsIdentity previous = std::exchange(options_.tls, tls);
-  Status status = start_daemon();
-  if (!status.is_ok()) {
-    options_.tls = previous;
-    TICKWIRE_RETURN_IF_ERROR(start_daemon());
-  }
-  return status;
+  TICKWIRE_RETURN_IF_ERROR(start_daemon(tls));
+  options_.tls = tls;
+  return {};
 }
 
-Status HttpServer::start_daemon() {
-  dispatcher_ = std::make_shared<Dispatcher>(options_.shutdown_response, handler_);
-  const TlsIdentity& tls = options_.tls;
+Status HttpServer::start_daemon(const TlsIdentity& tls) {
+  auto dispatcher =
+      std::make_shared<Dispatcher>(options_.shutdown_response, handler_, listener_.get());
   const bool uses_tls = tls != TlsIdentity();
   // The library closes the descriptor that it gets. Without TLS, the option list ends early.
-  daemon_ = MHD_start_daemon(
-      MHD_USE_EPOLL_INTERNAL_THREAD | MHD_ALLOW_SUSPEND_RESUME | (uses_tls ? MHD_USE_TLS : 0), 0,
-      nullptr, nullptr, Dispatcher::handle_access, dispatcher_.get(),                  //
+  // Not epoll: with it, version 0.9.75 sleeps on a batch of exactly 128 events, and spins during a
+  // TLS handshake.
+  MHD_Daemon* const daemon = MHD_start_daemon(
+      MHD_USE_POLL_INTERNAL_THREAD | MHD_ALLOW_SUSPEND_RESUME | (uses_tls ? MHD_USE_TLS : 0), 0,
+      nullptr, nullptr, Dispatcher::handle_access, dispatcher.get(),                   //
       MHD_OPTION_LISTEN_SOCKET, fcntl(listener_.get(), F_DUPFD_CLOEXEC, 0),            //
-      MHD_OPTION_NOTIFY_COMPLETED, Dispatcher::handle_completion, dispatcher_.get(),   //
-      MHD_OPTION_NOTIFY_CONNECTION, Dispatcher::handle_connection, dispatcher_.get(),  //
-      MHD_OPTION_UNESCAPE_CALLBACK, unescape_url, nullptr,                             //
+      MHD_OPTION_NOTIFY_COMPLETED, Dispatcher::handle_completion, dispatcher.get(),    //
+      MHD_OPTION_NOTIFY_CONNECTION, Dispatcher::handle_connection, dispatcher.get(),   //
+      MHD_OPTION_UNESCAPE_CALLBACK, keep_url_encoded, nullptr,                         //
       MHD_OPTION_CONNECTION_LIMIT, kMaxConnectionCount,                                //
       MHD_OPTION_CONNECTION_TIMEOUT, kIdleTimeoutSeconds,                              //
       uses_tls ? MHD_OPTION_HTTPS_MEM_CERT : MHD_OPTION_END, tls.certificate.c_str(),  //
       MHD_OPTION_HTTPS_MEM_KEY, tls.key.c_str(),                                       //
       MHD_OPTION_HTTPS_PRIORITIES, "NORMAL:-VERS-ALL:+VERS-TLS1.3:+VERS-TLS1.2", MHD_OPTION_END);
-  if (daemon_ != nullptr) {
+  if (daemon != nullptr) {
+    stop_daemon();
+    daemon_ = daemon;
+    dispatcher_ = std::move(dispatcher);
     return {};
   }
   return uses_tls ? Status(StatusCode::kInvalidArgument,

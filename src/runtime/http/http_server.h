@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxRequestBodyBytes = 65536;
 
 struct HttpRequest {
   std::string method;
-  std::string path;
+  std::string path;  // Decoded, except for "%2F".
   std::multimap<std::string, std::string> query;
   std::string authorization;
   std::string body;
@@ -59,15 +59,16 @@ class HttpServer {
   ~HttpServer();
 
   Status start(HttpHandler handler);
-  // If `tls` is new, closes the open connections and serves later ones with it. After an error, the
-  // old certificate stays.
+  // If `tls` is new, closes the open connections and serves later ones with it. An error changes
+  // nothing.
   Status replace_certificate(const TlsIdentity& tls);
   [[nodiscard]] const Address& get_address() const { return options_.bind_address; }
 
  private:
   class Dispatcher;
   HttpServer() = default;
-  Status start_daemon();
+  // Stops the previous daemon once the new one runs.
+  Status start_daemon(const TlsIdentity& tls);
   void stop_daemon();
 
   HttpServerOptions options_;

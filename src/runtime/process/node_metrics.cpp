@@ -162,6 +162,9 @@ void NodeMetrics::record_health(const Health& health) {
 }
 
 std::string NodeMetrics::format_text() {
+  if (!format_limiter_.try_acquire(read_monotonic_clock())) {
+    return last_text_;
+  }
   const ProcessUsage usage = read_process_usage(getpid());
   set_total(get_counter("process_cpu_seconds_total", "User and system CPU time"),
             to_seconds(usage.cpu_time));
@@ -170,7 +173,8 @@ std::string NodeMetrics::format_text() {
   const std::filesystem::directory_iterator descriptors("/proc/self/fd", error);
   set_value(get_gauge("process_open_fds", "Open file descriptors"),
             std::distance(begin(descriptors), end(descriptors)));
-  return prometheus::TextSerializer().Serialize(registry_.Collect());
+  last_text_ = prometheus::TextSerializer().Serialize(registry_.Collect());
+  return last_text_;
 }
 
 prometheus::Counter& NodeMetrics::get_counter(const std::string& name, const std::string& help,

@@ -3,6 +3,7 @@
 
 #include <prometheus/registry.h>
 
+#include "common/rate_limiter.h"
 #include "runtime/disk/journal_thread.h"
 #include "runtime/process/worker_report.h"
 
@@ -24,7 +25,8 @@ class NodeMetrics {
   };
   void record_health(const Health& health);
 
-  // Returns Prometheus's text format.
+  // Returns Prometheus's text format. Anyone may request it, so above the rate of `format_limiter_`
+  // it repeats the last text. One thread at a time may call it.
   [[nodiscard]] std::string format_text();
 
  private:
@@ -42,6 +44,8 @@ class NodeMetrics {
   prometheus::Histogram& commit_latency_;
   prometheus::Counter& restored_segments_;
   prometheus::Gauge& journal_size_;
+  RateLimiter</*RatePerSecond=*/20, /*BurstCount=*/20> format_limiter_;
+  std::string last_text_;
 };
 
 }  // namespace tickwire
