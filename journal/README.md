@@ -138,3 +138,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A predicted spawn was confirmed with an older object](bug-spawn-key-wrap.md)
 - [Rewind differed from what the client drew](bug-rewind-mismatch.md)
 - [Assigning a World made the standbys diverge](bug-world-assignment.md)
+- [The API hung with 128 connections, and senders without a credential could occupy it](bug-api-event-loop.md)
+- [`%2F` in a match id selected another operation](bug-encoded-slash.md)
