@@ -2,6 +2,20 @@
 groups:
   - name: tickwire
     rules:
+      # increase() misses what a node counts before its first scrape, or while it cannot be scraped.
+      # These select the counters above 0 that differ from their last sample of 5 minutes ago or
+      # earlier, or whose node has started since then.
+      - record: tickwire:events_after_gap
+        expr: >-
+          tickwire_events_total > 0 unless (
+            tickwire_events_total == last_over_time(tickwire_events_total[1h] offset 5m)
+            unless on (job, instance) tickwire_uptime_seconds < 300)
+      - record: tickwire:restored_segments_after_gap
+        expr: >-
+          tickwire_journal_restored_segments_total > 0 unless (
+            tickwire_journal_restored_segments_total
+            == last_over_time(tickwire_journal_restored_segments_total[1h] offset 5m)
+            unless on (job, instance) tickwire_uptime_seconds < 300)
       - alert: TickwireNodeDown
         expr: up{job="tickwire"} == 0
         for: 1m
@@ -9,7 +23,9 @@ groups:
         annotations:
           summary: Prometheus cannot scrape the node.
       - alert: TickwireClusterKeyMismatch
-        expr: increase(tickwire_events_total{kind="cluster_key_mismatch"}[5m]) > 0
+        expr: >-
+          increase(tickwire_events_total{kind="cluster_key_mismatch"}[5m]) > 0
+          or tickwire:events_after_gap{kind="cluster_key_mismatch"}
         labels: {severity: critical}
         annotations:
           summary: The node has other cluster keys than its peers.
@@ -20,22 +36,30 @@ groups:
         annotations:
           summary: A match would not survive the loss of this node.
       - alert: TickwireMatchAborted
-        expr: increase(tickwire_events_total{kind="match_aborted"}[5m]) > 0
+        expr: >-
+          increase(tickwire_events_total{kind="match_aborted"}[5m]) > 0
+          or tickwire:events_after_gap{kind="match_aborted"}
         labels: {severity: critical}
         annotations:
           summary: A match was aborted.
       - alert: TickwireGameCrashed
-        expr: increase(tickwire_events_total{kind="game_crashed"}[5m]) > 0
+        expr: >-
+          increase(tickwire_events_total{kind="game_crashed"}[5m]) > 0
+          or tickwire:events_after_gap{kind="game_crashed"}
         labels: {severity: critical}
         annotations:
           summary: The game crashed a node, or did not return from a tick.
       - alert: TickwireGameLoadFailed
-        expr: increase(tickwire_events_total{kind="game_load_failed"}[5m]) > 0
+        expr: >-
+          increase(tickwire_events_total{kind="game_load_failed"}[5m]) > 0
+          or tickwire:events_after_gap{kind="game_load_failed"}
         labels: {severity: warning}
         annotations:
           summary: The game failed to load its level on this node.
       - alert: TickwireStandbyDiverged
-        expr: increase(tickwire_events_total{kind="standby_diverged"}[5m]) > 0
+        expr: >-
+          increase(tickwire_events_total{kind="standby_diverged"}[5m]) > 0
+          or tickwire:events_after_gap{kind="standby_diverged"}
         labels: {severity: critical}
         annotations:
           summary: A standby's state differed from its primary's.
@@ -52,17 +76,23 @@ groups:
         annotations:
           summary: Journal writes fail or hang, or the disk is short of space.
       - alert: TickwireJournalDeleted
-        expr: increase(tickwire_journal_restored_segments_total[5m]) > 0
+        expr: >-
+          increase(tickwire_journal_restored_segments_total[5m]) > 0
+          or tickwire:restored_segments_after_gap
         labels: {severity: critical}
         annotations:
           summary: Something has deleted files in the node's data directory.
       - alert: TickwireArchiveError
-        expr: increase(tickwire_events_total{kind="archive_error"}[5m]) > 0
+        expr: >-
+          increase(tickwire_events_total{kind="archive_error"}[5m]) > 0
+          or tickwire:events_after_gap{kind="archive_error"}
         labels: {severity: critical}
         annotations:
           summary: The events or the result of a finished match could not be stored or read.
       - alert: TickwireRecordLost
-        expr: increase(tickwire_events_total{kind="record_lost"}[5m]) > 0
+        expr: >-
+          increase(tickwire_events_total{kind="record_lost"}[5m]) > 0
+          or tickwire:events_after_gap{kind="record_lost"}
         labels: {severity: critical}
         annotations:
           summary: A match's record has disappeared from etcd.

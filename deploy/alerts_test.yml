@@ -170,3 +170,41 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TickwireEtcdAlarm",alertstate="firing"})
         eval_time: 6m
         exp_samples: []
+  # After an outage of 10 minutes, the first samples already hold the events. "healthy" has counted
+  # nothing since before the outage.
+  - interval: 30s
+    input_series:
+      - {series: 'tickwire_events_total{kind="cluster_key_mismatch",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="cluster_key_mismatch",instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_events_total{kind="match_aborted",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="match_aborted",instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_events_total{kind="game_crashed",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="game_crashed",instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_events_total{kind="game_load_failed",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="game_load_failed",instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_events_total{kind="standby_diverged",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="standby_diverged",instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_journal_restored_segments_total{instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_journal_restored_segments_total{instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_events_total{kind="archive_error",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="archive_error",instance="failing"}', values: 0x20 _x20 1x30}
+      - {series: 'tickwire_events_total{kind="record_lost",instance="healthy"}', values: 3x20 _x20 3x10}
+      - {series: 'tickwire_events_total{kind="record_lost",instance="failing"}', values: 0x20 _x20 1x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 22m
+        exp_samples: [{labels: '{instance="failing"}', value: 8}]
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: []
+  # "failing" restarts between two scrapes, and at once counts as many events as its last process.
+  - interval: 30s
+    input_series:
+      - {series: 'tickwire_events_total{kind="match_aborted",instance="healthy"}', values: 0x30}
+      - {series: 'tickwire_events_total{kind="match_aborted",instance="failing"}', values: 1x30}
+      - {series: 'tickwire_uptime_seconds{instance="healthy"}', values: 900+30x20 10+30x10}
+      - {series: 'tickwire_uptime_seconds{instance="failing"}', values: 900+30x20 10+30x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="failing"}', value: 1}]

@@ -165,6 +165,8 @@ std::string NodeMetrics::format_text() {
   if (!format_limiter_.try_acquire(read_monotonic_clock())) {
     return last_text_;
   }
+  set_value(get_gauge("tickwire_uptime_seconds", "Time since the start of the node"),
+            to_seconds(read_monotonic_clock() - start_time_));
   const ProcessUsage usage = read_process_usage(getpid());
   set_total(get_counter("process_cpu_seconds_total", "User and system CPU time"),
             to_seconds(usage.cpu_time));

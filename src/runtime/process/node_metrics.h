@@ -6,6 +6,7 @@
 #include "common/rate_limiter.h"
 #include "runtime/disk/journal_thread.h"
 #include "runtime/process/worker_report.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 
@@ -44,6 +45,7 @@ class NodeMetrics {
   prometheus::Histogram& commit_latency_;
   prometheus::Counter& restored_segments_;
   prometheus::Gauge& journal_size_;
+  TimePoint start_time_ = read_monotonic_clock();
   RateLimiter</*RatePerSecond=*/20, /*BurstCount=*/20> format_limiter_;
   std::string last_text_;
 };
