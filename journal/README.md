@@ -140,3 +140,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Assigning a World made the standbys diverge](bug-world-assignment.md)
 - [The API hung with 128 connections, and senders without a credential could occupy it](bug-api-event-loop.md)
 - [`%2F` in a match id selected another operation](bug-encoded-slash.md)
+- [Alerts missed the events of a node's first seconds](bug-alerts-after-outage.md)
