@@ -7,8 +7,8 @@
 namespace tickwire {
 namespace {
 
-Status run_node_command(const NodeOptions& options, const NodeConfigHook& hook,
-                        const GameDefinition& game) {
+Result<NodeOutcome> run_node_command(const NodeOptions& options, const NodeConfigHook& hook,
+                                     const GameDefinition& game) {
   TICKWIRE_RETURN_IF_ERROR(check_cipher_support());
   Result<NodeConfig> config = options.load_config();
   TICKWIRE_RETURN_IF_ERROR(config);
@@ -16,6 +16,11 @@ Status run_node_command(const NodeOptions& options, const NodeConfigHook& hook,
     TICKWIRE_RETURN_IF_ERROR(hook(*config));
   }
   return run_node(std::move(*config), game);
+}
+
+int report_outcome(const Result<NodeOutcome>& outcome) {
+  const int exit_status = report_status(outcome.is_ok() ? outcome->status : outcome.get_status());
+  return outcome.is_ok() && outcome->is_stop_incomplete ? kExitIncompleteStop : exit_status;
 }
 
 }  // namespace
@@ -26,7 +31,7 @@ void add_node_commands(CommandLine& command_line, NodeConfigHook hook) {
   CLI::App& command =
       command_line.add_command(command_line.get_root(), "node", "Run a server node",
                                [options, hook = std::move(hook), &game] {
-                                 return report_status(run_node_command(*options, hook, game));
+                                 return report_outcome(run_node_command(*options, hook, game));
                                });
   command.footer(
       "SIGTERM drains the node, SIGINT stops it at once, and SIGHUP reloads its keys and\n"

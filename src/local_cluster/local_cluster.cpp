@@ -278,6 +278,10 @@ bool LocalCluster::is_node_running(std::size_t node_index) const {
   return state_->processes.at(node_index).is_running();
 }
 
+std::optional<int> LocalCluster::get_node_exit_status(std::size_t node_index) const {
+  return state_->processes.at(node_index).get_exit_status();
+}
+
 Status LocalCluster::restart_node(std::size_t node_index) { return state_->start_node(node_index); }
 
 Status LocalCluster::add_node(const std::filesystem::path& executable) {

@@ -80,6 +80,8 @@ class LocalCluster {
   void signal_node(std::size_t node_index, int signal_number);
   [[nodiscard]] pid_t get_node_pid(std::size_t node_index) const;
   [[nodiscard]] bool is_node_running(std::size_t node_index) const;
+  // Absent while the node is running.
+  [[nodiscard]] std::optional<int> get_node_exit_status(std::size_t node_index) const;
   // Kills the node if it is still running, and starts it again. Does not wait until it is ready.
   Status restart_node(std::size_t node_index);
   // Starts one more node, of `executable`, and waits until it is ready.

@@ -22,6 +22,10 @@ class RestartableProcess {
   // Of the latest run.
   [[nodiscard]] pid_t get_pid() const { return process_ ? process_->get_pid() : 0; }
   [[nodiscard]] bool is_running() const { return process_ && process_->is_running(); }
+  // Absent while the process is running.
+  [[nodiscard]] std::optional<int> get_exit_status() const {
+    return process_ ? process_->wait_for_exit({}) : std::nullopt;
+  }
   // The CPU time includes earlier runs.
   [[nodiscard]] ProcessUsage get_usage() const;
 

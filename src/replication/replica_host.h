@@ -38,6 +38,9 @@ struct StandbyRequest {
   std::vector<std::string> excluded_nodes{};
   bool is_new_match = false;  // False if the replica restores the redundancy of a running match.
   bool is_urgent = false;     // The match is stalled until it has the new replica.
+  // False if the match has never had this many standbys. A cordoned node would otherwise get one of
+  // every new match in a small cluster, and never stop.
+  bool accepts_last_resort = true;
 };
 
 // No function blocks, or calls a function of the Replica that is not const.

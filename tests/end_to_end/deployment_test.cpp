@@ -89,6 +89,7 @@ TEST_F(DeploymentTest, UnitRestartsWithoutALimitAndMayWriteToAnyDataDirectory) {
   const std::string unit = read_source_file("deploy/tickwire.service");
 
   EXPECT_THAT(unit.substr(0, unit.find("[Service]")), HasSubstr("\nStartLimitIntervalSec=0\n"));
+  EXPECT_THAT(unit, HasSubstr("\nRestartPreventExitStatus=2 3\n"));
   EXPECT_THAT(unit, HasSubstr("\nProtectSystem=full\n"));
   EXPECT_THAT(unit, HasSubstr("\nStateDirectory=%N\n"));
 }

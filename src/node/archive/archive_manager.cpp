@@ -27,7 +27,7 @@ constexpr Duration kCheckSpacing = 2ms;
 // A removed replica waits this long for the other members' fsyncs before it writes a copy.
 constexpr Duration kReplacementQueryInterval = 100ms;
 constexpr int kMaxReplacementQueryCount = 5;
-constexpr Duration kEvacuationTimeout = 10s;
+constexpr Duration kEvacuationRetryDelay = 1s;
 // A replica that can reach the store or the other members learns of an abort within this time.
 constexpr Duration kMaxAbortNoticeDelay = 1s;
 
@@ -171,11 +171,6 @@ void ArchiveManager::write_copy_unless_replaced(const std::shared_ptr<ReplicaCop
       {kCopyProbeTimeout}, handle_answer);
 }
 
-// A cordoned node can get another replica after its evacuation has started.
-void ArchiveManager::extend_evacuation() {
-  evacuation_deadline_ = std::max(evacuation_deadline_, context_.get_now() + kEvacuationTimeout);
-}
-
 void ArchiveManager::write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy) {
   const bool is_orphaned =
       !copy->discard_reason && copy->record.config.end_reason == kReplacedEndReason;
@@ -265,23 +260,26 @@ void ArchiveManager::request_check(const std::string& match_id,
 }
 
 void ArchiveManager::start_evacuation() {
-  if (std::exchange(is_evacuating_, true)) {
+  if (is_evacuating()) {
     return;
   }
+  evacuation_.start();
   Duration delay{};
   for (auto& [match_id, copy] : copies_) {
     copy.partner.reset();
     schedule_check(match_id, std::exchange(delay, delay + kCheckSpacing));
   }
-  evacuation_deadline_ = context_.get_now() + kEvacuationTimeout + delay;
 }
 
 bool ArchiveManager::is_evacuated() const {
-  return is_evacuating_ && (context_.get_now() >= evacuation_deadline_ ||
-                            (pending_write_count_ == 0 && copies_.empty() && is_recovered()));
+  return is_evacuating() && (evacuation_.has_timed_out() ||
+                             (pending_write_count_ == 0 && copies_.empty() && is_recovered()));
 }
 
-void ArchiveManager::report_remaining_copies() {
+std::size_t ArchiveManager::count_remaining_copies() const {
+  if (!is_evacuating()) {
+    return 0;
+  }
   std::size_t count = unevacuated_count_ + pending_write_count_ + copies_.size();
   if (unchecked_match_ids_) {
     // Copies from an earlier run enter `copies_` only after the store has been identified.
@@ -289,10 +287,12 @@ void ArchiveManager::report_remaining_copies() {
       return !copies_.contains(match_id);
     });
   }
-  if (count > 0) {
-    report_error({}, fmt::format("the node stops with {} unacknowledged results that may not be on "
-                                 "two other machines; keep its data directory",
-                                 count));
+  return count;
+}
+
+void ArchiveManager::report_remaining_copies() {
+  if (const std::size_t count = count_remaining_copies(); count > 0) {
+    report_error({}, describe_remaining_copies(count));
   }
 }
 
@@ -370,9 +370,10 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
   switch (outcome.kind) {
     case ListingOutcome::Kind::kListed: {
       copy->has_unseen_events = false;
-      const std::size_t required_count = is_evacuating_ ? 2 : 1;
+      evacuation_.record_attempt(check.match_id, 0);
+      const std::size_t required_count = is_evacuating() ? 2 : 1;
       const auto survey = std::make_shared<CopySurvey>(
-          context_, directory_, summary, context_.options.is_standalone ? 0 : required_count);
+          context_, summary, context_.options.is_standalone ? 0 : required_count);
       survey->probe_holders(outcome.record.config.archive_copies,
                             [=, this] { repair_copies(check, summary, outcome.record, survey); });
       break;
@@ -414,11 +415,13 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
   copy->merged_source.reset();
   const bool has_failure = !survey->has_enough_copies() || !survey->get_failed_nodes().empty();
   const bool had_failure = std::exchange(copy->had_failure, has_failure);
-  if (has_failure && !had_failure && !is_evacuating_) {
+  if (has_failure && !had_failure && !is_evacuating()) {
     repeat_check(check, kRepairDelay);
   } else if (!survey->has_enough_copies()) {
-    survey->offer_copy([=, this] { finish_check(check, survey->has_enough_copies()); });
-  } else if (has_failure && !is_evacuating_) {
+    sender_.send_copy(
+        survey, [=, this] { return find_copy(check) == nullptr; },
+        [=, this] { finish_check(check, survey->has_enough_copies()); });
+  } else if (has_failure && !is_evacuating()) {
     unlist_copies(context_, check.match_id, record, survey->get_failed_nodes(),
                   std::bind_front(&ArchiveManager::handle_listing, this, check, summary));
   } else {
@@ -495,10 +498,11 @@ void ArchiveManager::repeat_check(const Check& check, Duration delay,
 }
 
 void ArchiveManager::finish_check(const Check& check, bool has_enough_copies) {
-  if (!is_evacuating_) {
+  if (!is_evacuating()) {
     repeat_check(check, std::max(kMinProbeInterval, kProbeIntervalPerCopy * std::ssize(copies_)));
+  } else if (!has_enough_copies) {
+    repeat_check(check, std::max(kEvacuationRetryDelay, kCheckSpacing * std::ssize(copies_)));
   } else if (find_copy(check) != nullptr) {
-    unevacuated_count_ += has_enough_copies ? 0 : 1;
     extend_evacuation();
     stop_tracking_copy(check);
   }

@@ -10,7 +10,7 @@
 #include "journal/record.h"
 #include "match/match.h"
 #include "node/archive/copy_listing.h"
-#include "node/archive/copy_survey.h"
+#include "node/archive/copy_sender.h"
 #include "node/archive/store_identity.h"
 #include "node/control/worker_directory.h"
 #include "replication/store/stored_config.h"
@@ -45,6 +45,9 @@ class ArchiveManager {
     return unchecked_match_ids_ && unchecked_match_ids_->empty();
   }
   [[nodiscard]] std::size_t get_copy_count() const { return copies_.size(); }
+  [[nodiscard]] bool is_managing_copy(const std::string& match_id) const {
+    return copies_.contains(match_id);
+  }
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   [[nodiscard]] bool is_accepting() const { return is_accepting_; }
@@ -52,9 +55,15 @@ class ArchiveManager {
   // progress.
   void start_evacuation();
   // Call when the evacuation has made progress.
-  void extend_evacuation();
-  [[nodiscard]] bool is_evacuating() const { return is_evacuating_; }
+  void extend_evacuation() { evacuation_.record_progress(); }
+  // Call for each chunk of a copy that this worker sends or receives.
+  void record_chunk(const std::string& match_id, std::uint64_t offset) {
+    sender_.record_chunk(match_id, offset);
+  }
+  [[nodiscard]] bool is_evacuating() const { return evacuation_.is_started(); }
   [[nodiscard]] bool is_evacuated() const;
+  // Returns the copies that two other machines may lack, or 0 before the evacuation.
+  [[nodiscard]] std::size_t count_remaining_copies() const;
   // Reports an error if the evacuation has left a copy that two other machines may lack.
   void report_remaining_copies();
 
@@ -128,11 +137,11 @@ class ArchiveManager {
   std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
-  // Counts the copies whose evacuation has failed, or that belong to another store.
+  // Counts the copies that belong to another store.
   std::size_t unevacuated_count_ = 0;
   bool is_accepting_ = true;
-  bool is_evacuating_ = false;
-  TimePoint evacuation_deadline_;
+  EvacuationProgress evacuation_{context_.scheduler};
+  CopySender sender_{context_, directory_, evacuation_};
 };
 
 }  // namespace tickwire

@@ -91,6 +91,7 @@ CopyService::CopyService(WorkerContext& context, ArchiveManager& archives)
   rpc.serve<FetchCopyRequest>(std::bind_front(&CopyService::start_transfer, this));
   rpc.serve<ReadCopyChunkRequest>(
       [this](const ReadCopyChunkRequest& request, const Callback<CopyChunk>& respond) {
+        archives_.record_chunk(request.match_id, request.offset);
         context_.archive.submit(
             [request](ArchiveStore& store) { return read_chunk(store, request); }, respond);
       });
@@ -144,16 +145,22 @@ void CopyService::read_copy(const ReadCopyRequest& request,
                           });
 }
 
+// A stopping worker takes no further copy, but still merges older events into one that it has.
+bool CopyService::accepts_copy(const std::string& match_id) const {
+  return archives_.is_accepting() || archives_.is_managing_copy(match_id);
+}
+
 void CopyService::start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond) {
-  if (!archives_.is_accepting() || transfer_count_ >= kMaxTransferCount ||
-      !validate_identifier("match_id", request.match_id).is_ok()) {
+  if (!accepts_copy(request.match_id) || incoming_match_ids_.size() >= kMaxTransferCount ||
+      !validate_identifier("match_id", request.match_id).is_ok() ||
+      !incoming_match_ids_.insert(request.match_id).second) {
     respond(false);
     return;
   }
-  ++transfer_count_;
-  const auto finish_transfer = [this, respond](bool is_copied) {
-    --transfer_count_;
-    respond(is_copied);
+  // The sender must not count a worker that has started to stop during the transfer.
+  const auto finish_transfer = [this, respond, match_id = request.match_id](bool is_copied) {
+    incoming_match_ids_.erase(match_id);
+    respond(is_copied && archives_.is_accepting());
   };
   fetch_next_chunk(std::make_shared<Transfer>(
       Transfer{request, finish_transfer, context_.io.get_entropy().draw_id()}));
@@ -161,22 +168,23 @@ void CopyService::start_transfer(const FetchCopyRequest& request, const Callback
 
 void CopyService::fetch_next_chunk(const std::shared_ptr<Transfer>& transfer) {
   const auto& [match_id, source] = transfer->request;
-  context_.rpc.call(source.worker,
-                    ReadCopyChunkRequest{match_id, source.position, transfer->offset},
-                    {kChunkTimeout}, [this, transfer](const Result<CopyChunk>& chunk) {
-                      if (!chunk.is_ok() || !chunk->status.is_ok()) {
-                        abandon_transfer(transfer);
-                        return;
-                      }
-                      ByteWriter(transfer->unwritten_bytes).write_bytes(chunk->bytes);
-                      transfer->offset += chunk->bytes.size();
-                      const bool is_last = chunk->bytes.size() != kCopyChunkBytes;
-                      if (is_last || transfer->unwritten_bytes.size() >= kMaxUnwrittenBytes) {
-                        write_chunks(transfer, is_last);
-                      } else {
-                        fetch_next_chunk(transfer);
-                      }
-                    });
+  context_.rpc.call(
+      source.worker, ReadCopyChunkRequest{match_id, source.position, transfer->offset},
+      {kChunkTimeout}, [this, transfer](const Result<CopyChunk>& chunk) {
+        if (!chunk.is_ok() || !chunk->status.is_ok() || !accepts_copy(transfer->request.match_id)) {
+          abandon_transfer(transfer);
+          return;
+        }
+        archives_.record_chunk(transfer->request.match_id, transfer->offset);
+        ByteWriter(transfer->unwritten_bytes).write_bytes(chunk->bytes);
+        transfer->offset += chunk->bytes.size();
+        const bool is_last = chunk->bytes.size() != kCopyChunkBytes;
+        if (is_last || transfer->unwritten_bytes.size() >= kMaxUnwrittenBytes) {
+          write_chunks(transfer, is_last);
+        } else {
+          fetch_next_chunk(transfer);
+        }
+      });
 }
 
 void CopyService::write_chunks(const std::shared_ptr<Transfer>& transfer, bool is_last) {

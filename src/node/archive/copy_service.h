@@ -9,6 +9,9 @@ class CopyService {
  public:
   CopyService(WorkerContext& context, ArchiveManager& archives);
 
+  // True unless this worker is receiving a copy.
+  [[nodiscard]] bool is_idle() const { return incoming_match_ids_.empty(); }
+
  private:
   struct Transfer {
     FetchCopyRequest request;
@@ -24,6 +27,7 @@ class CopyService {
   void read_copy(const ReadCopyRequest& request, const Callback<ControlResponse>& respond);
   void read_history(const ReadArchivedHistoryRequest& request,
                     const Callback<std::optional<Bytes>>& respond);
+  [[nodiscard]] bool accepts_copy(const std::string& match_id) const;
   void start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond);
   void fetch_next_chunk(const std::shared_ptr<Transfer>& transfer);
   void write_chunks(const std::shared_ptr<Transfer>& transfer, bool is_last);
@@ -31,7 +35,7 @@ class CopyService {
 
   WorkerContext& context_;
   ArchiveManager& archives_;
-  std::size_t transfer_count_ = 0;
+  std::set<std::string> incoming_match_ids_;
 };
 
 }  // namespace tickwire

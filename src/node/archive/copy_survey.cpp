@@ -4,10 +4,9 @@
 
 namespace tickwire {
 
-CopySurvey::CopySurvey(WorkerContext& context, WorkerDirectory& directory,
-                       const ArchiveSummary& summary, std::size_t required_count)
+CopySurvey::CopySurvey(WorkerContext& context, const ArchiveSummary& summary,
+                       std::size_t required_count)
     : context_(context),
-      directory_(directory),
       match_id_(summary.match_id),
       position_(summary.position),
       first_event_(summary.first_event),
@@ -39,8 +38,7 @@ void CopySurvey::record_state(const ArchiveCopy& listed, const Result<CopyState>
     return;
   }
   const ArchiveCopy copy{listed.worker, *state->position};
-  if (copy.position >= position_ && state->first_event <= first_event_ && !state->is_leaving &&
-      !has_copy_on(copy.worker.machine)) {
+  if (is_covered_by(*state) && !has_copy_on(copy.worker.machine)) {
     confirmed_copies_.push_back(copy);
   }
   if (state->first_event < first_event_ &&
@@ -49,51 +47,8 @@ void CopySurvey::record_state(const ArchiveCopy& listed, const Result<CopyState>
   }
 }
 
-void CopySurvey::offer_copy(const Continuation& finish) {
-  directory_.get_sample(
-      context_.game.build, SampleAge::kUsable,
-      [finish, self = shared_from_this()](WorkerDirectory::Sample sample) {
-        self->offer_to_next(std::move(sample), finish);
-      },
-      StorePriority::kBackground);
-}
-
-void CopySurvey::offer_to_next(WorkerDirectory::Sample candidates, const Continuation& finish) {
-  std::erase_if(candidates,
-                [&](const WorkerEndpoint& worker) { return has_copy_on(worker.machine); });
-  if (has_enough_copies() || (candidates.empty() && has_tried_other_builds_)) {
-    finish();
-    return;
-  }
-  const auto self = shared_from_this();
-  if (candidates.empty()) {
-    // During a rollout, every node of this build may be cordoned.
-    has_tried_other_builds_ = true;
-    directory_.list_other_builds([self, finish](WorkerDirectory::Sample sample) {
-      self->offer_to_next(std::move(sample), finish);
-    });
-    return;
-  }
-  const WorkerEndpoint target = candidates.back();
-  candidates.pop_back();
-  const auto handle_outcome = [=, this](const Result<bool>& is_copied) {
-    if (is_copied.is_ok() && *is_copied) {
-      confirmed_copies_.push_back({target, position_});
-    }
-    self->offer_to_next(candidates, finish);
-  };
-  // The probe keeps a dead candidate from costing the long timeout of a transfer.
-  context_.rpc.call(target, DescribeCopyRequest{match_id_}, {kCopyProbeTimeout},
-                    [this, target, handle_outcome](const Result<CopyState>& state) {
-                      if (!state.is_ok() || !state->accepts_copies) {
-                        handle_outcome(false);
-                        return;
-                      }
-                      context_.rpc.call(
-                          target,
-                          FetchCopyRequest{match_id_, {context_.options.endpoint, position_}},
-                          {kCopyFetchTimeout}, handle_outcome);
-                    });
+bool CopySurvey::is_covered_by(const CopyState& state) const {
+  return state.position >= position_ && state.first_event <= first_event_ && !state.is_leaving;
 }
 
 bool CopySurvey::has_copy_on(const std::string& machine) const {

@@ -1,11 +1,11 @@
-// Finds out which other machines have a finished match's copy, and gives it to more.
+// Finds out which other machines have a finished match's copy.
 #pragma once
 
 #include <memory>
 
 #include "journal/archive_file.h"
 #include "node/archive/archive_calls.h"
-#include "node/control/worker_directory.h"
+#include "node/services/worker_context.h"
 
 namespace tickwire {
 
@@ -15,13 +15,20 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
   using Continuation = std::function<void()>;
 
   // `summary` is that of this node's copy, which `required_count` other machines should have.
-  CopySurvey(WorkerContext& context, WorkerDirectory& directory, const ArchiveSummary& summary,
-             std::size_t required_count);
+  CopySurvey(WorkerContext& context, const ArchiveSummary& summary, std::size_t required_count);
 
   void probe_holders(const std::vector<ArchiveCopy>& listed_copies, const Continuation& finish);
-  // Sends the copy to other machines until there are enough, or none is left to ask.
-  void offer_copy(const Continuation& finish);
+  // `worker` has received this node's copy.
+  void add_confirmed_copy(const WorkerEndpoint& worker) {
+    confirmed_copies_.push_back({worker, position_});
+  }
 
+  [[nodiscard]] const std::string& get_match_id() const { return match_id_; }
+  [[nodiscard]] LogPosition get_position() const { return position_; }
+  // True if the copy of `state` has all that this node's copy has, and its node is not stopping.
+  [[nodiscard]] bool is_covered_by(const CopyState& state) const;
+  // True for this machine, and for those of the confirmed copies.
+  [[nodiscard]] bool has_copy_on(const std::string& machine) const;
   [[nodiscard]] bool has_enough_copies() const;
   // Of distinct other machines, at least as new, and reaching as far back.
   [[nodiscard]] const std::vector<ArchiveCopy>& get_confirmed_copies() const {
@@ -36,11 +43,8 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
 
  private:
   void record_state(const ArchiveCopy& listed, const Result<CopyState>& state);
-  void offer_to_next(WorkerDirectory::Sample candidates, const Continuation& finish);
-  [[nodiscard]] bool has_copy_on(const std::string& machine) const;
 
   WorkerContext& context_;
-  WorkerDirectory& directory_;
   std::string match_id_;
   LogPosition position_;
   EventSequence first_event_;
@@ -49,7 +53,6 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
   std::optional<ArchiveCopy> older_events_source_;
   std::vector<std::string> failed_nodes_;
   std::size_t pending_call_count_ = 0;
-  bool has_tried_other_builds_ = false;
 };
 
 }  // namespace tickwire

@@ -152,7 +152,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
 
   void handle_report(const WorkerEndpoint& worker, int round, const Result<LoadReport>& report) {
     directory_.record_call_outcome(replica_.spec.build, worker.id, report.get_status().get_code());
-    if (report.is_ok() && report->is_eligible) {
+    const bool is_candidate =
+        report.is_ok() && report->is_eligible &&
+        (constraints_.accepts_last_resort || report->score < kLastResortScore);
+    if (is_candidate) {
       candidates_.push_back({worker, !report->has_capacity,
                              is_retained(worker, &WorkerEndpoint::zone), report->score});
     }
@@ -164,7 +167,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
     }
     if (--pending_probe_count_ == 0) {
       try_best_candidate();
-    } else if (report.is_ok() && report->is_eligible && report->has_capacity) {
+    } else if (is_candidate && report->has_capacity) {
       context_.scheduler.run_after(kProbeGracePeriod, [self = shared_from_this(), round] {
         if (round == self->round_ && std::exchange(self->pending_probe_count_, 0) > 0) {
           self->try_best_candidate();

@@ -13,6 +13,8 @@ namespace tickwire {
 inline constexpr Duration kLoadProgressInterval = 500ms;
 // The score of a worker that is already creating the match. All others are at least 0.
 inline constexpr double kCreatorScore = -1;
+// A cordoned worker, or one whose game fails to load, gets a replica only if all others are full.
+inline constexpr double kLastResortScore = 1e6;
 
 struct ReplicaDescription {
   MatchSpec spec;

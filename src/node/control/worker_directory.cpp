@@ -32,15 +32,15 @@ void WorkerDirectory::get_sample(const std::string& build, SampleAge age, Callba
   const TimePoint now = context_.get_now();
   const bool is_partial = sample.workers.size() == kSampleSize;
   bool is_acceptable = now < sample.expiry_time;
-  if (age <= SampleAge::kUsable) {
-    is_acceptable |= is_partial;
-  } else if (age == SampleAge::kRecent) {
+  if (age == SampleAge::kRecent) {
     is_acceptable &= !is_partial || sample.use_count < kMaxUseCount;
-  } else {
+  } else if (age == SampleAge::kCurrent) {
     is_acceptable &= now - kMaxCurrentAge < sample.read_time;
   }
   if (is_acceptable || (age == SampleAge::kAny && !sample.workers.empty())) {
     deliver_sample(sample, std::move(callback));
+    // No caller waits for this refresh, so it must not delay the writes of a failover.
+    priority = std::max(priority, StorePriority::kInteractive);
   } else {
     sample.waiting_callbacks.push_back(std::move(callback));
   }
@@ -168,35 +168,64 @@ void WorkerDirectory::deliver_sample(BuildSample& sample, Callback<Sample> callb
       });
 }
 
+void WorkerDirectory::sample_all_builds(Callback<SamplesByBuild> callback) {
+  get_sample(
+      context_.game.build, SampleAge::kCurrent,
+      [this, callback = std::move(callback)](Sample workers) {
+        sample_builds_from(std::string(kWorkerKeyPrefix),
+                           {{context_.game.build, std::move(workers)}}, callback);
+      },
+      StorePriority::kBackground);
+}
+
+// Reads one key per build, so that the records of a retired build cannot hide another build. Skips
+// the builds that `samples` already has.
+void WorkerDirectory::sample_builds_from(const std::string& first_key, SamplesByBuild samples,
+                                         Callback<SamplesByBuild> callback) {
+  context_.store.submit(
+      {.kind = StoreRequest::Kind::kList,
+       .key = first_key,
+       .range_end = std::string(kWorkerKeyRangeEnd),
+       .limit = 1,
+       .priority = StorePriority::kBackground},
+      [this, samples = std::move(samples), callback = std::move(callback)](
+          const StoreResponse& response, TimePoint) mutable {
+        if (response.entries.empty()) {
+          callback(std::move(samples));
+          return;
+        }
+        const std::string next_key = response.entries.front().key + '\0';
+        const Result<WorkerRecord> record = parse_worker_record(response.entries.front().value);
+        if (!record.is_ok()) {
+          sample_builds_from(next_key, std::move(samples), std::move(callback));
+          return;
+        }
+        const std::string end_key =
+            std::max(next_key, WorkerKeyRange::of_build(record->build).make_end_key());
+        if (samples.contains(record->build)) {
+          sample_builds_from(end_key, std::move(samples), std::move(callback));
+          return;
+        }
+        get_sample(
+            record->build, SampleAge::kCurrent,
+            [=, this, build = record->build](Sample workers) mutable {
+              samples[build] = std::move(workers);
+              sample_builds_from(end_key, std::move(samples), std::move(callback));
+            },
+            StorePriority::kBackground);
+      });
+}
+
 void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
-  const auto list_range = [this](std::string first_key, std::string end_key,
-                                 Callback<Sample> handle_sample) {
-    context_.store.submit(
-        {.kind = StoreRequest::Kind::kList,
-         .key = std::move(first_key),
-         .range_end = std::move(end_key),
-         .limit = kSampleSize,
-         .priority = StorePriority::kBackground},
-        [handle_sample = std::move(handle_sample)](const StoreResponse& response, TimePoint) {
-          Sample workers;
-          for (const StoreEntry& entry : response.entries) {
-            if (Result<WorkerRecord> record = parse_worker_record(entry.value); record.is_ok()) {
-              workers.push_back(std::move(record->endpoint));
-            }
-          }
-          handle_sample(std::move(workers));
-        });
-  };
-  const auto own_range = WorkerKeyRange::of_build(context_.game.build);
-  list_range(own_range.make_end_key(), std::string(kWorkerKeyRangeEnd),
-             [=, this, callback = std::move(callback)](const Sample& later) {
-               list_range(std::string(kWorkerKeyPrefix), own_range.make_key(0),
-                          [=, this](Sample workers) {
-                            workers.insert(workers.end(), later.begin(), later.end());
-                            shuffle_workers(workers, context_.io.get_entropy());
-                            callback(std::move(workers));
-                          });
-             });
+  sample_builds_from(std::string(kWorkerKeyPrefix), {{context_.game.build, {}}},
+                     [this, callback = std::move(callback)](const SamplesByBuild& samples) {
+                       Sample workers;
+                       for (const auto& [build, sample] : samples) {
+                         workers.insert(workers.end(), sample.begin(), sample.end());
+                       }
+                       shuffle_workers(workers, context_.io.get_entropy());
+                       callback(std::move(workers));
+                     });
 }
 
 void WorkerDirectory::estimate_worker_count(Callback<std::size_t> callback) {

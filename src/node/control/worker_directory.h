@@ -15,9 +15,7 @@ namespace tickwire {
 // How old a sample may be, from the oldest to the newest.
 enum class SampleAge : std::uint8_t {
   kAny,  // The caller must not wait for the store. An expired sample is replaced for the next call.
-  // Any age in a large fleet, whose old samples still have enough live workers. The failure of a
-  // zone therefore causes no listing.
-  kUsable,
+  kUsable,   // Not expired.
   kRecent,   // Not expired, and not used for many placements.
   kCurrent,  // Includes a worker that has just started.
 };
@@ -25,6 +23,7 @@ enum class SampleAge : std::uint8_t {
 class WorkerDirectory {
  public:
   using Sample = std::vector<WorkerEndpoint>;
+  using SamplesByBuild = std::map<std::string, Sample>;
 
   explicit WorkerDirectory(WorkerContext& context)
       : context_(context), start_time_(context.get_now()) {}
@@ -40,7 +39,9 @@ class WorkerDirectory {
   [[nodiscard]] Sample list_all_workers(const std::string& build) const;
   // Returns the machines in the last sample of this worker's build, or 0 if there is none.
   [[nodiscard]] std::size_t count_sampled_machines() const;
-  // Calls `callback` with some workers of builds other than this worker's.
+  // Calls `callback` with a current sample of each build that has a registered worker.
+  void sample_all_builds(Callback<SamplesByBuild> callback);
+  // Calls `callback` with some workers of each build other than this worker's.
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
   void estimate_worker_count(Callback<std::size_t> callback);
@@ -67,6 +68,8 @@ class WorkerDirectory {
   void list_workers(const std::string& build, std::uint64_t position, const std::string& end_key,
                     std::vector<SampledWorker> workers);
   void finish_refresh(const std::string& build, bool is_answered);
+  void sample_builds_from(const std::string& first_key, SamplesByBuild samples,
+                          Callback<SamplesByBuild> callback);
   static Sample list_endpoints(const BuildSample& sample);
   void deliver_sample(BuildSample& sample, Callback<Sample> callback);
   void delete_records(const SampledWorker& worker);

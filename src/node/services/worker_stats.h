@@ -14,8 +14,11 @@ struct WorkerStats {
   double load = 0;                          // The measured busy share of the worker's time.
   double spare_capacity = 0;                // The share that is left for new matches.
   int snapshot_rate_limit = 0;
-  // These three are not sent to other workers.
+  // These five are not sent to other workers.
   std::size_t archive_copy_count = 0;
+  // During a drain or cordon: the copies that two other machines may lack.
+  std::size_t remaining_copy_count = 0;
+  bool is_stopping = false;  // See Worker::is_stopping.
   Duration peer_latency{};
   bool is_slow = false;  // Now or recently.
   // Counters.

@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kReferralPeriod = 1s;
 // Until the cost of the game has been measured, a worker creates only this many matches.
 constexpr std::ptrdiff_t kMaxUncalibratedPrimaryCount = 2;
-// A cordoned worker, or one whose game fails to load, gets a replica only if all others are full.
-constexpr double kLastResortScore = 1e6;
 // A slow machine ranks behind every worker that is not overloaded.
 constexpr double kSlowMachineScore = 100;
 constexpr Duration kCalibrationTimeout = 1500ms;

@@ -285,6 +285,9 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
         operation->last_error = {StatusCode::kUnavailable, "the game is still loading"};
         operation->deadline = std::min(context_.get_now() + kRequestTimeout,
                                        operation->start_time + kMaxCreationTime);
+        if (!waits_for_loads_) {
+          finish(operation, {operation->last_error});
+        }
         return !operation->is_finished;
       });
 }

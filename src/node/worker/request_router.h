@@ -17,6 +17,9 @@ class RequestRouter {
 
   void handle_request(std::uint64_t request_id, ControlRequest request);
   [[nodiscard]] bool is_idle() const { return operation_count_ == 0; }
+  // From now on, a creation that waits for its game is answered with kUnavailable. It continues
+  // on its primary, where a repeated request joins it.
+  void stop_waiting_for_loads() { waits_for_loads_ = false; }
   // Tells the client gateway where a match runs. See MatchLocator.
   void locate_match(const std::string& match_id,
                     std::function<void(std::optional<MatchLocation>, TimePoint)> respond);
@@ -47,6 +50,7 @@ class RequestRouter {
   MatchSweeper& sweeper_;
   ConfigCache configs_;
   std::size_t operation_count_ = 0;
+  bool waits_for_loads_ = true;
 };
 
 }  // namespace tickwire

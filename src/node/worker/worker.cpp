@@ -105,12 +105,15 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   void stop_when_empty() {
-    // A steady flow of requests would otherwise keep the router busy forever.
-    is_refusing_requests |= matches.is_empty_past_referral_period();
-    if (matches.get_matches().empty()) {
+    // A drain may time out, so its copies do not wait for its replicas.
+    if (is_draining || matches.get_matches().empty()) {
       archives.start_evacuation();
     }
-    if (matches.is_empty_past_referral_period() && router.is_idle() && archives.is_evacuated()) {
+    is_stopping = matches.is_empty_past_referral_period() && archives.is_evacuated();
+    if (is_stopping && is_draining) {
+      router.stop_waiting_for_loads();
+    }
+    if (is_stopping && router.is_idle() && copy_service.is_idle()) {
       start_stopping(is_draining);  // No further replica may arrive.
       archives.report_remaining_copies();
       machine_traffic.deregister(
@@ -133,7 +136,7 @@ class Worker::Implementation final : private PeerReceiver {
   RequestRouter router;
   bool is_cordoned = false;
   bool is_draining = false;
-  bool is_refusing_requests = false;
+  bool is_stopping = false;
   bool is_stopped = false;
   bool is_disk_healthy = true;
   std::uint64_t malformed_message_count = 0;
@@ -241,11 +244,6 @@ void Worker::handle_background_completion(std::uint64_t task_id, TimePoint now) 
 
 void Worker::handle_control_request(std::uint64_t request_id, ControlRequest request,
                                     TimePoint now) {
-  if (implementation_->is_refusing_requests) {
-    implementation_->context.io.complete_control_request(
-        request_id, {.status = {StatusCode::kUnavailable, "the node is stopping; use another"}});
-    return;
-  }
   implementation_->run_call(
       now, [&] { implementation_->router.handle_request(request_id, std::move(request)); });
 }
@@ -302,6 +300,8 @@ bool Worker::is_ready() const {
          !implementation_->is_draining;
 }
 
+bool Worker::is_stopping() const { return implementation_->is_stopping; }
+
 bool Worker::is_stopped() const { return implementation_->is_stopped; }
 
 void Worker::send_crash_notice() {
@@ -326,6 +326,8 @@ void Worker::handle_background_crash(std::uint64_t task_id) {
 WorkerStats Worker::get_stats() const {
   WorkerStats stats = implementation_->matches.get_stats();
   stats.archive_copy_count = implementation_->archives.get_copy_count();
+  stats.remaining_copy_count = implementation_->archives.count_remaining_copies();
+  stats.is_stopping = is_stopping();
   const PeerLinkStats& link = implementation_->context.link.get_stats();
   stats.malformed_datagram_count +=
       link.malformed_datagram_count + implementation_->malformed_message_count;

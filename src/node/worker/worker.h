@@ -12,6 +12,10 @@
 
 namespace tickwire {
 
+inline Status make_stopping_error() {
+  return {StatusCode::kUnavailable, "the node is stopping; use another"};
+}
+
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
 //
 // The driver repeats: deliver what has arrived, peer datagrams first; call `run_next_task` and send
@@ -53,6 +57,9 @@ class Worker {
   void start_drain(TimePoint now);
   // True while the worker is registered and has the keys of its peers, until a drain or cordon.
   [[nodiscard]] bool is_ready() const;
+  // True once a drain or cordon waits only for the requests in progress. The driver then gives new
+  // requests to the node's other workers, or answers them with `make_stopping_error`.
+  [[nodiscard]] bool is_stopping() const;
   // True once a drain or cordon is complete.
   [[nodiscard]] bool is_stopped() const;
 

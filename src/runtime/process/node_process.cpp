@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/archive/evacuation_progress.h"
 #include "replication/store/memory_store.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/http/api_fields.h"
@@ -111,10 +112,14 @@ class NodeProcess {
   Status start_workers();
   void wait_for_workers();
 
+  // Returns an id that selects a worker, or nothing if all workers are stopping.
+  std::optional<std::uint64_t> allocate_request_id(TimePoint now);
   void submit_control_request(ControlRequest request, HttpResponder responder);
   void change_mode(NodeMode mode);
   Status reload_secrets();
   void collect_output();
+  // Returns an error if a drain or cordon has not handed every result over.
+  [[nodiscard]] Status check_remaining_copies() const;
   [[nodiscard]] bool are_all_workers_in_state(WorkerState state) const;
   [[nodiscard]] bool are_all_workers_stopped_or_silent(TimePoint now) const;
   [[nodiscard]] EtcdHealth get_etcd_health() const;
@@ -338,6 +343,22 @@ void NodeProcess::add_node_routes() {
   }
 }
 
+std::optional<std::uint64_t> NodeProcess::allocate_request_id(TimePoint now) {
+  const std::vector<WorkerReport> reports =
+      mode_ == NodeMode::kServing ? std::vector<WorkerReport>() : monitor_.get_latest_reports();
+  std::optional<std::uint64_t> id;
+  for (std::size_t count = 0; count < workers_.size(); ++count) {
+    const std::size_t index = ++last_request_id_ % workers_.size();
+    if (reports.empty() || !reports[index].stats.is_stopping) {
+      id = last_request_id_;
+      if (!monitor_.is_worker_silent(index, now)) {
+        break;
+      }
+    }
+  }
+  return id;
+}
+
 void NodeProcess::submit_control_request(ControlRequest request, HttpResponder responder) {
   if (const Status alarm = get_etcd_health().alarm;
       !alarm.is_ok() && std::holds_alternative<CreateMatchRequest>(request)) {
@@ -345,11 +366,12 @@ void NodeProcess::submit_control_request(ControlRequest request, HttpResponder r
     return;
   }
   const TimePoint now = read_monotonic_clock();
-  std::uint64_t id = ++last_request_id_;
-  for (std::size_t count = 1;
-       count < workers_.size() && monitor_.is_worker_silent(id % workers_.size(), now); ++count) {
-    id = ++last_request_id_;
+  const std::optional<std::uint64_t> allocated_id = allocate_request_id(now);
+  if (!allocated_id) {
+    responder(make_error_response(make_stopping_error()));
+    return;
   }
+  const std::uint64_t id = *allocated_id;
   tasks_.push([this, id, responder = std::move(responder), now,
                is_creation = std::holds_alternative<CreateMatchRequest>(request)] {
     pending_responses_.add_request(id, responder, is_creation, now);
@@ -401,7 +423,8 @@ Status NodeProcess::supervise() {
     collect_output();
     // A standalone node has no other node to drain to.
     if (signal_number == SIGINT || (signal_number == SIGTERM && config_.is_standalone)) {
-      break;
+      logger.log(LogLevel::kInfo, "node_stopped");
+      return monitor_.get_stall_error();
     }
     if (signal_number == SIGTERM) {
       change_mode(NodeMode::kDraining);
@@ -427,14 +450,27 @@ Status NodeProcess::supervise() {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
     }
     if (now > drain_deadline) {
+      if (const Status status = check_remaining_copies(); !status.is_ok()) {
+        logger.log(LogLevel::kError, "archive_error", {{"detail", status.get_message()}});
+      }
       return make_error(StatusCode::kUnavailable,
                         "the drain did not finish within drain_timeout_s ({}); the remaining "
                         "matches fail over",
                         config_.drain_timeout / 1s);
     }
   }
+  collect_output();  // A worker's last report precedes its change of state.
   logger.log(LogLevel::kInfo, "node_stopped");
-  return monitor_.get_stall_error();
+  return has_stalled() ? monitor_.get_stall_error() : check_remaining_copies();
+}
+
+Status NodeProcess::check_remaining_copies() const {
+  std::size_t copy_count = 0;
+  for (const WorkerReport& report : monitor_.get_latest_reports()) {
+    copy_count += report.stats.remaining_copy_count;
+  }
+  return copy_count == 0 ? Status()
+                         : Status(StatusCode::kUnavailable, describe_remaining_copies(copy_count));
 }
 
 void NodeProcess::collect_output() {
@@ -514,10 +550,13 @@ Json NodeProcess::describe_node() const {
 
 }  // namespace
 
-Status run_node(NodeConfig config, const GameDefinition& game) {
+NodeOutcome run_node(NodeConfig config, const GameDefinition& game) {
   std::optional<NodeProcess> node(std::in_place, std::move(config), game);
-  TICKWIRE_RETURN_IF_ERROR(node->start());
-  Status status = node->supervise();
+  if (Status status = node->start(); !status.is_ok()) {
+    return {std::move(status)};
+  }
+  const Status status = node->supervise();
+  const bool is_stop_incomplete = !status.is_ok() && !node->has_stalled();
   // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
   const ExitTimer timer(node->has_stalled() ? kStalledShutdownTimeout : kShutdownTimeout);
   node.reset();
@@ -527,9 +566,10 @@ Status run_node(NodeConfig config, const GameDefinition& game) {
       fmt::print(stderr, "error: {}\n", status.get_message());
     }
     std::fflush(nullptr);
-    std::quick_exit(status.is_ok() ? EXIT_SUCCESS : EXIT_FAILURE);
+    const int failure_status = is_stop_incomplete ? kExitIncompleteStop : EXIT_FAILURE;
+    std::quick_exit(status.is_ok() ? EXIT_SUCCESS : failure_status);
   }
-  return status;
+  return {status, is_stop_incomplete};
 }
 
 }  // namespace tickwire

@@ -5,11 +5,20 @@
 
 namespace tickwire {
 
+// The exit status of a drain or cordon that has left replicas or results behind. Unlike after a
+// crash, a service manager must not restart the node.
+inline constexpr int kExitIncompleteStop = 3;
+
+struct NodeOutcome {
+  Status status;
+  bool is_stop_incomplete = false;  // `status` is an error that calls for kExitIncompleteStop.
+};
+
 // Runs a node on the calling thread, which must be the only one of the process. Returns after:
 //   SIGTERM   a drain, or its timeout, which is an error.
 //   SIGINT    flushing the journal. The node's matches fail over.
 //   a cordon, when the last match has ended.
 // SIGHUP reloads the key directory and the API's certificate.
-Status run_node(NodeConfig config, const GameDefinition& game);
+NodeOutcome run_node(NodeConfig config, const GameDefinition& game);
 
 }  // namespace tickwire

@@ -36,9 +36,9 @@ struct WorkerReport {
   std::uint64_t wakeup_count = 0;
 
   TICKWIRE_FIELDS(worker_id, time, events, tick_start_delays, tick_replication_delays,
-                  tick_release_delays, stats, stats.archive_copy_count, stats.peer_latency,
-                  stats.is_slow, stats.network_queue_count, client_traffic, peer_traffic, busy_time,
-                  wakeup_count)
+                  tick_release_delays, stats, stats.archive_copy_count, stats.remaining_copy_count,
+                  stats.is_stopping, stats.peer_latency, stats.is_slow, stats.network_queue_count,
+                  client_traffic, peer_traffic, busy_time, wakeup_count)
 };
 
 }  // namespace tickwire

@@ -80,14 +80,18 @@ void SimulatedNode::collect_journals(std::vector<JournalSource>& sources) const 
 }
 
 void SimulatedNode::submit_control_request(ControlRequest request, ControlCallback callback) {
-  if (is_running()) {
-    workers_[request_count_++ % workers_.size()]->submit_control_request(std::move(request),
-                                                                         std::move(callback));
-    return;
+  for (std::size_t count = 0; count < workers_.size(); ++count) {
+    SimulatedWorker& worker = *workers_[request_count_++ % workers_.size()];
+    if (!worker.get_worker().is_stopping()) {
+      worker.submit_control_request(std::move(request), std::move(callback));
+      return;
+    }
   }
-  environment_.queue.post(environment_.queue.get_time() + 100us, [callback = std::move(callback)] {
-    callback({.status = {StatusCode::kUnavailable, "the node has refused the connection"}});
-  });
+  const Status error =
+      is_running() ? make_stopping_error()
+                   : Status(StatusCode::kUnavailable, "the node has refused the connection");
+  environment_.queue.post(environment_.queue.get_time() + 100us,
+                          [error, callback = std::move(callback)] { callback({.status = error}); });
 }
 
 void SimulatedNode::post_to_workers(const SimulatedWorker::Message& message) {

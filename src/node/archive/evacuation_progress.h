@@ -1,0 +1,56 @@
+// Decides how long a stopping worker continues to hand its copies over.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <map>
+#include <string>
+
+#include "common/endpoints.h"
+#include "node/services/scheduler.h"
+
+namespace tickwire {
+
+inline std::string describe_remaining_copies(std::size_t copy_count) {
+  return fmt::format(
+      "the node stops with {} unacknowledged results that may not be on two other machines; keep "
+      "its data directory",
+      copy_count);
+}
+
+class EvacuationProgress {
+ public:
+  explicit EvacuationProgress(const Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void start() {
+    is_started_ = true;
+    record_progress();
+  }
+  [[nodiscard]] bool is_started() const { return is_started_; }
+  // True if there has been no progress for kTimeout.
+  [[nodiscard]] bool has_timed_out() const { return scheduler_.get_now() >= deadline_; }
+
+  void record_progress() { deadline_ = scheduler_.get_now() + kTimeout; }
+  // For work that is repeated after a failure: it is progress only if `offset` exceeds all earlier
+  // ones for `match_id` and `worker`. Either of the two may be empty.
+  void record_attempt(const std::string& match_id, WorkerId worker, std::uint64_t offset = 0) {
+    if (!is_started_) {
+      return;
+    }
+    const auto [entry, is_first] = max_offsets_.try_emplace({match_id, worker}, offset);
+    if (is_first || offset > entry->second) {
+      entry->second = offset;
+      record_progress();
+    }
+  }
+
+ private:
+  static constexpr Duration kTimeout = 10s;
+
+  const Scheduler& scheduler_;
+  bool is_started_ = false;
+  TimePoint deadline_ = kNever;
+  std::map<std::pair<std::string, WorkerId>, std::uint64_t> max_offsets_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,53 @@
+// The requests and the exit status of a node that is drained or cordoned.
+#include "support/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class NodeStopTest : public ClusterTest {
+ protected:
+  // The last line of the node's log is not JSON, so the fixture must not check it.
+  void expect_incomplete_stop(std::size_t node_index) {
+    ASSERT_TRUE(wait_until([&] { return !cluster->is_node_running(node_index); }));
+    EXPECT_EQ(cluster->get_node_exit_status(node_index), 3);
+    EXPECT_THAT(*read_file(cluster->get_nodes()[node_index].log_file),
+                testing::ContainsRegex("archive_error[^\n]* 1 unacknowledged results"));
+    cluster.reset();
+  }
+
+  void create_result() {
+    create_match(0, "ended");
+    call_api<AppliedTick>(0, EndMatchRequest{"ended"});
+    call_api<MatchResult>(0, GetResultRequest{"ended"});
+  }
+};
+
+TEST_F(NodeStopTest, CordonedNodeWithIdleWorkersAnswersEveryRequest) {
+  start_cluster({.node_count = 3, .threads_per_node = 3});
+  create_match(0, "m");
+  ASSERT_THAT(run_api_command(0, {"cordon"}), exits_with(0));
+  // The idle workers deregister when they have stopped.
+  ASSERT_TRUE(wait_until(
+      [&] { return call_api<WorkerPage>(1, ListWorkersRequest{}).workers.size() == 7; }));
+  for (int count = 0; count < 6; ++count) {
+    EXPECT_EQ(api->call(get_url(0), IssueTokenRequest{"m", "p"}).status.get_message(), "");
+  }
+}
+
+TEST_F(NodeStopTest, CordonThatLeavesAResultBehindFails) {
+  start_cluster({.node_count = 2});
+  create_result();
+  ASSERT_THAT(run_api_command(0, {"cordon"}), exits_with(0));
+  expect_incomplete_stop(0);
+}
+
+TEST_F(NodeStopTest, DrainThatTimesOutReportsItsResults) {
+  start_cluster({.node_count = 2, .node_arguments = {"--drain-timeout-s=2"}});
+  create_result();
+  create_match(0, "running");
+  cluster->signal_node(0, SIGTERM);
+  expect_incomplete_stop(0);
+}
+
+}  // namespace
+}  // namespace tickwire::test
