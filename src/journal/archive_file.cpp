@@ -15,16 +15,23 @@ constexpr Duration kMaxCreationTimeDifference = 5min;
 
 }  // namespace
 
+bool are_of_same_match(const ArchiveSummary& left, const ArchiveSummary& right) {
+  return left.identity.incarnation == right.identity.incarnation &&
+         (left.identity.incarnation != 0 ||
+          std::chrono::abs(left.creation_time - right.creation_time) <= kMaxCreationTimeDifference);
+}
+
 // A log of an earlier term may end with frames that never became part of the match.
-std::optional<Tick> find_last_shared_tick(const ArchiveSummary& source, Term history_term,
-                                          WallTime creation_time) {
-  if (std::chrono::abs(source.creation_time - creation_time) > kMaxCreationTimeDifference) {
-    return std::nullopt;
-  }
+Tick get_last_shared_tick(const ArchiveSummary& source, Term history_term) {
   return source.position.term >= history_term ? source.position.tick : source.saved_tick;
 }
 
 Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePage> pages) {
+  Bytes identity_page;
+  if (summary.identity.incarnation != 0) {
+    identity_page = wrap_content(kArchiveFormatVersion, serialize(summary.identity));
+    pages.insert(pages.begin(), {.size = static_cast<std::uint32_t>(identity_page.size())});
+  }
   ArchiveReader::Header header{summary, summary.first_event - 1, std::move(pages)};
   for (const ArchivePage& page : header.pages) {
     header.event_count += page.event_count;
@@ -37,10 +44,11 @@ Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePa
   const Bytes block =
       wrap_content(is_partial ? kPartialArchiveFormatVersion : kArchiveFormatVersion, content);
   Bytes bytes;
-  bytes.reserve(sizeof(std::uint32_t) + block.size());
+  bytes.reserve(sizeof(std::uint32_t) + block.size() + identity_page.size());
   ByteWriter writer(bytes);
   writer.write_fixed(static_cast<std::uint32_t>(block.size()));
   writer.write_bytes(block);
+  writer.write_bytes(identity_page);
   return bytes;
 }
 
@@ -79,11 +87,26 @@ Result<std::vector<std::string>> list_archives(const FileSystem& files) {
   return match_ids;
 }
 
+Result<std::vector<SideFile>> list_side_files(const FileSystem& files) {
+  const auto infos = files.list_files();
+  TICKWIRE_RETURN_IF_ERROR(infos);
+  std::vector<SideFile> side_files;
+  for (const auto& [name, size] : *infos) {
+    const std::size_t id_end = name.rfind(kNameSuffix);
+    if (name.starts_with(kNamePrefix) && id_end != std::string::npos &&
+        (name.ends_with(kOrphanedSuffix) || name.ends_with(kDisplacedSuffix))) {
+      side_files.push_back({name, name.substr(kNamePrefix.size(), id_end - kNamePrefix.size())});
+    }
+  }
+  return side_files;
+}
+
 Result<ArchiveReader> ArchiveReader::open(const FileSystem& files, std::string name) {
   ArchiveReader reader(files, std::move(name));
   Bytes buffer;
   TICKWIRE_RETURN_IF_ERROR(files.read_file(reader.name_, 0, kHeaderOffset, buffer));
   TICKWIRE_RETURN_IF_ERROR(reader.read_header(ByteReader(buffer).read_fixed<std::uint32_t>()));
+  TICKWIRE_RETURN_IF_ERROR(reader.read_identity());
   TICKWIRE_RETURN_IF_ERROR(reader.read_trailer());
   return reader;
 }
@@ -108,6 +131,18 @@ Status ArchiveReader::read_header(std::size_t size) {
                  validate_identifier("match_id", summary.match_id).is_ok()
              ? Status()
              : make_malformed_error(kHeaderOffset);
+}
+
+Status ArchiveReader::read_identity() {
+  if (header_.pages.empty() || header_.pages.front().event_count != 0) {
+    return {};
+  }
+  Bytes buffer;
+  const Result<ByteSpan> content =
+      read_block(first_page_offset_, header_.pages.front().size, buffer);
+  TICKWIRE_RETURN_IF_ERROR(content);
+  return deserialize(*content, header_.summary.identity) ? Status()
+                                                         : make_malformed_error(first_page_offset_);
 }
 
 Status ArchiveReader::read_trailer() {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "journal/copy_range.h"
 #include "journal/journal_reader.h"
 
 namespace tickwire {
@@ -27,15 +28,24 @@ struct ArchiveSummary {
   // A copy of a replica that had not fetched its history lacks the events before `first_event`.
   EventSequence first_event = 1;
   Term history_term = 0;  // Of such a copy; see Checkpoint.
+  // It is in a first page that has no events, which releases before 0.4.0 skip and do not write.
+  MatchIdentity identity;
+
+  [[nodiscard]] CopyRange get_range() const { return {position, first_event}; }
+  // A deposed primary may have a last frame too, but that one was never saved.
+  [[nodiscard]] bool has_saved_end() const { return is_over && saved_tick == position.tick; }
 
   TICKWIRE_FIELDS(match_id, build, replica_id, position, saved_tick, is_over, result)
   bool operator==(const ArchiveSummary&) const = default;
 };
 
-// Returns the last tick up to which the events of `source` can complete a copy or replica that has
-// `history_term` and `creation_time`, or nullopt if `source` is of another match with the same id.
-[[nodiscard]] std::optional<Tick> find_last_shared_tick(const ArchiveSummary& source,
-                                                        Term history_term, WallTime creation_time);
+// For two copies with the same match id. If neither has an incarnation, their creation times must
+// be close.
+[[nodiscard]] bool are_of_same_match(const ArchiveSummary& left, const ArchiveSummary& right);
+
+// Returns the last tick up to which the events of `source` can complete a copy or replica of the
+// same match that has `history_term`.
+[[nodiscard]] Tick get_last_shared_tick(const ArchiveSummary& source, Term history_term);
 
 // A file is a header, the pages and a trailer.
 inline constexpr std::size_t kArchivePageBytes = 32768;
@@ -46,6 +56,7 @@ struct ArchivePage {
   TICKWIRE_FIELDS(event_count, size)
 };
 
+// Includes the page with the identity.
 [[nodiscard]] Bytes encode_archive_header(const ArchiveSummary& summary,
                                           std::vector<ArchivePage> pages);
 // Appends the page of the events from `first` up to `end` to `output`.
@@ -56,6 +67,19 @@ ArchivePage append_archive_page(const EventLog& events, EventSequence first, Eve
 [[nodiscard]] std::string make_archive_name(std::string_view match_id);
 // Returns the ids of the matches that have an archive file.
 Result<std::vector<std::string>> list_archives(const FileSystem& files);
+
+// The name of a copy that no node serves is that of the archive file, followed by a dot, a part
+// without a dot, and one of these.
+inline constexpr std::string_view kOrphanedSuffix = ".orphaned";
+inline constexpr std::string_view kDisplacedSuffix = ".displaced";
+
+struct SideFile {
+  std::string name;
+  std::string match_id;
+};
+
+// Returns the orphaned and the displaced files.
+Result<std::vector<SideFile>> list_side_files(const FileSystem& files);
 
 // Errors are kNotFound for a missing file, and kDataLoss with the file and offset for corruption.
 class ArchiveReader {
@@ -85,6 +109,7 @@ class ArchiveReader {
   ArchiveReader(const FileSystem& files, std::string name)
       : files_(&files), name_(std::move(name)) {}
 
+  Status read_identity();
   Status read_trailer();
   // Returns the verified content of the block at `offset`. It points into `buffer`.
   Result<ByteSpan> read_block(std::uint64_t offset, std::size_t size, Bytes& buffer) const;

@@ -51,8 +51,30 @@ Result<MatchExport> export_file(const FileSystem& files, const std::string& name
   return export_archive(*reader);
 }
 
-std::string make_orphan_name(std::string_view match_id, ReplicaId replica_id) {
-  return fmt::format("{}.{:016x}.orphaned", make_archive_name(match_id), replica_id);
+// Returns a name that no file has, for a copy that is taken out of service.
+Result<std::string> choose_side_name(const FileSystem& files, std::string_view match_id,
+                                     ReplicaId replica_id, std::string_view suffix) {
+  for (int index = 0;; ++index) {
+    std::string name = fmt::format("{}.{:016x}{}{}", make_archive_name(match_id), replica_id,
+                                   index == 0 ? "" : fmt::format("-{}", index), suffix);
+    Bytes bytes;
+    const Status status = files.read_file(name, 0, 1, bytes);
+    if (status.get_code() == StatusCode::kNotFound) {
+      return name;
+    }
+    TICKWIRE_RETURN_IF_ERROR(status);
+  }
+}
+
+// Returns the new name of the file `name`, which has the copy with `summary`.
+Result<std::string> move_aside(FileSystem& files, const std::string& name,
+                               const ArchiveSummary& summary, std::string_view suffix) {
+  Result<std::string> side_name =
+      choose_side_name(files, summary.match_id, summary.replica_id, suffix);
+  TICKWIRE_RETURN_IF_ERROR(side_name);
+  TICKWIRE_RETURN_IF_ERROR(files.rename_file(name, *side_name));
+  TICKWIRE_RETURN_IF_ERROR(files.sync_directory());
+  return side_name;
 }
 
 }  // namespace
@@ -82,6 +104,7 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies() {
       return status;
     }
   }
+  TICKWIRE_RETURN_IF_ERROR(restore_displaced_copies());
   auto match_ids = list_archives(files_);
   TICKWIRE_RETURN_IF_ERROR(match_ids);
   return ArchiveRecovery{*std::move(match_ids), std::move(index.corruptions)};
@@ -141,6 +164,10 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
   if (!existing.is_ok()) {
     return install_file(file, name);
   }
+  if (!are_of_same_match(*existing, *summary)) {
+    TICKWIRE_RETURN_IF_ERROR(move_aside(files_, name, *existing, kDisplacedSuffix));
+    return install_file(file, name);
+  }
   const auto get_rank = [](const ArchiveSummary& copy) {
     return std::pair(copy.position, ~copy.first_event);
   };
@@ -159,8 +186,7 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
                         std::make_shared<EventSpool>(match_id, newer.replica_id));
     }
     // Events lie between the two, and a file holds only one range.
-    TICKWIRE_RETURN_IF_ERROR(
-        files_.rename_file(older_name, make_orphan_name(match_id, older.replica_id)));
+    TICKWIRE_RETURN_IF_ERROR(move_aside(files_, older_name, older, kOrphanedSuffix));
   }
   // The directory sync of the existing copy may have failed.
   return is_newer ? install_file(file, name) : files_.sync_directory();
@@ -168,16 +194,35 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
 
 Result<std::string> ArchiveStore::commit_orphaned_copy(const std::string& match_id,
                                                        ReplicaId replica_id, ScratchFile& file) {
-  const std::string name = make_orphan_name(match_id, replica_id);
-  TICKWIRE_RETURN_IF_ERROR(install_file(file, name));
-  return files_.get_path(name);
+  const Result<std::string> name = choose_side_name(files_, match_id, replica_id, kOrphanedSuffix);
+  TICKWIRE_RETURN_IF_ERROR(name);
+  TICKWIRE_RETURN_IF_ERROR(install_file(file, *name));
+  return files_.get_path(*name);
 }
 
 Result<std::string> ArchiveStore::orphan_copy(const ArchiveSummary& summary) {
-  const std::string name = make_orphan_name(summary.match_id, summary.replica_id);
-  TICKWIRE_RETURN_IF_ERROR(files_.rename_file(make_archive_name(summary.match_id), name));
-  TICKWIRE_RETURN_IF_ERROR(files_.sync_directory());
-  return files_.get_path(name);
+  const Result<ArchiveReader> reader = open_copy(summary.match_id);
+  TICKWIRE_RETURN_IF_ERROR(reader);
+  if (reader->get_summary() != summary) {
+    return Status(StatusCode::kUnavailable, "the copy has been replaced");
+  }
+  const Result<std::string> name =
+      move_aside(files_, make_archive_name(summary.match_id), summary, kOrphanedSuffix);
+  TICKWIRE_RETURN_IF_ERROR(name);
+  std::ignore = restore_displaced_copies();  // The next start repeats it.
+  return files_.get_path(*name);
+}
+
+Status ArchiveStore::restore_displaced_copies() {
+  const Result<std::vector<SideFile>> side_files = list_side_files(files_);
+  TICKWIRE_RETURN_IF_ERROR(side_files);
+  for (const auto& [name, match_id] : *side_files) {
+    if (name.ends_with(kDisplacedSuffix) &&
+        open_copy(match_id).get_status().get_code() == StatusCode::kNotFound) {
+      TICKWIRE_RETURN_IF_ERROR(files_.rename_file(name, make_archive_name(match_id)));
+    }
+  }
+  return {};
 }
 
 Status ArchiveStore::replace_file(const std::string& name, ByteSpan bytes) {

@@ -40,13 +40,16 @@ class ArchiveStore {
   // and at least as new, and removes `file`. Returns kDataLoss if `file` is corrupt or of another
   // match. Changes nothing if the existing copy cannot be read. If the newer of the two lacks
   // events that the older has, they are merged; if that is not possible, the older becomes an
-  // orphaned file.
+  // orphaned file. An existing copy of another match with the same id becomes a displaced file,
+  // which gets its name back once that is free: at the next start, or when the new copy is
+  // orphaned.
   Status commit_copy(const std::string& match_id, ScratchFile& file);
   // For a match whose id has been reused: renames `file` to an orphaned file, which no node reads
   // or deletes, and returns its path.
   Result<std::string> commit_orphaned_copy(const std::string& match_id, ReplicaId replica_id,
                                            ScratchFile& file);
-  // Renames the existing copy of `summary` to an orphaned file, and returns its path.
+  // Renames the existing copy of `summary` to an orphaned file, and returns its path. Returns
+  // kUnavailable if the copy has been replaced since `summary` was read.
   Result<std::string> orphan_copy(const ArchiveSummary& summary);
   [[nodiscard]] Result<ArchiveReader> open_copy(const std::string& match_id) const;
   // Reads the whole copy. A corrupt one is renamed to *.corrupt, and kDataLoss is returned.
@@ -58,6 +61,7 @@ class ArchiveStore {
 
  private:
   Status install_copy(const std::string& match_id, ScratchFile& file);
+  Status restore_displaced_copies();
   // Renames `file` durably.
   Status install_file(ScratchFile& file, const std::string& name);
   Status replace_file(const std::string& name, ByteSpan bytes);

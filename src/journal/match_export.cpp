@@ -37,6 +37,19 @@ void prepend_sources(std::vector<ExportSource> sources, MatchExport& output) {
 
 }  // namespace
 
+ArchiveSummary summarize_log(const ReplicaLog& log) {
+  const MatchSpec& spec = log.seed.spec;
+  return {.match_id = spec.match_id,
+          .build = spec.build,
+          .replica_id = log.replica_id,
+          .position = log.get_position(),
+          .saved_tick = log.get_confirmed_tick(),
+          .is_over = log.is_over,
+          .result = log.seed.result,
+          .creation_time = log.start_time - get_tick_offset(log.seed.tick, spec.tick_rate),
+          .identity = spec.identity};
+}
+
 Result<MatchExport> export_archive(const ArchiveReader& archive) {
   const ArchiveSummary& summary = archive.get_summary();
   MatchExport output{summary, EventLog(summary.first_event)};
@@ -49,10 +62,10 @@ Result<MatchExport> export_archive(const ArchiveReader& archive) {
 
 bool prepend_older_events(const MatchExport& older, MatchExport& output) {
   ArchiveSummary& summary = output.summary;
-  const std::optional<Tick> shared_tick =
-      find_last_shared_tick(older.summary, summary.history_term, summary.creation_time);
-  if (older.summary.first_event >= summary.first_event || !shared_tick ||
-      older.events.count_events_through(*shared_tick) + 1 < summary.first_event) {
+  const Tick shared_tick = get_last_shared_tick(older.summary, summary.history_term);
+  if (older.summary.first_event >= summary.first_event ||
+      !are_of_same_match(older.summary, summary) ||
+      older.events.count_events_through(shared_tick) + 1 < summary.first_event) {
     return false;
   }
   output.events.prepend(older.events.slice(older.summary.first_event, summary.first_event));
@@ -86,9 +99,7 @@ Status export_frame(const Frame& frame, MatchExport& output) {
 }
 
 Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain) {
-  MatchExport output{{log.seed.spec.match_id, log.seed.spec.build, log.replica_id,
-                      log.get_position(), log.get_confirmed_tick(), log.is_over, log.seed.result,
-                      log.start_time - get_tick_offset(log.seed.tick, log.seed.spec.tick_rate)}};
+  MatchExport output{summarize_log(log)};
   Bytes bytes;
   TICKWIRE_RETURN_IF_ERROR(log.read_bytes(log.seed.tick, bytes));
   const Result<Checkpoint> checkpoint = decode_checkpoint(bytes);

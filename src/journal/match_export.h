@@ -15,6 +15,9 @@ struct MatchExport {
 // Extends `output` to `frame`. The frames between its position and `frame` must have no events.
 Status export_frame(const Frame& frame, MatchExport& output);
 
+// Reads nothing, so `result`, `first_event` and `history_term` are not filled in.
+[[nodiscard]] ArchiveSummary summarize_log(const ReplicaLog& log);
+
 // Needs no game.
 Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain = {});
 

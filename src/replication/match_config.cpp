@@ -215,6 +215,14 @@ std::string format_claim(const MatchConfig& config) {
       .dump();
 }
 
+Incarnation parse_claim_incarnation(std::string_view claim) {
+  try {
+    return parse_id(Json::parse(claim, check_depth), "incarnation");
+  } catch (const std::exception&) {
+    return 0;
+  }
+}
+
 Status make_missing_record_error(std::string_view match_id) {
   return make_error(StatusCode::kUnavailable,
                     R"(the record of match "{}" has been deleted from etcd, and no node has )"

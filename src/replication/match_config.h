@@ -98,6 +98,8 @@ struct MatchConfig {
 // `incarnation`.
 [[nodiscard]] std::string get_claim_key(std::string_view match_id);
 [[nodiscard]] std::string format_claim(const MatchConfig& config);
+// Returns 0 if `claim` is malformed, or of a release before 0.4.0.
+[[nodiscard]] Incarnation parse_claim_incarnation(std::string_view claim);
 // Returns kUnavailable, for a match that has a claim but no record.
 [[nodiscard]] Status make_missing_record_error(std::string_view match_id);
 

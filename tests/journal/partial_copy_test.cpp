@@ -70,7 +70,43 @@ TEST_F(PartialCopyTest, CopyThatEndsTooEarlyIsNotMerged) {
 
 TEST_F(PartialCopyTest, CopyOfAnEarlierMatchWithTheSameIdIsNotMerged) {
   newer.creation_time = older.creation_time + 1h;
-  EXPECT_EQ(merge_copies().summary.first_event, 51U);
+  commit_copy(older);
+  commit_copy(newer);
+  EXPECT_EQ(store.open_copy("m")->get_summary(), newer);
+  EXPECT_EQ(disk.list_files()->size(), 2U);
+}
+
+TEST_F(PartialCopyTest, CopiesOfOneIncarnationAreMergedWhateverTheirCreationTimes) {
+  older.identity = newer.identity = {.incarnation = 7, .spec_hash = 8};
+  newer.creation_time = older.creation_time + 1h;
+  const MatchExport output = merge_copies();
+  EXPECT_EQ(output.summary.first_event, 1U);
+  EXPECT_EQ(output.summary.identity, older.identity);
+}
+
+TEST_F(PartialCopyTest, CopyOfAnotherIncarnationIsDisplacedUntilItsNameIsFree) {
+  older.identity.incarnation = 7;
+  newer.identity.incarnation = 8;
+  newer.first_event = 1;
+  newer.history_term = 0;
+  commit_copy(older);
+  commit_copy(newer);
+  ASSERT_TRUE(store.recover_copies().is_ok());
+  EXPECT_EQ(store.open_copy("m")->get_summary(), newer);
+  ASSERT_TRUE(store.remove_copy(newer).is_ok());
+  EXPECT_EQ(store.recover_copies()->match_ids, std::vector<std::string>{"m"});
+  const Result<ArchiveSummary> summary = store.verify_copy("m");
+  ASSERT_TRUE(summary.is_ok());
+  EXPECT_EQ(*summary, older);
+}
+
+TEST_F(PartialCopyTest, OrphanedFileIsNeverOverwritten) {
+  for (const Tick tick : {60, 50}) {
+    older.position.tick = tick;
+    commit_copy(older);
+    ASSERT_TRUE(store.orphan_copy(*store.verify_copy("m")).is_ok());
+  }
+  EXPECT_EQ(disk.list_files()->size(), 2U);
 }
 
 TEST_F(PartialCopyTest, TwoPartialCopiesKeepTheEarlierGap) {

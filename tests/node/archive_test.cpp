@@ -2,7 +2,7 @@
 
 #include "journal/archive_file.h"
 #include "match/envelope.h"
-#include "node/archive/record_expiry.h"
+#include "node/archive/expiry_ledger.h"
 #include "node/archive/store_continuity.h"
 #include "node/archive_fixture.h"
 #include "support/archive_bytes.h"
@@ -283,10 +283,8 @@ class ExpiredRecordTest : public ArchiveTest {
     ASSERT_TRUE(cluster->run_until([&] { return read_revision() != revision; }, 10s));
   }
 
-  bool has_tombstone() {
-    return !get_store_data()
-                .execute({.key = std::string(kTombstoneKeyPrefix) + "m"})
-                .entries.empty();
+  bool has_ledger_entry() {
+    return !get_store_data().execute({.key = get_ledger_key("m")}).entries.empty();
   }
 
   // Restores a backup that was taken just before the match, and whose continuity record is fresh.
@@ -315,7 +313,7 @@ class ExpiredRecordTest : public ArchiveTest {
     ASSERT_EQ(ArchiveReader::open(disk, name)->get_summary().creation_time, WallTime());
   }
 
-  // Leaves a holder stopped with a file of an earlier release, whose build has no continuity.
+  // Leaves a holder stopped with a file of an earlier release, whose record has no incarnation.
   SimulatedNode& end_match_of_earlier_release() {
     play_match_on_cluster();
     end_match();
@@ -325,6 +323,7 @@ class ExpiredRecordTest : public ArchiveTest {
     const StoreEntry entry = get_store_data().execute({.key = get_match_key("m")}).entries.at(0);
     MatchConfig config = *parse_match_config(entry.value);
     config.build = "earlier";
+    config.incarnation = 0;
     get_store_data().execute({.kind = StoreRequest::Kind::kCompareAndSwap,
                               .key = entry.key,
                               .value = format_match_config(config),
@@ -344,7 +343,6 @@ TEST_F(ExpiredRecordTest, HolderThatReturnsAfterTheRetentionDeletesItsCopy) {
   SimulatedNode* const holder = find_holders().at(0);
   holder->kill();
   acknowledge_and_wait_for_deletion();
-  EXPECT_FALSE(has_tombstone());
   holder->restart();
   cluster->run_for(5s);
   expect_no_match();
@@ -386,10 +384,10 @@ TEST_F(ExpiredRecordTest, CopyOfAnEarlierReleaseIsDeleted) {
   EXPECT_THAT(find_holders(), IsEmpty());
 }
 
-TEST_F(ExpiredRecordTest, TombstoneDoesNotApplyToALaterMatchWithTheSameId) {
+TEST_F(ExpiredRecordTest, LedgerEntryDoesNotApplyToALaterMatchWithTheSameId) {
   SimulatedNode& holder = end_match_of_earlier_release();
   acknowledge_and_wait_for_deletion();
-  ASSERT_TRUE(has_tombstone());
+  ASSERT_TRUE(has_ledger_entry());
   holder.restart();
   live_events.clear();
   lose_match_in_restore(20s);

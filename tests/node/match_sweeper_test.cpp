@@ -113,6 +113,9 @@ class ManyRecordsTest : public MatchSweeperTest {
       if (is_scan_boundary(match_id)) {
         create_match(match_id);
         call<AppliedTick>(EndMatchRequest{match_id});
+        if (config.is_result_acknowledged) {
+          call<std::monostate>(AcknowledgeResultRequest{match_id});
+        }
         cluster->run_for(200ms);
       }
       MemoryStore& store = cluster->get_store().get_data();

@@ -22,21 +22,66 @@ inline bool holds_copy(const Result<CopyState>& state, LogPosition min_position)
 inline constexpr Duration kCopyProbeTimeout = 500ms;
 inline constexpr Duration kCopyFetchTimeout = 30s;
 
+// The form of `Request` for which only a copy with `incarnation` exists.
+template <class Request>
+struct IncarnationRequest {
+  static constexpr RpcMethod kMethod = Request::kIncarnationMethod;
+  using Response = Request::Response;
+  Incarnation incarnation = 0;
+  Request request;
+  TICKWIRE_FIELDS(incarnation, request)
+};
+
+// `incarnation` is that of the match's record. If it is 0, `holder` may be of a release that knows
+// only the plain form of `request`.
+template <class Request>
+void call_holder(Rpc& rpc, const WorkerEndpoint& holder, Incarnation incarnation,
+                 const Request& request, CallOptions options,
+                 const Callback<Result<typename Request::Response>>& callback) {
+  if (incarnation == 0) {
+    rpc.call(holder, request, options, callback);
+  } else {
+    rpc.call(holder, IncarnationRequest<Request>{incarnation, request}, options, callback);
+  }
+}
+
+// Serves both forms of `Request` with `handler(request, incarnation, respond)`.
+template <class Request, class Handler>
+void serve_as_holder(Rpc& rpc, Handler handler) {
+  using Respond = Callback<typename Request::Response>;
+  rpc.serve<Request>(
+      [handler](const Request& request, const Respond& respond) { handler(request, 0, respond); });
+  rpc.serve<IncarnationRequest<Request>>(
+      [handler](const IncarnationRequest<Request>& call, const Respond& respond) {
+        handler(call.request, call.incarnation, respond);
+      });
+}
+
 struct DescribeCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kDescribeCopy;
+  static constexpr RpcMethod kIncarnationMethod = RpcMethod::kDescribeIncarnation;
   using Response = CopyState;
   std::string match_id;
   TICKWIRE_FIELDS(match_id)
 };
 
+// Sends a DescribeCopyRequest with call_holder.
+void request_copy_state(Rpc& rpc, const WorkerEndpoint& holder, const std::string& match_id,
+                        Incarnation incarnation, const Callback<Result<CopyState>>& callback);
+
 // Tells a holder the record that the caller has written, which spares it a read of the store.
 struct CheckCopyRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kCheckCopy;
+  static constexpr RpcMethod kMethod = RpcMethod::kCheckCopyWithText;
   using Response = std::monostate;
   std::string match_id;
-  StoredConfig record;
-  TICKWIRE_FIELDS(match_id, record)
+  std::string record;  // From format_match_config.
+  Revision revision = 0;
+  TICKWIRE_FIELDS(match_id, record, revision)
 };
+
+// Sends a CheckCopyRequest, and ignores the outcome.
+void send_record(Rpc& rpc, const WorkerEndpoint& holder, const std::string& match_id,
+                 const StoredConfig& record);
 
 // Asks the last primary whether the write that lists the copies of all members is still to come.
 struct IsListingCopiesRequest {
@@ -47,7 +92,8 @@ struct IsListingCopiesRequest {
 };
 
 // Answered with true if the replica is a primary, and every saved event from `first_event` on is on
-// the disks of two current members. Only then may a former member delete its own. A primary that
+// the disks of two current members. Only then may a former member delete its own.
+// `replica_id` must come from a record that is known to be of the caller's match. A primary that
 // lacks older events fetches them from `holder`.
 struct AreEventsDurableRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kAreEventsDurable;
@@ -59,17 +105,17 @@ struct AreEventsDurableRequest {
 };
 
 // Answered with about `byte_count` bytes of the copy's events from `first_sequence` on, as
-// EventLog::save writes them, or with nothing if it has none that find_last_shared_tick permits.
+// EventLog::save writes them, or with nothing if it has none that get_last_shared_tick permits.
 struct ReadArchivedHistoryRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kReadArchivedHistory;
+  static constexpr RpcMethod kMethod = RpcMethod::kReadIncarnationHistory;
   using Response = std::optional<Bytes>;
   std::string match_id;
-  WallTime creation_time;
+  Incarnation incarnation = 0;
   Term history_term = 0;
   EventSequence first_sequence = 0;
   EventSequence end_sequence = 0;
   std::size_t byte_count = 0;
-  TICKWIRE_FIELDS(match_id, creation_time, history_term, first_sequence, end_sequence, byte_count)
+  TICKWIRE_FIELDS(match_id, incarnation, history_term, first_sequence, end_sequence, byte_count)
 };
 
 // Asks a worker to fetch the copy of `source`. It answers true once its own copy is durable.
@@ -102,6 +148,7 @@ struct ReadCopyChunkRequest {
 // Answers from a copy that is at `min_position` or later. The result lacks the phase and reason.
 struct ReadCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kReadCopy;
+  static constexpr RpcMethod kIncarnationMethod = RpcMethod::kReadIncarnation;
   using Response = ControlResponse;
   std::string match_id;
   LogPosition min_position;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "journal/match_export.h"
-#include "replication/record_recovery.h"
+#include "node/archive/record_update.h"
 
 namespace tickwire {
 namespace {
@@ -28,8 +28,11 @@ constexpr Duration kCheckSpacing = 2ms;
 constexpr Duration kReplacementQueryInterval = 100ms;
 constexpr int kMaxReplacementQueryCount = 5;
 constexpr Duration kEvacuationRetryDelay = 1s;
-// A replica that can reach the store or the other members learns of an abort within this time.
-constexpr Duration kMaxAbortNoticeDelay = 1s;
+// The match of an unfinished copy may still be running on other nodes, and restoring its record
+// from the copy would abort it. This delay lets its primary, or the holder of a complete copy,
+// restore the record first.
+constexpr Duration kUnfinishedRestorationDelay = 5s;
+constexpr Duration kCloseRecordPollInterval = 10ms;
 
 // Returns the events that `match` has in memory, followed by those of `later_frames`. Omits events
 // after the match's tick: a failed step may have added some that the primary never emitted.
@@ -71,7 +74,7 @@ void ArchiveManager::recover_copies() {
           report_error({}, corruption);
         }
         unchecked_match_ids_.emplace(recovery->match_ids.begin(), recovery->match_ids.end());
-        close_log(kEarlierRunsId, {});
+        earlier_runs_close_number_ = close_log(kEarlierRunsId, {});
         identify_store(context_, directory_, keys_,
                        [this, match_ids = recovery->match_ids](const StoreIdentity& identity) {
                          attach_to_store({identity.id, identity.has_own_keys, match_ids});
@@ -101,9 +104,10 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
       });
 }
 
-void ArchiveManager::close_log(ReplicaId replica_id, const ReplicaCloseRecord& close) {
+std::uint64_t ArchiveManager::close_log(ReplicaId replica_id, const ReplicaCloseRecord& close) {
   --pending_write_count_;
-  context_.append_journal_record(serialize(JournalRecord{replica_id, close}), /*is_urgent=*/false);
+  return context_.append_journal_record(serialize(JournalRecord{replica_id, close}),
+                                        /*is_urgent=*/context_.options.is_standalone);
 }
 
 void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
@@ -121,13 +125,13 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
       .result = match.is_over() ? match.get_result() : "",
       .creation_time = context_.io.get_wall_time() - age,
       .first_event = missing_history_term ? match.get_event_log().get_first_sequence() : 1,
-      .history_term = missing_history_term.value_or(0)};
+      .history_term = missing_history_term.value_or(0),
+      .identity = match.get_spec().identity};
   MatchExport output = export_match_tail(summary, match, later_frames);
   output.summary.saved_tick = std::min(saved_tick, output.summary.position.tick);
-  // If the record was lost and the match aborted, the players were told of the abort. Clearing
-  // `is_over` keeps a record that is restored from this copy from saying that the match ended.
-  output.summary.is_over &=
-      record.config.phase == MatchPhase::kEnded || !replication::is_of_lost_record(record.config);
+  // The players of an aborted match were told so. Clearing `is_over` keeps this copy from turning
+  // the record into that of an ended match.
+  output.summary.is_over &= record.config.phase != MatchPhase::kAborted;
   ++pending_write_count_;
   extend_evacuation();
   const MatchConfig& config = record.config;
@@ -137,10 +141,11 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
       .replica_id = replica_id,
       .first_event = summary.first_event,
       .record = record,
-      .has_unseen_events = config.phase == MatchPhase::kAborted &&
-                           context_.io.get_wall_time() - config.end_time > kMaxAbortNoticeDelay,
       .discard_reason = std::move(discard_reason)});
-  copy->discard_reason ? write_copy_unless_replaced(copy) : write_replica_copy(copy);
+  // A spare that was never listed can have read the record of another match with the same id.
+  const bool is_same_match = config.incarnation == summary.identity.incarnation;
+  copy->discard_reason&& is_same_match ? write_copy_unless_replaced(copy)
+                                       : write_replica_copy(copy);
 }
 
 void ArchiveManager::write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy,
@@ -204,11 +209,11 @@ void ArchiveManager::handle_replica_copy(const ReplicaCopy& copy) {
     add_copy(match_id, {});
     return;
   }
-  close_log(copy.replica_id,
-            {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
-             config.end_reason});
+  copies_[match_id].close_record_number =
+      close_log(copy.replica_id,
+                {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
+                 config.end_reason});
   copies_[match_id].partner.reset();
-  copies_[match_id].has_unseen_events = copy.has_unseen_events;
   if (config.primary.id == copy.replica_id) {
     schedule_check(match_id, kPrimaryListingDelay, copy.record);
     copies_[match_id].is_listing_members = true;
@@ -352,10 +357,21 @@ void ArchiveManager::verify_file(const Check& check,
           finish_check(check, /*has_enough_copies=*/false);
         } else if (Copy* const copy = find_copy(check)) {
           copy->partner.reset();
-          list_copy(context_, *summary, copy->origin, known_record,
+          const bool was_listed =
+              copy->listed_version == std::pair(summary->replica_id, summary->get_range());
+          list_copy(context_, {*summary, copy->origin, was_listed}, known_record,
+                    may_restore_unfinished(*copy),
                     std::bind_front(&ArchiveManager::handle_listing, this, check, *summary));
         }
       });
+}
+
+// No match of a standalone node or of another store is still running.
+bool ArchiveManager::may_restore_unfinished(const Copy& copy) const {
+  return context_.options.is_standalone || copy.origin != CopyOrigin::kThisStore ||
+         (copy.record_loss_time &&
+          context_.get_now() >= *copy.record_loss_time + kUnfinishedRestorationDelay &&
+          !context_.store.are_creations_suspended());
 }
 
 void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& summary,
@@ -367,14 +383,21 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
   if (copy == nullptr) {
     return;
   }
+  if (outcome.is_record_missing) {
+    copy->record_loss_time = copy->record_loss_time.value_or(context_.get_now());
+  } else if (outcome.kind != ListingOutcome::Kind::kUnknown) {
+    copy->record_loss_time.reset();
+  }
   switch (outcome.kind) {
     case ListingOutcome::Kind::kListed: {
-      copy->has_unseen_events = false;
+      copy->listed_version = {summary.replica_id, summary.get_range()};
       evacuation_.record_attempt(check.match_id, 0);
-      const std::size_t required_count = is_evacuating() ? 2 : 1;
+      const std::size_t steady_count =
+          is_superseded(outcome.record.config, summary.get_range()) ? 0 : 1;
+      const std::size_t required_count = is_evacuating() ? 2 : steady_count;
       const auto survey = std::make_shared<CopySurvey>(
           context_, summary, context_.options.is_standalone ? 0 : required_count);
-      survey->probe_holders(outcome.record.config.archive_copies,
+      survey->probe_holders(outcome.record.config,
                             [=, this] { repair_copies(check, summary, outcome.record, survey); });
       break;
     }
@@ -382,15 +405,18 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
       repeat_check(check, {}, outcome.record);
       break;
     case ListingOutcome::Kind::kObsolete:
-      if (copy->has_unseen_events) {
-        orphan_copy(check, summary);
-      } else {
-        remove_copy(check, summary, outcome.proof);
-      }
+      remove_copy(check, summary, outcome.reason);
+      break;
+    case ListingOutcome::Kind::kOrphaned:
+      orphan_copy(check, summary, outcome.reason);
+      break;
+    case ListingOutcome::Kind::kUnstarted:
+      remove_copy_if_empty(check, summary, outcome.reason);
       break;
     case ListingOutcome::Kind::kForeign:
       abandon_foreign_copy(check);
       break;
+    case ListingOutcome::Kind::kReserved:
     case ListingOutcome::Kind::kUnknown:
       repeat_check(check, outcome.retry_delay);
       break;
@@ -413,7 +439,9 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
     return;
   }
   copy->merged_source.reset();
-  const bool has_failure = !survey->has_enough_copies() || !survey->get_failed_nodes().empty();
+  const std::vector<std::string> removable_nodes =
+      select_removable_nodes(record.config, summary.get_range(), survey->get_failed_nodes());
+  const bool has_failure = !survey->has_enough_copies() || !removable_nodes.empty();
   const bool had_failure = std::exchange(copy->had_failure, has_failure);
   if (has_failure && !had_failure && !is_evacuating()) {
     repeat_check(check, kRepairDelay);
@@ -422,7 +450,7 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
         survey, [=, this] { return find_copy(check) == nullptr; },
         [=, this] { finish_check(check, survey->has_enough_copies()); });
   } else if (has_failure && !is_evacuating()) {
-    unlist_copies(context_, check.match_id, record, survey->get_failed_nodes(),
+    unlist_copies(context_, check.match_id, record, removable_nodes,
                   std::bind_front(&ArchiveManager::handle_listing, this, check, summary));
   } else {
     // Only the record shows when a holder of the missing events has returned.
@@ -438,6 +466,19 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
 
 void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summary,
                                  std::string_view proof) {
+  const Copy* const copy = find_copy(check);
+  if (copy == nullptr) {
+    return;
+  }
+  // After a crash, an open log would bring the copy back, and a standalone node would have lost
+  // the acknowledgement.
+  if (context_.options.is_standalone &&
+      context_.journal_progress.durable_record_count <
+          std::max(copy->close_record_number, earlier_runs_close_number_)) {
+    context_.scheduler.run_after(kCloseRecordPollInterval,
+                                 [=, this] { remove_copy(check, summary, proof); });
+    return;
+  }
   context_.archive.submit(
       [summary](ArchiveStore& store) { return store.remove_copy(summary); },
       [=, this](const Result<bool>& is_removed) {
@@ -454,20 +495,31 @@ void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summa
       });
 }
 
-void ArchiveManager::orphan_copy(const Check& check, const ArchiveSummary& summary) {
+void ArchiveManager::remove_copy_if_empty(const Check& check, const ArchiveSummary& summary,
+                                          std::string_view reason) {
   context_.archive.submit(
-      [summary](ArchiveStore& store) { return store.orphan_copy(summary); },
-      [=, this](const Result<std::string>& path) {
-        if (!path.is_ok()) {
-          finish_check(check, /*has_enough_copies=*/true);
-          return;
-        }
-        report_error(check.match_id,
-                     fmt::format("the aborted result was acknowledged while this replica was cut "
-                                 "off; its events up to tick {} are in {}",
-                                 summary.position.tick, *path));
-        stop_tracking_copy(check);
+      [match_id = check.match_id](ArchiveStore& store) {
+        const Result<ArchiveReader> reader = store.open_copy(match_id);
+        return reader.is_ok() && reader->get_event_count() == 0;
+      },
+      [=, this](bool is_empty) {
+        is_empty ? remove_copy(check, summary, reason) : orphan_copy(check, summary, reason);
       });
+}
+
+void ArchiveManager::orphan_copy(const Check& check, const ArchiveSummary& summary,
+                                 std::string_view reason) {
+  context_.archive.submit([summary](ArchiveStore& store) { return store.orphan_copy(summary); },
+                          [=, this](const Result<std::string>& path) {
+                            if (!path.is_ok()) {
+                              finish_check(check, /*has_enough_copies=*/true);
+                              return;
+                            }
+                            report_error(check.match_id,
+                                         fmt::format("{}; its events up to tick {} are kept in {}",
+                                                     reason, summary.position.tick, *path));
+                            repeat_check(check, {});  // A displaced copy may have taken its place.
+                          });
 }
 
 // Keeps the file. After a restart, the node compares it with the store again.

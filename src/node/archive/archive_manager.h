@@ -77,8 +77,10 @@ class ArchiveManager {
     std::optional<ArchiveCopy> merged_source;
     TimePoint next_audit_time;
     Duration audit_interval{};
-    // The replica kept running after the abort, and the record does not list this copy yet.
-    bool has_unseen_events = false;
+    // Of the copy, when the last record that this worker read listed it.
+    std::optional<std::pair<ReplicaId, CopyRange>> listed_version;
+    std::optional<TimePoint> record_loss_time;  // Since then, every check has found no record.
+    std::uint64_t close_record_number = 0;      // Of the journal record that closed the copy's log.
     CopyOrigin origin = CopyOrigin::kThisStore;
     bool had_failure = false;  // The last check found too few copies, or a holder without one.
   };
@@ -89,7 +91,6 @@ class ArchiveManager {
     ReplicaId replica_id = 0;
     EventSequence first_event = 1;
     StoredConfig record;
-    bool has_unseen_events = false;
     std::optional<std::string> discard_reason;
     bool has_failed = false;
   };
@@ -100,7 +101,8 @@ class ArchiveManager {
 
   void recover_copies();
   void attach_to_store(const StoreAttachment& attachment);
-  void close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
+  // Returns the number of the journal record.
+  std::uint64_t close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
   void write_copy_unless_replaced(const std::shared_ptr<ReplicaCopy>& copy, int attempt_number = 1);
   // Writes the next part, and continues until the file is complete.
   void write_replica_copy(const std::shared_ptr<ReplicaCopy>& copy);
@@ -113,12 +115,15 @@ class ArchiveManager {
                       std::optional<StoredConfig> record = {});
   void probe_other_holder(const Check& check, const std::optional<StoredConfig>& known_record);
   void verify_file(const Check& check, const std::optional<StoredConfig>& known_record);
+  [[nodiscard]] bool may_restore_unfinished(const Copy& copy) const;
   void handle_listing(const Check& check, const ArchiveSummary& summary,
                       const ListingOutcome& outcome);
   void repair_copies(const Check& check, const ArchiveSummary& summary, const StoredConfig& record,
                      const std::shared_ptr<CopySurvey>& survey);
   void remove_copy(const Check& check, const ArchiveSummary& summary, std::string_view proof);
-  void orphan_copy(const Check& check, const ArchiveSummary& summary);
+  void remove_copy_if_empty(const Check& check, const ArchiveSummary& summary,
+                            std::string_view reason);
+  void orphan_copy(const Check& check, const ArchiveSummary& summary, std::string_view reason);
   void abandon_foreign_copy(const Check& check);
 
   void mark_checked(const std::string& match_id);
@@ -137,6 +142,7 @@ class ArchiveManager {
   std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
+  std::uint64_t earlier_runs_close_number_ = 0;  // Of the journal record that closed their logs.
   // Counts the copies that belong to another store.
   std::size_t unevacuated_count_ = 0;
   bool is_accepting_ = true;

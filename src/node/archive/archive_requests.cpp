@@ -1,62 +1,65 @@
 #include "node/archive/archive_requests.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "node/archive/archive_calls.h"
+#include "node/archive/copy_selection.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kReadTimeout = 500ms;
 constexpr std::size_t kMinRetryPageSize = 64;
-// The replicas of an aborted match end at different ticks. For this long after the abort, a read
-// waits for the copies of all of them. The wall clock only bounds a delay here.
-constexpr Duration kAbortedCopyWait = 3s;
+// For this long after the end, a request waits for copies that are about to be listed. The wall
+// clock only bounds a delay here.
+constexpr Duration kCopyWait = 3s;
 
-// Returns the nodes of the last members that have not listed a copy.
-std::vector<std::string> list_missing_nodes(const MatchConfig& config) {
-  std::vector<std::string> nodes;
-  for (const ReplicaEndpoint& member : get_members(config)) {
-    if (std::ranges::none_of(config.archive_copies, [&](const ArchiveCopy& copy) {
-          return copy.worker.node == member.worker.node;
-        })) {
-      nodes.push_back(member.worker.node);
-    }
-  }
-  return nodes;
-}
-
-// Returns the listed copies that may answer.
-std::vector<ArchiveCopy> select_copies(WorkerContext& context, const MatchConfig& config) {
+// The replicas of an aborted match end at different ticks, so all their copies count.
+bool is_awaiting_copies(WorkerContext& context, const MatchConfig& config) {
   // A restored record does not name the other holders.
   const bool may_lack_copies =
-      !list_missing_nodes(config).empty() ||
-      (config.end_reason == kRestoredEndReason && !context.options.is_standalone);
-  std::vector<ArchiveCopy> copies = config.archive_copies;
-  if (config.phase == MatchPhase::kEnded) {
-    // The copy of a deposed primary can end after the match's last tick.
-    std::erase_if(copies,
-                  [&](const ArchiveCopy& copy) { return copy.position.tick != config.min_tick; });
-  } else if (may_lack_copies &&
-             std::chrono::abs(context.io.get_wall_time() - config.end_time) < kAbortedCopyWait) {
-    return {};
-  }
-  if (!copies.empty()) {
-    const LogPosition newest = std::ranges::max(copies, {}, &ArchiveCopy::position).position;
-    std::erase_if(copies, [&](const ArchiveCopy& copy) { return copy.position != newest; });
-  }
-  return copies;
+      config.phase == MatchPhase::kEnded
+          ? list_readable_copies(config).empty()
+          : !list_unreported_nodes(config).empty() ||
+                (config.end_reason == kRestoredEndReason && !context.options.is_standalone);
+  return may_lack_copies &&
+         std::chrono::abs(context.io.get_wall_time() - config.end_time) < kCopyWait;
 }
 
-void acknowledge_result(WorkerContext& context, const std::string& match_id,
-                        const StoredConfig& stored, const Callback<ControlResponse>& respond) {
-  if (stored.config.is_result_acknowledged) {
+ControlResponse make_no_copy_response(const std::string& match_id) {
+  return {make_error(StatusCode::kUnavailable,
+                     R"(no running node has reported a complete copy of match "{}")", match_id)};
+}
+
+// The store of a standalone node does not outlive its process, so there an acknowledgement is
+// durable only once the copy is gone.
+void confirm_acknowledgement(WorkerContext& context, const std::string& match_id,
+                             const Callback<ControlResponse>& respond) {
+  if (!context.options.is_standalone) {
     respond({});
     return;
   }
+  context.archive.submit(
+      [match_id](ArchiveStore& store) {
+        return store.open_copy(match_id).get_status().get_code() == StatusCode::kNotFound
+                   ? ControlResponse()
+                   : ControlResponse{make_error(
+                         StatusCode::kUnavailable,
+                         R"(the archive file of match "{}" is not deleted yet)", match_id)};
+      },
+      respond);
+}
+
+void acknowledge_result(WorkerContext& context, const std::string& match_id,
+                        const StoredConfig& stored, const CopySelection& selection,
+                        const Callback<ControlResponse>& respond) {
   MatchConfig config = stored.config;
   config.is_result_acknowledged = true;
   config.acknowledgement_time = context.io.get_wall_time();
+  config.acknowledged_range =
+      selection.copies.empty() ? CopyRange() : selection.copies.front().get_range();
   config.archive_copies.clear();
   const std::string record = format_match_config(config);
   context.store.submit(
@@ -72,44 +75,70 @@ void acknowledge_result(WorkerContext& context, const std::string& match_id,
         }
         // A holder that misses this finds its partner's copy gone.
         for (const ArchiveCopy& copy : stored.config.archive_copies) {
-          context.rpc.call(copy.worker,
-                           CheckCopyRequest{match_id, {config, response.entries.front().revision}},
-                           {kReadTimeout}, [](const Result<std::monostate>&) {});
+          send_record(context.rpc, copy.worker, match_id, {config, response.get_revision()});
         }
-        respond({});
+        confirm_acknowledgement(context, match_id, respond);
       });
 }
 
-void complete_response(const MatchConfig& config, LogPosition position, ControlResponse& response) {
-  if (auto* const result = std::get_if<MatchResult>(&response.body)) {
-    result->phase = config.phase;
-    result->end_reason = config.end_reason;
-    if (config.phase == MatchPhase::kEnded) {
-      result->saved_tick = result->last_tick;
-    } else {
-      result->missing_nodes = list_missing_nodes(config);
-      result->may_lack_events = !config.complete_position || position < *config.complete_position;
-    }
-    result->may_lack_events |= result->missing_event_count > 0;
+std::vector<std::string> list_missing_nodes(const MatchConfig& config,
+                                            const CopySelection& selection) {
+  std::vector<std::string> nodes = list_unreported_nodes(config);
+  std::ranges::copy(selection.unreachable_nodes, std::back_inserter(nodes));
+  return nodes;
+}
+
+// Every saved event is on two disks. So a copy that stands in for a more complete one has them all
+// unless two nodes are missing, and otherwise its end must not be taken for the match's.
+void mark_uncertain_end(const MatchConfig& config, const CopySelection& selection,
+                        ControlResponse& response) {
+  auto* const page = std::get_if<EventPage>(&response.body);
+  const std::vector<std::string> missing_nodes = list_missing_nodes(config, selection);
+  if (page == nullptr || selection.unreachable_nodes.empty() || missing_nodes.size() < 2) {
+    return;
+  }
+  page->is_last_page = false;
+  if (page->events.empty()) {
+    response = {make_error(StatusCode::kUnavailable,
+                           "any further events are only on {}, which cannot be reached",
+                           fmt::join(missing_nodes, ", "))};
   }
 }
 
-void read_copy(WorkerContext& context, const ArchiveCopy& copy, const ControlRequest& request,
-               const Callback<ControlResponse>& callback) {
+void complete_response(const MatchConfig& config, const CopySelection& selection,
+                       ControlResponse& response) {
+  const bool has_ended = config.phase == MatchPhase::kEnded;
+  if (auto* const result = std::get_if<MatchResult>(&response.body)) {
+    result->phase = config.phase;
+    result->end_reason = config.end_reason;
+    if (has_ended) {
+      result->saved_tick = result->last_tick;
+    } else {
+      result->missing_nodes = list_missing_nodes(config, selection);
+      result->may_lack_events = !config.complete_position ||
+                                selection.copies.front().position < *config.complete_position;
+    }
+    result->may_lack_events |= result->missing_event_count > 0;
+  } else if (!has_ended) {
+    mark_uncertain_end(config, selection, response);
+  }
+}
+
+void read_copy(WorkerContext& context, const ArchiveCopy& copy, Incarnation incarnation,
+               const ControlRequest& request, const Callback<ControlResponse>& callback) {
   const std::string& match_id = get_match_id(request);
   const auto* const events = std::get_if<ReadEventsRequest>(&request);
-  context.rpc.call(
-      copy.worker,
-      ReadCopyRequest{match_id, copy.position,
-                      events == nullptr ? std::nullopt : std::optional(*events)},
-      {kReadTimeout}, [=](Result<ControlResponse> response) {
-        const Status status = response.is_ok() ? response->status : response.get_status();
-        callback(status.is_ok()
-                     ? *std::move(response)
-                     : ControlResponse{make_error(StatusCode::kUnavailable,
-                                                  R"(the copy of match "{}" on {}: {})", match_id,
-                                                  copy.worker.node, status.get_message())});
-      });
+  call_holder(context.rpc, copy.worker, incarnation,
+              ReadCopyRequest{match_id, copy.position,
+                              events == nullptr ? std::nullopt : std::optional(*events)},
+              {kReadTimeout}, [=](Result<ControlResponse> response) {
+                const Status status = response.is_ok() ? response->status : response.get_status();
+                callback(status.is_ok() ? *std::move(response)
+                                        : ControlResponse{make_error(
+                                              StatusCode::kUnavailable,
+                                              R"(the most complete copy of match "{}" on {}: {})",
+                                              match_id, copy.worker.node, status.get_message())});
+              });
 }
 
 // The loss of one datagram loses a whole page, so each further attempt asks for half as many
@@ -127,19 +156,40 @@ ControlRequest shrink_page(ControlRequest request, std::size_t attempt_index) {
 // The replicas of an aborted match learned different saved ticks. Passes the result with the
 // highest, or an error if no copy answers.
 void read_aborted_result(WorkerContext& context, const std::vector<ArchiveCopy>& copies,
-                         const ControlRequest& request, const Callback<ControlResponse>& callback) {
+                         Incarnation incarnation, const ControlRequest& request,
+                         const Callback<ControlResponse>& callback) {
   const auto get_saved_tick = [](const ControlResponse& response) {
     const auto* const result = std::get_if<MatchResult>(&response.body);
     return result == nullptr ? std::nullopt : std::optional(result->saved_tick);
   };
   const auto responses = std::make_shared<std::vector<ControlResponse>>();
   for (const ArchiveCopy& copy : copies) {
-    read_copy(context, copy, request, [=, count = copies.size()](ControlResponse response) {
-      responses->push_back(std::move(response));
-      if (responses->size() == count) {
-        callback(std::ranges::max(*responses, {}, get_saved_tick));
-      }
-    });
+    read_copy(context, copy, incarnation, request,
+              [=, count = copies.size()](ControlResponse response) {
+                responses->push_back(std::move(response));
+                if (responses->size() == count) {
+                  callback(std::ranges::max(*responses, {}, get_saved_tick));
+                }
+              });
+  }
+}
+
+void read_selection(WorkerContext& context, const ControlRequest& request,
+                    const MatchConfig& config, const CopySelection& selection,
+                    std::size_t attempt_index, const Callback<ControlResponse>& respond) {
+  const std::vector<ArchiveCopy>& copies = selection.copies;
+  const auto complete = [=](ControlResponse response) {
+    complete_response(config, selection, response);
+    respond(std::move(response));
+  };
+  if (copies.empty()) {
+    respond(make_no_copy_response(get_match_id(request)));
+  } else if (config.phase == MatchPhase::kAborted &&
+             std::holds_alternative<GetResultRequest>(request)) {
+    read_aborted_result(context, copies, config.incarnation, request, complete);
+  } else {
+    read_copy(context, copies[attempt_index % copies.size()], config.incarnation,
+              shrink_page(request, attempt_index), complete);
   }
 }
 
@@ -156,32 +206,23 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
                            const Callback<ControlResponse>& respond) {
   const std::string& match_id = get_match_id(request);
   const MatchConfig& config = stored.config;
-  if (std::holds_alternative<AcknowledgeResultRequest>(request)) {
-    acknowledge_result(context, match_id, stored, respond);
-    return;
-  }
-  if (config.is_result_acknowledged) {
+  const bool is_acknowledgement = std::holds_alternative<AcknowledgeResultRequest>(request);
+  if (config.is_result_acknowledged && is_acknowledgement) {
+    confirm_acknowledgement(context, match_id, respond);
+  } else if (config.is_result_acknowledged) {
     respond({make_error(StatusCode::kNotFound,
                         R"(the events and result of match "{}" were acknowledged and deleted)",
                         match_id)});
-    return;
-  }
-  const std::vector<ArchiveCopy> copies = select_copies(context, config);
-  if (copies.empty()) {
-    respond(
-        {make_error(StatusCode::kUnavailable,
-                    R"(no running node has reported a complete copy of match "{}")", match_id)});
-    return;
-  }
-  const auto complete = [=](ControlResponse response) {
-    complete_response(config, copies.front().position, response);
-    respond(std::move(response));
-  };
-  if (config.phase == MatchPhase::kAborted && std::holds_alternative<GetResultRequest>(request)) {
-    read_aborted_result(context, copies, request, complete);
+  } else if (is_awaiting_copies(context, config)) {
+    respond(make_no_copy_response(match_id));
   } else {
-    read_copy(context, copies[attempt_index % copies.size()], shrink_page(request, attempt_index),
-              complete);
+    select_copies(context, match_id, config, [=, &context](const CopySelection& selection) {
+      if (is_acknowledgement) {
+        acknowledge_result(context, get_match_id(request), stored, selection, respond);
+      } else {
+        read_selection(context, request, stored.config, selection, attempt_index, respond);
+      }
+    });
   }
 }
 

@@ -4,7 +4,9 @@
 
 #include "node/archive/archive_calls.h"
 #include "node/archive/record_expiry.h"
-#include "replication/record_recovery.h"
+#include "node/archive/record_update.h"
+#include "node/archive/store_continuity.h"
+#include "node/control/replica_probe.h"
 
 namespace tickwire {
 namespace {
@@ -13,22 +15,46 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
-// The match of an unfinished copy may still be running on other nodes, and restoring its record
-// from the copy would abort it. This delay lets its primary restore the record first.
-constexpr Duration kUnfinishedRestorationDelay = 5s;
 
-ListingOutcome make_obsolete_outcome(std::string_view proof) {
-  return {.kind = Kind::kObsolete, .proof = proof};
+enum class Relation : std::uint8_t {
+  kSameMatch,
+  kOtherMatch,
+  kUnknown,  // Only for a record without an incarnation.
+};
+
+// Returns whether `config` is the record of the match of `summary`, which has the same id.
+Relation relate_to_record(const ArchiveSummary& summary, const MatchConfig& config) {
+  const Incarnation incarnation = summary.identity.incarnation;
+  if (config.has_member(summary.replica_id) ||
+      (incarnation != 0 && incarnation == config.incarnation)) {
+    return Relation::kSameMatch;
+  }
+  // A node of an earlier release drops the incarnation only from a finished record.
+  const bool lacks_incarnation = incarnation != 0 && config.phase == MatchPhase::kRunning;
+  return config.incarnation != 0 || lacks_incarnation || config.build != summary.build
+             ? Relation::kOtherMatch
+             : Relation::kUnknown;
 }
 
-void add_listing(MatchConfig& config, const ArchiveCopy& added) {
-  std::vector<ArchiveCopy>& copies = config.archive_copies;
-  std::erase_if(copies,
-                [&](const ArchiveCopy& copy) { return copy.worker.node == added.worker.node; });
-  if (copies.size() >= kMaxArchiveCopyCount) {
-    copies.erase(std::ranges::min_element(copies, {}, &ArchiveCopy::position));
+// True if the copy was created so long before the match of `config` that its own record may have
+// expired in between.
+bool seems_older_than_record(const WorkerContext& context, const ArchiveSummary& summary,
+                             const MatchConfig& config) {
+  return config.phase != MatchPhase::kRunning && config.end_reason != kRestoredEndReason &&
+         summary.creation_time != WallTime() &&
+         summary.creation_time + context.options.record_retention / 2 <
+             config.end_time - get_tick_offset(config.min_tick, kMinTickRate);
+}
+
+ListingOutcome judge_acknowledgement(const CopyRange& acknowledged_range,
+                                     const ArchiveSummary& summary, std::string_view proof) {
+  if (acknowledged_range.contains(summary.get_range())) {
+    return {.kind = Kind::kObsolete, .reason = proof};
   }
-  copies.push_back(added);
+  return {.kind = Kind::kOrphaned,
+          .reason =
+              "the result was acknowledged, but this copy may hold events that the backend could "
+              "not read"};
 }
 
 // The standbys that the first write has listed need not read the record.
@@ -36,218 +62,370 @@ void announce_record(WorkerContext& context, const std::string& match_id,
                      const StoredConfig& record) {
   for (const ArchiveCopy& copy : record.config.archive_copies) {
     if (copy.worker != context.options.endpoint) {
-      context.rpc.call(copy.worker, CheckCopyRequest{match_id, record}, {kCopyProbeTimeout},
-                       [](const Result<std::monostate>&) {});
+      send_record(context.rpc, copy.worker, match_id, record);
     }
   }
 }
 
+// A write that creates the record also writes the claim, which must be at `claim_revision`.
 void write_record(WorkerContext& context, const std::string& match_id, const StoredConfig& current,
-                  const MatchConfig& config, const Callback<ListingOutcome>& callback) {
-  context.store.submit(
-      {.kind = StoreRequest::Kind::kCompareAndSwap,
-       .key = get_match_key(match_id),
-       .value = format_match_config(config),
-       .expected_revision = current.revision,
-       .priority = StorePriority::kMaintenance},
-      [&context, match_id, callback, is_first = current.config.archive_copies.empty()](
-          const StoreResponse& response, TimePoint) {
-        const Result<StoredConfig> record = parse_stored_config(match_id, response);
-        if (!record.is_ok()) {
-          callback({.retry_delay = kRetryDelay});
-          return;
-        }
-        if (is_first) {
-          announce_record(context, match_id, *record);
-        }
-        callback({Kind::kWritten, *record});
-      });
-}
-
-// The last primary, if it is the first to list itself, also lists its standbys' copies.
-void add_copies(WorkerContext& context, const ArchiveSummary& summary, const StoredConfig& record,
-                const Callback<ListingOutcome>& callback) {
-  const WorkerEndpoint& self = context.options.endpoint;
-  const auto config = std::make_shared<MatchConfig>(record.config);
-  const bool lists_standbys = config->archive_copies.empty() && config->primary.worker == self;
-  add_listing(*config, {self, summary.position});
-  // A log that was read from disk may be from an older backup of that disk, but this one was not.
-  if (config->phase == MatchPhase::kAborted && !replication::is_of_lost_record(*config) &&
-      config->primary == ReplicaEndpoint{summary.replica_id, self}) {
-    config->complete_position = summary.position;
+                  const MatchConfig& config, const Callback<ListingOutcome>& callback,
+                  Revision claim_revision = 0) {
+  StoreRequest request{.kind = StoreRequest::Kind::kCompareAndSwap,
+                       .key = get_match_key(match_id),
+                       .value = format_match_config(config),
+                       .expected_revision = current.revision,
+                       .priority = StorePriority::kMaintenance};
+  if (current.revision == 0) {
+    request.guards.push_back({get_claim_key(match_id), claim_revision});
+    request.companion = {get_claim_key(match_id), format_claim(config)};
   }
-  // A restored record may come from an incomplete copy, or from the copy of a former primary. If
-  // this copy has a later log position, it corrects the record's phase, term and tick.
-  if (config->end_reason == kRestoredEndReason &&
-      std::pair(summary.position, summary.is_over) >
-          std::pair(LogPosition{config->term, config->min_tick}, false)) {
-    config->phase = summary.is_over ? MatchPhase::kEnded : MatchPhase::kAborted;
-    config->term = summary.position.term;
-    config->min_tick = summary.position.tick;
-  }
-  const auto write = [=, &context, match_id = summary.match_id] {
-    write_record(context, match_id, record, *config, callback);
-  };
-  if (!lists_standbys || config->standbys.empty()) {
-    write();
-    return;
-  }
-  const auto pending_call_count = std::make_shared<std::size_t>(config->standbys.size());
-  for (const ReplicaEndpoint& standby : config->standbys) {
-    context.rpc.call(standby.worker, DescribeCopyRequest{summary.match_id}, {kCopyProbeTimeout},
-                     [=, worker = standby.worker](const Result<CopyState>& state) {
-                       if (state.is_ok() && state->position) {
-                         add_listing(*config, {worker, *state->position});
-                       }
-                       if (--*pending_call_count == 0) {
-                         write();
-                       }
-                     });
-  }
-}
-
-// The store of a standalone node does not outlive its process, and an etcd cluster may be restored
-// from a backup. Without a record, nobody could read or acknowledge the copy.
-void restore_record(WorkerContext& context, const ArchiveSummary& summary,
-                    const Callback<ListingOutcome>& callback) {
-  if (!context.options.is_standalone) {
-    context.io.report_event(
-        {NodeEventKind::kRecordLost, context.get_now(), summary.match_id, summary.position.term,
-         summary.position.tick,
-         "the match has no record in etcd; restoring it from the archive file"});
-  }
-  write_record(context, summary.match_id, {},
-               {.build = summary.build,
-                .term = std::max<Term>(summary.position.term, 1),
-                .primary = {summary.replica_id, context.options.endpoint},
-                .min_tick = summary.position.tick,
-                .phase = summary.is_over ? MatchPhase::kEnded : MatchPhase::kAborted,
-                .end_reason = kRestoredEndReason,
-                .end_time = context.io.get_wall_time()},
-               callback);
-}
-
-void handle_missing_record(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
-                           const Callback<ListingOutcome>& callback) {
-  const bool is_own_store = origin == CopyOrigin::kThisStore;
-  if (is_own_store && !may_have_expired(context, summary)) {
-    if (summary.is_over || context.options.is_standalone) {
-      restore_record(context, summary, callback);
-    } else {
-      context.scheduler.run_after(kUnfinishedRestorationDelay,
-                                  [=, &context] { restore_record(context, summary, callback); });
+  context.store.submit(std::move(request), [&context, match_id, callback,
+                                            is_first = current.config.archive_copies.empty()](
+                                               const StoreResponse& response, TimePoint) {
+    const Result<StoredConfig> record = parse_stored_config(match_id, response);
+    if (!record.is_ok()) {
+      callback({.retry_delay = kRetryDelay});
+      return;
     }
-    return;
-  }
-  find_deletion_evidence(context, summary, [=, &context](const Result<DeletionEvidence>& evidence) {
-    if (!evidence.is_ok()) {
-      callback({.retry_delay = kReadRetryDelay});
-    } else if (*evidence == DeletionEvidence::kByReplicaId ||
-               (*evidence == DeletionEvidence::kByTime && is_own_store)) {
-      callback(make_obsolete_outcome("the result was acknowledged, and its record has expired"));
-    } else if (*evidence == DeletionEvidence::kByTime || origin == CopyOrigin::kOtherCluster) {
-      // This store ran concurrently with the copy's store, so it is no replacement for it.
-      callback({Kind::kForeign});
-    } else {
-      restore_record(context, summary, callback);
+    if (is_first) {
+      announce_record(context, match_id, *record);
     }
+    callback({Kind::kWritten, *record});
   });
 }
 
-// The record may come from a backup, and the standby that it lists may still be fetching older
-// events. So the copy is obsolete only once `primary` confirms that it has a durable standby.
-void confirm_continuation(WorkerContext& context, const ReplicaEndpoint& primary,
-                          EventSequence first_event, const Callback<ListingOutcome>& callback) {
-  context.rpc.call(primary.worker,
-                   AreEventsDurableRequest{primary.id, context.options.endpoint, first_event},
-                   {kCopyProbeTimeout}, [callback](const Result<bool>& is_confirmed) {
-                     callback(is_confirmed.is_ok() && *is_confirmed
-                                  ? make_obsolete_outcome("the match continues on other replicas")
-                                  : ListingOutcome{.retry_delay = kReadRetryDelay});
-                   });
-}
-
-// A copy without a tick is of a creation that has failed, unless the match has a claim.
-void handle_missing_record_without_tick(WorkerContext& context, const ArchiveSummary& summary,
-                                        CopyOrigin origin,
-                                        const Callback<ListingOutcome>& callback) {
-  context.store.submit(
-      {.key = get_claim_key(summary.match_id), .priority = StorePriority::kBackground},
-      [=, &context](const StoreResponse& claim, TimePoint) {
-        if (!claim.is_answered) {
-          callback({.retry_delay = kReadRetryDelay});
-        } else if (claim.entries.empty()) {
-          callback(make_obsolete_outcome("the match has no record, and the copy has no tick"));
-        } else {
-          handle_missing_record(context, summary, origin, callback);
-        }
-      });
-}
-
-// Another cluster may have a match with the same id.
-bool is_record_of_copy(const MatchConfig& config, const ArchiveSummary& summary,
-                       CopyOrigin origin) {
-  return origin == CopyOrigin::kThisStore || config.has_member(summary.replica_id) ||
-         (origin == CopyOrigin::kOtherStore && config.end_reason == kRestoredEndReason);
-}
-
-void compare_with_record(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
-                         const StoredConfig& record, const Callback<ListingOutcome>& callback) {
-  const MatchConfig& config = record.config;
-  const bool is_running = config.phase == MatchPhase::kRunning;
-  if (!is_record_of_copy(config, summary, origin)) {
-    callback({Kind::kForeign});
-  } else if (is_running &&
-             (config.has_member(summary.replica_id) || summary.position.term > config.term)) {
-    // The node has restarted, or the record is from a backup that is older than the copy. The match
-    // is about to fail over or to be aborted.
-    callback({.retry_delay = kRetryDelay});
-  } else if (is_running) {
-    confirm_continuation(context, config.primary, summary.first_event, callback);
-  } else if (config.is_result_acknowledged) {
-    callback(make_obsolete_outcome("the backend has acknowledged the result"));
-  } else if (is_of_earlier_match(context, summary, config)) {
-    callback(make_obsolete_outcome("the record has expired, and a later match has its id"));
-  } else if (std::ranges::count(config.archive_copies,
-                                ArchiveCopy{context.options.endpoint, summary.position}) > 0) {
-    callback({Kind::kListed, record});
-  } else {
-    add_copies(context, summary, record, callback);
+// One comparison of a copy with the store.
+class Listing : public std::enable_shared_from_this<Listing> {
+ public:
+  Listing(WorkerContext& context, HeldCopy copy, bool may_restore_unfinished,
+          Callback<ListingOutcome> callback)
+      : context_(context),
+        copy_(std::move(copy)),
+        may_restore_unfinished_(may_restore_unfinished),
+        callback_(std::move(callback)) {
+    // A standalone match has only one history.
+    if (context_.options.is_standalone && summary_.is_over) {
+      summary_.saved_tick = summary_.position.tick;
+    }
   }
-}
+
+  void read_record() {
+    context_.store.submit(
+        {.key = get_match_key(summary_.match_id), .priority = StorePriority::kBackground},
+        [this, self = shared_from_this()](const StoreResponse& response, TimePoint) {
+          const Result<StoredConfig> record = parse_stored_config(summary_.match_id, response);
+          if (record.is_ok()) {
+            compare_with_record(*record);
+          } else if (record.get_status().get_code() == StatusCode::kNotFound) {
+            read_evidence(&Listing::handle_missing_record);
+          } else {
+            retry_after(kReadRetryDelay);
+          }
+        });
+  }
+
+  void compare_with_record(const StoredConfig& record) {
+    record_ = record;
+    const MatchConfig& config = record_.config;
+    relation_ = relate_to_record(summary_, config);
+    // Another cluster may have a match with the same id.
+    const bool may_be_of_store =
+        copy_.origin == CopyOrigin::kThisStore ||
+        (copy_.origin == CopyOrigin::kOtherStore && config.end_reason == kRestoredEndReason);
+    if (relation_ == Relation::kUnknown &&
+        (!may_be_of_store || seems_older_than_record(context_, summary_, config))) {
+      relation_ = Relation::kOtherMatch;
+    }
+    if (relation_ == Relation::kSameMatch ||
+        (relation_ == Relation::kUnknown && copy_.was_listed)) {
+      follow_record();
+    } else {
+      read_evidence(&Listing::handle_unproven_record);
+    }
+  }
+
+ private:
+  void retry_after(Duration delay) { callback_({.retry_delay = delay}); }
+  void orphan_copy(std::string_view reason) {
+    callback_({.kind = Kind::kOrphaned, .reason = reason});
+  }
+
+  // Calls `next` unless the ledger proves the match's acknowledgement.
+  void read_evidence(void (Listing::*next)()) {
+    read_expiry_evidence(
+        context_, summary_,
+        [this, next, self = shared_from_this()](const Result<ExpiryEvidence>& evidence) {
+          if (!evidence.is_ok()) {
+            retry_after(kReadRetryDelay);
+          } else if (evidence->acknowledged_range) {
+            callback_(
+                judge_acknowledgement(*evidence->acknowledged_range, summary_,
+                                      "the result was acknowledged, and its record has expired"));
+          } else {
+            evidence_ = *evidence;
+            (this->*next)();
+          }
+        });
+  }
+
+  void handle_unproven_record() {
+    if (relation_ == Relation::kUnknown && !evidence_.has_expired_id) {
+      follow_record();
+    } else if (copy_.origin == CopyOrigin::kThisStore && is_expired(context_, record_.config)) {
+      // A backup can bring back the record of an earlier match, which gives way to the copy's.
+      delete_expired_records(context_, {{summary_.match_id, record_}});
+      retry_after(kRetryDelay);
+    } else if (copy_.origin == CopyOrigin::kThisStore) {
+      orphan_copy("another match has taken this match's id");
+    } else {
+      callback_({Kind::kForeign});
+    }
+  }
+
+  void follow_record() {
+    const MatchConfig& config = record_.config;
+    if (config.is_result_acknowledged) {
+      handle_acknowledgement();
+    } else if (config.phase != MatchPhase::kRunning) {
+      add_copies();
+    } else if (summary_.has_saved_end() && relation_ == Relation::kSameMatch) {
+      end_match_without_replicas(get_members(config));
+    } else if (config.has_member(summary_.replica_id) || summary_.position.term > config.term) {
+      // The node has restarted, or the record is from a backup that is older than the copy. The
+      // match is about to fail over or to be aborted.
+      callback_({.kind = Kind::kReserved, .retry_delay = kRetryDelay});
+    } else {
+      confirm_continuation();
+    }
+  }
+
+  void handle_acknowledgement() {
+    const MatchConfig& config = record_.config;
+    if (relation_ != Relation::kSameMatch && !copy_.was_listed) {
+      orphan_copy("a match with this id was acknowledged, but its record has no incarnation");
+      return;
+    }
+    const bool is_range_implied = !config.acknowledged_range && copy_.was_listed;
+    callback_(judge_acknowledgement(
+        is_range_implied ? summary_.get_range() : get_acknowledged_range(config), summary_,
+        "the backend has acknowledged the result"));
+  }
+
+  // The record is from before the end, and would be aborted if none of `members` is left.
+  void end_match_without_replicas(std::vector<ReplicaEndpoint> members) {
+    if (members.empty()) {
+      MatchConfig config = record_.config;
+      set_saved_end(config, summary_.position);
+      config.end_time = context_.io.get_wall_time();
+      config.attempt_id = context_.io.get_entropy().draw_id();
+      write_record(context_, summary_.match_id, record_, config, callback_);
+      return;
+    }
+    const ReplicaEndpoint member = members.back();
+    members.pop_back();
+    context_.rpc.call(member.worker, FindReplicaRequest{member.id}, {kCopyProbeTimeout},
+                      [this, members, self = shared_from_this()](const Result<bool>& is_found) {
+                        if (is_found.is_ok() && *is_found) {
+                          callback_({.kind = Kind::kReserved, .retry_delay = kRetryDelay});
+                        } else {
+                          end_match_without_replicas(members);
+                        }
+                      });
+  }
+
+  // The record may come from a backup, and the standby that it lists may still be fetching older
+  // events. So the copy is obsolete only once the primary confirms that it has a durable standby.
+  void confirm_continuation() {
+    const ReplicaEndpoint& primary = record_.config.primary;
+    context_.rpc.call(
+        primary.worker,
+        AreEventsDurableRequest{primary.id, context_.options.endpoint, summary_.first_event},
+        {kCopyProbeTimeout}, [this, self = shared_from_this()](const Result<bool>& is_confirmed) {
+          if (!is_confirmed.is_ok() || !*is_confirmed) {
+            callback_({.kind = Kind::kReserved, .retry_delay = kReadRetryDelay});
+          } else if (relation_ == Relation::kSameMatch) {
+            callback_({.kind = Kind::kObsolete, .reason = "the match continues on other replicas"});
+          } else {
+            orphan_copy(
+                "a match with this id runs on other replicas, but its record has no incarnation");
+          }
+        });
+  }
+
+  // The last primary, if it is the first to list itself, also lists its standbys' copies.
+  void add_copies() {
+    const WorkerEndpoint& self = context_.options.endpoint;
+    const auto config = std::make_shared<MatchConfig>(record_.config);
+    const bool lists_standbys = config->archive_copies.empty() && config->primary.worker == self;
+    add_listing(*config, {self, summary_.position, summary_.first_event});
+    update_end(*config, summary_, self);
+    if (*config == record_.config) {
+      callback_({Kind::kListed, record_});
+      return;
+    }
+    const auto write = [this, config, listing = shared_from_this()] {
+      write_record(context_, summary_.match_id, record_, *config, callback_);
+    };
+    if (!lists_standbys || config->standbys.empty()) {
+      write();
+      return;
+    }
+    const auto pending_call_count = std::make_shared<std::size_t>(config->standbys.size());
+    for (const ReplicaEndpoint& standby : config->standbys) {
+      request_copy_state(context_.rpc, standby.worker, summary_.match_id, config->incarnation,
+                         [=, worker = standby.worker](const Result<CopyState>& state) {
+                           if (state.is_ok() && state->position) {
+                             add_listing(*config, {worker, *state->position, state->first_event});
+                           }
+                           if (--*pending_call_count == 0) {
+                             write();
+                           }
+                         });
+    }
+  }
+
+  void handle_missing_record() {
+    const bool is_own_store = copy_.origin == CopyOrigin::kThisStore;
+    if (copy_.origin == CopyOrigin::kOtherCluster) {
+      callback_({Kind::kForeign});
+    } else if (evidence_.claim_revision != 0) {
+      read_claim();
+    } else if (summary_.position.tick == 0) {
+      callback_({.kind = Kind::kUnstarted,
+                 .reason = "the match has no record, and the copy has no tick"});
+    } else if (evidence_.has_expired_id || evidence_.may_be_evicted) {
+      handle_probable_expiry();
+    } else if (is_own_store && !may_have_expired_without_trace()) {
+      restore_record();
+    } else {
+      check_continuity();
+    }
+  }
+
+  // Releases before 0.4.0 left only the continuity when a record expired.
+  [[nodiscard]] bool may_have_expired_without_trace() const {
+    return summary_.identity.incarnation == 0 &&
+           summary_.creation_time <=
+               context_.io.get_wall_time() - context_.options.record_retention / 2;
+  }
+
+  // An acknowledgement deletes the claim, so the match that has one still needs its record.
+  void read_claim() {
+    context_.store.submit(
+        {.key = get_claim_key(summary_.match_id), .priority = StorePriority::kMaintenance},
+        [this, self = shared_from_this()](const StoreResponse& claim, TimePoint) {
+          if (claim.get_revision() != evidence_.claim_revision) {
+            retry_after(kRetryDelay);
+            return;
+          }
+          const Incarnation incarnation = parse_claim_incarnation(claim.entries.front().value);
+          if (incarnation != 0 && incarnation != summary_.identity.incarnation) {
+            // The holders of that match restore its record.
+            callback_({.kind = Kind::kReserved, .retry_delay = kReadRetryDelay});
+          } else if (incarnation != 0 || copy_.origin == CopyOrigin::kThisStore) {
+            restore_record();
+          } else {
+            check_continuity();
+          }
+        });
+  }
+
+  void check_continuity() {
+    read_continuity(context_,
+                    [this, self = shared_from_this()](const Result<ContinuityRecord>& continuity) {
+                      const Duration margin = get_clock_margin(context_);
+                      if (!continuity.is_ok()) {
+                        retry_after(kReadRetryDelay);
+                      } else if (continuity->covers(summary_.creation_time - margin,
+                                                    summary_.creation_time + margin)) {
+                        handle_probable_expiry();
+                      } else {
+                        restore_record();
+                      }
+                    });
+  }
+
+  // Another store that was in use at the match's creation is no replacement for the copy's store.
+  void handle_probable_expiry() {
+    if (copy_.origin == CopyOrigin::kThisStore) {
+      orphan_copy(
+          "the match's record has probably expired, but nothing proves its acknowledgement");
+    } else {
+      callback_({Kind::kForeign});
+    }
+  }
+
+  // The store of a standalone node does not outlive its process, and an etcd cluster may be
+  // restored from a backup. Without a record, nobody could read or acknowledge the copy.
+  void restore_record() {
+    MatchConfig config{.build = summary_.build,
+                       .spec_hash = summary_.identity.spec_hash,
+                       .incarnation = summary_.identity.incarnation,
+                       .term = std::max<Term>(summary_.position.term, 1),
+                       .primary = {summary_.replica_id, context_.options.endpoint},
+                       .min_tick = summary_.position.tick,
+                       .phase = MatchPhase::kAborted,
+                       .end_reason = kRestoredEndReason,
+                       .end_time = context_.io.get_wall_time()};
+    if (summary_.has_saved_end()) {
+      set_saved_end(config, summary_.position);
+    } else if (!may_restore_unfinished_) {
+      reserve_id(config);
+      return;
+    }
+    if (!context_.options.is_standalone) {
+      context_.io.report_event(
+          {NodeEventKind::kRecordLost, context_.get_now(), summary_.match_id,
+           summary_.position.term, summary_.position.tick,
+           "the match has no record in etcd; restoring it from the archive file"});
+    }
+    write_record(context_, summary_.match_id, {}, config, callback_, evidence_.claim_revision);
+  }
+
+  // The match may still be running, or have a more complete copy elsewhere.
+  void reserve_id(const MatchConfig& config) {
+    const ListingOutcome reserved{
+        .kind = Kind::kReserved, .retry_delay = kRetryDelay, .is_record_missing = true};
+    if (evidence_.claim_revision != 0) {
+      callback_(reserved);
+      return;
+    }
+    context_.store.submit(
+        {.kind = StoreRequest::Kind::kCompareAndSwap,
+         .key = get_claim_key(summary_.match_id),
+         .value = format_claim(config),
+         .priority = StorePriority::kMaintenance,
+         .guards = {{get_match_key(summary_.match_id)}}},
+        [this, reserved, self = shared_from_this()](const StoreResponse& claim, TimePoint) {
+          claim.entries.empty() ? retry_after(kRetryDelay) : callback_(reserved);
+        });
+  }
+
+  WorkerContext& context_;
+  HeldCopy copy_;
+  ArchiveSummary& summary_ = copy_.summary;
+  bool may_restore_unfinished_;
+  Callback<ListingOutcome> callback_;
+  StoredConfig record_;
+  Relation relation_ = Relation::kUnknown;
+  ExpiryEvidence evidence_;
+};
 
 }  // namespace
 
-void list_copy(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
-               const std::optional<StoredConfig>& known_record,
+void list_copy(WorkerContext& context, const HeldCopy& copy,
+               const std::optional<StoredConfig>& known_record, bool may_restore_unfinished,
                const Callback<ListingOutcome>& callback) {
-  if (known_record) {
-    compare_with_record(context, summary, origin, *known_record, callback);
-    return;
-  }
-  context.store.submit(
-      {.key = get_match_key(summary.match_id), .priority = StorePriority::kBackground},
-      [=, &context](const StoreResponse& response, TimePoint) {
-        const Result<StoredConfig> record = parse_stored_config(summary.match_id, response);
-        if (record.is_ok()) {
-          compare_with_record(context, summary, origin, *record, callback);
-        } else if (record.get_status().get_code() != StatusCode::kNotFound) {
-          callback({.retry_delay = kReadRetryDelay});
-        } else if (summary.position.tick == 0 && origin != CopyOrigin::kOtherCluster) {
-          handle_missing_record_without_tick(context, summary, origin, callback);
-        } else {
-          handle_missing_record(context, summary, origin, callback);
-        }
-      });
+  const auto listing = std::make_shared<Listing>(context, copy, may_restore_unfinished, callback);
+  known_record ? listing->compare_with_record(*known_record) : listing->read_record();
 }
 
 void unlist_copies(WorkerContext& context, const std::string& match_id, const StoredConfig& record,
                    const std::vector<std::string>& nodes,
                    const Callback<ListingOutcome>& callback) {
   MatchConfig config = record.config;
-  std::erase_if(config.archive_copies, [&](const ArchiveCopy& listed) {
-    return std::ranges::count(nodes, listed.worker.node) > 0;
-  });
+  remove_listings(config, nodes);
   write_record(context, match_id, record, config, callback);
 }
 

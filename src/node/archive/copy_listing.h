@@ -14,27 +14,42 @@ enum class CopyOrigin : std::uint8_t {
   kOtherCluster,  // The current store has other cluster keys.
 };
 
+struct HeldCopy {
+  ArchiveSummary summary;
+  CopyOrigin origin = CopyOrigin::kThisStore;
+  bool was_listed = false;  // The last record that this worker read listed the copy's range.
+};
+
 struct ListingOutcome {
   enum class Kind : std::uint8_t {
-    kListed,    // `record` lists the copy.
-    kWritten,   // `record` is the one after a write, whether or not its comparison held.
-    kObsolete,  // The result is acknowledged, or the match has gone on without the copy.
-    kForeign,   // The copy's match belongs to another store.
-    kUnknown,   // Ask again after `retry_delay`.
+    kListed,   // `record` lists the copy, or enough others that contain it.
+    kWritten,  // `record` is the one after a write, whether or not its comparison held.
+    // It is proven that this match was acknowledged, and that the backend could read all of the
+    // copy, or that two current replicas of this match have every saved event on disk.
+    kObsolete,
+    kOrphaned,   // The copy must not be served, but nothing proves that it is obsolete.
+    kUnstarted,  // The copy has no tick, and its match has neither a record nor a claim.
+    kForeign,    // The copy's match belongs to another store.
+    kReserved,   // A running record or a claim has the id. Ask again after `retry_delay`.
+    kUnknown,    // Ask again after `retry_delay`.
   };
 
   Kind kind = Kind::kUnknown;
   StoredConfig record;
   Duration retry_delay{};
-  std::string_view proof;  // For kObsolete: a string literal with the reason.
+  std::string_view reason;  // For kObsolete, kOrphaned and kUnstarted: a string literal.
+  // For kReserved: the record would be restored if `may_restore_unfinished` were set.
+  bool is_record_missing = false;
 };
 
-// Lists the copy with `summary` in the record, which it reads unless `known_record` is given, and
-// restores if the store has lost it.
-void list_copy(WorkerContext& context, const ArchiveSummary& summary, CopyOrigin origin,
-               const std::optional<StoredConfig>& known_record,
+// Lists `copy` in the record, which it reads unless `known_record` is given. If the store has lost
+// the record, this restores it from a copy with the match's saved end, and from another copy only
+// if `may_restore_unfinished` is set.
+void list_copy(WorkerContext& context, const HeldCopy& copy,
+               const std::optional<StoredConfig>& known_record, bool may_restore_unfinished,
                const Callback<ListingOutcome>& callback);
 
+// `nodes` must come from select_removable_nodes.
 void unlist_copies(WorkerContext& context, const std::string& match_id, const StoredConfig& record,
                    const std::vector<std::string>& nodes, const Callback<ListingOutcome>& callback);
 

@@ -92,13 +92,31 @@ void CopySender::handle_target_state(const TransferPointer& transfer,
     finish_transfer(transfer, /*is_copied=*/false);
   } else if (transfer->job->survey->is_covered_by(*state)) {
     // Another holder has sent it, or the transfer has outlasted kCopyFetchTimeout.
-    finish_transfer(transfer, /*is_copied=*/true);
+    confirm_incarnation(transfer);
   } else {
-    if (!transfer->is_fetch_pending) {
-      request_fetch(transfer);
-    }
-    schedule_poll(transfer);
+    continue_transfer(transfer);
   }
+}
+
+// The target may have a copy of another match with the same id, which a transfer displaces. The
+// poll does not name the incarnation, because a target of an earlier release would not answer.
+void CopySender::confirm_incarnation(const TransferPointer& transfer) {
+  const CopySurvey& survey = *transfer->job->survey;
+  request_copy_state(context_.rpc, transfer->target, survey.get_match_id(),
+                     survey.get_incarnation(), [this, transfer](const Result<CopyState>& state) {
+                       if (state.is_ok() && transfer->job->survey->is_covered_by(*state)) {
+                         finish_transfer(transfer, /*is_copied=*/true);
+                         return;
+                       }
+                       continue_transfer(transfer);
+                     });
+}
+
+void CopySender::continue_transfer(const TransferPointer& transfer) {
+  if (!transfer->is_finished && !transfer->is_fetch_pending) {
+    request_fetch(transfer);
+  }
+  schedule_poll(transfer);
 }
 
 // The next poll repeats a request that has timed out, or that a busy target has refused.

@@ -44,6 +44,8 @@ class CopySender {
   void poll_target(const TransferPointer& transfer);
   void schedule_poll(const TransferPointer& transfer);
   void handle_target_state(const TransferPointer& transfer, const Result<CopyState>& state);
+  void confirm_incarnation(const TransferPointer& transfer);
+  void continue_transfer(const TransferPointer& transfer);
   void request_fetch(const TransferPointer& transfer);
   void finish_transfer(const TransferPointer& transfer, bool is_copied);
 

@@ -9,20 +9,28 @@ constexpr std::size_t kMaxTransferCount = 8;
 constexpr Duration kChunkTimeout = 2s;
 constexpr std::size_t kMaxUnwrittenBytes = 8 * kCopyChunkBytes;
 
-// A match id becomes part of a file name, so one from the network is validated first.
+// A match id becomes part of a file name, so one from the network is validated first. An
+// `incarnation` of 0 accepts any copy.
 Result<ArchiveReader> open_copy(const ArchiveStore& store, const std::string& match_id,
-                                LogPosition min_position) {
+                                LogPosition min_position, Incarnation incarnation = 0) {
   TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", match_id));
   Result<ArchiveReader> reader = store.open_copy(match_id);
-  if (reader.is_ok() && reader->get_summary().position < min_position) {
+  TICKWIRE_RETURN_IF_ERROR(reader);
+  if (incarnation != 0 && reader->get_summary().identity.incarnation != incarnation) {
+    return make_error(StatusCode::kNotFound, R"(the copy is of another match with the id "{}")",
+                      match_id);
+  }
+  if (reader->get_summary().position < min_position) {
     return make_error(StatusCode::kNotFound, R"(the copy of match "{}" ends before tick {})",
                       match_id, min_position.tick);
   }
   return reader;
 }
 
-ControlResponse answer_request(const ArchiveStore& store, const ReadCopyRequest& request) {
-  const Result<ArchiveReader> reader = open_copy(store, request.match_id, request.min_position);
+ControlResponse answer_request(const ArchiveStore& store, const ReadCopyRequest& request,
+                               Incarnation incarnation) {
+  const Result<ArchiveReader> reader =
+      open_copy(store, request.match_id, request.min_position, incarnation);
   if (!reader.is_ok()) {
     return {reader.get_status()};
   }
@@ -48,17 +56,14 @@ ControlResponse answer_request(const ArchiveStore& store, const ReadCopyRequest&
 
 std::optional<Bytes> read_shared_events(const ArchiveStore& store,
                                         const ReadArchivedHistoryRequest& request) {
-  const Result<ArchiveReader> reader = open_copy(store, request.match_id, {});
-  const std::optional<Tick> shared_tick =
-      reader.is_ok() ? find_last_shared_tick(reader->get_summary(), request.history_term,
-                                             request.creation_time)
-                     : std::nullopt;
-  if (!shared_tick || request.first_sequence == 0) {
+  const Result<ArchiveReader> reader = open_copy(store, request.match_id, {}, request.incarnation);
+  if (!reader.is_ok() || request.first_sequence == 0) {
     return std::nullopt;
   }
+  const Tick shared_tick = get_last_shared_tick(reader->get_summary(), request.history_term);
   EventLog events(request.first_sequence);
   const Status status = reader->read_events(request.first_sequence, [&](const EventView& event) {
-    if (event.sequence >= request.end_sequence || event.tick > *shared_tick) {
+    if (event.sequence >= request.end_sequence || event.tick > shared_tick) {
       return false;
     }
     events.append(event, {});
@@ -85,8 +90,8 @@ CopyChunk read_chunk(const ArchiveStore& store, const ReadCopyChunkRequest& requ
 CopyService::CopyService(WorkerContext& context, ArchiveManager& archives)
     : context_(context), archives_(archives) {
   Rpc& rpc = context_.rpc;
-  rpc.serve<DescribeCopyRequest>(std::bind_front(&CopyService::describe_copy, this));
-  rpc.serve<ReadCopyRequest>(std::bind_front(&CopyService::read_copy, this));
+  serve_as_holder<DescribeCopyRequest>(rpc, std::bind_front(&CopyService::describe_copy, this));
+  serve_as_holder<ReadCopyRequest>(rpc, std::bind_front(&CopyService::read_copy, this));
   rpc.serve<ReadArchivedHistoryRequest>(std::bind_front(&CopyService::read_history, this));
   rpc.serve<FetchCopyRequest>(std::bind_front(&CopyService::start_transfer, this));
   rpc.serve<ReadCopyChunkRequest>(
@@ -99,18 +104,22 @@ CopyService::CopyService(WorkerContext& context, ArchiveManager& archives)
       [this](const IsListingCopiesRequest& request, const Callback<bool>& respond) {
         respond(archives_.is_listing_copies(request.match_id));
       });
-  rpc.serve<CheckCopyRequest>(
-      [this](const CheckCopyRequest& request, const Callback<std::monostate>& respond) {
-        archives_.request_check(request.match_id, request.record);
-        respond({});
-      });
+  rpc.serve<CheckCopyRequest>([this](const CheckCopyRequest& request,
+                                     const Callback<std::monostate>& respond) {
+    Result<MatchConfig> config = parse_match_config(request.record);
+    archives_.request_check(request.match_id,
+                            config.is_ok()
+                                ? std::optional(StoredConfig{*std::move(config), request.revision})
+                                : std::nullopt);
+    respond({});
+  });
 }
 
-void CopyService::describe_copy(const DescribeCopyRequest& request,
+void CopyService::describe_copy(const DescribeCopyRequest& request, Incarnation incarnation,
                                 const Callback<CopyState>& respond) {
   context_.archive.submit(
-      [request](ArchiveStore& store) {
-        const Result<ArchiveReader> reader = open_copy(store, request.match_id, {});
+      [request, incarnation](ArchiveStore& store) {
+        const Result<ArchiveReader> reader = open_copy(store, request.match_id, {}, incarnation);
         return reader.is_ok() ? CopyState{.position = reader->get_summary().position,
                                           .first_event = reader->get_summary().first_event}
                               : CopyState();
@@ -134,15 +143,18 @@ void CopyService::read_history(const ReadArchivedHistoryRequest& request,
       });
 }
 
-void CopyService::read_copy(const ReadCopyRequest& request,
+void CopyService::read_copy(const ReadCopyRequest& request, Incarnation incarnation,
                             const Callback<ControlResponse>& respond) {
-  context_.archive.submit([request](ArchiveStore& store) { return answer_request(store, request); },
-                          [this, respond, match_id = request.match_id](ControlResponse response) {
-                            if (response.status.get_code() == StatusCode::kDataLoss) {
-                              archives_.request_check(match_id);
-                            }
-                            respond(std::move(response));
-                          });
+  context_.archive.submit(
+      [request, incarnation](ArchiveStore& store) {
+        return answer_request(store, request, incarnation);
+      },
+      [this, respond, match_id = request.match_id](ControlResponse response) {
+        if (response.status.get_code() == StatusCode::kDataLoss) {
+          archives_.request_check(match_id);
+        }
+        respond(std::move(response));
+      });
 }
 
 // A stopping worker takes no further copy, but still merges older events into one that it has.

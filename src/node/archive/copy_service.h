@@ -23,8 +23,10 @@ class CopyService {
     std::optional<ScratchFile> file{};
   };
 
-  void describe_copy(const DescribeCopyRequest& request, const Callback<CopyState>& respond);
-  void read_copy(const ReadCopyRequest& request, const Callback<ControlResponse>& respond);
+  void describe_copy(const DescribeCopyRequest& request, Incarnation incarnation,
+                     const Callback<CopyState>& respond);
+  void read_copy(const ReadCopyRequest& request, Incarnation incarnation,
+                 const Callback<ControlResponse>& respond);
   void read_history(const ReadArchivedHistoryRequest& request,
                     const Callback<std::optional<Bytes>>& respond);
   [[nodiscard]] bool accepts_copy(const std::string& match_id) const;

@@ -12,20 +12,20 @@ CopySurvey::CopySurvey(WorkerContext& context, const ArchiveSummary& summary,
       first_event_(summary.first_event),
       required_count_(required_count) {}
 
-void CopySurvey::probe_holders(const std::vector<ArchiveCopy>& listed_copies,
-                               const Continuation& finish) {
-  for (const ArchiveCopy& listed : listed_copies) {
+void CopySurvey::probe_holders(const MatchConfig& record, const Continuation& finish) {
+  incarnation_ = record.incarnation;
+  for (const ArchiveCopy& listed : record.archive_copies) {
     if (listed.worker == context_.options.endpoint) {
       continue;
     }
     ++pending_call_count_;
-    context_.rpc.call(listed.worker, DescribeCopyRequest{match_id_}, {kCopyProbeTimeout},
-                      [=, this, self = shared_from_this()](const Result<CopyState>& state) {
-                        record_state(listed, state);
-                        if (--pending_call_count_ == 0) {
-                          finish();
-                        }
-                      });
+    request_copy_state(context_.rpc, listed.worker, match_id_, incarnation_,
+                       [=, this, self = shared_from_this()](const Result<CopyState>& state) {
+                         record_state(listed, state);
+                         if (--pending_call_count_ == 0) {
+                           finish();
+                         }
+                       });
   }
   if (pending_call_count_ == 0) {
     finish();

@@ -17,13 +17,15 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
   // `summary` is that of this node's copy, which `required_count` other machines should have.
   CopySurvey(WorkerContext& context, const ArchiveSummary& summary, std::size_t required_count);
 
-  void probe_holders(const std::vector<ArchiveCopy>& listed_copies, const Continuation& finish);
+  void probe_holders(const MatchConfig& record, const Continuation& finish);
   // `worker` has received this node's copy.
   void add_confirmed_copy(const WorkerEndpoint& worker) {
     confirmed_copies_.push_back({worker, position_});
   }
 
   [[nodiscard]] const std::string& get_match_id() const { return match_id_; }
+  // Of the record. It is 0 while a holder may be of a release before 0.4.0.
+  [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   [[nodiscard]] LogPosition get_position() const { return position_; }
   // True if the copy of `state` has all that this node's copy has, and its node is not stopping.
   [[nodiscard]] bool is_covered_by(const CopyState& state) const;
@@ -46,6 +48,7 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
 
   WorkerContext& context_;
   std::string match_id_;
+  Incarnation incarnation_ = 0;
   LogPosition position_;
   EventSequence first_event_;
   std::size_t required_count_;

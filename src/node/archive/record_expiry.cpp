@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "node/archive/copy_listing.h"
-#include "node/archive/store_continuity.h"
+#include "node/archive/expiry_ledger.h"
 #include "node/services/control.h"
 
 namespace tickwire {
@@ -11,37 +10,30 @@ namespace {
 
 constexpr std::uint8_t kTombstoneFormatVersion = 1;
 
-// It must not apply to a later match with the same id.
 struct Tombstone {
   std::uint8_t version = kTombstoneFormatVersion;
   WallTime end_time;
-  std::vector<ReplicaId> member_ids;  // They identify the copies that have no creation time.
+  std::vector<ReplicaId> member_ids;
   TICKWIRE_FIELDS(version, end_time, member_ids)
 };
 
-std::string get_tombstone_key(std::string_view match_id) {
-  return std::string(kTombstoneKeyPrefix).append(match_id);
+std::int64_t to_epoch_seconds(WallTime time) {
+  return std::chrono::ceil<std::chrono::seconds>(time.time_since_epoch()).count();
 }
 
-// Returns the tolerated difference between the wall clocks of two nodes.
-Duration get_clock_margin(const WorkerContext& context) {
-  return std::min<Duration>(context.options.record_retention / 8, 5min);
+std::string_view get_value(const StoreResponse& response) {
+  return response.entries.empty() ? std::string_view() : response.entries.front().value;
 }
 
-// Returns a lower bound of the match's creation time, which only a normal end gives.
-std::optional<WallTime> bound_creation_time(const MatchConfig& config) {
-  if (config.phase != MatchPhase::kEnded || config.end_reason == kRestoredEndReason) {
-    return std::nullopt;
+// Without an incarnation, only the copies of the last members can be identified.
+std::vector<std::uint64_t> list_ledger_ids(const ExpiredRecord& record) {
+  const MatchConfig& config = record.stored.config;
+  if (config.incarnation != 0) {
+    return {config.incarnation};
   }
-  return config.end_time - get_tick_offset(config.min_tick, kMinTickRate);
-}
-
-// True if every copy of the match has a creation time that lies well inside a period.
-bool is_continuity_sufficient(const ContinuityRecord& continuity, const MatchConfig& config,
-                              Duration clock_margin) {
-  const std::optional<WallTime> creation_time = bound_creation_time(config);
-  return creation_time && continuity.has_build(config.build) &&
-         continuity.covers(*creation_time - 2 * clock_margin, config.end_time + 2 * clock_margin);
+  std::vector ids{hash_match_id(record.match_id)};
+  std::ranges::transform(get_members(config), std::back_inserter(ids), &ReplicaEndpoint::id);
+  return ids;
 }
 
 void delete_record(WorkerContext& context, const ExpiredRecord& record) {
@@ -52,45 +44,70 @@ void delete_record(WorkerContext& context, const ExpiredRecord& record) {
   context.store.submit(std::move(request));
 }
 
-// Replaces the tombstone of an earlier match with the same id.
-void replace_record_with_tombstone(WorkerContext& context, const ExpiredRecord& record,
-                                   Revision tombstone_revision = 0) {
-  Tombstone tombstone{.end_time = record.stored.config.end_time};
-  std::ranges::transform(get_members(record.stored.config),
-                         std::back_inserter(tombstone.member_ids), &ReplicaEndpoint::id);
-  const std::string value(to_string_view(serialize(tombstone)));
-  context.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
-                        .key = get_tombstone_key(record.match_id),
-                        .value = value,
-                        .expected_revision = tombstone_revision,
-                        .priority = StorePriority::kBackground},
-                       [=, &context](const StoreResponse& response, TimePoint) {
-                         if (response.entries.empty()) {
-                           return;
-                         }
-                         if (response.entries.front().value == value) {
-                           delete_record(context, record);
-                         } else if (tombstone_revision == 0) {
-                           replace_record_with_tombstone(context, record, response.get_revision());
-                         }
-                       });
+// Deletes the record once `bucket_response` shows its entries, and else tries to add them.
+void move_record_to_ledger(WorkerContext& context, const ExpiredRecord& record,
+                           const StoreResponse& bucket_response, int remaining_write_count) {
+  const MatchConfig& config = record.stored.config;
+  LedgerBucket bucket = LedgerBucket::parse(get_value(bucket_response));
+  for (const std::uint64_t id : list_ledger_ids(record)) {
+    bucket.add_entry({id, get_acknowledged_range(config), to_epoch_seconds(config.end_time)});
+  }
+  std::string value = bucket.format();
+  if (value == get_value(bucket_response)) {
+    delete_record(context, record);
+  } else if (bucket_response.is_answered && remaining_write_count > 0) {
+    context.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
+                          .key = get_ledger_key(record.match_id),
+                          .value = value,
+                          .expected_revision = bucket_response.get_revision(),
+                          .priority = StorePriority::kBackground},
+                         [=, &context](const StoreResponse& response, TimePoint) {
+                           if (get_value(response) == value) {
+                             delete_record(context, record);
+                           } else {
+                             move_record_to_ledger(context, record, response,
+                                                   remaining_write_count - 1);
+                           }
+                         });
+  }
 }
 
-DeletionEvidence evaluate_tombstone(const StoreResponse& response, const ArchiveSummary& summary,
-                                    Duration clock_margin) {
+// The files of releases before 0.2.0 have no creation time.
+bool was_created_before(const ArchiveSummary& summary, std::int64_t time_s, Duration clock_margin) {
+  return summary.creation_time != WallTime() &&
+         to_epoch_seconds(summary.creation_time - clock_margin) <= time_s;
+}
+
+ExpiryEvidence evaluate_bucket(const LedgerBucket& bucket, const ArchiveSummary& summary,
+                               Duration clock_margin) {
+  ExpiryEvidence evidence;
+  for (const std::uint64_t id : {summary.identity.incarnation, summary.replica_id}) {
+    if (const LedgerBucket::Entry* const entry = bucket.find_entry(id)) {
+      evidence.acknowledged_range = entry->acknowledged_range;
+    }
+  }
+  const LedgerBucket::Entry* const same_id = bucket.find_entry(hash_match_id(summary.match_id));
+  evidence.has_expired_id =
+      same_id != nullptr && was_created_before(summary, same_id->end_time_s, clock_margin);
+  evidence.may_be_evicted = was_created_before(summary, bucket.evicted_end_time_s, clock_margin);
+  return evidence;
+}
+
+// A tombstone does not say what the backend could read, but every copy with the saved last frame
+// has the whole result.
+ExpiryEvidence add_tombstone(ExpiryEvidence evidence, std::string_view value,
+                             const ArchiveSummary& summary, Duration clock_margin) {
   Tombstone tombstone;
-  if (response.entries.empty() ||
-      !deserialize(to_byte_span(response.entries.front().value), tombstone) ||
+  if (!deserialize(to_byte_span(value), tombstone) ||
       tombstone.version != kTombstoneFormatVersion) {
-    return DeletionEvidence::kNone;
+    return evidence;
   }
   if (std::ranges::count(tombstone.member_ids, summary.replica_id) > 0) {
-    return DeletionEvidence::kByReplicaId;
+    evidence.acknowledged_range = summary.has_saved_end() ? summary.get_range() : CopyRange();
   }
-  return summary.creation_time != WallTime() &&
-                 summary.creation_time <= tombstone.end_time + clock_margin
-             ? DeletionEvidence::kByTime
-             : DeletionEvidence::kNone;
+  evidence.has_expired_id |=
+      was_created_before(summary, to_epoch_seconds(tombstone.end_time), clock_margin);
+  return evidence;
 }
 
 }  // namespace
@@ -101,59 +118,55 @@ bool is_expired(const WorkerContext& context, const MatchConfig& config) {
                                           context.options.record_retention;
 }
 
-bool is_of_earlier_match(const WorkerContext& context, const ArchiveSummary& summary,
-                         const MatchConfig& config) {
-  return !config.has_member(summary.replica_id) && summary.creation_time != WallTime() &&
-         summary.creation_time + context.options.record_retention / 2 < bound_creation_time(config);
-}
-
-void delete_expired_records(WorkerContext& context, std::vector<ExpiredRecord> records) {
-  if (records.empty()) {
-    return;
+CopyRange get_acknowledged_range(const MatchConfig& config) {
+  if (config.acknowledged_range) {
+    return *config.acknowledged_range;
   }
-  read_continuity(context, [&context, records = std::move(records)](
-                               const Result<ContinuityRecord>& continuity) {
-    if (!continuity.is_ok()) {
-      return;
-    }
-    for (const ExpiredRecord& record : records) {
-      if (is_continuity_sufficient(*continuity, record.stored.config, get_clock_margin(context))) {
-        delete_record(context, record);
-      } else {
-        replace_record_with_tombstone(context, record);
-      }
-    }
-  });
+  return {config.phase == MatchPhase::kEnded ? LogPosition{config.term, config.min_tick}
+                                             : config.complete_position.value_or(LogPosition())};
 }
 
-bool may_have_expired(const WorkerContext& context, const ArchiveSummary& summary) {
-  return summary.creation_time <= context.io.get_wall_time() - context.options.record_retention / 2;
+void delete_expired_records(WorkerContext& context, const std::vector<ExpiredRecord>& records) {
+  for (const ExpiredRecord& record : records) {
+    // The first write assumes an empty bucket. If its comparison fails, it serves as the read.
+    move_record_to_ledger(context, record, {.is_answered = true}, /*remaining_write_count=*/2);
+  }
 }
 
-void find_deletion_evidence(WorkerContext& context, const ArchiveSummary& summary,
-                            const Callback<Result<DeletionEvidence>>& callback) {
+void read_expiry_evidence(WorkerContext& context, const ArchiveSummary& summary,
+                          const Callback<Result<ExpiryEvidence>>& callback) {
+  const std::string claim_key = get_claim_key(summary.match_id);
+  const std::string tombstone_key = std::string(kTombstoneKeyPrefix).append(summary.match_id);
   const Duration margin = get_clock_margin(context);
-  const auto check_continuity =
-      [=, time = summary.creation_time](const Result<ContinuityRecord>& continuity) {
-        if (continuity.is_ok()) {
-          callback(continuity->covers(time - margin, time + margin) ? DeletionEvidence::kByTime
-                                                                    : DeletionEvidence::kNone);
-        } else {
-          callback(continuity.get_status());
-        }
-      };
   context.store.submit(
-      {.key = get_tombstone_key(summary.match_id), .priority = StorePriority::kBackground},
+      {.key = get_ledger_key(summary.match_id),
+       .priority = StorePriority::kMaintenance,
+       .guards = {{claim_key}, {tombstone_key}}},
       [=, &context](const StoreResponse& response, TimePoint) {
-        const DeletionEvidence evidence = evaluate_tombstone(response, summary, margin);
+        ExpiryEvidence evidence =
+            evaluate_bucket(LedgerBucket::parse(get_value(response)), summary, margin);
+        evidence.claim_revision = response.get_other_entry(claim_key).revision;
         if (!response.is_answered) {
           callback(response.get_status());
-        } else if (evidence != DeletionEvidence::kNone) {
+        } else if (evidence.acknowledged_range ||
+                   response.get_other_entry(tombstone_key).revision == 0) {
           callback(evidence);
         } else {
-          read_continuity(context, check_continuity);
+          context.store.submit(
+              {.key = tombstone_key, .priority = StorePriority::kMaintenance},
+              [=](const StoreResponse& tombstone, TimePoint) {
+                if (tombstone.is_answered) {
+                  callback(add_tombstone(evidence, get_value(tombstone), summary, margin));
+                } else {
+                  callback(tombstone.get_status());
+                }
+              });
         }
       });
+}
+
+Duration get_clock_margin(const WorkerContext& context) {
+  return std::min<Duration>(context.options.record_retention / 8, 5min);
 }
 
 }  // namespace tickwire

@@ -1,6 +1,5 @@
-// Deletes the records of acknowledged matches in such a way that the holder of a stale copy can
-// tell a deletion from a loss. The evidence is the store's continuity at the match's creation, or
-// else a tombstone.
+// Deletes the records of acknowledged matches, and leaves the proof of each acknowledgement in the
+// ledger for holders that return later.
 #pragma once
 
 #include "journal/archive_file.h"
@@ -9,6 +8,7 @@
 
 namespace tickwire {
 
+// Releases before 0.4.0 wrote these keys instead of the ledger.
 inline constexpr std::string_view kTombstoneKeyPrefix = "tombstones/";
 
 struct ExpiredRecord {
@@ -19,27 +19,30 @@ struct ExpiredRecord {
 // True if the result was acknowledged longer ago than the retention.
 [[nodiscard]] bool is_expired(const WorkerContext& context, const MatchConfig& config);
 
-// True if the copy is of a match whose record expired before that of `config` took its id.
-[[nodiscard]] bool is_of_earlier_match(const WorkerContext& context, const ArchiveSummary& summary,
-                                       const MatchConfig& config);
+// Returns what the backend could read when it acknowledged the result of `config`.
+[[nodiscard]] CopyRange get_acknowledged_range(const MatchConfig& config);
 
 // Makes one attempt per record.
-void delete_expired_records(WorkerContext& context, std::vector<ExpiredRecord> records);
+void delete_expired_records(WorkerContext& context, const std::vector<ExpiredRecord>& records);
 
-// The evidence that the missing record of a match was deleted, and not lost.
-enum class DeletionEvidence : std::uint8_t {
-  kNone,
-  // If the match was in this store, then `delete_expired_records` has deleted its record.
-  kByTime,
-  kByReplicaId,  // The match was in this store, and its record was deleted.
+// What the store knows about a copy's match, apart from the match record. Only
+// `acknowledged_range` is a proof. The flags rest on wall clocks, so they must not cause a
+// deletion.
+struct ExpiryEvidence {
+  // Set if this very match was acknowledged, and its record has expired.
+  std::optional<CopyRange> acknowledged_range;
+  // A record with this match id and no incarnation has expired, and it ended after the copy's match
+  // was created.
+  bool has_expired_id = false;
+  bool may_be_evicted = false;  // The ledger has evicted a match that ended after that creation.
+  Revision claim_revision = 0;
 };
 
 // Passes kUnavailable to `callback` if the store does not answer.
-void find_deletion_evidence(WorkerContext& context, const ArchiveSummary& summary,
-                            const Callback<Result<DeletionEvidence>>& callback);
+void read_expiry_evidence(WorkerContext& context, const ArchiveSummary& summary,
+                          const Callback<Result<ExpiryEvidence>>& callback);
 
-// False if the match is too recent for its record to have expired, even if the clocks of nodes
-// differ.
-[[nodiscard]] bool may_have_expired(const WorkerContext& context, const ArchiveSummary& summary);
+// Returns the tolerated difference between the wall clocks of two nodes.
+[[nodiscard]] Duration get_clock_margin(const WorkerContext& context);
 
 }  // namespace tickwire

@@ -1,7 +1,5 @@
 #include "node/archive/store_continuity.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 namespace tickwire {
@@ -10,8 +8,9 @@ namespace {
 constexpr std::uint8_t kFormatVersion = 1;
 constexpr Duration kWriteInterval = 5s;
 constexpr Duration kMaxWriteGap = 15s;
-// Of periods, and of builds. The oldest are dropped.
-constexpr std::size_t kMaxEntryCount = 256;
+constexpr Duration kMaxClockLead = 5min;
+// The oldest are dropped.
+constexpr std::size_t kMaxPeriodCount = 256;
 
 struct StoredContinuity {
   std::uint8_t version = kFormatVersion;
@@ -27,16 +26,6 @@ ContinuityRecord parse_record(const StoreResponse& response) {
   return is_valid ? std::move(stored.record) : ContinuityRecord();
 }
 
-std::uint64_t hash_build(std::string_view build) { return XXH3_64bits(build.data(), build.size()); }
-
-template <class Entry>
-void append_entry(std::vector<Entry>& entries, const Entry& entry) {
-  entries.push_back(entry);
-  if (entries.size() > kMaxEntryCount) {
-    entries.erase(entries.begin());
-  }
-}
-
 StoreRequest make_read_request() {
   return {.key = std::string(kContinuityKey), .priority = StorePriority::kBackground};
 }
@@ -47,10 +36,6 @@ bool ContinuityRecord::covers(WallTime start_time, WallTime end_time) const {
   return std::ranges::any_of(periods, [&](const Period& period) {
     return period.start_time <= start_time && end_time <= period.end_time;
   });
-}
-
-bool ContinuityRecord::has_build(std::string_view build) const {
-  return std::ranges::count(build_hashes, hash_build(build)) > 0;
 }
 
 void read_continuity(WorkerContext& context, Callback<Result<ContinuityRecord>> callback) {
@@ -66,7 +51,8 @@ void read_continuity(WorkerContext& context, Callback<Result<ContinuityRecord>> 
 
 void ContinuityRecorder::record_progress() {
   // The time is taken before the read, so that a period does not grow during an outage.
-  if (const WallTime now = context_.io.get_wall_time(); now >= next_write_time_) {
+  if (const WallTime now = context_.io.get_wall_time();
+      now >= next_write_time_ || now + kWriteInterval < next_write_time_) {
     context_.store.submit(
         make_read_request(),
         [this, now](const StoreResponse& response, TimePoint) { update_record(response, now); });
@@ -75,14 +61,20 @@ void ContinuityRecorder::record_progress() {
 
 void ContinuityRecorder::update_record(const StoreResponse& response, WallTime now) {
   ContinuityRecord record = parse_record(response);
+  // A clock that was far ahead must not stop the recording until that time comes. If the period
+  // before is in the future too, this node's clock is the wrong one.
+  if (const std::size_t count = record.periods.size();
+      count >= 2 && record.periods[count - 1].start_time > now + kMaxClockLead &&
+      record.periods[count - 2].end_time <= now) {
+    record.periods.pop_back();
+  }
   const WallTime end_time = record.periods.empty() ? WallTime() : record.periods.back().end_time;
   next_write_time_ = std::min(end_time, now) + kWriteInterval;
-  const bool has_build = record.has_build(context_.game.build);
-  if (!response.is_answered || (now < next_write_time_ && has_build)) {
+  if (!response.is_answered || now < next_write_time_) {
     return;
   }
   if (record.periods.empty() || now - end_time > kMaxWriteGap) {
-    append_entry(record.periods, {now, now});
+    record.periods.push_back({now, now});
   } else if (response.get_revision() > registration_.get_first_revision()) {
     record.periods.back().end_time = std::max(end_time, now);
   } else {
@@ -90,8 +82,8 @@ void ContinuityRecorder::update_record(const StoreResponse& response, WallTime n
     // stops all nodes, and then no worker continues the period.
     return;
   }
-  if (!has_build) {
-    append_entry(record.build_hashes, hash_build(context_.game.build));
+  if (record.periods.size() > kMaxPeriodCount) {
+    record.periods.erase(record.periods.begin());
   }
   StoreRequest write = make_read_request();
   write.kind = StoreRequest::Kind::kCompareAndSwap;

@@ -1,5 +1,5 @@
-// The periods of wall time from which the store has lost no write. A restore from a backup leaves
-// a gap between two periods. journal/archive.md has the alternatives.
+// The periods of wall time in which the store was in use without an interruption. They suggest
+// whether a copy's match can have been in this store, and never justify a deletion.
 #pragma once
 
 #include "node/control/worker_registration.h"
@@ -16,13 +16,12 @@ struct ContinuityRecord {
   };
 
   std::vector<Period> periods;  // The oldest first.
-  // Of the game builds that have written the record. The nodes of other builds may be of a release
-  // whose archive files have no creation time.
+  // Of the game builds of releases before 0.4.0. Their nodes leave a tombstone when the record of
+  // any other build expires.
   std::vector<std::uint64_t> build_hashes;
 
   // True if one period contains all of [start_time, end_time].
   [[nodiscard]] bool covers(WallTime start_time, WallTime end_time) const;
-  [[nodiscard]] bool has_build(std::string_view build) const;
 
   TICKWIRE_FIELDS(periods, build_hashes)
 };

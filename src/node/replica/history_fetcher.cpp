@@ -81,7 +81,7 @@ void HistoryFetcher::send_request() {
   } else {
     context_.rpc.call(
         archive_sources_[source_index_ - sources.size()],
-        ReadArchivedHistoryRequest{match_id_, handlers_.get_creation_time(),
+        ReadArchivedHistoryRequest{match_id_, /*incarnation=*/0,
                                    *events_.get_missing_history_term(), first, end, batch_bytes_},
         {timeout_}, handle_answer);
   }

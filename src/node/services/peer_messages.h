@@ -24,7 +24,8 @@ struct ReplicaGoneMessage {
 };
 
 // The values are sent on the wire. Nodes of two releases share a store during an upgrade, so a call
-// whose format changes needs a value that no release has used: 0.2.0 has those up to 15.
+// whose format changes needs a value that no release has used: 0.2.0 has those up to 15, and 0.3.0
+// those up to 36.
 enum class RpcMethod : std::uint8_t {
   // This value and its format must never change: a node aborts the matches whose replicas do not
   // answer the call.
@@ -35,8 +36,7 @@ enum class RpcMethod : std::uint8_t {
   kProbeMembers,
   kGetHealth,
   kDescribeCopy,
-  kCheckCopy,
-  kFetchCopy,
+  kFetchCopy = 23,
   kReadCopyChunk,
   kReadCopy,
   kReportTraffic,
@@ -49,7 +49,10 @@ enum class RpcMethod : std::uint8_t {
   kAreEventsDurable,
   kListExpectedKeys,
   kReportChangedKeys,
-  kReadArchivedHistory,
+  kCheckCopyWithText = 37,
+  kReadIncarnationHistory,
+  kDescribeIncarnation,
+  kReadIncarnation,
 };
 
 struct RpcRequestMessage {
