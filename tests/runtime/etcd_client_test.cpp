@@ -18,13 +18,16 @@ struct ScriptedMember {
     const auto handle = [this](const HttpRequest&, const HttpResponder& respond) {
       ++request_count;
       if (!is_silent) {
-        respond({.status_code = 200, .body = R"({"header":{}})"});
+        respond({.status_code = 200,
+                 .body = R"({"leader":"1","header":{"cluster_id":")" + std::to_string(cluster_id) +
+                         R"("}})"});
       }
     };
     check(server->start(handle).is_ok(), "cannot start a scripted member");
   }
 
   std::atomic<bool> is_silent = false;
+  std::atomic<int> cluster_id = 1;
   std::atomic<int> request_count = 0;
   std::unique_ptr<HttpServer> server = *HttpServer::bind({make_loopback_address(0)});
   std::string url = "http://" + to_string(server->get_address());
@@ -49,6 +52,7 @@ class EtcdClientTest : public DirectoryTest {
 
   ScriptedMember first;
   ScriptedMember second;
+  ScriptedMember third;
   std::unique_ptr<FaultFile> faults = *FaultFile::open(get_path("faults"));
   std::optional<EtcdClient> client;
 };
@@ -60,6 +64,55 @@ TEST_F(EtcdClientTest, AttemptGoesOnlyToItsMemberAndEndsWithItsTimeout) {
   EXPECT_FALSE(send_attempt(0, 100ms));
   EXPECT_EQ(second.request_count, 0);
   EXPECT_TRUE(send_attempt(1, kTestTimeout));
+}
+
+TEST_F(EtcdClientTest, MemberThatMovesToAnotherClusterIsIgnored) {
+  start_client({first.url, second.url});
+  client->start_probes();
+  ASSERT_TRUE(send_attempt(1, kTestTimeout));
+
+  second.cluster_id = 2;
+  EXPECT_FALSE(send_attempt(1, kTestTimeout));
+  EXPECT_TRUE(send_attempt(0, kTestTimeout));
+}
+
+TEST_F(EtcdClientTest, ForeignMemberIsIgnoredEvenIfItAnswersFirst) {
+  first.cluster_id = 2;
+  start_client({first.url, second.url, third.url});
+  client->start_probes();
+
+  EXPECT_FALSE(send_attempt(0, kTestTimeout));
+  EXPECT_TRUE(send_attempt(1, kTestTimeout));
+}
+
+TEST_F(EtcdClientTest, TwoClustersWithoutAMajorityAreBothRefused) {
+  first.cluster_id = 2;
+  start_client({first.url, second.url});
+  client->start_probes();
+
+  EXPECT_FALSE(send_attempt(0, kTestTimeout));
+  EXPECT_FALSE(send_attempt(1, kTestTimeout));
+  EXPECT_THAT(client->get_health().access,
+              is_error(StatusCode::kUnavailable, "another etcd cluster"));
+}
+
+TEST_F(EtcdClientTest, ClientFollowsAMajorityToANewCluster) {
+  start_client({first.url, second.url});
+  client->start_probes();
+  ASSERT_TRUE(send_attempt(0, kTestTimeout));
+
+  first.cluster_id = second.cluster_id = 2;
+  EXPECT_FALSE(send_attempt(0, kTestTimeout));
+  EXPECT_TRUE(send_attempt(1, kTestTimeout));
+  EXPECT_TRUE(send_attempt(0, kTestTimeout));
+}
+
+TEST_F(EtcdClientTest, ClientStartsWhileAMemberIsDown) {
+  PortReservation ports;
+  start_client({first.url, "http://" + to_string(make_loopback_address(*ports.reserve_ports(1)))});
+  client->start_probes();
+
+  EXPECT_TRUE(send_attempt(0, kTestTimeout));
 }
 
 TEST_F(EtcdClientTest, RefusedConnectionFailsBeforeTheTimeout) {
@@ -133,7 +186,11 @@ TEST(EtcdGrpcTest, UnexpectedReplyIsAnErrorAndNeverAMissingKey) {
         << testing::PrintToString(body);
   }
   EXPECT_FALSE(decode_reply({{"grpc-status", "0"}}, missing_key, kCompareAndSwap).is_ok());
-  EXPECT_THAT(decode_reply({}, missing_key), is_error(StatusCode::kUnavailable, "no gRPC status"));
+  EXPECT_TRUE(decode_reply({}, missing_key).is_ok()) << "libcurl can lose the trailers";
+  for (const std::string& body : {""s, "OK"s, "\0\0\0\0\4\x0a\0"s, missing_key + missing_key}) {
+    EXPECT_THAT(decode_reply({}, body), is_error(StatusCode::kUnavailable, "no gRPC status"));
+  }
+  EXPECT_FALSE(decode_reply({}, "\0\0\0\0\0"s).is_ok());
   EXPECT_THAT(decode_reply({{"grpc-status", "14"}, {"grpc-message", "no leader"}}, missing_key),
               is_error(StatusCode::kUnavailable, "no leader"));
 }

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kProbeInterval = 5s;
 // Long, so that the connection to an overloaded member is still established.
 constexpr Duration kProbeTimeout = 3s;
+constexpr Duration kSelectionPollInterval = 2ms;
 
 }  // namespace
 
@@ -17,8 +18,13 @@ EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultInject
       observer_(std::move(observer)),
       faults_(faults),
       member_healths_(options_.endpoints.size()),
+      cluster_selector_(options_.endpoints.size()),
       http_client_(options_.tls, ConnectionPolicy::kLowLatency) {
   check(!options_.endpoints.empty(), "EtcdOptions::endpoints is empty");
+  // Without probes, the first answer selects the cluster.
+  for (std::size_t index = 0; index < options_.endpoints.size(); ++index) {
+    record_cluster_id(index, std::nullopt);
+  }
 }
 
 void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
@@ -30,43 +36,92 @@ void EtcdClient::submit(StoreAttempt attempt, Callback callback) {
     }
     callback(response.is_ok() ? *response : StoreResponse());
   };
-  const auto time_out = [this, finish, deadline = start_time + attempt.timeout] {
-    http_client_.schedule_task(
-        deadline, [finish] { finish(Status(StatusCode::kUnavailable, "injected fault")); });
-  };
+  const TimePoint deadline = start_time + attempt.timeout;
   if (load_faults(faults_).blocks_cluster_output) {
-    time_out();
+    schedule_injected_timeout(deadline, finish);
     return;
   }
   // A worker submits between two ticks, so the client's thread does the encoding.
-  http_client_.schedule_task(TimePoint(), [=, this] {
-    const std::string& endpoint = options_.endpoints.at(attempt.member_index);
-    const EtcdProtocol* const protocol = &select_etcd_protocol(endpoint);
-    HttpCall call = protocol->encode_request(attempt.request, options_.key_prefix);
-    call.url = endpoint + call.url;
-    call.timeout = std::max<Duration>(attempt.timeout, 1ms);
-    http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
-      if (load_faults(faults_).blocks_cluster_input) {
-        time_out();
-        return;
-      }
-      Result<std::vector<StoreEntry>> entries =
-          protocol->decode_reply(reply, attempt.request, options_.key_prefix);
-      // Record the alarm now, because the next probe may be seconds away.
-      if (is_out_of_space(entries.get_status())) {
-        record_status(attempt.member_index,
-                      EtcdMemberStatus{.has_leader = true, .alarms = {"NOSPACE"}});
-      }
-      if (entries.is_ok()) {
-        finish(make_response(attempt.request, *std::move(entries)));
-      } else {
-        finish(entries.get_status());
-      }
-    });
+  http_client_.schedule_task(TimePoint(), [=, this] { send_attempt(attempt, deadline, finish); });
+}
+
+void EtcdClient::send_attempt(const StoreAttempt& attempt, TimePoint deadline,
+                              const Completion& finish) {
+  const TimePoint now = read_monotonic_clock();
+  if (is_selection_pending()) {
+    if (now >= deadline || http_client_.is_stopping()) {
+      finish(Status(StatusCode::kUnavailable, "too few of etcd.endpoints have answered yet"));
+    } else {
+      http_client_.schedule_task(now + kSelectionPollInterval,
+                                 [=, this] { send_attempt(attempt, deadline, finish); });
+    }
+    return;
+  }
+  if (const Status status = check_cluster(attempt.member_index); !status.is_ok()) {
+    finish(status);
+    return;
+  }
+  const std::string& endpoint = options_.endpoints.at(attempt.member_index);
+  const EtcdProtocol* const protocol = &select_etcd_protocol(endpoint);
+  HttpCall call = protocol->encode_request(attempt.request, options_.key_prefix);
+  call.url = endpoint + call.url;
+  call.timeout = std::max<Duration>(deadline - now, 1ms);
+  http_client_.submit(std::move(call), [=, this](const HttpReply& http_reply) {
+    if (load_faults(faults_).blocks_cluster_input) {
+      schedule_injected_timeout(deadline, finish);
+      return;
+    }
+    Result<EtcdReply> reply =
+        protocol->decode_reply(http_reply, attempt.request, options_.key_prefix);
+    // Record the alarm now, because the next probe may be seconds away.
+    if (is_out_of_space(reply.get_status())) {
+      record_status(attempt.member_index,
+                    EtcdMemberStatus{.has_leader = true, .alarms = {"NOSPACE"}});
+    }
+    if (!reply.is_ok()) {
+      finish(reply.get_status());
+      return;
+    }
+    record_cluster_id(attempt.member_index, reply->cluster_id);
+    if (const Status status = check_cluster(attempt.member_index); !status.is_ok()) {
+      finish(status);
+      return;
+    }
+    finish(make_response(attempt.request, std::move(reply->entries)));
   });
 }
 
+void EtcdClient::schedule_injected_timeout(TimePoint deadline, const Completion& finish) {
+  http_client_.schedule_task(
+      deadline, [finish] { finish(Status(StatusCode::kUnavailable, "injected fault")); });
+}
+
+void EtcdClient::record_cluster_id(std::size_t member_index,
+                                   std::optional<std::uint64_t> cluster_id) {
+  const std::scoped_lock lock(mutex_);
+  cluster_selector_.record_outcome(member_index, cluster_id);
+}
+
+bool EtcdClient::is_selection_pending() const {
+  const std::scoped_lock lock(mutex_);
+  return cluster_selector_.is_pending();
+}
+
+Status EtcdClient::check_cluster(std::size_t member_index) const {
+  const std::scoped_lock lock(mutex_);
+  return cluster_selector_.is_foreign(member_index)
+             ? make_error(StatusCode::kUnavailable,
+                          "{} is ignored, because it is in another etcd cluster than other "
+                          "members of etcd.endpoints",
+                          options_.endpoints[member_index])
+             : Status();
+}
+
 void EtcdClient::start_probes() {
+  {
+    const std::scoped_lock lock(mutex_);
+    cluster_selector_ = ClusterSelector(options_.endpoints.size());
+  }
   for (std::size_t index = 0; index < options_.endpoints.size(); ++index) {
     schedule_probe(index, read_monotonic_clock());
   }
@@ -79,6 +134,7 @@ void EtcdClient::schedule_probe(std::size_t member_index, TimePoint time) {
     }
     schedule_probe(member_index, read_monotonic_clock() + kProbeInterval);
     if (load_faults(faults_).blocks_cluster_output) {
+      record_cluster_id(member_index, std::nullopt);
       return;
     }
     const EtcdProtocol* const protocol = &select_etcd_protocol(options_.endpoints[member_index]);
@@ -86,7 +142,10 @@ void EtcdClient::schedule_probe(std::size_t member_index, TimePoint time) {
     call.url = options_.endpoints[member_index] + call.url;
     call.timeout = kProbeTimeout;
     http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
-      record_status(member_index, protocol->decode_status(reply));
+      const Result<EtcdMemberStatus> status = protocol->decode_status(reply);
+      record_cluster_id(member_index,
+                        status.is_ok() ? std::optional(status->cluster_id) : std::nullopt);
+      record_status(member_index, status);
     });
   });
 }
@@ -111,11 +170,15 @@ void EtcdClient::record_status(std::size_t member_index, const Result<EtcdMember
 }
 
 EtcdHealth EtcdClient::get_health() const {
-  const std::scoped_lock lock(mutex_);
-  EtcdHealth health = member_healths_.front();
-  for (const EtcdHealth& member : member_healths_) {
+  EtcdHealth health;
+  for (std::size_t index = 0; index < options_.endpoints.size(); ++index) {
+    EtcdHealth member{.access = is_selection_pending() ? Status() : check_cluster(index)};
+    if (member.access.is_ok()) {
+      const std::scoped_lock lock(mutex_);
+      member = member_healths_[index];
+    }
     health.alarm = health.alarm.is_ok() ? member.alarm : health.alarm;
-    health.access = member.access.is_ok() ? member.access : health.access;
+    health.access = index == 0 || member.access.is_ok() ? member.access : health.access;
   }
   return health;
 }

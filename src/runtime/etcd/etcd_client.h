@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "replication/store/config_store.h"
+#include "runtime/etcd/cluster_selector.h"
 #include "runtime/etcd/etcd_protocol.h"
 #include "runtime/process/fault_injector.h"
 
@@ -32,6 +33,7 @@ struct EtcdHealth {
 };
 
 // Makes one HTTP call per attempt. StoreDispatcher chooses the member, the timeout and the repeats.
+// An attempt at a member of another etcd cluster fails.
 class EtcdClient final : public StoreService {
  public:
   // Runs on the client's thread after each attempt.
@@ -43,12 +45,21 @@ class EtcdClient final : public StoreService {
   void submit(StoreAttempt attempt, Callback callback) override;
 
   // Asks each member for its status every few seconds. That also keeps a connection to each open
-  // and its address current, so that a failover waits for neither a TLS handshake nor DNS.
+  // and its address current, so that a failover waits for neither a TLS handshake nor DNS. Attempts
+  // wait until the first probes have selected the cluster.
   void start_probes();
   // Thread-safe. Has no error until the probes find one.
   [[nodiscard]] EtcdHealth get_health() const;
 
  private:
+  using Completion = std::function<void(const Result<StoreResponse>&)>;
+
+  // Runs on the client's thread.
+  void send_attempt(const StoreAttempt& attempt, TimePoint deadline, const Completion& finish);
+  void schedule_injected_timeout(TimePoint deadline, const Completion& finish);
+  void record_cluster_id(std::size_t member_index, std::optional<std::uint64_t> cluster_id);
+  [[nodiscard]] bool is_selection_pending() const;
+  [[nodiscard]] Status check_cluster(std::size_t member_index) const;
   void schedule_probe(std::size_t member_index, TimePoint time);
   void record_status(std::size_t member_index, const Result<EtcdMemberStatus>& status);
 
@@ -57,6 +68,7 @@ class EtcdClient final : public StoreService {
   const FaultInjector* faults_;
   mutable std::mutex mutex_;
   std::vector<EtcdHealth> member_healths_;
+  ClusterSelector cluster_selector_;
   HttpClient http_client_;  // Last, so that its thread ends first.
 };
 

@@ -99,27 +99,27 @@ class GatewayProtocol final : public EtcdProtocol {
     return call;
   }
 
-  [[nodiscard]] Result<std::vector<StoreEntry>> decode_reply(
-      const HttpReply& reply, const StoreRequest& request,
-      const std::string& key_prefix) const override {
+  [[nodiscard]] Result<EtcdReply> decode_reply(const HttpReply& reply, const StoreRequest& request,
+                                               const std::string& key_prefix) const override {
     return decode_body(reply, [&](const json& body) {
-      std::vector<StoreEntry> entries;
+      EtcdReply result{.cluster_id = read_integer(body.at("header"), "cluster_id")};
       const auto read_range = [&](const json& range) {
         for (const json& entry : range.value("kvs", json::array())) {
-          entries.push_back({read_bytes(entry, "key").substr(key_prefix.size()),
-                             read_bytes(entry, "value"), read_integer(entry, "mod_revision")});
+          result.entries.push_back({read_bytes(entry, "key").substr(key_prefix.size()),
+                                    read_bytes(entry, "value"),
+                                    read_integer(entry, "mod_revision")});
         }
       };
       if (!needs_transaction(request)) {
         read_range(body);
-        return entries;
+        return result;
       }
       // The reads are the last operations of both branches.
       const json& responses = body.at("responses");
       for (std::size_t count = make_transaction(request).reads.size(); count > 0; --count) {
         read_range(responses.at(responses.size() - count).at("response_range"));
       }
-      return entries;
+      return result;
     });
   }
 

@@ -141,20 +141,24 @@ auto decode_message(const HttpReply& reply, const Function& read)
     -> Result<decltype(read(std::string_view()))> {
   TICKWIRE_RETURN_IF_ERROR(reply.transport_status);
   const std::string grpc_status = get_header(reply, "grpc-status");
-  if (reply.status_code != 200 || grpc_status.empty()) {
+  const std::string_view message =
+      std::string_view(reply.body).substr(std::min(kFrameHeaderBytes, reply.body.size()));
+  const bool has_message = frame_message(message) == reply.body;
+  // libcurl 7.88 loses a stream's trailers while another stream is paused. A unary call sends its
+  // message only after it has succeeded, so the message suffices.
+  if (reply.status_code != 200 || (grpc_status.empty() && !has_message)) {
     return make_error(StatusCode::kUnavailable,
                       "etcd answered with HTTP status {} and no gRPC status; an https endpoint "
                       "must be one of its --listen-client-urls, or a proxy that forwards gRPC",
                       reply.status_code);
   }
-  if (grpc_status != "0") {
-    const std::string message = get_header(reply, "grpc-message");
+  if (!grpc_status.empty() && grpc_status != "0") {
+    const std::string cause = get_header(reply, "grpc-message");
     return make_error(StatusCode::kUnavailable, "etcd answered with gRPC status {}: {}{}",
-                      quote_text(grpc_status), quote_text(message), find_etcd_user_hint(message));
+                      quote_text(grpc_status), quote_text(cause), find_etcd_user_hint(cause));
   }
   try {
-    const std::string_view message = std::string_view(reply.body).substr(kFrameHeaderBytes);
-    if (frame_message(message) != reply.body) {
+    if (!has_message) {
       throw std::invalid_argument("the body is not one uncompressed message");
     }
     read_last_message(message, kResponseHeader);
@@ -185,28 +189,29 @@ class GrpcProtocol final : public EtcdProtocol {
     return call;
   }
 
-  [[nodiscard]] Result<std::vector<StoreEntry>> decode_reply(
-      const HttpReply& reply, const StoreRequest& request,
-      const std::string& key_prefix) const override {
+  [[nodiscard]] Result<EtcdReply> decode_reply(const HttpReply& reply, const StoreRequest& request,
+                                               const std::string& key_prefix) const override {
     return decode_message(reply, [&](std::string_view message) {
-      std::vector<StoreEntry> entries;
+      EtcdReply result{.cluster_id = read_integer(read_last_message(message, kResponseHeader),
+                                                  kHeaderClusterId)};
       const auto read_range = [&](std::string_view range) {
         for (const std::string_view entry : read_repeated_bytes(range, kRangeEntries)) {
-          entries.push_back({std::string(read_bytes(entry, kEntryKey).substr(key_prefix.size())),
-                             std::string(read_bytes(entry, kEntryValue)),
-                             read_integer(entry, kEntryModRevision)});
+          result.entries.push_back(
+              {std::string(read_bytes(entry, kEntryKey).substr(key_prefix.size())),
+               std::string(read_bytes(entry, kEntryValue)),
+               read_integer(entry, kEntryModRevision)});
         }
       };
       if (!needs_transaction(request)) {
         read_range(message);
-        return entries;
+        return result;
       }
       // The reads are the last operations of both branches.
       const std::vector<std::string_view> responses = read_repeated_bytes(message, kTxnResponses);
       for (std::size_t count = make_transaction(request).reads.size(); count > 0; --count) {
         read_range(read_last_message(responses.at(responses.size() - count), kOperationRange));
       }
-      return entries;
+      return result;
     });
   }
 

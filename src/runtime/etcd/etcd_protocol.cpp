@@ -1,5 +1,7 @@
 #include "runtime/etcd/etcd_protocol.h"
 
+#include "common/error.h"
+
 namespace tickwire {
 namespace {
 
@@ -31,9 +33,11 @@ Result<EtcdMemberStatus> fetch_etcd_status(HttpClient& client, const std::string
 Result<std::vector<StoreEntry>> fetch_etcd_key(HttpClient& client, const std::string& endpoint,
                                                const std::string& key, Duration timeout) {
   const EtcdProtocol& protocol = select_etcd_protocol(endpoint);
-  return protocol.decode_reply(
+  const Result<EtcdReply> reply = protocol.decode_reply(
       call_member(client, endpoint, protocol.encode_request({.key = key}, ""), timeout),
       {.key = key}, "");
+  TICKWIRE_RETURN_IF_ERROR(reply);
+  return reply->entries;
 }
 
 // An alarm appears among the errors as "memberID:1234 alarm:NOSPACE ".

@@ -18,6 +18,11 @@ struct EtcdMemberStatus {
   std::vector<std::string> alarms;  // Such as "NOSPACE". etcd refuses writes while it has one.
 };
 
+struct EtcdReply {
+  std::uint64_t cluster_id = 0;
+  std::vector<StoreEntry> entries;
+};
+
 // The `url` of an encoded call is a path, which the caller appends to the endpoint.
 class EtcdProtocol {
  public:
@@ -26,8 +31,9 @@ class EtcdProtocol {
   [[nodiscard]] virtual HttpCall encode_request(const StoreRequest& request,
                                                 const std::string& key_prefix) const = 0;
   // Returns the entries in `reply`, without `key_prefix`, or an error that names etcd's reason.
-  [[nodiscard]] virtual Result<std::vector<StoreEntry>> decode_reply(
-      const HttpReply& reply, const StoreRequest& request, const std::string& key_prefix) const = 0;
+  [[nodiscard]] virtual Result<EtcdReply> decode_reply(const HttpReply& reply,
+                                                       const StoreRequest& request,
+                                                       const std::string& key_prefix) const = 0;
   [[nodiscard]] virtual HttpCall encode_status_request() const = 0;
   [[nodiscard]] virtual Result<EtcdMemberStatus> decode_status(const HttpReply& reply) const = 0;
 };

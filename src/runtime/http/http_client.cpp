@@ -102,6 +102,8 @@ struct HttpClient::Transfer {
   HttpCall call;
   Callback callback;
   HttpReply reply;
+  TimePoint start_time = read_monotonic_clock();
+  std::shared_ptr<ConnectionPools::Pool> pool;  // Outlives `handle`.
   std::array<char, CURL_ERROR_SIZE> error_text{};
   StringList headers{nullptr, curl_slist_free_all};
   StringList resolved_hosts{nullptr, curl_slist_free_all};
@@ -234,6 +236,12 @@ void HttpClient::start_transfer(HttpCall call, Callback callback,
     curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer->resolved_hosts.get());
   }
   set_connection_options(handle, request.url);
+  if (policy_ == ConnectionPolicy::kLowLatency) {
+    transfer->pool = pools_.acquire_pool(
+        get_url_part(request.url, CURLUPART_HOST) + ":" + get_url_part(request.url, CURLUPART_PORT),
+        transfer->start_time);
+    curl_easy_setopt(handle, CURLOPT_SHARE, transfer->pool->share_handle.get());
+  }
   transfers_[handle] = std::move(transfer);
   curl_multi_add_handle(multi_handle_, handle);
 }
@@ -259,6 +267,9 @@ void HttpClient::set_connection_options(void* handle, const std::string& url) co
 
 void HttpClient::finish_transfer(void* handle, int curl_code) {
   const std::unique_ptr<Transfer> transfer = std::move(transfers_.extract(handle).mapped());
+  if (transfer->pool && curl_code != CURLE_OPERATION_TIMEDOUT) {
+    transfer->pool->record_reply(read_monotonic_clock() - transfer->start_time);
+  }
   HttpReply& reply = transfer->reply;
   if (curl_code == CURLE_OK) {
     long status_code = 0;

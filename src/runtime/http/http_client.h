@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/time.h"
+#include "runtime/http/connection_pools.h"
 #include "runtime/http/host_resolver.h"
 #include "runtime/system/mailbox.h"
 #include "tickwire/status.h"
@@ -47,7 +48,8 @@ enum class ConnectionPolicy : std::uint8_t {
   // Each request in flight has a connection. Above 16 per server, requests wait for one.
   kPooled,
   // For servers in the same data centre. No request waits for another, and those to an https server
-  // share one HTTP/2 connection, so that a burst needs no TLS handshake.
+  // share one HTTP/2 connection, so that a burst needs no TLS handshake. After 1 s without a reply
+  // from a server, further requests use a new connection.
   kLowLatency,
 };
 
@@ -83,6 +85,7 @@ class HttpClient {
   TlsClientOptions tls_;
   ConnectionPolicy policy_;
   HostResolver resolver_;
+  ConnectionPools pools_;  // For kLowLatency.
   void* multi_handle_ = nullptr;
   Mailbox<std::pair<TimePoint, std::function<void()>>> new_tasks_;
   std::multimap<TimePoint, std::function<void()>> tasks_;

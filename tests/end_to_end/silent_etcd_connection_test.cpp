@@ -1,0 +1,98 @@
+#include <poll.h>
+
+#include <list>
+
+#include "local_cluster/local_certificates.h"
+#include "local_cluster/local_etcd.h"
+#include "runtime/etcd/etcd_protocol.h"
+#include "runtime/network/udp_socket.h"
+#include "support/runtime_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+// Forwards TCP connections. It reads and discards the bytes of those that it has silenced.
+class SilencingProxy {
+ public:
+  explicit SilencingProxy(const Address& upstream)
+      : upstream_(SocketAddress::from_address(upstream, AF_INET)) {
+    socklen_t size = address_.get_size();
+    check(bind(listener_.get(), &address_.generic, size) == 0 && listen(listener_.get(), 16) == 0 &&
+              getsockname(listener_.get(), &address_.generic, &size) == 0,
+          "cannot start the proxy");
+    thread_ = std::jthread([this](const std::stop_token& stop) { accept_connections(stop); });
+  }
+
+  void silence_connections() { silent_count_ = connection_count.load(); }
+  [[nodiscard]] std::string get_url() const {
+    return "https://" + to_string(address_.to_address());
+  }
+
+  std::atomic<int> connection_count = 0;
+  std::atomic<int> closed_count = 0;
+
+ private:
+  void accept_connections(const std::stop_token& stop) {
+    std::list<std::jthread> threads;
+    for (pollfd entry{listener_.get(), POLLIN}; !stop.stop_requested();) {
+      if (poll(&entry, 1, 10) > 0) {
+        threads.emplace_back(
+            [this, client = FileDescriptor(accept4(entry.fd, nullptr, nullptr, SOCK_CLOEXEC)),
+             index = connection_count++, stop] { forward_bytes(client, index, stop); });
+      }
+    }
+  }
+
+  void forward_bytes(const FileDescriptor& client, int index, const std::stop_token& stop) {
+    const FileDescriptor server(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    ASSERT_EQ(connect(server.get(), &upstream_.generic, upstream_.get_size()), 0);
+    std::array<pollfd, 2> entries{{{client.get(), POLLIN}, {server.get(), POLLIN}}};
+    std::array<char, 4096> buffer{};
+    while (!stop.stop_requested()) {
+      if (poll(entries.data(), entries.size(), 10) <= 0) {
+        continue;
+      }
+      const std::size_t source = entries[0].revents != 0 ? 0 : 1;
+      const ssize_t size = read(entries.at(source).fd, buffer.data(), buffer.size());
+      if (size <= 0) {
+        ++closed_count;
+        return;
+      }
+      if (index >= silent_count_) {
+        send(entries.at(1 - source).fd, buffer.data(), size, MSG_NOSIGNAL);
+      }
+    }
+  }
+
+  SocketAddress upstream_;
+  SocketAddress address_ = SocketAddress::from_address(make_loopback_address(0), AF_INET);
+  FileDescriptor listener_{socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  std::atomic<int> silent_count_ = 0;
+  std::jthread thread_;
+};
+
+using SilentEtcdConnectionTest = DirectoryTest;
+
+TEST_F(SilentEtcdConnectionTest, IsReplacedAndClosed) {
+  ASSERT_TRUE(create_local_certificate(get_path(), "ca", "").is_ok());
+  ASSERT_TRUE(create_local_certificate(get_path(), "etcd", "ca").is_ok());
+  const TlsClientOptions tls = get_local_tls_files(get_path(), "ca", "etcd");
+  const auto etcd = *LocalEtcd::start({.directory = get_path(), .tls = tls});
+  SilencingProxy proxy(
+      *parse_address(etcd->get_endpoints()[0].substr(std::string_view("https://").size())));
+  HttpClient client(tls, ConnectionPolicy::kLowLatency);
+  for (int index = 0; index < 3; ++index) {
+    ASSERT_TRUE(fetch_etcd_status(client, proxy.get_url(), kTestTimeout).is_ok());
+  }
+  ASSERT_EQ(proxy.connection_count, 1);
+
+  proxy.silence_connections();
+  EXPECT_FALSE(
+      fetch_etcd_status(client, proxy.get_url(), ConnectionPools::kMinSilenceTimeout + 100ms)
+          .is_ok());
+  EXPECT_TRUE(wait_until([&] { return fetch_etcd_status(client, proxy.get_url(), 3s).is_ok(); }));
+  EXPECT_TRUE(wait_until([&] { return proxy.closed_count > 0; }));
+}
+
+}  // namespace
+}  // namespace tickwire::test
