@@ -2,12 +2,14 @@
 #include "cli/node_options.h"
 #include "cli/response_text.h"
 #include "runtime/process/diagnostics.h"
+#include "runtime/process/file_access_check.h"
 
 namespace tickwire {
 namespace {
 
 struct DoctorArguments {
   NodeOptions options;
+  std::string user = "tickwire";
   bool prints_json = false;
 };
 
@@ -19,7 +21,11 @@ int run_doctor(const DoctorArguments& arguments) {
   bool has_passed = true;
   Json checks = Json::array();
   std::vector<std::vector<std::string>> rows;
-  for (const Finding& finding : diagnose_node(*config)) {
+  std::vector<Finding> findings = diagnose_node(*config);
+  if (const std::optional<Finding> finding = check_file_access(*config, arguments.user)) {
+    findings.push_back(*finding);
+  }
+  for (const Finding& finding : findings) {
     const std::string severity(to_string(finding.severity));
     has_passed = has_passed && finding.severity != Severity::kError;
     checks.push_back(
@@ -44,6 +50,8 @@ void add_doctor_commands(CommandLine& command_line) {
       "error; warnings do not count.\n\n"
       "Example: tickwire doctor --config /etc/tickwire/node.toml");
   arguments->options.add_to_command(command);
+  command.add_option("--user", arguments->user,
+                     "The node's user. As root, checks that it can read the node's files");
   command.add_flag("--json", arguments->prints_json, "Print the findings as JSON");
 }
 

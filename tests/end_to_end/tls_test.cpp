@@ -139,6 +139,22 @@ TEST_F(TlsTest, UnfinishedHandshakeUsesNoCpuTime) {
   EXPECT_LT(read_monotonic_clock() - start_time, 25s) << "only the idle timeout ended the spin";
 }
 
+TEST_F(TlsTest, FailedReloadChangesNothing) {
+  start_node();
+  const std::vector<std::string> status{kTestServer, "status",          "--api-url",
+                                        api_url,     "--key-directory", get_path("old-keys"),
+                                        "--ca-file", get_path("ca.pem")};
+  std::filesystem::rename(get_path("keys"), get_path("old-keys"));
+  ASSERT_TRUE(generate_key_directory(get_path("keys")).is_ok());
+  std::filesystem::copy_file(get_path("client.key"), get_path("api.key"),
+                             std::filesystem::copy_options::overwrite_existing);
+
+  node->send_signal(SIGHUP);
+  ASSERT_TRUE(wait_until(
+      [&] { return read_file(get_path("node.log"))->find("reload_failed") != std::string::npos; }));
+  EXPECT_THAT(run_command(status), exits_with(0));
+}
+
 TEST_F(TlsTest, CaFileReplacesTheCertificatesOfTheSystem) {
   if (!can_create_namespaces("-rm")) {
     GTEST_SKIP() << "user and mount namespaces are not available";

@@ -11,6 +11,7 @@
 #include "runtime/network/xdp/xdp_channel.h"
 #include "runtime/process/api_server_options.h"
 #include "runtime/process/node_monitor.h"
+#include "runtime/process/reload_outcome.h"
 #include "runtime/process/worker_thread.h"
 #include "runtime/system/heap_maintainer.h"
 #include "runtime/system/signals.h"
@@ -21,6 +22,7 @@ namespace {
 constexpr Duration kMaxRecoveryWait = 60s;
 constexpr std::chrono::seconds kShutdownTimeout = 10s;
 constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
+constexpr std::chrono::seconds kLogFlushTimeout = 3s;
 constexpr Duration kBackgroundTaskExitTimeout = 500ms;
 
 class StandaloneStore final : public StoreService {
@@ -41,6 +43,19 @@ struct NodeState {
   std::string name;
   std::string unready_reason;  // Empty while the node is ready.
 };
+
+struct NodeKeys {
+  Keyring keyring;
+  ApiCredentials credentials;
+};
+
+Result<NodeKeys> load_keys(const std::filesystem::path& directory) {
+  Result<Keyring> keyring = load_keyring(directory);
+  TICKWIRE_RETURN_IF_ERROR(keyring);
+  Result<ApiCredentials> credentials = load_api_credentials(directory);
+  TICKWIRE_RETURN_IF_ERROR(credentials);
+  return NodeKeys{*std::move(keyring), *std::move(credentials)};
+}
 
 struct BoundListener {
   UdpSocket socket;
@@ -99,11 +114,12 @@ class NodeProcess {
 
   Status start();
   Status supervise();
+  [[nodiscard]] const Logger& get_logger() const { return monitor_.get_logger(); }
   [[nodiscard]] bool has_stalled() const { return !monitor_.get_stall_error().is_ok(); }
 
  private:
   Status lock_data_directory();
-  Status load_keys();
+  void set_keys(NodeKeys keys);
   Status start_fault_injection();
   Status start_journal();
   void start_store();
@@ -171,7 +187,9 @@ Status NodeProcess::start() {
     config_.key_directory = std::filesystem::path(config_.data_directory) / "keys";
     TICKWIRE_RETURN_IF_ERROR(generate_key_directory_if_missing(config_.key_directory));
   }
-  TICKWIRE_RETURN_IF_ERROR(load_keys());
+  Result<NodeKeys> keys = load_keys(config_.key_directory);
+  TICKWIRE_RETURN_IF_ERROR(keys);
+  set_keys(*std::move(keys));
   TICKWIRE_RETURN_IF_ERROR(start_fault_injection());
   Result<HttpServerOptions> server_options = load_api_server_options(config_);
   TICKWIRE_RETURN_IF_ERROR(server_options);
@@ -206,16 +224,10 @@ Status NodeProcess::lock_data_directory() {
   return {};
 }
 
-// Changes nothing after an error.
-Status NodeProcess::load_keys() {
-  Result<Keyring> keyring = load_keyring(config_.key_directory);
-  TICKWIRE_RETURN_IF_ERROR(keyring);
-  Result<ApiCredentials> credentials = load_api_credentials(config_.key_directory);
-  TICKWIRE_RETURN_IF_ERROR(credentials);
+void NodeProcess::set_keys(NodeKeys keys) {
   const std::scoped_lock lock(keyring_mutex_);
-  keyring_ = std::make_shared<const Keyring>(std::move(*keyring));
-  credentials_ = std::move(*credentials);
-  return {};
+  keyring_ = std::make_shared<const Keyring>(std::move(keys.keyring));
+  credentials_ = std::move(keys.credentials);
 }
 
 Status NodeProcess::start_fault_injection() {
@@ -402,16 +414,20 @@ void NodeProcess::change_mode(NodeMode mode) {
   wakeup_.notify();
 }
 
+// Changes nothing after an error.
 Status NodeProcess::reload_secrets() {
-  TICKWIRE_RETURN_IF_ERROR(load_keys());
+  Result<NodeKeys> keys = load_keys(config_.key_directory);
+  TICKWIRE_RETURN_IF_ERROR(keys);
+  const Result<HttpServerOptions> options = load_api_server_options(config_);
+  TICKWIRE_RETURN_IF_ERROR(options);
+  TICKWIRE_RETURN_IF_ERROR(server_->replace_certificate(options->tls));
+  set_keys(*std::move(keys));
   router_->set_credentials(credentials_);
   for (const auto& worker : workers_) {
     worker->post_task(
         [keyring = keyring_](Worker& target, TimePoint now) { target.set_keyring(keyring, now); });
   }
-  const Result<HttpServerOptions> options = load_api_server_options(config_);
-  TICKWIRE_RETURN_IF_ERROR(options);
-  return server_->replace_certificate(options->tls);
+  return {};
 }
 
 Status NodeProcess::supervise() {
@@ -430,6 +446,7 @@ Status NodeProcess::supervise() {
       change_mode(NodeMode::kDraining);
     } else if (signal_number == SIGHUP) {
       const Status status = reload_secrets();
+      publish_reload_outcome(status);
       status.is_ok()
           ? logger.log(LogLevel::kInfo, "secrets_reloaded")
           : logger.log(LogLevel::kError, "reload_failed", {{"detail", status.get_message()}});
@@ -557,17 +574,22 @@ NodeOutcome run_node(NodeConfig config, const GameDefinition& game) {
   }
   const Status status = node->supervise();
   const bool is_stop_incomplete = !status.is_ok() && !node->has_stalled();
+  const int failure_status = is_stop_incomplete ? kExitIncompleteStop : EXIT_FAILURE;
+  const int exit_status = status.is_ok() ? EXIT_SUCCESS : failure_status;
+  std::optional<Logger> logger = node->get_logger();  // The last copy joins the log's thread.
   // A thread in the game's endless loop, or in a stuck fsync, cannot be joined.
-  const ExitTimer timer(node->has_stalled() ? kStalledShutdownTimeout : kShutdownTimeout);
+  std::optional<ExitTimer> timer(node->has_stalled() ? kStalledShutdownTimeout : kShutdownTimeout);
   node.reset();
+  // Only output remains, which blocks if nothing reads standard error.
+  timer.emplace(kLogFlushTimeout, exit_status);
+  logger.reset();
   // A level that is still loading uses `game` and the game's static objects.
   if (!BackgroundThreads::wait_for_all_tasks(kBackgroundTaskExitTimeout)) {
     if (!status.is_ok()) {
       fmt::print(stderr, "error: {}\n", status.get_message());
     }
     std::fflush(nullptr);
-    const int failure_status = is_stop_incomplete ? kExitIncompleteStop : EXIT_FAILURE;
-    std::quick_exit(status.is_ok() ? EXIT_SUCCESS : failure_status);
+    std::quick_exit(exit_status);
   }
   return {status, is_stop_incomplete};
 }

@@ -61,6 +61,7 @@ void handle_interrupt_signal(int /*signal_number*/) {
   errno = interrupted_errno;
 }
 
+std::atomic<int> timer_exit_status = 0;
 std::atomic<pid_t> receiver_pid = 0;
 std::atomic<std::uint64_t> pending_signal_mask = 0;  // Bit N stands for signal N.
 
@@ -117,9 +118,10 @@ std::optional<int> SignalReceiver::wait_for_signal(Duration timeout,
   return signal_number;
 }
 
-ExitTimer::ExitTimer(std::chrono::seconds timeout) {
+ExitTimer::ExitTimer(std::chrono::seconds timeout, int exit_status) {
+  timer_exit_status = exit_status;
   struct sigaction action{};
-  action.sa_handler = exit_for_signal;
+  action.sa_handler = [](int /*signal_number*/) { _exit(timer_exit_status); };
   sigaction(SIGALRM, &action, nullptr);
   unblock_signal(SIGALRM);
   alarm(timeout.count());

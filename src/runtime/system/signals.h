@@ -26,11 +26,11 @@ class SignalReceiver {
   const WakeupEvent& signal_event_;
 };
 
-// Ends the process with status 142 (128 + SIGALRM) if it still exists after `timeout`, whatever
+// Ends the process with `exit_status` if it still exists after `timeout`, whatever
 // the threads are doing. One at a time. Async-signal-safe.
 class ExitTimer {
  public:
-  explicit ExitTimer(std::chrono::seconds timeout);
+  explicit ExitTimer(std::chrono::seconds timeout, int exit_status = 128 + SIGALRM);
   ExitTimer(const ExitTimer&) = delete;
   ExitTimer& operator=(const ExitTimer&) = delete;
   ~ExitTimer();
