@@ -141,3 +141,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The API hung with 128 connections, and senders without a credential could occupy it](bug-api-event-loop.md)
 - [`%2F` in a match id selected another operation](bug-encoded-slash.md)
 - [Alerts missed the events of a node's first seconds](bug-alerts-after-outage.md)
+- [One silent connection to etcd blocked failovers for good](bug-silent-etcd-connection.md)
+- [One endpoint of another etcd cluster aborted healthy matches](bug-foreign-etcd-endpoint.md)
+- [Answers of a healthy etcd were discarded on https endpoints](bug-grpc-trailers.md)
+- [A failed reload changed the keys, and looked like a success](bug-partial-reload.md)
+- [A drain ended with status 142 if nothing read the log](bug-blocked-log-at-exit.md)
+- [`doctor` passed with files that the node could not read](bug-doctor-as-root.md)
