@@ -25,8 +25,6 @@ constexpr Duration kConfirmationInterval = 100ms;
 constexpr std::size_t kBacklogStepCount = 24;
 constexpr Duration kBacklogStepInterval = Duration(1s) / 60;
 constexpr std::size_t kMaxInputDatagramCount = 6;
-constexpr int kClosingRoundCount = 3;
-constexpr Duration kClosingInterval = 50ms;
 
 // True if the player can return to the seat with a new token.
 bool keeps_seat(DisconnectReason reason) {
@@ -48,8 +46,7 @@ ClientSession::ClientSession(const Schema& schema, const SessionKeys& keys,
       sent_input_(inputs_.get_submitted()),
       receive_time_(now),
       snapshot_time_(now),
-      snapshot_gap_(6 * tick_period_),
-      closing_time_(now) {}
+      snapshot_gap_(6 * tick_period_) {}
 
 DatagramFault ClientSession::handle_datagram(const Address& source, ByteSpan datagram,
                                              TimePoint now,
@@ -112,8 +109,9 @@ std::optional<ReceivedSnapshot> ClientSession::poll_held_snapshot() {
 
 void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessage& message,
                                            TimePoint now) {
-  receive_time_ = now;
-  if (message.path_challenge) {
+  if (!message.path_challenge) {
+    receive_time_ = now;
+  } else {
     path.handle_challenge(*message.path_challenge);
     if (&path == &replicas_.get_primary()) {
       // The client's address has changed, and probably for the standbys too.
@@ -134,7 +132,6 @@ void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessag
 }
 
 void ClientSession::handle_primary_message(const ServerMessage& message, TimePoint now) {
-  receive_time_ = now;
   if (message.link_status && message.tick > newest_message_tick_) {
     link_status_time_ = now;
   }
@@ -147,7 +144,11 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
       replicas_.replace_list(*message.replicas, now);
     }
   }
+  const EventSequence previous_event = events_.get_next_sequence();
   events_.handle_block(message.event_block);
+  if (message.link_status || events_.get_next_sequence() > previous_event) {
+    receive_time_ = now;
+  }
   end(message.disconnect_reason);
 }
 
@@ -174,7 +175,9 @@ void ClientSession::end(DisconnectReason reason) {
     return;
   }
   end_reason_ = reason;
-  closing_round_count_ = reason == DisconnectReason::kTimedOut ? 0 : kClosingRoundCount;
+  if (reason != DisconnectReason::kTimedOut) {
+    closing_schedule_.start_rounds();
+  }
 }
 
 ClientMessage ClientSession::make_message() const {
@@ -187,7 +190,7 @@ ClientMessage ClientSession::make_message() const {
 }
 
 void ClientSession::send_datagrams(DatagramSink& sink, TimePoint now) {
-  if (now - receive_time_ >= kSessionTimeout) {
+  if (now >= get_timeout_time()) {
     end(DisconnectReason::kTimedOut);
   }
   if (end_reason_ != DisconnectReason::kNone) {
@@ -229,11 +232,9 @@ void ClientSession::send_with_inputs(ReplicaPath& path, ClientMessage message, D
 }
 
 void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {
-  if (closing_round_count_ == 0 || now < closing_time_) {
+  if (!closing_schedule_.take_due_round(now)) {
     return;
   }
-  --closing_round_count_;
-  closing_time_ = now + kClosingInterval;
   for (const auto& path : replicas_.get_paths()) {
     // A replica on which the session has not ended takes the closing flag for a quit.
     if (!keeps_seat(end_reason_) || path->has_reported_end()) {
@@ -256,6 +257,12 @@ TimePoint ClientSession::get_probe_start_time() const {
   const Duration round_trip_time = std::chrono::milliseconds(link_status_.round_trip_ms);
   return std::min(snapshot_deadline,
                   *wait_start_time + round_trip_time + kAcknowledgementProbeDelay);
+}
+
+// Probes and path challenges do not count: they also reach a client that cannot play.
+TimePoint ClientSession::get_timeout_time() const {
+  return std::max({receive_time_, snapshot_time_, replicas_.get_primary().get_shard_time()}) +
+         kSessionTimeout;
 }
 
 Duration ClientSession::get_min_input_interval() const {
@@ -284,9 +291,9 @@ TimePoint ClientSession::get_send_time(const ReplicaPath& path) const {
 
 TimePoint ClientSession::get_next_deadline() const {
   if (end_reason_ != DisconnectReason::kNone) {
-    return closing_round_count_ > 0 ? closing_time_ : kNever;
+    return closing_schedule_.get_next_deadline();
   }
-  TimePoint deadline = receive_time_ + kSessionTimeout;
+  TimePoint deadline = get_timeout_time();
   for (const auto& path : replicas_.get_paths()) {
     deadline = std::min(deadline, get_send_time(*path));
   }

@@ -1,6 +1,7 @@
 // A client's connection from its admission on.
 #pragma once
 
+#include "client/closing_schedule.h"
 #include "client/connection.h"
 #include "client/event_lane.h"
 #include "client/input_lane.h"
@@ -51,6 +52,7 @@ class ClientSession {
   void send_closing_messages(DatagramSink& sink, TimePoint now);
   // Returns when the lack of snapshots or acknowledgements starts the probing of the standbys.
   [[nodiscard]] TimePoint get_probe_start_time() const;
+  [[nodiscard]] TimePoint get_timeout_time() const;
   [[nodiscard]] Duration get_min_input_interval() const;
   [[nodiscard]] TimePoint get_send_time(const ReplicaPath& path) const;
 
@@ -68,7 +70,8 @@ class ClientSession {
   std::optional<Tick> newest_tick_;
   std::optional<Tick> baseline_tick_;
   Tick newest_message_tick_ = 0;
-  TimePoint receive_time_;   // Of the last valid message.
+  // Of the last message that was a reply, or brought a link status or new events.
+  TimePoint receive_time_;
   TimePoint snapshot_time_;  // Of the last newer snapshot.
   Duration snapshot_gap_;    // Smoothed.
   bool is_stalled_ = false;
@@ -78,8 +81,7 @@ class ClientSession {
   TimePoint link_status_time_ = TimePoint::min();
 
   DisconnectReason end_reason_ = DisconnectReason::kNone;
-  int closing_round_count_ = 0;  // How many more times to tell the replicas of the end.
-  TimePoint closing_time_;
+  ClosingSchedule closing_schedule_;
 };
 
 }  // namespace tickwire

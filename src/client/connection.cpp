@@ -51,24 +51,36 @@ class ClientConnection::Implementation {
     } else if (!handshake->is_active()) {
       handshake->start_search(session->get_replicas().list_addresses(), now);
     }
-    if (get_disconnect_reason() != DisconnectReason::kNone) {
+    // A successor of the primary that gave one of these may still get a request, and have room.
+    if (handshake_failure == DisconnectReason::kMatchFull ||
+        handshake_failure == DisconnectReason::kOverloaded) {
+      cancel_join();
+    } else if (get_disconnect_reason() != DisconnectReason::kNone) {
       handshake.reset();
     }
+  }
+
+  void cancel_join() {
+    cancelled_handshake = std::exchange(handshake, std::nullopt);
+    cancelled_handshake->cancel_join();
   }
 
   [[nodiscard]] DisconnectReason get_disconnect_reason() const {
     return session ? session->get_end_reason() : handshake_failure;
   }
 
+  [[nodiscard]] bool is_in_session() const {
+    return session && session->get_end_reason() == DisconnectReason::kNone;
+  }
+
   [[nodiscard]] bool is_playing() const {
-    return session && session->get_end_reason() == DisconnectReason::kNone &&
-           !session->get_admission().is_spectator;
+    return is_in_session() && !session->get_admission().is_spectator;
   }
 
   Status check_playing() const {
     if (!is_playing()) {
       return {StatusCode::kFailedPrecondition,
-              "inputs and commands require a client that is connected as a player"};
+              "inputs require a client that is connected as a player"};
     }
     return {};
   }
@@ -76,6 +88,7 @@ class ClientConnection::Implementation {
   ConnectionConfig config;
   SessionKeys keys;
   std::optional<ConnectionHandshake> handshake;  // Until the disconnect.
+  std::optional<ConnectionHandshake> cancelled_handshake;
   DisconnectReason handshake_failure = DisconnectReason::kNone;
   std::optional<ClientSession> session;
   ConnectionStats stats;
@@ -146,7 +159,9 @@ Result<InputSequence> ClientConnection::submit_input(const Input& input, const V
 }
 
 Result<InputSequence> ClientConnection::submit_command(ByteSpan command, TimePoint now) {
-  TICKWIRE_RETURN_IF_ERROR(implementation_->check_playing());
+  if (!implementation_->is_in_session()) {
+    return Status(StatusCode::kFailedPrecondition, "commands require a client that is connected");
+  }
   return implementation_->session->get_inputs().submit_command(command, now);
 }
 
@@ -171,11 +186,15 @@ void ClientConnection::send_datagrams(DatagramSink& sink, TimePoint now) {
     self.handshake->send_datagrams(counting_sink, now);
     self.update_handshake(now);
   }
+  if (self.cancelled_handshake) {
+    self.cancelled_handshake->send_datagrams(counting_sink, now);
+  }
 }
 
 TimePoint ClientConnection::get_next_deadline() const {
   const Implementation& self = *implementation_;
-  return std::min(self.handshake ? self.handshake->get_next_deadline() : kNever,
+  const auto& handshake = self.handshake ? self.handshake : self.cancelled_handshake;
+  return std::min(handshake ? handshake->get_next_deadline() : kNever,
                   self.session ? self.session->get_next_deadline() : kNever);
 }
 
@@ -185,6 +204,7 @@ void ClientConnection::close() {
     self.session->end(DisconnectReason::kClosedByClient);
   } else if (self.handshake) {
     self.handshake_failure = DisconnectReason::kClosedByClient;
+    self.cancel_join();
   }
   self.handshake.reset();
 }

@@ -61,9 +61,9 @@ class ClientConnection {
   // session that is ending gets no further snapshot, and no reason until its events are polled.
   [[nodiscard]] bool is_event_lane_blocked() const;
 
-  // Both return the sequence number. They fail with kFailedPrecondition unless connected as a
-  // player, and with kResourceExhausted at kMaxPendingInputCount. Each value of `input` must be
-  // within the range of its field (kInvalidArgument).
+  // Both return the sequence number. They fail with kFailedPrecondition unless connected, and with
+  // kResourceExhausted at kMaxPendingInputCount. An input also requires a player, and each of its
+  // values must be within the range of its field (kInvalidArgument).
   Result<InputSequence> submit_input(const Input& input, const ViewTime& view_time, TimePoint now);
   // Also fails with kInvalidArgument above kMaxPlayerCommandBytes, and with kResourceExhausted
   // above the command rate limit.
@@ -78,7 +78,8 @@ class ClientConnection {
   void send_datagrams(DatagramSink& sink, TimePoint now);
   // Returns the latest time for the next `send_datagrams`, or kNever once there is nothing to do.
   [[nodiscard]] TimePoint get_next_deadline() const;
-  // Gives up the seat. The next `send_datagrams` tells the server, without waiting for a reply.
+  // Gives up the seat, or cancels the join. `send_datagrams` then tells the servers a few times,
+  // without waiting for a reply.
   void close();
   // Prefetches the state that receiving and sending use.
   void prefetch() const;

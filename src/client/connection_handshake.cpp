@@ -19,6 +19,8 @@ constexpr int kUrgentSendCount = 3;
 constexpr Duration kFallbackDelay = 1s;
 // Without any reply by then, every replica that this client knows has probably gone.
 constexpr Duration kUnansweredFallbackDelay = 500ms;
+// Longer than a round trip and the tick of the join.
+constexpr Duration kAlternateAddressDelay = 500ms;
 constexpr std::size_t kMaxCandidateCount = 32 + kMaxTokenAddressCount;
 
 }  // namespace
@@ -43,6 +45,15 @@ void ConnectionHandshake::start_search(std::span<const ReplicaAddress> servers, 
     add_candidate(server, now);
   }
   add_token_candidates(now);
+}
+
+void ConnectionHandshake::cancel_join() {
+  request_.is_cancellation = true;
+  std::erase_if(candidates_,
+                [](const Candidate& candidate) { return !candidate.has_sent_request; });
+  if (is_active()) {
+    cancellation_schedule_.start_rounds();
+  }
 }
 
 DatagramFault ConnectionHandshake::handle_datagram(const Address& source, ByteSpan datagram,
@@ -78,8 +89,10 @@ DatagramFault ConnectionHandshake::handle_challenge(Candidate& candidate, const 
   if (challenge->nonce != request_.nonce) {
     return DatagramFault::kForged;
   }
-  if (!candidate.cookie) {
+  if (!candidate.cookie ||
+      (source != candidate.server.address && now >= candidate.alternate_time)) {
     candidate.server.prefer_family_of(source);
+    candidate.alternate_time = kNever;
     // A join that is this late probably needs the standby.
     const bool is_late = std::exchange(candidate.send_count, 0) > kUrgentSendCount;
     if (is_likely_primary(candidate) || request_.is_search || is_late) {
@@ -112,6 +125,7 @@ DatagramFault ConnectionHandshake::handle_reply(Candidate& candidate, ByteSpan d
     return DatagramFault::kForged;
   }
   has_reply_ = true;
+  candidate.alternate_time = kNever;
   if (request_.is_search) {
     referral_ = reply->is_search ? std::move(reply) : std::nullopt;
     return DatagramFault::kNone;
@@ -214,7 +228,23 @@ TimePoint ConnectionHandshake::get_send_time(const Candidate& candidate) const {
   return candidate.send_time + (is_urgent ? kUrgentRetryInterval : kStandbyRetryInterval);
 }
 
+void ConnectionHandshake::send_request(Candidate& candidate, DatagramSink& sink) {
+  ++request_.attempt;
+  request_.cookie = candidate.cookie.value_or(Cookie());
+  request_.sealed_token = token_.sealed;
+  send_connect_request(request_, cipher_, candidate.server.address, sink);
+  candidate.has_sent_request = true;
+}
+
 void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
+  if (request_.is_cancellation) {
+    if (cancellation_schedule_.take_due_round(now)) {
+      for (Candidate& candidate : candidates_) {
+        send_request(candidate, sink);
+      }
+    }
+    return;
+  }
   if (is_active() && now >= timeout_time_) {
     failure_ = timeout_reason_;
     return;
@@ -237,20 +267,22 @@ void ConnectionHandshake::send_datagrams(DatagramSink& sink, TimePoint now) {
     candidate.is_due = false;
     ++candidate.send_count;
     if (candidate.cookie) {
-      ++request_.attempt;
-      request_.cookie = *candidate.cookie;
-      request_.sealed_token = token_.sealed;
-      send_connect_request(request_, cipher_, candidate.server.address, sink);
+      send_request(candidate, sink);
+      candidate.alternate_time = std::min(candidate.alternate_time, now + kAlternateAddressDelay);
     } else {
       send_hello({.nonce = request_.nonce}, candidate.server.address, sink);
-      if (candidate.server.alternate_address) {
-        send_hello({.nonce = request_.nonce}, *candidate.server.alternate_address, sink);
-      }
+    }
+    if (candidate.server.alternate_address &&
+        (!candidate.cookie || now >= candidate.alternate_time)) {
+      send_hello({.nonce = request_.nonce}, *candidate.server.alternate_address, sink);
     }
   }
 }
 
 TimePoint ConnectionHandshake::get_next_deadline() const {
+  if (request_.is_cancellation) {
+    return cancellation_schedule_.get_next_deadline();
+  }
   if (!is_active()) {
     return kNever;
   }

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/closing_schedule.h"
 #include "transport/datagram_fault.h"
 #include "transport/handshake.h"
 
@@ -32,6 +33,10 @@ class ConnectionHandshake {
   // Returns the answer to a search that the last datagram brought.
   std::optional<ConnectReply> take_referral() { return std::exchange(referral_, std::nullopt); }
 
+  // Before the admission: withdraws the join from the servers that have been asked. Afterwards,
+  // only `send_datagrams` and `get_next_deadline` may be called.
+  void cancel_join();
+
   // Returns kNone unless the handshake has failed.
   [[nodiscard]] DisconnectReason get_failure() const { return failure_; }
 
@@ -44,6 +49,9 @@ class ConnectionHandshake {
     bool is_due = true;
     int send_count = 0;  // Of hellos, and from 0 again of requests.
     std::optional<Cookie> cookie;
+    // From then on, each request comes with a hello to the other address.
+    TimePoint alternate_time = kNever;
+    bool has_sent_request = false;
     // A refusal that another replica may still overrule by admitting the client.
     DisconnectReason refusal = DisconnectReason::kNone;
   };
@@ -52,6 +60,7 @@ class ConnectionHandshake {
                                  TimePoint now);
   DatagramFault handle_rejection(Candidate& candidate, ByteSpan datagram);
   DatagramFault handle_reply(Candidate& candidate, ByteSpan datagram, TimePoint now);
+  void send_request(Candidate& candidate, DatagramSink& sink);
   void set_likely_primary(const Address& address, TimePoint now);
   [[nodiscard]] TimePoint get_send_time(const Candidate& candidate) const;
   void record_refusal(Candidate& candidate, DisconnectReason reason);
@@ -74,6 +83,7 @@ class ConnectionHandshake {
   Address likely_primary_;
   std::optional<ConnectReply> admitting_reply_;
   std::optional<ConnectReply> referral_;
+  ClosingSchedule cancellation_schedule_;
   DisconnectReason failure_ = DisconnectReason::kNone;
   DisconnectReason timeout_reason_ = DisconnectReason::kConnectTimedOut;
 };

@@ -57,14 +57,15 @@ Delivery ReplicaPath::receive(const Address& source, ByteSpan datagram, TimePoin
     reported_number_ = packet.number;
     report_time_ = now;
   }
-  if (now >= alternate_time_) {
+  const bool is_answer = delivery.message && delivery.message->term == 0;
+  if (source == replica_.address ? is_answer : now >= alternate_time_) {
     replica_.prefer_family_of(source);
-  }
-  if (source == replica_.address) {
     alternate_time_ = kNever;
   }
   unanswered_count_ = 0;
-  path_response_.reset();  // If this is a further challenge, the caller sets it again.
+  if (is_path_response_sent_) {
+    path_response_.reset();  // If this is a further challenge, the caller sets it again.
+  }
   return delivery;
 }
 
@@ -106,6 +107,7 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
   }
   message.report = report_;
   message.path_response = path_response_;
+  is_path_response_sent_ = true;
   body_.clear();
   write_client_message(message, body_);
   cipher_.send(PacketType::kClientData, body_, replica_.address, sink);
@@ -114,6 +116,8 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
     if (now >= alternate_time_) {
       cipher_.send(PacketType::kClientData, body_, *replica_.alternate_address, sink);
     }
+  } else {
+    alternate_time_ = kNever;
   }
   last_send_time_ = now;
   is_send_requested_ = false;
@@ -129,6 +133,7 @@ void ReplicaPath::prefetch_buffers() const {
 
 void ReplicaPath::handle_challenge(std::uint64_t challenge) {
   path_response_ = challenge;
+  is_path_response_sent_ = false;
   is_send_requested_ = true;
 }
 

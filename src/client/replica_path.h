@@ -24,11 +24,11 @@ class ReplicaPath {
   Delivery receive(const Address& source, ByteSpan datagram, TimePoint now);
   // Adds the report and the path response to `message`, and sends it. While a request for a reply
   // is unanswered, it also goes to the replica's other address. The address that answers first is
-  // kept.
+  // kept. A primary's data is no answer, because it is also sent to a client that is not heard.
   void send(ClientMessage message, DatagramSink& sink, TimePoint now);
 
-  // Makes the next datagram due at once. Each one answers `challenge` until the replica sends
-  // again.
+  // Makes the next datagram due at once. Each one answers `challenge`, until the replica sends
+  // again after the first answer.
   void handle_challenge(std::uint64_t challenge);
   // Records whether the replica is known to have validated the client's current address.
   void set_confirmed(bool is_confirmed);
@@ -72,6 +72,7 @@ class ReplicaPath {
   std::array<std::byte, kMaxDatagramBytes> plaintext_{};
   Bytes body_;
   std::optional<std::uint64_t> path_response_;
+  bool is_path_response_sent_ = false;
 
   std::uint8_t received_count_ = 0;  // Wraps.
   std::optional<LinkReport> report_;

@@ -10,13 +10,16 @@ namespace tickwire {
 template <int RatePerSecond, int BurstCount>
 class RateLimiter {
  public:
+  [[nodiscard]] bool can_acquire(TimePoint now) const {
+    return theoretical_arrival_time_ <= now + kInterval * (BurstCount - 1);
+  }
+
   // Returns false, and changes nothing, if the operation would exceed the limit.
   bool try_acquire(TimePoint now) {
-    const TimePoint theoretical_arrival_time = std::max(theoretical_arrival_time_, now) + kInterval;
-    if (theoretical_arrival_time - now > kInterval * BurstCount) {
+    if (!can_acquire(now)) {
       return false;
     }
-    theoretical_arrival_time_ = theoretical_arrival_time;
+    theoretical_arrival_time_ = std::max(theoretical_arrival_time_, now) + kInterval;
     return true;
   }
 

@@ -44,6 +44,8 @@ struct CheckpointContent {
   EventLog events;
   Bytes state;
   Term history_term = 0;  // See Checkpoint.
+  // Only for a seed: the events that precede `events`, of which it keeps a summary.
+  EventLog omitted_events;
 };
 
 [[nodiscard]] Bytes encode_checkpoint(const CheckpointContent& content);

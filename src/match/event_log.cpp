@@ -89,6 +89,22 @@ EventSequence EventLog::get_last_dropped_sequence(PlayerIndex viewer) const {
              : last_dropped_for_all_;
 }
 
+std::vector<EventSequence> EventLog::list_last_sequences() const {
+  EventLog dropped = slice(first_sequence_, next_sequence_);
+  dropped.drop_before(next_sequence_);
+  std::vector<EventSequence> sequences(kViewerCount);
+  for (std::size_t viewer = 0; viewer < kViewerCount; ++viewer) {
+    sequences[viewer] = dropped.get_last_dropped_sequence(static_cast<PlayerIndex>(viewer));
+  }
+  return sequences;
+}
+
+void EventLog::set_last_dropped_sequences(std::vector<EventSequence> sequences) {
+  last_dropped_by_viewer_ = std::move(sequences);
+  last_dropped_by_viewer_.resize(kViewerCount, first_sequence_ - 1);
+  last_dropped_for_all_ = 0;
+}
+
 EventSequence EventLog::find_tail_start(std::size_t byte_count) const {
   EventSequence start = next_sequence_;
   std::size_t tail_bytes = 0;
@@ -175,6 +191,10 @@ EventLog EventLog::slice(EventSequence first, EventSequence end) const {
   check(first_sequence_ <= first && first <= end && end <= next_sequence_,
         "the slice is not within the event log");
   EventLog result(first);
+  if (first == first_sequence_) {
+    result.last_dropped_for_all_ = last_dropped_for_all_;
+    result.last_dropped_by_viewer_ = last_dropped_by_viewer_;
+  }
   if (first < end) {
     const auto first_index = static_cast<std::ptrdiff_t>(find_chunk_index(first));
     const auto last_index = static_cast<std::ptrdiff_t>(find_chunk_index(end - 1));

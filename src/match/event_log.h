@@ -42,6 +42,8 @@ class EventLog {
   }
   // Returns an upper bound for the last dropped event in `viewer`'s audience.
   [[nodiscard]] EventSequence get_last_dropped_sequence(PlayerIndex viewer) const;
+  // Returns, by viewer, what `get_last_dropped_sequence` would return after dropping every event.
+  [[nodiscard]] std::vector<EventSequence> list_last_sequences() const;
   // The memory that the appended events take, or took before they were dropped.
   [[nodiscard]] std::size_t get_total_bytes() const { return total_bytes_; }
   // Returns the start of the newest whole chunks that together take at least `byte_count`.
@@ -59,7 +61,11 @@ class EventLog {
   void prepend(EventLog older);
   // Frees the events before `sequence`, which is at most get_next_sequence().
   void drop_before(EventSequence sequence);
-  // Returns the events from `first` up to `end`. It shares all chunks but one with this log.
+  // Takes `list_last_sequences` of the events before this log's first. Without this call, each of
+  // them counts as being for every viewer.
+  void set_last_dropped_sequences(std::vector<EventSequence> sequences);
+  // Returns the events from `first` up to `end`. It shares all chunks but one with this log, and
+  // knows the audiences of the dropped events if it starts where this log does.
   [[nodiscard]] EventLog slice(EventSequence first, EventSequence end) const;
 
   // Writes the events from `first` up to `end`.

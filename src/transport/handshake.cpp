@@ -99,6 +99,9 @@ void send_connect_request(const ConnectRequest& request, Aead& handshake_cipher,
                           const Address& destination, DatagramSink& sink) {
   PacketBuilder packet(PacketType::kConnect);
   write_values(packet.get_writer(), request);
+  if (request.is_cancellation) {
+    write_values(packet.get_writer(), request.is_cancellation);
+  }
   const std::size_t header_size = packet.get_size();
   handshake_cipher.seal(request.attempt, packet.send(destination, sink, kAeadTagBytes),
                         header_size);
@@ -141,6 +144,9 @@ std::optional<ConnectRequest> parse_connect_request(ByteSpan datagram) {
   ByteReader reader = make_body_reader(datagram);
   ConnectRequest request;
   read_values(reader, request);
+  if (reader.get_remaining().size() > kAeadTagBytes) {
+    read_values(reader, request.is_cancellation);
+  }
   reader.read_bytes(kAeadTagBytes);
   return reader.is_complete() ? std::optional(request) : std::nullopt;
 }

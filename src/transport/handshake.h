@@ -75,6 +75,8 @@ struct ConnectRequest {
   std::uint64_t schema_hash = 0;
   std::uint64_t build_hash = 0;  // 0 accepts any build.
   bool is_search = false;        // The client has a session, and asks only where its match is.
+  // The client withdraws its earlier requests. Written after the other fields, and only if true.
+  bool is_cancellation = false;
 
   TICKWIRE_FIELDS(nonce, cookie, attempt, sealed_token, schema_hash, build_hash, is_search)
 };

@@ -117,6 +117,18 @@ TEST_P(UdpClientTest, PlaysThroughAnAddedLinkAndReleasesItsSeatWhenDestroyed) {
   EXPECT_LT(cluster.now - destruction_time, kSeatGracePeriod);
 }
 
+TEST_P(UdpClientTest, ReleasesItsSeatIfTheFirstClosingDatagramsAreLost) {
+  std::optional<UdpClient> client = *UdpClient::connect(options, token);
+  ASSERT_TRUE(play_ten_inputs(*client));
+  serve();
+  client.reset();
+  const std::span<const ReceivedDatagram> datagrams = received.receive(socket);
+  ASSERT_GE(datagrams.size(), 5U);
+  cluster.get_primary().gateway.handle_datagrams(datagrams.last(1), cluster.now);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 0U);
+}
+
 TEST_P(UdpClientTest, AddedLinkDoesNotDelayAKickThatArrivedDuringAPause) {
   UdpClient client = *UdpClient::connect(options, token, test::make_clean_link(80));
   ASSERT_TRUE(play_ten_inputs(client));

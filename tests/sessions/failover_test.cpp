@@ -105,14 +105,12 @@ TEST(FailoverTest, JoinSurvivesAFailoverThatLosesTheAdmission) {
   expect_complete_history(cluster, client);
 }
 
-TEST(FailoverTest, JoinThatWaitsAtAStandbyIsInItsFirstTick) {
+TEST(FailoverTest, JoinThatWaitsAtAStandbyTakesOneRoundTripAfterThePromotion) {
   SessionCluster cluster;
   cluster.get_primary().is_running = false;
   cluster.add_client("waiting");
   cluster.fail_over(600ms);
-  cluster.clients.clear();  // No repeat of the request follows.
-  const Tick tick = cluster.get_match().get_tick();
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_match().get_tick() > tick; }, 100ms));
+  cluster.run_for(40ms + get_tick_offset(1, cluster.spec.tick_rate) + 2 * cluster.step);
   EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 1U);
 }
 

@@ -22,17 +22,20 @@ class UdpClient::Implementation {
  public:
   explicit Implementation(Client connecting_client) : client(std::move(connecting_client)) {}
 
-  // Bypasses the link model, whose queue nobody would drain.
+  // Bypasses the link model, whose queue nobody would drain. Sends all rounds of closing datagrams
+  // at once, because it must not block.
   ~Implementation() {
     link.reset();
     if (client.get_state() != ConnectionState::kDisconnected) {
       client.disconnect();
     }
-    send();
+    for (TimePoint now = read_clock(); now != kNever;
+         now = std::max(now, client.get_next_deadline())) {
+      send(now);
+    }
   }
 
-  void send() {
-    const TimePoint now = read_clock();
+  void send(TimePoint now) {
     while (const auto datagram = client.poll_datagram(now)) {
       if (link) {
         link->push_uplink(datagram->destination, datagram->payload, now);
@@ -98,7 +101,7 @@ const Client& UdpClient::get_client() const { return implementation_->client; }
 
 TimePoint UdpClient::receive() { return implementation_->receive(); }
 
-void UdpClient::send() { implementation_->send(); }
+void UdpClient::send() { implementation_->send(read_clock()); }
 
 void UdpClient::wait(Duration timeout) {
   const Client& client = implementation_->client;

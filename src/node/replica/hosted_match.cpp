@@ -238,7 +238,8 @@ void HostedMatch::create_seed(ReplicaId spare_id) {
       [capacities = runner_->get_match().get_capacities(),
        event_terms = runner_->get_match().get_event_terms(),
        content = runner_->get_events().capture_seed(
-           replica_.get_saved_tick(), runner_->get_sessions().find_acknowledged_end())] {
+           replica_.get_saved_tick(),
+           runner_->get_sessions().find_live_acknowledged_end(context_.get_now()))] {
         return content.is_ok() ? encode_seed(*content, capacities, event_terms) : Bytes();
       },
       [this, spare_id](Bytes seed) {

@@ -12,6 +12,8 @@ constexpr Duration kSpoolRetryDelay = 1s;
 // Bounds the time of one call. It is several times what a match can emit in kMoveInterval.
 constexpr EventSequence kMaxMovedEventCount = 32768;
 constexpr std::size_t kMaxUnspooledHistoryBytes = std::size_t{4} << 20;
+// A client with a larger backlog gets its older events from a new replica's history.
+constexpr std::size_t kMaxSeedBacklogBytes = std::size_t{4} << 20;
 // A standby learns the clients' acknowledgements from hints, and a delayed client datagram can
 // lower one. So acknowledged events stay in memory for this long.
 constexpr Duration kMinRetention = 2s;
@@ -42,10 +44,16 @@ EventSequence ReplicaEvents::find_tail_start(Tick saved_tick) const {
 
 Result<CheckpointContent> ReplicaEvents::capture_seed(Tick saved_tick,
                                                       EventSequence acknowledged_end) const {
-  const EventSequence first_event = match_.get_event_log().get_first_sequence();
-  return match_.capture_checkpoint(
-      history_ ? first_event
-               : std::clamp(acknowledged_end, first_event, find_tail_start(saved_tick)));
+  const EventLog& log = match_.get_event_log();
+  const EventSequence first_event =
+      history_ ? log.get_first_sequence()
+               : std::min(std::max(acknowledged_end, log.find_tail_start(kMaxSeedBacklogBytes)),
+                          find_tail_start(saved_tick));
+  Result<CheckpointContent> content = match_.capture_checkpoint(first_event);
+  if (content.is_ok()) {
+    content->omitted_events = log.slice(log.get_first_sequence(), first_event);
+  }
+  return content;
 }
 
 std::optional<Term> ReplicaEvents::get_missing_history_term() const {

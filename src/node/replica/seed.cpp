@@ -15,7 +15,9 @@ struct Seed {
   std::vector<TypeCapacity> capacities;
   EventTerms event_terms;
   Bytes checkpoint;
-  TICKWIRE_FIELDS(capacities, event_terms, checkpoint)
+  // By viewer: the last event of its audience that the checkpoint omits. Empty if it omits none.
+  std::vector<EventSequence> last_omitted_events;
+  TICKWIRE_FIELDS(capacities, event_terms, checkpoint, last_omitted_events)
 };
 
 }  // namespace
@@ -25,6 +27,9 @@ Bytes encode_seed(const CheckpointContent& content, const std::map<TypeId, std::
   Seed seed{.event_terms = event_terms, .checkpoint = encode_checkpoint(content)};
   for (const auto& [type, capacity] : capacities) {
     seed.capacities.push_back({type.index, capacity});
+  }
+  if (content.omitted_events.get_next_sequence() > 1) {
+    seed.last_omitted_events = content.omitted_events.list_last_sequences();
   }
   return serialize(seed);
 }
@@ -45,6 +50,7 @@ Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spe
     return make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
   }
   (*match)->set_event_terms(std::move(decoded.event_terms));
+  (*match)->get_event_log().set_last_dropped_sequences(std::move(decoded.last_omitted_events));
   return LoadedMatch{*std::move(match), std::move(decoded.checkpoint)};
 }
 

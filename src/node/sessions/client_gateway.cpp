@@ -1,7 +1,5 @@
 #include "node/sessions/client_gateway.h"
 
-#include <xxhash.h>
-
 #include "node/sessions/gateway_state.h"
 #include "node/sessions/session_table.h"
 
@@ -29,12 +27,6 @@ DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan 
   return DatagramFault::kNone;
 }
 
-bool check_connect_rate(GatewayState& state, const Address& source, TimePoint now) {
-  const std::uint64_t hash = XXH3_64bits_withSeed(source.ip.data(), source.ip.size(), source.port);
-  return state.address_limiters[hash % state.address_limiters.size()].try_acquire(now) &&
-         state.connect_limiter.try_acquire(now);
-}
-
 void route_join_request(GatewayState& state, JoinRequest request, TimePoint now) {
   // A worker can also hold a stale replica, or the spare of a creator that will lose.
   const auto [first, last] = state.matches.equal_range(request.claims.match_id);
@@ -58,7 +50,7 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
     send_new_challenge(state, source, request->nonce, now);
     return DatagramFault::kForged;
   }
-  if (!check_connect_rate(state, source, now)) {
+  if (!state.connect_limiter.is_source_allowed(source, now)) {
     ++state.stats.rate_limited_datagram_count;
     return DatagramFault::kNone;
   }
@@ -68,16 +60,24 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
     cipher.emplace(derive_handshake_key(token->session_secret, request->nonce));
   }
   if (!cipher || !verify_connect_request(*request, datagram, *cipher)) {
+    // A token that is malformed or names an unknown key is refused without any cryptography.
+    if (cipher || token.get_status().get_code() == StatusCode::kUnauthenticated) {
+      state.connect_limiter.record_invalid_request(source, now);
+    }
     send_rejection({request->nonce, DisconnectReason::kInvalidToken}, source,
                    state.io.get_client_sink().select_source(state.arrival_ip));
     return DatagramFault::kForged;
+  }
+  if (!state.connect_limiter.try_acquire(token->token_id, source, now)) {
+    ++state.stats.rate_limited_datagram_count;
+    return DatagramFault::kNone;
   }
   const SessionIdentity identity{token->key_id, token->token_id, token->claims.expiry_time,
                                  request->nonce};
   route_join_request(
       state,
       {source, identity, std::move(token->claims), request->schema_hash, request->build_hash,
-       request->is_search, std::move(*cipher), state.arrival_ip},
+       request->is_search, std::move(*cipher), state.arrival_ip, request->is_cancellation},
       now);
   return DatagramFault::kNone;
 }

@@ -51,7 +51,8 @@ void ClientLink::validate_path(const ClientMessage& message, const Address& sour
     set_address(source, gateway_.arrival_ip);
     return;
   }
-  if (!is_newest) {
+  // A stalled client sends each message through both IP families, and one may always be slower.
+  if (!is_newest && !message.is_stalled) {
     return;
   }
   if (!is_candidate) {

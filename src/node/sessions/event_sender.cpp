@@ -93,12 +93,20 @@ EventSequence EventSender::find_event(EventSequence sequence, EventSequence end)
   return sequence;
 }
 
-std::optional<Tick> EventSender::find_oldest_tick(EventSequence end) {
+std::optional<EventSequence> EventSender::find_oldest_sequence(EventSequence end) {
   if (lacks_dropped_event()) {
-    return acknowledged_ < end ? std::optional<Tick>(0) : std::nullopt;
+    return acknowledged_ < end ? std::optional(acknowledged_) : std::nullopt;
   }
   oldest_event_ = find_event(oldest_event_, end);
-  return oldest_event_ < end ? std::optional(log_.get_event(oldest_event_).tick) : std::nullopt;
+  return oldest_event_ < end ? std::optional(oldest_event_) : std::nullopt;
+}
+
+std::optional<Tick> EventSender::find_oldest_tick(EventSequence end) {
+  const std::optional<EventSequence> sequence = find_oldest_sequence(end);
+  if (!sequence) {
+    return std::nullopt;
+  }
+  return lacks_dropped_event() ? 0 : log_.get_event(*sequence).tick;
 }
 
 std::pair<EventSequence, bool> EventSender::write_events(EventRange range, std::size_t max_size,

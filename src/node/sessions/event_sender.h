@@ -55,6 +55,8 @@ class EventSender {
   // Returns the tick of the oldest unacknowledged event of this client's audience, if there is one.
   // It is 0 if the log has dropped that event, and nothing is sent then.
   std::optional<Tick> find_oldest_tick(EventSequence end);
+  // Returns the sequence of that event, or a lower bound if the log has dropped it.
+  std::optional<EventSequence> find_oldest_sequence(EventSequence end);
 
   // Replaces `output` with the tail. Leaves it empty if `mode` selects no event, or if the events
   // take more than `max_size` bytes, which makes them a backlog.

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "common/rate_limiter.h"
+#include "node/sessions/connect_limiter.h"
 #include "node/sessions/cookie_signer.h"
 #include "node/sessions/referral_service.h"
 #include "transport/input_block.h"
@@ -60,10 +60,7 @@ struct GatewayState {
 
   ReferralService referrals;
   CookieSigner cookie_signer;
-  // A connect request costs about 10 us. The first limit, by a hash of the address, keeps one
-  // sender from using up the second.
-  std::array<RateLimiter<50, 16>, kHashTableSize> address_limiters;
-  RateLimiter<5000, 256> connect_limiter;
+  ConnectLimiter connect_limiter;
   // Requests are repeated before the answer arrives, and each repeat must get the same answer.
   std::array<Refusal, kHashTableSize> refusals;
 };

@@ -22,6 +22,7 @@ struct JoinRequest {
   bool is_search = false;
   Aead handshake_cipher;
   IpAddress local_ip{};  // The destination address of the client's datagram.
+  bool is_cancellation = false;
 };
 
 }  // namespace tickwire

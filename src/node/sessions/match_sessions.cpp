@@ -214,7 +214,11 @@ bool MatchSessions::is_missing_clients(TimePoint now) const {
 }
 
 EventSequence MatchSessions::find_acknowledged_end() const {
-  return implementation_->table.find_acknowledged_end();
+  return implementation_->table.find_acknowledged_end(TimePoint::min());
+}
+
+EventSequence MatchSessions::find_live_acknowledged_end(TimePoint now) const {
+  return implementation_->table.find_acknowledged_end(now - kMaxKeepAliveSilence);
 }
 
 std::size_t MatchSessions::get_session_count() const {

@@ -82,8 +82,11 @@ class MatchSessions {
   // no client for longer than their keep-alive interval.
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;
-  // Returns a sequence number before which every client has acknowledged all events.
+  // Returns a sequence number before which every client has acknowledged the events of its
+  // audience.
   [[nodiscard]] EventSequence find_acknowledged_end() const;
+  // The same, without the clients that have been silent for longer than their keep-alive interval.
+  [[nodiscard]] EventSequence find_live_acknowledged_end(TimePoint now) const;
 
  private:
   class Implementation;

@@ -126,9 +126,7 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
   }
   std::vector<InputEntry>& entries = context_.gateway.scratch.inputs;
   const bool takes_inputs = context_.is_primary() && !ending_ && !message->input_block.empty();
-  if (takes_inputs &&
-      !read_input_block(context_.gateway.game.schema->get_input_fields(),
-                        inputs_.get_next_sequence(), message->input_block, entries)) {
+  if (takes_inputs && !read_inputs(message->input_block, entries)) {
     return DatagramFault::kMalformed;
   }
 
@@ -151,11 +149,15 @@ DatagramFault Session::handle_datagram(const Address& source, std::span<std::byt
 
 // A standby can be behind its clients, so only a primary knows what they cannot have received.
 bool Session::is_consistent_with_match(const ClientMessage& message) const {
-  if (!message.input_block.empty() && context_.seats.is_spectator(player_)) {
-    return false;
-  }
   return !context_.is_primary() || (message.next_event <= context_.event_log.get_next_sequence() &&
                                     message.baseline_tick <= context_.match.get_tick());
+}
+
+bool Session::read_inputs(ByteSpan input_block, std::vector<InputEntry>& entries) const {
+  const auto is_command = [](const InputEntry& entry) { return entry.command.has_value(); };
+  return read_input_block(context_.gateway.game.schema->get_input_fields(),
+                          inputs_.get_next_sequence(), input_block, entries) &&
+         (!context_.seats.is_spectator(player_) || std::ranges::all_of(entries, is_command));
 }
 
 void Session::check_input_gap(ByteSpan input_block, TimePoint now) {
@@ -385,6 +387,12 @@ EventSequence Session::get_event_end() const {
                  : context_.saved_event_end;
 }
 
+EventSequence Session::find_needed_event() {
+  const EventSequence next_event = context_.event_log.get_next_sequence();
+  const EventSequence end = ending_ ? ending_->event_end : next_event;
+  return events_.find_oldest_sequence(end).value_or(next_event);
+}
+
 bool Session::has_overdue_event() {
   return is_progress_current_ && events_.find_oldest_tick(context_.overdue_event_end);
 }
@@ -411,8 +419,10 @@ ByteSpan Session::write_event_tail(const EventPlan& plan, ByteSpan snapshot) {
   return tail;
 }
 
-std::size_t Session::send_events(ByteSpan event_block, TimePoint now) {
+std::size_t Session::send_events(ByteSpan event_block, TimePoint now,
+                                 std::optional<LinkStatus> link_status) {
   ServerMessage message = make_message();
+  message.link_status = link_status;
   message.event_block = event_block;
   return link_.send_message(message, now);
 }
@@ -512,8 +522,11 @@ void Session::send_ending_messages(TimePoint now) {
   }
   if (!events_.is_delivered(ending_->event_end)) {
     // Without a block, the message only makes the client report what it has received.
-    const EventPlan plan = SendPolicy::plan_final_events(get_link_state(now));
-    send_events(write_event_tail(plan), now);
+    const LinkState link = get_link_state(now);
+    const EventPlan plan = SendPolicy::plan_final_events(link);
+    const bool is_client_heard = now - receive_time_ < kLinkStatusInterval;
+    send_events(write_event_tail(plan), now,
+                is_client_heard ? std::optional(policy_.get_link_status(link)) : std::nullopt);
     send_event_blocks(plan, kEndingBlockInterval, now);
     link_.send_path_probe(/*is_search_allowed=*/false, now);
     return;

@@ -37,6 +37,7 @@ class Session {
                                 TimePoint receive_time, TimePoint now);
   // Takes the first or a repeated connect request of this session.
   void handle_join_request(JoinRequest request, TimePoint now);
+  void record_client_close() { has_client_closed_ = true; }
 
   // Call when the replica becomes the primary.
   void start_leading(TimePoint now);
@@ -84,6 +85,8 @@ class Session {
     return link_.get_path_mtu().get_size_index();
   }
   [[nodiscard]] EventSequence get_acknowledged_event() const { return events_.get_acknowledged(); }
+  // Returns a sequence number below which the client needs no event.
+  EventSequence find_needed_event();
   // True if the client lacks an event that has been sent for kMaxEventBacklogAge. False until the
   // client has reported to this primary: a newly seeded one knows only its first event.
   bool has_overdue_event();
@@ -104,6 +107,8 @@ class Session {
   };
 
   [[nodiscard]] bool is_consistent_with_match(const ClientMessage& message) const;
+  // Fills `entries` with the new entries of `input_block`. Returns false if it is malformed.
+  bool read_inputs(ByteSpan input_block, std::vector<InputEntry>& entries) const;
   void check_input_gap(ByteSpan input_block, TimePoint now);
   void handle_progress(const ClientMessage& message, TimePoint now);
   void answer_on_standby(const ClientMessage& message, TimePoint now);
@@ -119,7 +124,8 @@ class Session {
   // The tail is to share the datagrams of `snapshot`, unless that is empty.
   ByteSpan write_event_tail(const EventPlan& plan, ByteSpan snapshot = {});
   // Returns the bytes sent.
-  std::size_t send_events(ByteSpan event_block, TimePoint now);
+  std::size_t send_events(ByteSpan event_block, TimePoint now,
+                          std::optional<LinkStatus> link_status = std::nullopt);
   // Sends what the budget allows until the next call, which is due after `interval`. If `plan`
   // repeats events, the budget that the backlog leaves goes to the blocks in flight.
   void send_event_blocks(const EventPlan& plan, Duration interval, TimePoint now);

@@ -11,8 +11,6 @@ using Kind = SeatChange::Kind;
 
 // A client that probes a standby sends to it more often than this.
 constexpr Duration kRecentTime = 300ms;
-// Any other client sends to it more often than this.
-constexpr Duration kMaxKeepAliveSilence = 3s;
 constexpr std::size_t kMaxEndedSessionCount = 2 * (kMaxPlayerCount + kMaxSpectatorCount);
 
 DisconnectReason get_end_reason(const Seat& seat) {
@@ -67,6 +65,10 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
     send_reply(request, find_end_reason(request.identity));
     return;
   }
+  if (request.is_cancellation) {
+    cancel_join(request.identity);
+    return;
+  }
   Session* const session = find_session(request.identity);
   if (!context_.is_primary()) {
     // The primary decides. A standby only says where the replicas are.
@@ -115,6 +117,18 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
   send_reply(request, refusal.reason);
 }
 
+void SessionTable::cancel_join(const SessionIdentity& identity) {
+  if (Session* const session = find_session(identity)) {
+    session->record_client_close();
+  }
+  const auto is_cancelled = [&](const auto& join) { return join.request.identity == identity; };
+  std::erase_if(pending_joins_, is_cancelled);
+  std::erase_if(waiting_joins_, is_cancelled);
+  // The cancellation may have overtaken the request.
+  context_.gateway.locate_refusal(identity) = {identity.nonce, identity.token_id,
+                                               DisconnectReason::kClosedByClient};
+}
+
 bool SessionTable::poll_leadership(TimePoint now) {
   if (leadership_check_time_ < now - kRecentTime) {
     leadership_check_time_ = now;
@@ -157,11 +171,13 @@ bool SessionTable::is_missing_clients(TimePoint now) const {
   return now - last_receive_time.value_or(now) > kMaxKeepAliveSilence;
 }
 
-EventSequence SessionTable::find_acknowledged_end() const {
+EventSequence SessionTable::find_acknowledged_end(TimePoint min_receive_time) const {
   EventSequence end = context_.event_log.get_next_sequence();
   for (const auto* const sessions : {&sessions_, &ended_sessions_}) {
     for (const std::unique_ptr<Session>& session : *sessions) {
-      end = session ? std::min(end, session->get_acknowledged_event()) : end;
+      if (session && session->get_receive_time() >= min_receive_time) {
+        end = std::min(end, session->find_needed_event());
+      }
     }
   }
   return end;
@@ -399,7 +415,7 @@ void SessionTable::create_sessions(TimePoint now) {
         sessions_[player]->assume_datagram_size_index(*small_size_index);
       }
       join_ticks_[player] = seat.session_tick;
-      // An earlier token of this player must not replace the new session after a takeover.
+      // An earlier token of this player no longer waits for a primary.
       std::erase_if(waiting_joins_, [&](const WaitingJoin& join) {
         return join.request.claims.player_id == seat.player_id;
       });
@@ -436,9 +452,11 @@ void SessionTable::start_leading(TimePoint now) {
       }
     }
   }
+  // The previous primary may have refused these clients. One that still waits repeats its request
+  // as soon as it gets a reply with a term.
   for (WaitingJoin& join : std::exchange(waiting_joins_, {})) {
     if (is_waiting(join, now)) {
-      handle_join_request(std::move(join.request), now);
+      send_reply(join.request, DisconnectReason::kNone);
     }
   }
 }

@@ -9,6 +9,9 @@
 
 namespace tickwire {
 
+// A client sends to each replica more often than this.
+inline constexpr Duration kMaxKeepAliveSilence = 3s;
+
 class SessionTable {
  public:
   // Registers with the gateway of `context`, which must outlive the table.
@@ -22,10 +25,11 @@ class SessionTable {
   void fill_frame(Frame& frame, TimePoint now);
   [[nodiscard]] double get_probing_share(TimePoint now) const;
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
-  [[nodiscard]] EventSequence find_acknowledged_end() const;
+  // Ignores the sessions whose last datagram arrived before `min_receive_time`.
+  [[nodiscard]] EventSequence find_acknowledged_end(TimePoint min_receive_time) const;
   // Call after every tick.
   void follow_seats(TimePoint now);
-  // Requires that the context is a primary's. Takes the joins that have waited for one.
+  // Requires that the context is a primary's. Notifies the clients that have waited for one.
   void start_leading(TimePoint now);
 
   // Refuses further joins with `reason`.
@@ -64,6 +68,7 @@ class SessionTable {
 
   // Returns whether a tick that ran after a recent call has been replicated.
   [[nodiscard]] bool poll_leadership(TimePoint now);
+  void cancel_join(const SessionIdentity& identity);
   void record_waiting_join(JoinRequest request, TimePoint now);
   [[nodiscard]] bool is_connected(std::size_t player) const;
   [[nodiscard]] bool is_waiting(const WaitingJoin& join, TimePoint now) const;
