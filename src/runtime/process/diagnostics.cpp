@@ -230,7 +230,8 @@ std::vector<Finding> diagnose_node(const NodeConfig& config) {
   if (!config.client_xdp_device.empty()) {
     findings.push_back(check_af_xdp(config));
   }
-  const std::filesystem::path directory = find_existing_ancestor(config.data_directory);
+  const std::filesystem::path directory =
+      find_existing_ancestor(get_journal_directory(config.data_directory));
   findings.insert(findings.end(), {check_cores(config.thread_count), check_sync_latency(directory),
                                    check_disk_space(directory, config.journal)});
   return findings;
