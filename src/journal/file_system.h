@@ -18,7 +18,7 @@ class WritableFile {
   // After an error, any part of `bytes` may have been written.
   virtual Status append(ByteSpan bytes) = 0;
   // fdatasync. After an error, nothing since the last successful sync may be assumed durable, even
-  // if a later sync succeeds.
+  // if a later sync succeeds. kDataLoss means that bytes of earlier syncs are gone too.
   virtual Status sync() = 0;
 };
 
@@ -33,11 +33,12 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
-  // Returns the regular files, sorted by name.
+  // Returns the regular files, sorted by name. One whose attributes cannot be read has the size 0.
   [[nodiscard]] virtual Result<std::vector<FileInfo>> list_files() const = 0;
   // Replaces `output` with up to `size` bytes from `offset`; fewer only at the end of the file.
   virtual Status read_file(const std::string& name, std::uint64_t offset, std::size_t size,
                            Bytes& output) const = 0;
+  // Returns kResourceExhausted if there is no room for new files, whatever their size.
   [[nodiscard]] virtual Result<std::uint64_t> get_free_bytes() const = 0;
   // Returns the path of `name`, for messages.
   [[nodiscard]] virtual std::string get_path(const std::string& name) const = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "common/error.h"
 
@@ -24,7 +25,8 @@ class JournalScanner {
     for (const SegmentFile& segment : segments) {
       if (const auto& header = headers.emplace_back(read_segment_header(files_, segment.index));
           header.is_ok()) {
-        synced_sizes[header->previous_index] = header->previous_synced_size;
+        std::uint64_t& synced_size = synced_sizes[header->previous_index];
+        synced_size = std::max(synced_size, header->previous_synced_size);
       }
     }
     for (std::size_t index = 0; index < segments.size(); ++index) {
@@ -73,8 +75,7 @@ class JournalScanner {
                                       std::uint64_t synced_size) {
     std::vector<std::uint64_t> suspected_offsets;
     for (int read_count = 1;; ++read_count) {
-      TICKWIRE_RETURN_IF_ERROR(files_.read_file(make_segment_name(segment.index), 0,
-                                                std::max(segment.size, synced_size), bytes_));
+      TICKWIRE_RETURN_IF_ERROR(read_segment_bytes(files_, segment.index, bytes_));
       if (!header.is_ok()) {
         // No record is written before the header is synced.
         const bool has_records =
@@ -113,18 +114,31 @@ class JournalScanner {
     if (entry == log_indices_.end()) {
       return true;
     }
+    if (const auto* const close = std::get_if<ReplicaCloseRecord>(&record->body)) {
+      index_close(record->replica_id, *close);
+      return true;
+    }
+    if (truncated_log_indices_.contains(entry->second)) {
+      return true;
+    }
     ReplicaLog& log = index_.logs[entry->second];
     if (const auto* const frame = std::get_if<FrameRecord>(&record->body)) {
       return index_frame(log, frame->frame);
     }
     if (history != nullptr) {
       index_history(*history, histories_[entry->second]);
-    } else if (const auto* const saved = std::get_if<SavedTickRecord>(&record->body)) {
-      log.saved_tick = std::max(log.saved_tick, saved->saved_tick);
     } else {
-      log.close = std::get<ReplicaCloseRecord>(record->body);
+      log.saved_tick = std::max(log.saved_tick, std::get<SavedTickRecord>(record->body).saved_tick);
     }
     return true;
+  }
+
+  // Also closes an earlier log of the replica whose superseding records are damaged.
+  void index_close(ReplicaId replica_id, const ReplicaCloseRecord& close) {
+    index_.logs[log_indices_.at(replica_id)].close = close;
+    for (const std::size_t log_index : unsuperseded_log_indices_[replica_id]) {
+      index_.logs[log_index].close = close;
+    }
   }
 
   void index_history(const EventHistoryRecord& record, History& history) const {
@@ -144,10 +158,13 @@ class JournalScanner {
       return true;
     }
     const auto entry = log_indices_.find(replica_id);
-    if (entry == log_indices_.end() || index_.logs[entry->second].seed != seed) {
+    if (entry == log_indices_.end() || index_.logs[entry->second].seed != seed ||
+        truncated_log_indices_.contains(entry->second)) {
       histories_.push_back(std::exchange(next_histories_[replica_id], {}));
       if (entry != log_indices_.end() && histories_.back().end == checkpoint->first_event) {
         index_.logs[entry->second].close = {CloseKind::kDiscarded, "superseded by a checkpoint"};
+      } else if (entry != log_indices_.end()) {
+        unsuperseded_log_indices_[replica_id].push_back(entry->second);
       }
       log_indices_[replica_id] = index_.logs.size();
       index_.logs.push_back({.files = &files_,
@@ -187,7 +204,7 @@ class JournalScanner {
                         fmt::format("frame {} of match \"{}\" does not follow tick {}; the rest of "
                                     "this replica's log is ignored",
                                     header->tick, log.seed.spec.match_id, log.last_tick));
-      log_indices_.erase(log.replica_id);
+      truncated_log_indices_.insert(log_indices_.at(log.replica_id));
     }
     return true;
   }
@@ -204,8 +221,9 @@ class JournalScanner {
   }
 
   void report_read_error(const Status& status) {
-    // A running node may have deleted the segment since it was listed.
-    if (status.get_code() != StatusCode::kNotFound) {
+    if (status.get_code() == StatusCode::kNotFound) {
+      index_.has_deleted_segment = true;
+    } else {
       index_.corruptions.push_back(status.get_message());
       index_.has_read_error |= status.get_code() != StatusCode::kDataLoss;
     }
@@ -215,6 +233,8 @@ class JournalScanner {
   const ScanOptions& options_;
   JournalIndex index_;
   std::map<ReplicaId, std::size_t> log_indices_;
+  std::set<std::size_t> truncated_log_indices_;  // Of logs that end at a missing frame.
+  std::map<ReplicaId, std::vector<std::size_t>> unsuperseded_log_indices_;
   std::vector<History> histories_;  // By log.
   std::map<ReplicaId, History> next_histories_;
   SegmentIndex segment_index_ = 0;

@@ -83,8 +83,9 @@ struct JournalIndex {
   std::vector<ReplicaLog> logs;  // In the order of their starts.
   // Each names a file and an offset. The logs end before their first affected frame.
   std::vector<std::string> corruptions;
-  bool has_read_error = false;   // The scan is incomplete, and another may find more.
-  std::uint64_t torn_bytes = 0;  // Of writes that were never synced; they are ignored.
+  bool has_read_error = false;       // The scan is incomplete, and another may find more.
+  bool has_deleted_segment = false;  // One was deleted during the scan, so logs may have gaps.
+  std::uint64_t torn_bytes = 0;      // Of writes that were never synced; they are ignored.
 };
 
 // Reads and verifies every segment. A failed read counts as a corruption. `files` must

@@ -12,6 +12,13 @@ namespace {
 // Offsets in a record header have 32 bits.
 constexpr std::uint64_t kMaxSegmentBytes = std::uint64_t{1} << 30;
 
+// Returns how much of a segment its own records show to be synced, or 0 if it cannot be read.
+std::uint64_t read_synced_size(const FileSystem& files, SegmentIndex index, std::uint64_t salt) {
+  Bytes bytes;
+  return read_segment_bytes(files, index, bytes).is_ok() ? parse_segment(bytes, salt, 0).synced_size
+                                                         : 0;
+}
+
 }  // namespace
 
 JournalWriter::JournalWriter(FileSystem& files, JournalOptions options, std::uint64_t salt)
@@ -43,6 +50,9 @@ void JournalWriter::adopt_segments(const std::vector<SegmentFile>& segments) {
   for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
     if (const auto header = read_segment_header(files_, segment->index); header.is_ok()) {
       recovery_range_.first = header->oldest_open_index;
+      // The first header of this run states these, so that a reader notices a later truncation.
+      file_index_ = segment->index;
+      synced_size_ = read_synced_size(files_, segment->index, header->salt);
       break;
     }
   }
@@ -64,13 +74,30 @@ void JournalWriter::append(ByteSpan record) {
 
 Status JournalWriter::commit() {
   Status status = write_buffered_records();
+  if (status.get_code() == StatusCode::kDataLoss) {
+    report_data_loss(file_index_, status);
+  }
   if (!status.is_ok()) {
     abandon_segment();
   }
   const Status space = delete_expired_segments();
-  health_ = status.is_ok() ? space : status;
-  needs_trim_ = status.is_ok() && is_free_space_low();
+  if (!status.is_ok()) {
+    health_ = status;
+  } else {
+    health_ = has_damaged_log() ? data_loss_ : space;
+  }
+  needs_trim_ = status.is_ok() && (has_damaged_log() || is_free_space_low());
   return status;
+}
+
+void JournalWriter::report_data_loss(SegmentIndex index, const Status& cause) {
+  if (index > lost_index_) {
+    lost_index_ = index;
+    data_loss_ = make_error(StatusCode::kDataLoss,
+                            "{}; the node saves no events until its replicas have moved or "
+                            "written their logs again",
+                            cause.get_message());
+  }
 }
 
 std::uint64_t JournalWriter::get_disk_bytes() const {
@@ -178,11 +205,30 @@ void JournalWriter::track_replica(ByteSpan record) {
 }
 
 SegmentIndex JournalWriter::find_oldest_open_index() const {
+  const SegmentIndex index = find_oldest_running_index();
+  return open_replica_indices_.contains(kEarlierRunsId) ? std::min(index, recovery_range_.first)
+                                                        : index;
+}
+
+SegmentIndex JournalWriter::find_oldest_running_index() const {
   SegmentIndex oldest_index = ~SegmentIndex{0};
   for (const auto& [replica_id, index] : open_replica_indices_) {
-    oldest_index = std::min(oldest_index, index);
+    if (replica_id != kEarlierRunsId) {
+      oldest_index = std::min(oldest_index, index);
+    }
   }
   return oldest_index;
+}
+
+// A recovery that cannot finish keeps its own segments, but not those of this run. No log spans
+// two runs, so the deletions leave no gap in one.
+std::deque<SegmentFile>::const_iterator JournalWriter::find_deletion_candidate() const {
+  auto segment = segments_.begin();
+  if (open_replica_indices_.contains(kEarlierRunsId) && segment != segments_.end() &&
+      segment->index >= recovery_range_.first) {
+    segment = std::ranges::upper_bound(segments_, recovery_range_.last, {}, &SegmentFile::index);
+  }
+  return segments_.end() - segment <= 1 ? segments_.end() : segment;
 }
 
 Status JournalWriter::check_free_space() const {
@@ -198,7 +244,8 @@ Status JournalWriter::check_free_space() const {
 
 // Uses twice `min_free_bytes`, so that trimming can finish before the journal becomes unhealthy.
 bool JournalWriter::is_free_space_low() const {
-  if (segments_.size() <= 1 || segments_.front().index < find_oldest_open_index()) {
+  if (const auto segment = find_deletion_candidate();
+      segment == segments_.end() || segment->index < find_oldest_running_index()) {
     return false;
   }
   const Result<std::uint64_t> free_bytes = files_.get_free_bytes();
@@ -212,16 +259,17 @@ Status JournalWriter::delete_expired_segments() {
     const bool needs_space = space.is_ok() ? get_disk_bytes() > options_.quota_bytes
                                            : space.get_code() == StatusCode::kResourceExhausted;
     // Deleting in order keeps each remaining replica's log free of gaps.
-    if (!needs_space || segments_.size() <= 1 ||
-        segments_.front().index >= find_oldest_open_index()) {
+    const auto segment = find_deletion_candidate();
+    if (!needs_space || segment == segments_.end() ||
+        segment->index >= find_oldest_running_index()) {
       return space;
     }
-    Status status = files_.remove_file(make_segment_name(segments_.front().index));
+    Status status = files_.remove_file(make_segment_name(segment->index));
     if (!status.is_ok() && status.get_code() != StatusCode::kNotFound) {
       return status;
     }
     TICKWIRE_RETURN_IF_ERROR(files_.sync_directory());
-    segments_.pop_front();
+    segments_.erase(segment);
   }
 }
 

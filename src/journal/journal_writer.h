@@ -38,15 +38,21 @@ class JournalWriter {
   Status commit();
   // Makes the next commit start a new segment.
   void close_segment() { file_.reset(); }
+  // Records that synced records of segment `index` are gone. `cause` names the file.
+  void report_data_loss(SegmentIndex index, const Status& cause);
+  // True while the log of a running replica may have a gap after `report_data_loss`. Its later
+  // records are useless then, and must not count as durable. The gap is gone when the replica has
+  // been closed, or has a new start record.
+  [[nodiscard]] bool has_damaged_log() const { return find_oldest_running_index() <= lost_index_; }
 
   // The first so many appended records are durable.
   [[nodiscard]] std::uint64_t get_durable_record_count() const { return durable_record_count_; }
   [[nodiscard]] std::size_t get_buffered_bytes() const { return buffer_.size(); }
-  // An error after a failed commit, and while the disk is short of space.
+  // An error after a failed commit, while the disk is short of space, and while a log is damaged.
   [[nodiscard]] const Status& get_health() const { return health_; }
   [[nodiscard]] bool is_healthy() const { return health_.is_ok(); }
   // True while disk space is low and an open replica prevents the deletion of the oldest segment. A
-  // new start record of that replica releases the segment.
+  // new start record of that replica releases the segment. Also true while a log is damaged.
   [[nodiscard]] bool needs_trim() const { return needs_trim_; }
   // The segments in which earlier runs may have left replicas open. See kEarlierRunsId.
   [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }
@@ -68,6 +74,11 @@ class JournalWriter {
   Status write_marker();
   void abandon_segment();
   void track_replica(ByteSpan record);
+  // Like find_oldest_open_index, but without the replicas of earlier runs.
+  [[nodiscard]] SegmentIndex find_oldest_running_index() const;
+  // Returns the oldest segment that the recovery of earlier runs does not need, or the end if that
+  // is the last segment.
+  [[nodiscard]] std::deque<SegmentFile>::const_iterator find_deletion_candidate() const;
   [[nodiscard]] Status check_free_space() const;
   [[nodiscard]] bool is_free_space_low() const;
   // Returns an error if the disk is still short of space, or a deletion failed.
@@ -83,7 +94,7 @@ class JournalWriter {
   std::map<ReplicaId, SegmentIndex>
       history_indices_;  // Where the history of its next start begins.
 
-  // The last segment that this run has written to. `file_` is null after an error.
+  // The last segment that the node has written to. `file_` is null after an error.
   std::unique_ptr<WritableFile> file_;
   SegmentIndex file_index_ = 0;
   std::uint64_t file_salt_ = 0;
@@ -96,6 +107,8 @@ class JournalWriter {
   std::vector<std::size_t> record_sizes_;
   std::uint64_t durable_record_count_ = 0;
   Status health_;
+  SegmentIndex lost_index_ = 0;  // The last segment that has lost records.
+  Status data_loss_;
   bool needs_trim_ = false;
 };
 

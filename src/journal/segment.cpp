@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <limits>
 
 #include "common/byte_stream.h"
 #include "common/error.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr std::string_view kMagic = "TWJL";
 constexpr std::string_view kNamePrefix = "journal-";
+// The smallest unit that a disk writes atomically.
+constexpr std::uint64_t kSectorBytes = 512;
 
 struct RecordHeader {
   std::uint32_t payload_size = 0;
@@ -40,6 +43,28 @@ std::optional<RecordHeader> parse_record_header(ByteSpan bytes, std::uint64_t sa
     return std::nullopt;
   }
   return header;
+}
+
+// Returns whether an interrupted write explains the invalid record at `offset`. Such a write leaves
+// each sector either complete, or with the zeros that it had, or past the end of the file.
+bool may_be_torn(ByteSpan bytes, std::uint64_t salt, std::uint64_t offset) {
+  if (offset + kRecordHeaderBytes > bytes.size()) {
+    return true;
+  }
+  const std::optional<RecordHeader> header = parse_record_header(bytes, salt, offset);
+  const std::uint64_t end = offset + kRecordHeaderBytes + (header ? header->payload_size : 0);
+  if (end > bytes.size()) {
+    return true;
+  }
+  while (offset < end) {
+    const std::uint64_t size =
+        std::min(kSectorBytes - offset % kSectorBytes, bytes.size() - offset);
+    if (find_written_size(bytes.subspan(offset, size)) == 0) {
+      return true;
+    }
+    offset += size;
+  }
+  return false;
 }
 
 }  // namespace
@@ -110,6 +135,11 @@ void seal_record(std::span<std::byte> record, std::uint64_t salt, std::uint64_t 
   std::memcpy(&record[sizeof header], &checksum, sizeof checksum);
 }
 
+Status read_segment_bytes(const FileSystem& files, SegmentIndex index, Bytes& output) {
+  return files.read_file(make_segment_name(index), 0, std::numeric_limits<std::uint32_t>::max(),
+                         output);
+}
+
 std::size_t find_written_size(ByteSpan bytes) {
   constexpr std::array<std::byte, 256> kZeros{};
   std::size_t size = bytes.size();
@@ -151,7 +181,10 @@ SegmentContent parse_segment(ByteSpan bytes, std::uint64_t salt, std::uint64_t s
 
   // The sectors of an unsynced write reach the disk in any order, so valid records can follow the
   // first invalid byte of a torn tail. They are cut with it.
-  const auto tail = std::ranges::lower_bound(invalid_offsets, synced_size);
+  const auto tail = std::ranges::find_if(invalid_offsets, [&](std::uint64_t offset) {
+    return offset >= synced_size && may_be_torn(bytes, salt, offset);
+  });
+  content.synced_size = synced_size;
   content.corrupt_offsets.assign(invalid_offsets.begin(), tail);
   if (tail != invalid_offsets.end() && *tail < written_size) {
     content.torn_bytes = written_size - *tail;

@@ -37,7 +37,7 @@ Result<std::vector<SegmentFile>> list_segments(const FileSystem& files);
 struct SegmentHeader {
   // Random. It enters each record's checksum, so that no payload can imitate a record.
   std::uint64_t salt = 0;
-  // The last segment that the same run wrote to, or 0, and how much of it was synced.
+  // The last segment that the node wrote to, or 0, and how much of it is known to be synced.
   SegmentIndex previous_index = 0;
   std::uint64_t previous_synced_size = 0;
   // No replica that was open at the time has a record in an earlier segment.
@@ -60,10 +60,14 @@ struct SegmentRecord {
 
 struct SegmentContent {
   std::vector<SegmentRecord> records;  // Those with valid checksums, before the torn tail.
-  // Where invalid or missing bytes start in the part that is known to have been synced.
+  // Where invalid or missing bytes start that an interrupted write cannot explain.
   std::vector<std::uint64_t> corrupt_offsets;
+  std::uint64_t synced_size = 0;  // The highest that a record or the caller states.
   std::uint64_t torn_bytes = 0;
 };
+
+// Replaces `output` with the whole segment.
+Status read_segment_bytes(const FileSystem& files, SegmentIndex index, Bytes& output);
 
 // Returns the size without trailing zeros. A file system may pad or preallocate a segment.
 [[nodiscard]] std::size_t find_written_size(ByteSpan bytes);

@@ -1,5 +1,7 @@
 #include "runtime/disk/journal_thread.h"
 
+#include <fstream>
+
 #include "journal/record.h"
 #include "local_cluster/fault_file.h"
 #include "runtime/disk/disk_file_system.h"
@@ -150,6 +152,36 @@ TEST_F(JournalThreadTest, NothingIsDurableAfterASegmentWasTruncated) {
   ASSERT_TRUE(wait_until([&] { return failure_count >= 3; }));
   EXPECT_FALSE(get_progress(0).is_healthy);
   EXPECT_EQ(get_progress(0).durable_record_count, 3);
+}
+
+TEST_F(JournalThreadTest, NothingIsDurableAfterAnOlderCopyOverwroteTheSegment) {
+  commit_record({7, ReplicaStartRecord{.checkpoint = to_byte_span("first")}});
+  const std::string backup = read_segment(1);
+  commit_record({7, FrameRecord{Bytes(20000, std::byte{1})}});
+  ASSERT_EQ(read_segment(1).size(), backup.size());
+  // Without a truncation, the file never has another size.
+  std::fstream(files.get_path(make_segment_name(1))) << backup;
+  append_record(0, true);
+
+  ASSERT_TRUE(wait_until([&] { return !get_progress(0).is_healthy; }));
+  EXPECT_EQ(get_progress(0).durable_record_count, 2);
+}
+
+TEST_F(JournalThreadTest, RecordsAreDurableAgainOnceEveryDamagedLogIsRewrittenOrClosed) {
+  commit_record({8, ReplicaStartRecord{.checkpoint = to_byte_span("other")}});
+  write_two_segments();
+  std::filesystem::resize_file(files.get_path(make_segment_name(1)), 0);
+  ASSERT_TRUE(wait_until([&] { return !get_progress(0).is_healthy; }));
+  ASSERT_TRUE(wait_until([&] { return get_progress(0).needs_trim; }));
+
+  journal->get_queue(0).append_record(serialize(JournalRecord{8, ReplicaCloseRecord{}}), true);
+  journal->get_queue(0).start_commit();
+  ASSERT_TRUE(wait_until([&] { return get_progress(0).withheld_record_count == 1; }));
+  EXPECT_EQ(get_progress(0).durable_record_count, 4);
+
+  commit_record({7, ReplicaStartRecord{.checkpoint = to_byte_span("again")}});
+  EXPECT_EQ(get_progress(0).durable_record_count, 6);
+  EXPECT_TRUE(get_progress(0).is_healthy);
 }
 
 }  // namespace

@@ -10,6 +10,8 @@ constexpr double kMaxMeanCopiedBytesPerSecond = 2e6;
 constexpr Duration kCheckpointSpacing = 20ms;
 constexpr std::size_t kBatchBytes = 65536;
 constexpr Duration kBatchInterval = 4ms;
+// Bounds the events in a checkpoint. It is several times StandbyBatch::kMaxDelay.
+constexpr Duration kMaxCheckpointWait = 500ms;
 
 }  // namespace
 
@@ -24,12 +26,19 @@ void LogTrimmer::poll(Tick saved_tick) {
   if (!attempt_ && context_.journal_progress.needs_trim) {
     attempt_ = std::make_shared<Attempt>();
   }
+  const JournalProgress& progress = context_.journal_progress;
   if (!attempt_ || attempt_->is_reading ||
-      attempt_->record_number > context_.journal_progress.durable_record_count) {
+      attempt_->record_number > progress.durable_record_count + progress.withheld_record_count) {
     return;
   }
-  if (const EventSequence end = runner_.get_events().find_tail_start(saved_tick);
-      attempt_->history_end < end) {
+  // A standby reaches the journal's last tick only with a batch of frames that also moves the tail.
+  // So the checkpoint may start at an earlier tail, if its events are still in memory.
+  const EventSequence end = runner_.get_events().find_tail_start(saved_tick);
+  attempt_->checkpoint_deadline = std::min(attempt_->checkpoint_deadline, now + kMaxCheckpointWait);
+  const bool may_keep_history =
+      attempt_->has_reached_tail && now < attempt_->checkpoint_deadline &&
+      attempt_->history_end >= runner_.get_match().get_event_log().get_first_sequence();
+  if (attempt_->history_end < end && !may_keep_history) {
     copy_history(end);
   } else if (runner_.get_tick() == runner_.get_journal().get_last_tick() &&
              now >= context_.next_trim_time) {
@@ -42,7 +51,7 @@ void LogTrimmer::copy_history(EventSequence end) {
   next_step_time_ = context_.get_now() + kBatchInterval;
   runner_.get_events().read_events(
       attempt_->history_end, end, kBatchBytes,
-      [this, attempt = std::weak_ptr(attempt_)](const Result<EventLog>& batch) {
+      [this, end, attempt = std::weak_ptr(attempt_)](const Result<EventLog>& batch) {
         if (attempt.expired()) {
           return;
         }
@@ -53,6 +62,7 @@ void LogTrimmer::copy_history(EventSequence end) {
         }
         *attempt_ = {
             .history_end = batch->get_next_sequence(),
+            .has_reached_tail = batch->get_next_sequence() == end,
             .record_number = runner_.get_journal().append_copied_history(
                 batch->get_first_sequence(), batch->get_next_sequence(), batch->save_all())};
       });

@@ -11,14 +11,16 @@ class LogTrimmer {
   // Both references must outlive the trimmer.
   LogTrimmer(WorkerContext& context, MatchRunner& runner);
 
-  // Runs the next step if the journal is low on space. Call it at least once per tick.
+  // Runs the next step if the journal is low on space or damaged. Call it at least once per tick.
   void poll(Tick saved_tick);
 
  private:
   struct Attempt {
     EventSequence history_end = 1;
     bool is_reading = false;
+    bool has_reached_tail = false;    // The last batch ended where the tail started at that time.
     std::uint64_t record_number = 0;  // Of the last history record.
+    TimePoint checkpoint_deadline = kNever;
   };
 
   void copy_history(EventSequence end);

@@ -35,6 +35,8 @@ struct JournalProgress {
   // False while writes fail or the disk is short of space. Failed writes are retried, in order.
   bool is_healthy = true;
   bool needs_trim = false;  // JournalWriter::needs_trim.
+  // The further records that are fsynced, but may follow a gap. See JournalWriter::has_damaged_log.
+  std::uint64_t withheld_record_count = 0;
 
   bool operator==(const JournalProgress&) const = default;
 };

@@ -42,14 +42,45 @@ Status DirectLogFile::sync() {
   }
   const std::size_t used_count = blocks_.size();
   Status status = synced_size_ == 0 ? write_first_batch() : write_padded_batch();
+  status = status.is_ok() ? verify_sentinel_block() : status;
   has_failed_ = !status.is_ok();
   if (status.is_ok()) {
     synced_size_ = size_;
+    update_sentinel_block(used_count - 1);
     buffer_offset_ += (used_count - 1) * kBlockBytes;
     blocks_.front() = blocks_[used_count - 1];
     blocks_.resize(1);
   }
   return status;
+}
+
+// If another process has truncated the file or overwritten it with an older copy, a write extends
+// it again, so its size shows nothing. The bytes just before that write are then missing.
+Status DirectLogFile::verify_sentinel_block() const {
+  if (!sentinel_offset_) {
+    return {};
+  }
+  Block block;
+  const ssize_t size =
+      pread(file_.get(), block.bytes.data(), kBlockBytes, static_cast<off_t>(*sentinel_offset_));
+  if (size < 0) {
+    return {StatusCode::kDataLoss, make_system_error("cannot read back " + path_).get_message()};
+  }
+  return block.bytes == sentinel_block_.bytes
+             ? Status()
+             : make_error(StatusCode::kDataLoss,
+                          "{}, offset {}: synced data was truncated or overwritten", path_,
+                          *sentinel_offset_);
+}
+
+void DirectLogFile::update_sentinel_block(std::size_t complete_block_count) {
+  for (std::size_t index = complete_block_count; index-- > 0;) {
+    if (blocks_[index].bytes != Block().bytes) {
+      sentinel_block_ = blocks_[index];
+      sentinel_offset_ = buffer_offset_ + index * kBlockBytes;
+      return;
+    }
+  }
 }
 
 Status DirectLogFile::write_first_batch() {

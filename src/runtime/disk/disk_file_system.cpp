@@ -13,6 +13,9 @@
 namespace tickwire {
 namespace {
 
+// A node needs a few for each match that ends.
+constexpr std::uint64_t kMinFreeInodeCount = 32;
+
 class BufferedFile final : public WritableFile {
  public:
   BufferedFile(FileDescriptor file, std::string path)
@@ -37,7 +40,9 @@ Result<std::vector<FileInfo>> DiskFileSystem::list_files() const {
   for (std::filesystem::directory_iterator entry(directory_, error);
        !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
     struct stat attributes{};
-    if (stat(entry->path().c_str(), &attributes) == 0 && S_ISREG(attributes.st_mode)) {
+    // A file that cannot be examined is listed, so that its reader reports the error.
+    if (stat(entry->path().c_str(), &attributes) == 0 ? S_ISREG(attributes.st_mode)
+                                                      : errno != ENOENT) {
       files.push_back({entry->path().filename(), static_cast<std::uint64_t>(attributes.st_size)});
     }
   }
@@ -52,7 +57,10 @@ Result<std::vector<FileInfo>> DiskFileSystem::list_files() const {
 Status DiskFileSystem::read_file(const std::string& name, std::uint64_t offset, std::size_t size,
                                  Bytes& output) const {
   const std::string path = get_path(name);
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto retained = retained_files_.find(name);
+  const FileDescriptor file(retained == retained_files_.end()
+                                ? open(path.c_str(), O_RDONLY | O_CLOEXEC)
+                                : fcntl(retained->second.get(), F_DUPFD_CLOEXEC, 0));
   struct stat attributes{};
   if (!file.is_open() || fstat(file.get(), &attributes) != 0) {
     return make_system_error("cannot open " + path);
@@ -73,10 +81,25 @@ Status DiskFileSystem::read_file(const std::string& name, std::uint64_t offset, 
   return {};
 }
 
+Status DiskFileSystem::retain_file(const std::string& name) {
+  FileDescriptor file(open(get_path(name).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) {
+    return make_system_error("cannot open " + get_path(name));
+  }
+  retained_files_[name] = std::move(file);
+  return {};
+}
+
 Result<std::uint64_t> DiskFileSystem::get_free_bytes() const {
   struct statvfs attributes{};
   if (statvfs(directory_.c_str(), &attributes) != 0) {
     return make_system_error("cannot read the free space of " + directory_.string());
+  }
+  // A file system without a fixed number of inodes reports 0 for both.
+  if (attributes.f_files > 0 && attributes.f_favail < kMinFreeInodeCount) {
+    return make_error(StatusCode::kResourceExhausted,
+                      "the file system of {} has {} free inodes, fewer than {}",
+                      directory_.string(), attributes.f_favail, kMinFreeInodeCount);
   }
   return std::uint64_t{attributes.f_bavail} * attributes.f_frsize;
 }
@@ -89,7 +112,7 @@ Result<std::unique_ptr<WritableFile>> DiskFileSystem::open_new_file(const std::s
   const std::string path = get_path(name);
   const auto create = [&]() -> Result<std::unique_ptr<WritableFile>> {
     FileDescriptor descriptor(
-        open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC | flags, 0640));
+        open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC | flags, 0640));
     if (!descriptor.is_open()) {
       return make_system_error("cannot create " + path);
     }

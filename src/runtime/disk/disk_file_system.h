@@ -1,9 +1,11 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "journal/file_system.h"
 #include "runtime/process/fault_injector.h"
+#include "runtime/system/system.h"
 
 namespace tickwire {
 
@@ -25,12 +27,17 @@ class DiskFileSystem final : public FileSystem {
   Status remove_file(const std::string& name) override;
   Status sync_directory() override;
 
+  // Keeps the file open, so that `read_file` still reads it after another process has deleted it.
+  Status retain_file(const std::string& name);
+  void release_files() { retained_files_.clear(); }
+
  private:
   template <class File>
   Result<std::unique_ptr<WritableFile>> open_new_file(const std::string& name, int flags);
 
   std::filesystem::path directory_;
   const FaultInjector* faults_;
+  std::map<std::string, FileDescriptor> retained_files_;
 };
 
 }  // namespace tickwire

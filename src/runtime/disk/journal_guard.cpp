@@ -78,7 +78,7 @@ Status JournalGuard::lock_directories() {
   return {};
 }
 
-Status JournalGuard::hold_segments(const JournalWriter& writer) {
+Status JournalGuard::hold_segments(JournalWriter& writer) {
   const std::deque<SegmentFile>& files = writer.get_segments();
   const SegmentIndex first_index =
       files.empty() ? 0 : std::min(writer.find_oldest_open_index(), files.back().index);
@@ -90,23 +90,26 @@ Status JournalGuard::hold_segments(const JournalWriter& writer) {
   for (auto file = files.rbegin(); file != files.rend() && file->index >= first_index; ++file) {
     Segment& segment = segments_[file->index];
     segment.synced_size = file->size;
-    if (segment.file.is_open()) {
+    if (segment.file.is_open() || segment.is_lost) {
       continue;
     }
     segment.path = get_journal_path() / make_segment_name(file->index);
     segment.file = FileDescriptor(::open(segment.path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!segment.file.is_open() && segment.synced_size > kSegmentHeaderBytes) {
-      return errno == ENOENT ? record_data_loss(segment)
-                             : make_system_error("cannot open " + segment.path.string());
+    if (segment.file.is_open() || segment.synced_size <= kSegmentHeaderBytes) {
+      continue;
     }
+    // The recovery reports a segment of an earlier run that cannot be read.
+    if (errno != ENOENT && file->index > writer.get_recovery_range().last) {
+      return make_system_error("cannot open " + segment.path.string());
+    }
+    record_data_loss(writer, file->index, segment);
   }
   return {};
 }
 
 Status JournalGuard::restore_segments(JournalWriter& writer, Scope scope) {
-  TICKWIRE_RETURN_IF_ERROR(data_loss_);
   const auto is_intact = [](const Segment& segment) {
-    return find_size_at_path(segment.file, segment.path) >= segment.synced_size;
+    return segment.is_lost || find_size_at_path(segment.file, segment.path) >= segment.synced_size;
   };
   if (scope == Scope::kLastSegment && !segments_.empty() && is_intact(segments_.rbegin()->second)) {
     return {};
@@ -117,7 +120,12 @@ Status JournalGuard::restore_segments(JournalWriter& writer, Scope scope) {
     if (is_intact(segment)) {
       continue;
     }
-    TICKWIRE_RETURN_IF_ERROR(restore_segment(segment));
+    if (const auto attributes = read_attributes(segment.file.get(), "");
+        attributes && attributes->stx_size >= segment.synced_size) {
+      TICKWIRE_RETURN_IF_ERROR(restore_segment(segment));
+    } else if (segment.synced_size > kSegmentHeaderBytes) {
+      record_data_loss(writer, index, segment);
+    }
     // Close only after the copy, because closing a truncated file extends it with zeros.
     if (index == segments_.rbegin()->first) {
       writer.close_segment();
@@ -127,10 +135,6 @@ Status JournalGuard::restore_segments(JournalWriter& writer, Scope scope) {
 }
 
 Status JournalGuard::restore_segment(Segment& segment) {
-  const auto attributes = read_attributes(segment.file.get(), "");
-  if (!attributes || attributes->stx_size < segment.synced_size) {
-    return segment.synced_size > kSegmentHeaderBytes ? record_data_loss(segment) : Status();
-  }
   const std::filesystem::path temporary_path = get_journal_path() / kTemporaryName;
   FileDescriptor copy(::open(temporary_path.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0640));
   if (!copy.is_open() || !copy_durably(segment.file, copy) ||
@@ -145,12 +149,13 @@ Status JournalGuard::restore_segment(Segment& segment) {
   return {};
 }
 
-Status JournalGuard::record_data_loss(const Segment& segment) {
-  data_loss_ = make_error(StatusCode::kDataLoss,
-                          "{} has lost records of running matches, and cannot be restored; restart "
-                          "the node once it has handed its matches over",
-                          segment.path.string());
-  return data_loss_;
+void JournalGuard::record_data_loss(JournalWriter& writer, SegmentIndex index, Segment& segment) {
+  segment.is_lost = true;
+  writer.report_data_loss(index, make_error(StatusCode::kDataLoss, "{} has lost synced records",
+                                            segment.path.string()));
+  if (index == writer.get_segments().back().index) {
+    writer.close_segment();
+  }
 }
 
 }  // namespace tickwire

@@ -21,11 +21,11 @@ class JournalGuard {
                                    std::filesystem::path journal_directory);
 
   // Call it after each commit. Its records count as durable only if this succeeds.
-  Status hold_segments(const JournalWriter& writer);
+  Status hold_segments(JournalWriter& writer);
 
   enum class Scope : std::uint8_t { kLastSegment, kAllSegments };
   // Call it before each commit. Restores what was deleted, moved or replaced, and then makes
-  // `writer` start a new segment. Returns kDataLoss, from then on, if synced records are gone.
+  // `writer` start a new segment. Reports synced records that are gone to `writer`.
   Status restore_segments(JournalWriter& writer, Scope scope);
 
   [[nodiscard]] std::uint64_t get_restored_count() const { return restored_count_; }
@@ -39,18 +39,18 @@ class JournalGuard {
     std::filesystem::path path;
     FileDescriptor file;  // Closed if the segment has no records and was missing.
     std::uint64_t synced_size = 0;
+    bool is_lost = false;
   };
 
   JournalGuard() = default;
   Status lock_directories();
   Status restore_segment(Segment& segment);
-  Status record_data_loss(const Segment& segment);
+  static void record_data_loss(JournalWriter& writer, SegmentIndex index, Segment& segment);
   [[nodiscard]] const std::filesystem::path& get_journal_path() const { return locks_.back().path; }
 
   std::array<Lock, 2> locks_;
   std::map<SegmentIndex, Segment> segments_;
   std::uint64_t restored_count_ = 0;
-  Status data_loss_;
 };
 
 }  // namespace tickwire

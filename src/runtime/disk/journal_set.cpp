@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <set>
 
 #include "common/error.h"
@@ -14,6 +15,41 @@ namespace {
 constexpr int kMaxSearchDepth = 4;
 // Each thread holds one segment in memory.
 constexpr std::size_t kScanThreadCount = 8;
+constexpr int kMaxScanCount = 5;
+// Per directory. A node deletes its oldest segments first.
+constexpr std::ptrdiff_t kMaxRetainedSegmentCount = 16;
+
+// Keeps the oldest segments of the logs open. Returns false if one has been deleted already.
+bool retain_segments(DiskFileSystem& files, const JournalIndex& index) {
+  std::set<SegmentIndex> segment_indices;
+  for (const ReplicaLog& log : index.logs) {
+    segment_indices.insert(log.seed_location.segment_index);
+    for (const auto& [sequence, location] : log.history) {
+      segment_indices.insert(location.segment_index);
+    }
+    for (const FrameEntry& frame : log.frames) {
+      segment_indices.insert(frame.location.segment_index);
+    }
+  }
+  return std::ranges::all_of(
+      segment_indices | std::views::take(kMaxRetainedSegmentCount), [&](SegmentIndex segment) {
+        return files.retain_file(make_segment_name(segment)).get_code() != StatusCode::kNotFound;
+      });
+}
+
+// A running node deletes a segment once it has written the logs that need it again. The next scan
+// finds those.
+JournalIndex scan_live_journal(DiskFileSystem& files, const ScanOptions& options) {
+  for (int scan_count = 1;; ++scan_count) {
+    JournalIndex index = scan_journal(files, options);
+    if ((!index.has_deleted_segment &&
+         (!options.indexes_frames || retain_segments(files, index))) ||
+        scan_count == kMaxScanCount) {
+      return index;
+    }
+    files.release_files();
+  }
+}
 
 Status search_directory(const std::filesystem::path& directory, int depth,
                         std::set<std::filesystem::path>& found) {
@@ -65,7 +101,7 @@ Result<std::unique_ptr<JournalSet>> JournalSet::open(std::span<const std::filesy
   }
   set->indices_.resize(directories->size());
   run_in_parallel(directories->size(), kScanThreadCount, [&](std::size_t index) {
-    set->indices_[index] = scan_journal(*set->directories_[index], options);
+    set->indices_[index] = scan_live_journal(set->file_systems_[index], options);
   });
   for (const JournalIndex& index : set->indices_) {
     for (const ReplicaLog& log : index.logs) {

@@ -66,20 +66,25 @@ Status JournalThread::commit_records(JournalGuard::Scope scope) {
   status = status.is_ok() ? guard_.hold_segments(*writer_) : status;
   const std::optional<Duration> latency =
       has_records ? std::optional(read_monotonic_clock() - start_time) : std::nullopt;
+  const bool is_durable = status.is_ok() && !writer_->has_damaged_log();
   const Status& health = status.is_ok() ? writer_->get_health() : status;
   const bool is_healthy = health.is_ok();
   for (JournalQueue& queue : queues_) {
     queue.needs_trim_ = writer_->needs_trim();
     bool should_notify = queue.is_healthy_.exchange(is_healthy) != is_healthy;
-    if (status.is_ok()) {
+    if (is_durable) {
       queue.durable_count_ = queue.appended_count_;
       should_notify |= std::exchange(queue.awaits_notification_, false);
+    }
+    if (status.is_ok()) {
+      queue.withheld_count_ = queue.appended_count_ - queue.durable_count_;
     }
     if (should_notify) {
       queue.worker_wakeup_.notify();
     }
   }
-  observer_({status, latency, health, writer_->get_disk_bytes(), guard_.get_restored_count()});
+  observer_({is_durable ? status : health, latency, health, writer_->get_disk_bytes(),
+             guard_.get_restored_count()});
   return status;
 }
 

@@ -20,7 +20,7 @@ class JournalQueue {
   void append_record(ByteSpan record, bool is_urgent);
   void start_commit() const { journal_wakeup_.notify(); }
   [[nodiscard]] JournalProgress get_progress() const {
-    return {durable_count_, is_healthy_, needs_trim_};
+    return {durable_count_, is_healthy_, needs_trim_, withheld_count_};
   }
   // Notified when an urgent record is durable, and when the health changes. The worker may use it
   // for its other notifications too.
@@ -37,6 +37,7 @@ class JournalQueue {
   WakeupEvent worker_wakeup_;
   DoubleBuffer<Batch> batches_;
   std::atomic<std::uint64_t> durable_count_ = 0;
+  std::atomic<std::uint64_t> withheld_count_ = 0;
   std::atomic<bool> is_healthy_ = true;
   std::atomic<bool> needs_trim_ = false;
   // The journal thread's.
