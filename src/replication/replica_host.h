@@ -41,6 +41,8 @@ struct StandbyRequest {
   // False if the match has never had this many standbys. A cordoned node would otherwise get one of
   // every new match in a small cluster, and never stop.
   bool accepts_last_resort = true;
+  // The search fails unless a worker in another zone than all retained ones has room.
+  bool requires_unused_zone = false;
 };
 
 // No function blocks, or calls a function of the Replica that is not const.

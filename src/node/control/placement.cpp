@@ -10,10 +10,19 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kProbesPerRound = 8;
+// The last round probes the rest of the sample, so that a lost zone cannot hide the live workers.
 constexpr int kRoundsPerSample = 3;
+constexpr int kUrgentRoundsPerSample = 2;
 constexpr Duration kProbeTimeout = 150ms;
 // How long the other probes may take once one worker has offered its capacity.
 constexpr Duration kProbeGracePeriod = 8ms;
+// The same, if that worker shares a zone and one of another zone, which is further away, may
+// answer.
+constexpr Duration kZoneGracePeriod = 50ms;
+// A zone has probably failed if this many of its workers are silent.
+constexpr int kMaxSilentZoneProbeCount = 4;
+// A creation searches once for each replica, and must be answered within 4.5 s.
+constexpr Duration kCapacityScanTimeout = 1200ms;
 constexpr Duration kStandbyCallTimeout = 200ms;
 constexpr Duration kCreationTimeout = 3s;
 // After this many nodes have failed to load the game, the match's parameters are assumed invalid.
@@ -43,6 +52,11 @@ class Placement : public std::enable_shared_from_this<Placement> {
   void start() {
     if (constraints_.is_urgent) {
       request_sample(SampleAge::kAny);
+    } else if (constraints_.requires_unused_zone) {
+      // Repeated for as long as the match runs, so the cached sample must do.
+      context_.scheduler.run_after(0s, [self = shared_from_this()] {
+        self->probe_workers(self->directory_.list_cached_workers(self->replica_.spec.build));
+      });
     } else {
       request_sample(replica_.is_new_match ? SampleAge::kRecent : SampleAge::kUsable);
     }
@@ -69,35 +83,79 @@ class Placement : public std::enable_shared_from_this<Placement> {
 
   void request_sample(SampleAge age) {
     sample_age_ = age;
-    last_round_ = round_ + kRoundsPerSample;
     directory_.get_sample(
         replica_.spec.build, age,
         [self = shared_from_this()](WorkerDirectory::Sample sample) {
-          self->select_workers(std::move(sample));
-          self->start_round();
+          self->probe_workers(std::move(sample));
         },
         constraints_.is_urgent ? StorePriority::kFailover : StorePriority::kInteractive);
   }
 
-  void select_workers(WorkerDirectory::Sample sample) {
+  void probe_workers(WorkerDirectory::Sample sample) {
     std::erase_if(sample, [&](const WorkerEndpoint& worker) {
       return is_retained(worker, &WorkerEndpoint::machine) || is_on_excluded_node(worker) ||
-             std::ranges::count(constraints_.excluded_workers, worker.id) > 0;
+             std::ranges::count(constraints_.excluded_workers, worker.id) > 0 ||
+             (constraints_.requires_unused_zone && is_retained(worker, &WorkerEndpoint::zone));
     });
     // Workers are probed from the back.
     std::ranges::stable_partition(sample, [&](const WorkerEndpoint& worker) {
       return is_retained(worker, &WorkerEndpoint::zone);
     });
     unprobed_workers_ = std::move(sample);
+    // A page of a scan is probed at once.
+    remaining_round_count_ = constraints_.is_urgent ? kUrgentRoundsPerSample : kRoundsPerSample;
+    remaining_round_count_ = capacity_scan_ ? 1 : remaining_round_count_;
+    unprobed_workers_.empty() ? try_best_candidate() : start_round();
   }
 
-  [[nodiscard]] bool can_start_round() const {
-    return !unprobed_workers_.empty() && round_ < last_round_;
+  // A sample of a large fleet may have no live worker of a small or restarted zone.
+  [[nodiscard]] bool needs_zone_sample() const {
+    return !has_zone_sample_ && !constraints_.is_urgent && !constraints_.retained_workers.empty() &&
+           silent_zone_probe_count_ < kMaxSilentZoneProbeCount && !capacity_scan_ &&
+           directory_.is_sample_partial(replica_.spec.build);
+  }
+
+  void request_zone_sample() {
+    has_zone_sample_ = true;
+    directory_.get_zone_sampler().get_sample([self = shared_from_this()](
+                                                 WorkerDirectory::Sample sample) {
+      std::erase_if(sample, [&](const WorkerEndpoint& worker) {
+        return self->is_retained(worker, &WorkerEndpoint::zone);
+      });
+      if (sample.empty()) {
+        self->try_best_candidate();
+        return;
+      }
+      // The workers that are left to probe must remain available if these fail.
+      sample.insert(sample.begin(), self->unprobed_workers_.begin(), self->unprobed_workers_.end());
+      self->probe_workers(std::move(sample));
+    });
+  }
+
+  // A refusal says that no worker has room, which a sample of a large fleet does not show.
+  void scan_for_capacity() {
+    const std::string& build = replica_.spec.build;
+    if (!capacity_scan_ && replica_.is_new_match && directory_.is_sample_partial(build)) {
+      capacity_scan_ = directory_.start_capacity_scan(build);
+      scan_deadline_ = context_.get_now() + kCapacityScanTimeout;
+    }
+    if (capacity_scan_ && !capacity_scan_->is_finished() && context_.get_now() < scan_deadline_) {
+      capacity_scan_->read_page(std::bind_front(&Placement::probe_workers, shared_from_this()));
+      return;
+    }
+    if (capacity_scan_) {
+      directory_.record_failed_capacity_scan();
+    } else if (!replica_.is_new_match && directory_.is_sample_partial(build)) {
+      directory_.expire_sample(build);  // The search is repeated, with other workers.
+    }
+    callback_(failure_);
   }
 
   void handle_exhausted_sample() {
-    if (!failure_.is_ok()) {
-      callback_(failure_);
+    if (constraints_.requires_unused_zone) {
+      needs_zone_sample() ? request_zone_sample() : report_no_candidate();
+    } else if (!failure_.is_ok()) {
+      scan_for_capacity();
     } else if (sample_age_ != SampleAge::kAny && sample_age_ != SampleAge::kCurrent) {
       request_sample(SampleAge::kCurrent);  // A node that has just started may be eligible.
     } else if (!load_failure_.is_ok()) {
@@ -129,12 +187,15 @@ class Placement : public std::enable_shared_from_this<Placement> {
   }
 
   void start_round() {
-    if (!can_start_round()) {
+    if (unprobed_workers_.empty()) {
       handle_exhausted_sample();
       return;
     }
     ++round_;
-    pending_probe_count_ = std::min(kProbesPerRound, unprobed_workers_.size());
+    pending_probe_count_ = --remaining_round_count_ > 0
+                               ? std::min(kProbesPerRound, unprobed_workers_.size())
+                               : unprobed_workers_.size();
+    has_probed_unused_zone_ = !is_retained(unprobed_workers_.back(), &WorkerEndpoint::zone);
     for (std::size_t index = 0; index < pending_probe_count_; ++index) {
       probe_worker(unprobed_workers_.back());
       constraints_.excluded_workers.push_back(unprobed_workers_.back().id);
@@ -152,12 +213,16 @@ class Placement : public std::enable_shared_from_this<Placement> {
 
   void handle_report(const WorkerEndpoint& worker, int round, const Result<LoadReport>& report) {
     directory_.record_call_outcome(replica_.spec.build, worker.id, report.get_status().get_code());
+    const bool shares_zone = is_retained(worker, &WorkerEndpoint::zone);
+    const bool requires_capacity = capacity_scan_ || constraints_.requires_unused_zone;
     const bool is_candidate =
-        report.is_ok() && report->is_eligible &&
+        report.is_ok() && report->is_eligible && (report->has_capacity || !requires_capacity) &&
         (constraints_.accepts_last_resort || report->score < kLastResortScore);
     if (is_candidate) {
-      candidates_.push_back({worker, !report->has_capacity,
-                             is_retained(worker, &WorkerEndpoint::zone), report->score});
+      candidates_.push_back({worker, !report->has_capacity, shares_zone, report->score});
+    }
+    if (!shares_zone && report.get_status().get_code() == StatusCode::kUnavailable) {
+      ++silent_zone_probe_count_;
     }
     if (report.is_ok() && !report->is_eligible) {
       ineligible_worker_ = worker;
@@ -168,11 +233,13 @@ class Placement : public std::enable_shared_from_this<Placement> {
     if (--pending_probe_count_ == 0) {
       try_best_candidate();
     } else if (is_candidate && report->has_capacity) {
-      context_.scheduler.run_after(kProbeGracePeriod, [self = shared_from_this(), round] {
-        if (round == self->round_ && std::exchange(self->pending_probe_count_, 0) > 0) {
-          self->try_best_candidate();
-        }
-      });
+      const bool awaits_zone = shares_zone && has_probed_unused_zone_ && !constraints_.is_urgent;
+      context_.scheduler.run_after(
+          awaits_zone ? kZoneGracePeriod : kProbeGracePeriod, [self = shared_from_this(), round] {
+            if (round == self->round_ && std::exchange(self->pending_probe_count_, 0) > 0) {
+              self->try_best_candidate();
+            }
+          });
     }
   }
 
@@ -184,8 +251,12 @@ class Placement : public std::enable_shared_from_this<Placement> {
       return std::pair(candidate.get_class(), candidate.score);
     });
     // A full worker lowers its rates when it refuses, so it is asked only if no other is left.
-    if (candidates_.empty() || (candidates_.front().lacks_capacity && can_start_round())) {
+    if (candidates_.empty() || (candidates_.front().lacks_capacity && !unprobed_workers_.empty())) {
       start_round();
+      return;
+    }
+    if (candidates_.front().shares_zone && needs_zone_sample()) {
+      request_zone_sample();
       return;
     }
     const Candidate best = candidates_.front();
@@ -271,7 +342,12 @@ class Placement : public std::enable_shared_from_this<Placement> {
   std::optional<WorkerEndpoint> ineligible_worker_;
   SampleAge sample_age_{};
   int round_ = 0;
-  int last_round_ = 0;  // For the current sample.
+  int remaining_round_count_ = 0;        // For the current sample.
+  bool has_probed_unused_zone_ = false;  // In the current round.
+  int silent_zone_probe_count_ = 0;      // Of workers in unused zones.
+  bool has_zone_sample_ = false;
+  std::shared_ptr<WorkerScan> capacity_scan_;
+  TimePoint scan_deadline_;
   std::size_t pending_probe_count_ = 0;
   int score_change_count_ = 0;
   Status failure_;

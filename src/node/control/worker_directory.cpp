@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "node/control/worker_registration.h"
+
 namespace tickwire {
 namespace {
 
@@ -15,6 +17,9 @@ constexpr Duration kCompleteSampleLifetime = 1s;
 constexpr Duration kMaxCurrentAge = 50ms;
 constexpr Duration kSilenceBeforeDeletion = 10min;
 constexpr std::size_t kMaxSilentWorkerCount = 1024;
+// These two bound the traffic that refused creations cause in a full fleet.
+constexpr std::size_t kMaxCapacityScanCount = 4;
+constexpr Duration kCapacityScanBackoff = 5s;
 
 // std::shuffle differs between standard libraries, and the simulator must not.
 void shuffle_workers(WorkerDirectory::Sample& workers, EntropySource& entropy) {
@@ -144,8 +149,27 @@ WorkerDirectory::Sample WorkerDirectory::list_cached_workers(const std::string& 
 }
 
 WorkerDirectory::Sample WorkerDirectory::list_all_workers(const std::string& build) const {
-  Sample workers = list_cached_workers(build);
-  return workers.size() < kSampleSize ? std::move(workers) : Sample();
+  return is_sample_partial(build) ? Sample() : list_cached_workers(build);
+}
+
+bool WorkerDirectory::is_sample_partial(const std::string& build) const {
+  const auto sample = samples_.find(build);
+  return sample != samples_.end() && sample->second.workers.size() == kSampleSize;
+}
+
+std::shared_ptr<WorkerScan> WorkerDirectory::start_capacity_scan(const std::string& build) {
+  std::erase_if(capacity_scans_, [](const auto& scan) { return scan.expired(); });
+  if (capacity_scans_.size() >= kMaxCapacityScanCount ||
+      context_.get_now() < next_capacity_scan_time_) {
+    return nullptr;
+  }
+  auto scan = std::make_shared<WorkerScan>(context_, build);
+  capacity_scans_.push_back(scan);
+  return scan;
+}
+
+void WorkerDirectory::record_failed_capacity_scan() {
+  next_capacity_scan_time_ = context_.get_now() + kCapacityScanBackoff;
 }
 
 std::size_t WorkerDirectory::count_sampled_machines() const {
@@ -274,23 +298,12 @@ void WorkerDirectory::record_call_outcome(const std::string& build, WorkerId wor
 
 // Nothing else would find the key in its machine's range, so that one is deleted first.
 void WorkerDirectory::delete_records(const SampledWorker& worker) {
-  const auto delete_build_key = [this, entry = worker.entry](const StoreResponse& response,
-                                                             TimePoint) {
-    if (response.is_answered) {
-      context_.store.submit(make_delete_request(entry));
-    }
-  };
-  context_.store.submit(
-      {.key = WorkerKeyRange::of_machine(worker.endpoint.machine)
-                  .make_key(parse_worker_position(worker.entry.key)),
-       .priority = StorePriority::kBackground},
-      [=, this, record = worker.entry.value](const StoreResponse& response, TimePoint now) {
-        if (!response.entries.empty() && response.entries.front().value == record) {
-          context_.store.submit(make_delete_request(response.entries.front()), delete_build_key);
-        } else {
-          delete_build_key(response, now);
-        }
-      });
+  delete_machine_key(context_, worker.entry, StorePriority::kBackground,
+                     [this, entry = worker.entry](const StoreResponse& response, TimePoint) {
+                       if (response.is_answered) {
+                         context_.store.submit(make_delete_request(entry));
+                       }
+                     });
 }
 
 }  // namespace tickwire

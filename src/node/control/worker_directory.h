@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "node/control/worker_record.h"
+#include "node/control/zone_sampler.h"
 #include "node/services/worker_context.h"
 
 namespace tickwire {
@@ -37,6 +38,13 @@ class WorkerDirectory {
   [[nodiscard]] Sample list_cached_workers(const std::string& build) const;
   // The same, but empty if the build has too many workers for one sample.
   [[nodiscard]] Sample list_all_workers(const std::string& build) const;
+  // True if `build` has too many workers for one sample.
+  [[nodiscard]] bool is_sample_partial(const std::string& build) const;
+  ZoneSampler& get_zone_sampler() { return zone_sampler_; }
+  // Returns a scan for a search of free capacity, or null if too many are running or one has just
+  // found none.
+  std::shared_ptr<WorkerScan> start_capacity_scan(const std::string& build);
+  void record_failed_capacity_scan();
   // Returns the machines in the last sample of this worker's build, or 0 if there is none.
   [[nodiscard]] std::size_t count_sampled_machines() const;
   // Calls `callback` with a current sample of each build that has a registered worker.
@@ -78,6 +86,9 @@ class WorkerDirectory {
   TimePoint start_time_;
   std::map<std::string, BuildSample> samples_;
   std::map<WorkerId, TimePoint> first_silence_times_;
+  ZoneSampler zone_sampler_{context_};
+  std::vector<std::weak_ptr<WorkerScan>> capacity_scans_;
+  TimePoint next_capacity_scan_time_ = TimePoint::min();
 };
 
 }  // namespace tickwire

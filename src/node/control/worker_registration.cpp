@@ -14,6 +14,22 @@ constexpr Duration kMaxRetryDelay = 5s;
 
 }  // namespace
 
+void delete_machine_key(WorkerContext& context, const StoreEntry& entry, StorePriority priority,
+                        std::function<void(const StoreResponse&, TimePoint)> callback) {
+  context.store.submit(
+      {.key = WorkerKeyRange::of_machine(parse_worker_record(entry.value)->endpoint.machine)
+                  .make_key(parse_worker_position(entry.key)),
+       .priority = priority},
+      [&context, record = entry.value, callback = std::move(callback)](
+          const StoreResponse& response, TimePoint now) {
+        if (!response.entries.empty() && response.entries.front().value == record) {
+          context.store.submit(make_delete_request(response.entries.front()), callback);
+        } else {
+          callback(response, now);
+        }
+      });
+}
+
 WorkerRegistration::WorkerRegistration(WorkerContext& context, const WorkerKeyRange& range,
                                        Duration verification_interval,
                                        std::function<void()> handle_verification)
@@ -87,7 +103,8 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
     if (is_registered_ && revision_ != 0) {
       report_duplicate_name(response.entries.front());
     }
-    submit_request(Kind::kCompareAndSwap);
+    revision_ == 0 ? submit_request(Kind::kCompareAndSwap)
+                   : replace_record(response.entries.front());
     return;
   }
   is_registered_ = true;
@@ -97,6 +114,24 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
   if (handle_verification_) {
     handle_verification_();
   }
+}
+
+// If this node has moved to another machine, `entry` is the only reference to its key in the range
+// of the previous one.
+void WorkerRegistration::replace_record(const StoreEntry& entry) {
+  const Result<WorkerRecord> previous = parse_worker_record(entry.value);
+  if (is_registered_ || !previous.is_ok() ||
+      previous->endpoint.machine == context_.options.endpoint.machine) {
+    submit_request(Kind::kCompareAndSwap);
+    return;
+  }
+  delete_machine_key(context_, entry, StorePriority::kMaintenance,
+                     [this, count = ++request_count_](const StoreResponse& response, TimePoint) {
+                       if (count == request_count_) {
+                         response.is_answered ? submit_request(Kind::kCompareAndSwap)
+                                              : handle_response(response);
+                       }
+                     });
 }
 
 void WorkerRegistration::report_duplicate_name(const StoreEntry& entry) {

@@ -6,6 +6,11 @@
 
 namespace tickwire {
 
+// Deletes the key in its machine's range of the worker whose key in its build's range is `entry`.
+// `callback` gets the last response. Requires that `entry` has a valid record.
+void delete_machine_key(WorkerContext& context, const StoreEntry& entry, StorePriority priority,
+                        std::function<void(const StoreResponse&, TimePoint)> callback);
+
 class WorkerRegistration {
  public:
   // Writes the record, reads it about every `verification_interval`, and restores it if it is
@@ -32,6 +37,7 @@ class WorkerRegistration {
   void submit_request(StoreRequest::Kind kind);
   void read_after(Duration mean_delay);
   void handle_response(const StoreResponse& response);
+  void replace_record(const StoreEntry& entry);
   void report_duplicate_name(const StoreEntry& entry);
 
   WorkerContext& context_;

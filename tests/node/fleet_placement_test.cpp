@@ -1,0 +1,156 @@
+// Placement over zones, and in fleets that have more workers than one sample.
+#include <set>
+
+#include "node/cluster_fixture.h"
+#include "node/control/worker_record.h"
+
+namespace tickwire::test {
+namespace {
+
+class FleetPlacementTest : public ClusterTest {
+ protected:
+  void create_matches(int match_count, int node_index = 0, int standby_count = 2) {
+    for (int index = 0; index < match_count; ++index) {
+      MatchSpec spec = make_test_spec(fmt::format("match-{}", next_match_index_++));
+      spec.standby_count = standby_count;
+      call<MatchStatus>(CreateMatchRequest{spec}, node_index);
+    }
+  }
+
+  std::vector<MatchSummary> list_matches(int node_index = 0) {
+    return call<MatchPage>(ListMatchesRequest{.limit = 1000}, node_index).matches;
+  }
+
+  std::ptrdiff_t count_matches_in_three_zones() {
+    return std::ranges::count_if(list_matches(), [](const MatchSummary& match) {
+      std::set zones{match.primary.worker.zone};
+      for (const ReplicaEndpoint& standby : match.standbys) {
+        zones.insert(standby.worker.zone);
+      }
+      return zones.size() == 3;
+    });
+  }
+
+  void drain_nodes(const std::function<bool(int node_index)>& is_drained) {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      if (is_drained(index)) {
+        cluster->get_node(index).start_drain();
+      }
+    }
+    cluster->run_for(3s);
+  }
+
+  std::vector<StoreEntry> list_keys(const std::string& directory) {
+    return cluster->get_store()
+        .get_data()
+        .execute({.kind = StoreRequest::Kind::kList,
+                  .key = directory + '/',
+                  .range_end = directory + '0',
+                  .limit = 1000})
+        .entries;
+  }
+
+ private:
+  int next_match_index_ = 0;
+};
+
+TEST_F(FleetPlacementTest, DistantZoneIsPreferredToANearWorker) {
+  start_cluster({.cluster = {.node_count = 6, .zone_count = 3}});
+  for (const int index : {2, 5}) {
+    cluster->get_node(index).set_conditions({.peer_delay = 12ms});
+  }
+  create_matches(6);
+  EXPECT_EQ(count_matches_in_three_zones(), 6);
+}
+
+TEST_F(FleetPlacementTest, NewMatchesUseASmallZone) {
+  start_cluster({.cluster = {.node_count = 120, .zone_count = 3}});
+  drain_nodes([](int index) { return index % 3 == 2 && index > 2; });
+  create_matches(12);
+  EXPECT_EQ(count_matches_in_three_zones(), 12);
+}
+
+TEST_F(FleetPlacementTest, StandbysAreFoundAfterTheLossOfMostWorkers) {
+  constexpr int kNodeCount = 60;
+  start_cluster({.cluster = {.node_count = kNodeCount, .zone_count = 6}});
+  cluster->run_for(12s);
+  create_matches(24, 0, /*standby_count=*/1);
+  std::ptrdiff_t survivor_count = 0;
+  for (const MatchSummary& match : list_matches()) {
+    survivor_count += match.primary.worker.zone == "zone-0" ? 1 : 0;
+  }
+  ASSERT_GT(survivor_count, 1);
+  events.clear();
+  for (int index = 0; index < kNodeCount; ++index) {
+    if (index % 6 != 0) {
+      cluster->get_node(index).kill();
+    }
+  }
+  cluster->run_for(1s);
+  EXPECT_GE(count_events(NodeEventKind::kStandbyRemoved), survivor_count);
+}
+
+TEST_F(FleetPlacementTest, FailoverFindsAStandbyAfterEveryOtherWorkerHasRestarted) {
+  start_cluster({.cluster = {.node_count = 34, .threads_per_node = 8}});
+  cluster->run_for(1s);
+  create_matches(1, 0, /*standby_count=*/1);
+  const MatchSummary match = list_matches().at(0);
+  SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+  SimulatedNode& standby = cluster->find_node(match.standbys.at(0).worker.node);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    if (SimulatedNode& node = cluster->get_node(index); &node != &primary && &node != &standby) {
+      node.kill();
+      node.restart();
+    }
+  }
+  cluster->run_for(500ms);
+  primary.kill();
+  EXPECT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 1s));
+}
+
+TEST_F(FleetPlacementTest, CreationFindsTheOnlyWorkersWithRoom) {
+  constexpr int kNodeCount = 64;
+  constexpr int kFreeNodeCount = 3;
+  start_cluster({.cluster = {.node_count = kNodeCount}, .extra_tick_cost = 9ms});
+  drain_nodes([](int index) { return index >= kNodeCount - kFreeNodeCount; });
+  const auto try_creation = [&](int index) {
+    return get_error(CreateMatchRequest{make_test_spec(fmt::format("full-{}", index))});
+  };
+  int index = 0;
+  for (int refusal_count = 0; refusal_count < 10 && index < 500; ++index) {
+    refusal_count = try_creation(index).is_ok() ? 0 : refusal_count + 1;
+  }
+  ASSERT_EQ(try_creation(index++).get_code(), StatusCode::kResourceExhausted);
+  for (int node_index = kNodeCount - kFreeNodeCount; node_index < kNodeCount; ++node_index) {
+    cluster->get_node(node_index).restart();
+  }
+  cluster->run_for(5s);
+  EXPECT_EQ(try_creation(index).get_message(), "");
+}
+
+TEST_F(FleetPlacementTest, NodeThatMovesToAnotherMachineDeletesItsPreviousKey) {
+  start_cluster({.cluster = {.node_count = 2}});
+  SimulatedNode& node = cluster->get_node(1);
+  node.kill();
+  MemoryStore& store = cluster->get_store().get_data();
+  const std::uint64_t position = compute_worker_position("node-1", 0);
+  const std::string record =
+      format_worker_record({{.id = 1, .node = "node-1", .machine = "previous"}, game.build});
+  for (const WorkerKeyRange& range :
+       {WorkerKeyRange::of_build(game.build), WorkerKeyRange::of_machine("previous")}) {
+    const std::string key = range.make_key(position);
+    store.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                   .key = key,
+                   .value = record,
+                   .expected_revision = store.execute({.key = key}).get_revision()});
+  }
+  node.restart();
+  cluster->run_for(1s);
+  EXPECT_TRUE(node.is_ready());
+  EXPECT_THAT(list_keys("machines"),
+              testing::Each(testing::Field(&StoreEntry::value, testing::Ne(record))));
+}
+
+}  // namespace
+}  // namespace tickwire::test
