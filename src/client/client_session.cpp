@@ -144,9 +144,8 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
       replicas_.replace_list(*message.replicas, now);
     }
   }
-  const EventSequence previous_event = events_.get_next_sequence();
   events_.handle_block(message.event_block);
-  if (message.link_status || events_.get_next_sequence() > previous_event) {
+  if (message.link_status) {
     receive_time_ = now;
   }
   end(message.disconnect_reason);
@@ -259,7 +258,7 @@ TimePoint ClientSession::get_probe_start_time() const {
                   *wait_start_time + round_trip_time + kAcknowledgementProbeDelay);
 }
 
-// Probes and path challenges do not count: they also reach a client that cannot play.
+// Probes, events and path challenges do not count: they also reach a client that cannot play.
 TimePoint ClientSession::get_timeout_time() const {
   return std::max({receive_time_, snapshot_time_, replicas_.get_primary().get_shard_time()}) +
          kSessionTimeout;

@@ -70,7 +70,7 @@ class ClientSession {
   std::optional<Tick> newest_tick_;
   std::optional<Tick> baseline_tick_;
   Tick newest_message_tick_ = 0;
-  // Of the last message that was a reply, or brought a link status or new events.
+  // Of the last message that was a reply, or had a link status.
   TimePoint receive_time_;
   TimePoint snapshot_time_;  // Of the last newer snapshot.
   Duration snapshot_gap_;    // Smoothed.
