@@ -4,7 +4,9 @@
 
 #include "runtime/http/api_client.h"
 #include "runtime/http/api_router.h"
+#include "runtime/http/connection_table.h"
 #include "runtime/network/udp_socket.h"
+#include "support/known_failure.h"
 #include "support/runtime_fixture.h"
 
 namespace tickwire::test {
@@ -310,6 +312,22 @@ TEST_F(ApiTest, SlowConnectionsDisplaceNeitherNewNorAuthenticatedOnes) {
   ::send(idle.get(), request.data(), request.size(), MSG_NOSIGNAL);
   take_requests(1).front().second({});
   EXPECT_THAT(receive_text(idle), HasSubstr("200 OK"));
+}
+
+using ApiKnownIssueTest = ApiTest;
+
+TEST_F(ApiKnownIssueTest, ConnectionSurvivesAFloodBeforeItsFirstRequest) {
+  raise_descriptor_limit();
+  const FileDescriptor backend = open_connection(server->get_address(), "");
+  const std::string request = "GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n";
+  std::deque<FileDescriptor> flood;
+  while (flood.size() <= ConnectionTable::kMaxWaitingCount) {
+    flood.push_back(open_connection(server->get_address(), request));
+    ASSERT_THAT(receive_text(flood.back()), HasSubstr("200 OK"));
+  }
+
+  ::send(backend.get(), request.data(), request.size(), MSG_NOSIGNAL);
+  expect_known_failure([&] { EXPECT_THAT(receive_text(backend), HasSubstr("200 OK")); });
 }
 
 }  // namespace
