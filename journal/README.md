@@ -147,3 +147,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A failed reload changed the keys, and looked like a success](bug-partial-reload.md)
 - [A drain ended with status 142 if nothing read the log](bug-blocked-log-at-exit.md)
 - [`doctor` passed with files that the node could not read](bug-doctor-as-root.md)
+- [Open: a burst of creations delays running matches](bug-creation-burst.md)
+- [Open: floods without a credential](bug-floods.md)
