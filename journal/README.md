@@ -149,3 +149,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [`doctor` passed with files that the node could not read](bug-doctor-as-root.md)
 - [Open: a burst of creations delays running matches](bug-creation-burst.md)
 - [Open: floods without a credential](bug-floods.md)
+- [A client froze after a change of its address or IP family](bug-client-frozen-after-path-change.md)
+- [A player who had left, or was refused, kept a seat](bug-seat-of-absent-player.md)
+- [Spectators could not send commands](bug-spectator-command.md)
+- [A sender without a token delayed every join of a worker](bug-connect-limit-without-token.md)
+- [One crashed or quiet client made every seed large](bug-idle-client-in-seed.md)
