@@ -7,7 +7,8 @@
 namespace tickwire::replication {
 namespace {
 
-// Starts when the last replica has loaded its game. Loads have their own timeout on each host.
+// Starts when the last replica has loaded its game and its seed. Loads have their own timeout on
+// each host.
 constexpr Duration kSeedingTimeout = 3s;
 
 }  // namespace
@@ -36,10 +37,10 @@ Status Creation::update(TimePoint now) {
 }
 
 Status Creation::seed_standbys(TimePoint now) {
-  if (!state_.has_loaded_game || std::ranges::any_of(spares_, &Follower::is_loading_game)) {
+  if (!state_.has_loaded_game || std::ranges::any_of(spares_, &Follower::is_preparing)) {
     timeout_time_ = now + kSeedingTimeout;
   }
-  if (state_.is_first_load && !state_.has_loaded_game) {
+  if (!state_.has_loaded_game) {
     return {};
   }
   if (now >= timeout_time_) {
@@ -53,7 +54,9 @@ Status Creation::seed_standbys(TimePoint now) {
       spares_.search_spare(nullptr, now);
       return {};
     }
-    if (status.get_code() == StatusCode::kResourceExhausted) {
+    // After kUnavailable the router would try another primary, whose spares would crash too.
+    if (status.get_code() == StatusCode::kResourceExhausted ||
+        (state_.crash_budget.is_exhausted() && spares_.size() == 0)) {
       return status;
     }
     if (spares_.size() == 0) {
@@ -61,9 +64,8 @@ Status Creation::seed_standbys(TimePoint now) {
                         status.get_message());
     }
   }
-  if (state_.has_loaded_game && std::ranges::all_of(spares_, [&](const Follower& spare) {
-        return spare.is_responsive(now);
-      })) {
+  if (std::ranges::all_of(spares_,
+                          [&](const Follower& spare) { return spare.is_responsive(now); })) {
     for (const Follower& spare : spares_) {
       proposal_.standbys.push_back(spare.get_endpoint());
     }

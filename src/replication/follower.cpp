@@ -108,7 +108,8 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .saved_tick = state_->saved_tick,
       .trim_tick = state_->trim_tick,
       .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
-      .schedule_version = state_->schedule_version};
+      .schedule_version = state_->schedule_version,
+      .crash_count = state_->crash_budget.get_crash_count()};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
     timed_sequence_ = sequence_;
@@ -137,9 +138,10 @@ void Follower::update(bool is_awaited, TimePoint now) {
   if (unanswered_since_ && now >= state_->pause_detector.get_grace_end() &&
       now - *unanswered_since_ >= state_->options.failure_timeout + smoothed_round_trip_) {
     // During a local queue, wait up to kMaxLag: replacing the standby would not help, and the new
-    // standby's seed would lengthen the queue.
-    is_silent_ =
-        is_silent_ || now - *unanswered_since_ >= kMaxLag || !state_->host.has_local_queue();
+    // standby's seed would lengthen the queue. A background spare gets as long, because a large
+    // seed stalls its worker, and its replacement would start from the beginning.
+    is_silent_ = is_silent_ || now - *unanswered_since_ >= kMaxLag ||
+                 !(state_->host.has_local_queue() || is_background_spare());
   }
   const Duration half_timeout = state_->options.failure_timeout / 2;
   is_overdue_ = unanswered_since_ && now - *unanswered_since_ > half_timeout + smoothed_round_trip_;
@@ -246,9 +248,14 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   progress_.ack_time = now;
   progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);
   progress_.simulated_tick = std::max(progress_.simulated_tick, ack.simulated_tick);
+  if (progress_.health.is_catching_up && !ack.health.is_catching_up && !is_gone_) {
+    state_->crash_budget.clear_suspects();
+  }
   const bool was_diverged = progress_.health.is_diverged;
   progress_.health = ack.health;
-  progress_.health.is_diverged |= was_diverged;
+  progress_.health.is_diverged |=
+      was_diverged ||
+      (ack.health.diverged_tick != 0 && ack.health.diverged_tick <= state_->unrecoverable_tick);
 
   if (ack.is_sealed) {
     progress_.seal_time = progress_.seal_time.value_or(now);
@@ -317,6 +324,13 @@ bool Follower::is_behind_log() const {
   return (phase_ == Phase::kSeeding || progress_.ack_time) && progress_.held_tick < start.tick;
 }
 
+bool Follower::is_background_spare() const {
+  const MatchConfig* const proposal = state_->store.get_proposal();
+  return has_log_position() && term_ != 0 && !skips_game_load_ &&
+         !state_->config.has_member(endpoint_.id) &&
+         (proposal == nullptr || !proposal->has_member(endpoint_.id));
+}
+
 bool Follower::is_lost() const {
   return is_gone_ || is_silent_ || !load_status_.is_ok() || is_behind_log();
 }
@@ -333,7 +347,7 @@ bool Follower::is_responsive(TimePoint now) const {
 
 std::string_view Follower::describe_condition() const {
   if (is_gone_) {
-    return "is gone";
+    return has_crashed_ ? "has crashed" : "is gone";
   }
   if (is_silent_) {
     return "is silent";

@@ -30,7 +30,10 @@ class Follower {
   Follower(ReplicaState& state, ReplicaEndpoint endpoint);
 
   // Starts from a seed instead, which is captured at the simulated tick once both games are loaded.
-  void start_seeding() { phase_ = Phase::kQuerying; }
+  void start_seeding() {
+    phase_ = Phase::kQuerying;
+    progress_.health.is_catching_up = true;
+  }
   // Has the seed cut while the follower still loads its game, because the match is waiting for it.
   void skip_game_load() { skips_game_load_ = true; }
   // Answers ReplicaHost::create_seed.
@@ -51,6 +54,7 @@ class Follower {
   void handle_seed_ack(const SeedAckMessage& ack, TimePoint now);
   void handle_seed_status(const SeedStatus& status, TimePoint now);
   void set_gone() { is_gone_ = true; }
+  void set_crashed() { is_gone_ = has_crashed_ = true; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
 
   [[nodiscard]] const ReplicaEndpoint& get_endpoint() const { return endpoint_; }
@@ -58,6 +62,15 @@ class Follower {
   [[nodiscard]] const FollowerProgress& get_progress() const { return progress_; }
   // True while it reports that it loads its game.
   [[nodiscard]] bool is_loading_game() const { return phase_ == Phase::kLoadingGame && !is_lost(); }
+  // True while it loads its game or receives its seed.
+  [[nodiscard]] bool is_preparing() const {
+    return is_loading_game() || (phase_ == Phase::kSeeding && !is_lost());
+  }
+  // True if, by its last report, its game may still crash in a load or restore.
+  [[nodiscard]] bool is_starting_game() const {
+    return progress_.health.is_catching_up && !progress_.health.is_diverged && !has_crashed_ &&
+           load_status_.is_ok();
+  }
   // False until its seed is captured. It needs no frame of the log until then.
   [[nodiscard]] bool has_log_position() const { return phase_ >= Phase::kSeeding; }
   // The error with which its game failed to load.
@@ -69,11 +82,19 @@ class Follower {
   [[nodiscard]] Duration get_round_trip_time() const { return smoothed_round_trip_; }
   [[nodiscard]] std::uint64_t get_sent_sequence() const { return sequence_; }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
+  [[nodiscard]] bool is_silent() const { return is_silent_; }
   // True if its answer is half a failure timeout late.
   [[nodiscard]] bool is_overdue() const { return is_overdue_; }
   // True if it is gone or silent, has no game, or needs frames that the log has dropped.
   [[nodiscard]] bool is_lost() const;
   [[nodiscard]] bool is_promotable() const { return !is_lost() && !progress_.health.is_diverged; }
+  // True if it is promotable, and waits neither for its game nor for a full state.
+  [[nodiscard]] bool can_lead() const {
+    return is_promotable() && !progress_.health.is_game_outdated &&
+           progress_.health.diverged_tick == 0;
+  }
+  // True if it is a spare with a seed that no creation, takeover or stalled match waits for.
+  [[nodiscard]] bool is_background_spare() const;
   // True if it is the only standby, and receives frames too slowly for the match to continue.
   [[nodiscard]] bool is_blocking() const { return is_blocking_; }
   // True if there is no reason to replace it.
@@ -141,6 +162,7 @@ class Follower {
   bool is_silent_ = false;
   bool is_blocking_ = false;
   bool is_gone_ = false;
+  bool has_crashed_ = false;
 };
 
 }  // namespace tickwire::replication

@@ -46,6 +46,11 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
   if (search_state_ != SearchState::kIdle || now < search_start_time_ + backoff) {
     return;
   }
+  state_.crash_budget.remove_expired_suspects(now);
+  if (Status status = check_crash_budget(); !status.is_ok()) {
+    postpone_search(std::move(status), now);
+    return;
+  }
   StandbyRequest request{.retained_workers = {state_.options.endpoint.worker},
                          .is_new_match = state_.revision == 0,
                          .is_urgent = is_urgent};
@@ -80,6 +85,34 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
       (*set)->handle_search_result(result, time);
     }
   });
+}
+
+Status FollowerSet::check_crash_budget() const {
+  return state_.crash_budget.check_placement(
+      static_cast<int>(std::ranges::count_if(followers_, &Follower::is_starting_game)));
+}
+
+// Any answer from a suspect's worker shows that it has not crashed.
+void FollowerSet::postpone_search(Status reason, TimePoint now) {
+  for (const CrashBudget::Suspect& suspect : state_.crash_budget.get_suspects()) {
+    state_.send(suspect.endpoint, SeedQuery{}, kAnyRevision);
+  }
+  search_status_ = std::move(reason);
+  search_start_time_ = now;
+  search_backoff_ = kMinSearchBackoff;
+}
+
+void FollowerSet::handle_load_crash(ReplicaId id, TimePoint now) {
+  Follower* const follower = find(id);
+  if (!state_.crash_budget.record_crash(id) || follower == nullptr) {
+    return;
+  }
+  follower->set_crashed();
+  const std::string& node = follower->get_endpoint().worker.node;
+  const Status error = make_error(StatusCode::kInternal,
+                                  R"(the game crashed node "{}" in create_match or restore)", node);
+  load_failures_.push_back({node, error, now});
+  state_.load_crash_reports.push_back(error.get_message());
 }
 
 void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now) {
@@ -121,6 +154,9 @@ void FollowerSet::remove_spares(const std::function<bool(const Follower&)>& pred
       return false;
     }
     state_.send(follower.get_endpoint(), ConfigNotice{.is_removal = true}, 0);
+    if (follower.is_starting_game() && (follower.is_gone() || follower.is_silent())) {
+      state_.crash_budget.add_suspect(follower.get_endpoint(), now);
+    }
     if (!follower.get_load_status().is_ok()) {
       load_failures_.push_back(
           {follower.get_endpoint().worker.node, follower.get_load_status(), now});

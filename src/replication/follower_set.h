@@ -27,6 +27,8 @@ class FollowerSet {
   // Asks the host for one more spare, unless a search is running or the last one has just failed.
   // The spare will be on another machine than this replica, the fit followers and `other_member`.
   void search_spare(const ReplicaEndpoint* other_member, TimePoint now);
+  // `id` has reported that the game crashed its node in a load or restore.
+  void handle_load_crash(ReplicaId id, TimePoint now);
   // Keeps searches away from `worker` for a short time.
   void exclude_worker(WorkerId worker, TimePoint now);
   // Dismisses the followers that match `predicate`, except members of the configuration and of the
@@ -41,6 +43,8 @@ class FollowerSet {
   [[nodiscard]] bool is_listed(const Follower& follower) const;
   // True if this replica or a working standby has older events that `follower` has not fetched.
   [[nodiscard]] bool lacks_history(const Follower& follower) const;
+  // Returns an error if the match's CrashBudget allows no further spare now.
+  [[nodiscard]] Status check_crash_budget() const;
   // The error of the last search, if it failed.
   [[nodiscard]] const Status& get_search_status() const { return search_status_; }
   [[nodiscard]] TimePoint get_next_deadline() const;
@@ -65,6 +69,7 @@ class FollowerSet {
     TimePoint time;
   };
 
+  void postpone_search(Status reason, TimePoint now);
   void handle_search_result(const Result<ReplicaEndpoint>& result, TimePoint now);
 
   ReplicaState& state_;

@@ -112,11 +112,9 @@ bool Handover::is_eligible(const Follower& follower, TimePoint now) const {
   const StandbyHealth& health = follower.get_progress().health;
   const bool is_known_to_clients = follower.get_listing_time() <= now - kClientHandshakeTime;
   return followers_.is_listed(follower) && follower.is_responsive(now) &&
-         !follower.get_progress().seal_time && health.diverged_tick == 0 &&
-         !health.is_game_outdated &&
-         (state_.is_diverged ? follower.is_promotable()
-                             : (follower.is_fit() || (probed_since_ && is_probed(follower))) &&
-                                   is_known_to_clients);
+         !follower.get_progress().seal_time && follower.can_lead() && !health.is_catching_up &&
+         (state_.is_diverged ||
+          ((follower.is_fit() || (probed_since_ && is_probed(follower))) && is_known_to_clients));
 }
 
 // Prefers a standby that the clients reach, and then the one with the lower rank. The handovers of
@@ -181,6 +179,10 @@ void Handover::start(HandoverReason reason, TimePoint now) {
   Follower* const successor = select_successor(now);
   if (successor == nullptr ||
       !(is_deferrable_ ? poll_short_stall(*successor, now) : poll_store(now))) {
+    return;
+  }
+  if (!state_.store.accepts_writes()) {
+    next_attempt_time_ = now + kRetryInterval;
     return;
   }
   if (reason == HandoverReason::kClientsUnreachable) {

@@ -18,7 +18,7 @@ inline constexpr std::size_t kMaxMissingRangeCount = 100;
 // One TakeoverQuery is answered with the slices of up to this many bytes.
 inline constexpr std::size_t kMaxFetchBytes = 128 * kBulkSliceBytes;
 inline constexpr std::size_t kSeedChunkBytes = 1024;
-inline constexpr std::size_t kMaxSeedBytes = std::size_t{256} << 20;
+inline constexpr std::size_t kMaxSeedBytes = std::size_t{512} << 20;
 
 // From a primary: a slice of its log, which may be empty, and the heartbeat.
 struct StreamMessage {
@@ -36,15 +36,17 @@ struct StreamMessage {
   Tick trim_tick = 0;                  // No replica needs the frames up to this tick from another.
   Duration match_time{};               // Since tick 0, at the expected time of arrival.
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
+  int crash_count = 0;                 // See CrashBudget.
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
-                  saved_tick, trim_tick, match_time, schedule_version)
+                  saved_tick, trim_tick, match_time, schedule_version, crash_count)
 };
 
 struct StandbyHealth {
   bool is_diverged = false;  // Permanently.
   Tick diverged_tick = 0;    // If not 0, it waits for a full state after failing at this tick.
   bool is_game_outdated = false;
+  bool is_catching_up = false;    // See CatchUpTracker.
   bool has_load_failed = false;   // The cause of `is_diverged`.
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
@@ -54,8 +56,9 @@ struct StandbyHealth {
   bool has_spare = false;           // It is taking over, and prepares a standby of its own.
   StandbyRank rank;
 
-  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, has_load_failed, first_event,
-                  is_leaving, is_lagging, is_probed_by_clients, is_missing_clients, has_spare, rank)
+  TICKWIRE_FIELDS(is_diverged, diverged_tick, is_game_outdated, is_catching_up, has_load_failed,
+                  first_event, is_leaving, is_lagging, is_probed_by_clients, is_missing_clients,
+                  has_spare, rank)
 };
 
 // From a standby: the answer to a StreamMessage, or an unsolicited report with sequence 0.
@@ -168,9 +171,13 @@ struct ExitNotice {
   TICKWIRE_FIELDS(last_tick)
 };
 
+// From a replica whose game has crashed in a load or restore. Its process answers every message
+// with this until it exits.
+struct LoadCrashNotice {};
+
 using MessageBody = std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage,
                                  TakeoverQuery, TakeoverReply, ConfigNotice, CrashNotice,
-                                 StallNotice, ExitNotice, SeedQuery, SeedStatus>;
+                                 StallNotice, ExitNotice, SeedQuery, SeedStatus, LoadCrashNotice>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;

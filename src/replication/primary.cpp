@@ -130,6 +130,16 @@ void Primary::propose_finish_if_due(TimePoint now) {
   if (state_.is_diverged && std::ranges::none_of(followers_, may_succeed)) {
     request_abort("no replica can reproduce the match's frames");
   }
+  // A silent standby, or a suspect of the crash budget, may still return.
+  if (state_.config.standby_count > 0 && std::ranges::all_of(followers_, &Follower::is_lost) &&
+      !state_.log.get_last_position().is_final &&
+      ((state_.crash_budget.is_exhausted() &&
+        std::ranges::all_of(followers_, &Follower::is_gone)) ||
+       now - state_.release_time >= kUnreachableTimeout)) {
+    if (const Status status = followers_.check_crash_budget(); !status.is_ok()) {
+      request_abort(status.get_message());
+    }
+  }
   if (state_.store.get_proposal() != nullptr) {
     return;
   }
@@ -155,6 +165,12 @@ void Primary::check_for_successor(TimePoint now) {
 bool Primary::has_promotable_standby() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
     return followers_.is_listed(follower) && follower.is_promotable();
+  });
+}
+
+bool Primary::has_ready_standby() const {
+  return std::ranges::any_of(followers_, [&](const Follower& follower) {
+    return followers_.is_listed(follower) && follower.can_lead();
   });
 }
 

@@ -21,7 +21,7 @@ class Primary {
   void append_frame(ByteSpan frame, FrameFlags flags, ByteSpan hints, TimePoint now);
   void request_abort(std::string reason);
   Handover& get_handover() { return handover_; }
-  [[nodiscard]] bool has_promotable_standby() const;
+  [[nodiscard]] bool has_ready_standby() const;
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const {
     const Follower* const follower = followers_.find(standby_id);
     return follower == nullptr ? 0 : follower->get_progress().acknowledged_tick;
@@ -32,6 +32,7 @@ class Primary {
   [[nodiscard]] Tick get_diverged_tick() const;
 
  private:
+  [[nodiscard]] bool has_promotable_standby() const;
   [[nodiscard]] bool has_following_standby() const;
   [[nodiscard]] bool is_fenced_by_seal() const;
   [[nodiscard]] bool are_all_followers_unreachable() const;

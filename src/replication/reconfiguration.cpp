@@ -52,7 +52,8 @@ void Reconfiguration::update(TimePoint now) {
   // A pending removal makes the match depend on the other standby until the store answers, even if
   // the removed one returns.
   if (!is_reelection && standbys.size() < state_.config.standbys.size() &&
-      !state_.store.poll_availability(state_.options.failure_timeout)) {
+      !(state_.store.poll_availability(state_.options.failure_timeout) &&
+        state_.store.accepts_writes())) {
     return;
   }
   const Tick min_tick = std::max(state_.config.min_tick, state_.replicated_tick);
@@ -162,7 +163,7 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
   // it has the older events.
   select([&](const Follower& follower) {
     return is_ready_spare(follower, now) && follower.get_progress().durable_tick > 0 &&
-           !follower.get_progress().health.is_game_outdated && !followers_.lacks_history(follower);
+           !follower.get_progress().health.is_catching_up && !followers_.lacks_history(follower);
   });
   // A standby that is leaving waits for its replacement, unless no worker takes one.
   const bool awaits_replacement = followers_.get_search_status().is_ok();

@@ -52,10 +52,6 @@ void Replica::create_match(const MatchConfig& config, TimePoint now) {
   implementation_->update(now);
 }
 
-void Replica::set_first_load(bool is_first_load) {
-  implementation_->get_state().is_first_load = is_first_load;
-}
-
 void Replica::finish_game_load(Status status, TimePoint now) {
   implementation_->finish_game_load(std::move(status), now);
   implementation_->update(now);
@@ -84,6 +80,7 @@ bool Replica::handle_message(const WorkerEndpoint& sender, ByteSpan message, Tim
 }
 
 void Replica::handle_replica_gone(ReplicaId id, TimePoint now) {
+  implementation_->get_state().crash_budget.remove_suspect(id);  // Its process is running.
   implementation_->handle_gone([id](const ReplicaEndpoint& replica) { return replica.id == id; });
   implementation_->update(now);
 }
@@ -163,6 +160,11 @@ Tick Replica::get_diverged_tick() const {
   return primary == nullptr ? 0 : primary->get_diverged_tick();
 }
 
+void Replica::refuse_full_state(TimePoint now) {
+  implementation_->get_state().unrecoverable_tick = get_last_tick();
+  implementation_->update(now);
+}
+
 void Replica::set_first_event(EventSequence first_event, TimePoint now) {
   if (std::exchange(implementation_->get_state().first_event, first_event) != first_event) {
     implementation_->report_and_update(now);
@@ -218,6 +220,12 @@ void Replica::send_stall_notice() { implementation_->send_stall_notice(); }
 
 void Replica::send_exit_notice() { implementation_->send_exit_notice(); }
 
+void Replica::set_load_crashed() { implementation_->get_state().has_load_crashed = true; }
+
+std::vector<std::string> Replica::take_load_crash_reports() {
+  return std::exchange(implementation_->get_state().load_crash_reports, {});
+}
+
 std::optional<Bytes> Replica::take_crash_notice() {
   if (get_role() != ReplicaRole::kPrimary) {
     return std::nullopt;
@@ -271,7 +279,7 @@ bool Replica::has_durable_standby(EventSequence first_event) const {
 
 bool Replica::has_promotable_standby() const {
   const Primary* const primary = implementation_->get_primary();
-  return primary != nullptr && primary->has_promotable_standby();
+  return primary != nullptr && primary->has_ready_standby();
 }
 
 }  // namespace tickwire

@@ -71,10 +71,9 @@ class Replica {
   // Makes this the first primary of a new match. Requires kEmpty. Reads `build`, `spec_hash` and
   // `standby_count` of `config`. If there are too few machines, the match starts with fewer
   // standbys, but at least one; if they only lack capacity, it is refused. Once the key's creation
-  // is submitted, the role stays kCreating for as long as the store is unavailable.
+  // is submitted, the role stays kCreating for as long as the store is unavailable. No standby is
+  // placed before `finish_game_load`, so that a level that crashes the game costs one node.
   void create_match(const MatchConfig& config, TimePoint now);
-  // If true, `create_match` places no standby before `finish_game_load`.
-  void set_first_load(bool is_first_load);
 
   // Reports that the host has an instance of the game, which in kCreating is at tick 0. A seed
   // waits for that, unless the match has no other standby. After an error the replica ends in
@@ -128,8 +127,11 @@ class Replica {
   // Returns the latest tick at which a follower of this primary has called `request_full_state`, or
   // 0 if none is waiting.
   [[nodiscard]] Tick get_diverged_tick() const;
-  // Reports that the host must load the game before it can run a tick. Meanwhile a handover
-  // avoids this replica, and a takeover prefers the other standby.
+  // Reports, on a primary, that the last frame should have had the full state, but that this is too
+  // large. The standbys that wait for it are replaced.
+  void refuse_full_state(TimePoint now);
+  // Reports that the host must load or restore the game before it can run a tick. Meanwhile a
+  // handover avoids this replica, and a takeover prefers the other standby.
   void set_game_outdated(bool is_outdated);
   // Reports the event from which the host's journal has all, which is above 1 until it has fetched
   // those before its seed. Meanwhile a replica that has more is preferred as primary, and this one
@@ -166,6 +168,11 @@ class Replica {
   // Tells the other members where this log ends, so that a standby can take over without sealing
   // the other one. Requires that this replica handles no further message. Does not allocate.
   void send_exit_notice();
+  // Reports, on a spare or a standby, that the game has crashed in a load or restore on another
+  // thread. The primary learns of it if this replica handles one more of its messages.
+  void set_load_crashed();
+  // Returns, once, a description of each such crash of a replica that this one streams to.
+  std::vector<std::string> take_load_crash_reports();
   // Returns, once, the notice of a primary that this one has replaced. It may arrive at any time.
   std::optional<Bytes> take_crash_notice();
 
@@ -185,7 +192,7 @@ class Replica {
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const;
 
   [[nodiscard]] ReplicaRole get_role() const;
-  // True while this replica or one of its spares loads the game.
+  // True while this replica or one of its spares loads the game, or a spare receives its seed.
   [[nodiscard]] bool is_loading_game() const;
   // True on a standby that is about to take over.
   [[nodiscard]] bool is_candidate() const;
@@ -199,9 +206,10 @@ class Replica {
   [[nodiscard]] const MatchConfig& get_config() const;
   [[nodiscard]] Revision get_revision() const;
   // Why the role is kDiscarded. A failed creation has kAlreadyExists, kResourceExhausted,
-  // kUnavailable, or the error of `finish_game_load`.
+  // kUnavailable, kInternal if the game crashed its spares, or the error of `finish_game_load`.
   [[nodiscard]] const Status& get_discard_reason() const;
-  // True on a primary with a listed standby that answers and has not diverged.
+  // True on a primary with a listed standby that could take over now: it answers, has not
+  // diverged, and has its game.
   [[nodiscard]] bool has_promotable_standby() const;
   // True on a primary if two members' disks have every saved event from `first_event` on.
   [[nodiscard]] bool has_durable_standby(EventSequence first_event) const;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "replication/crash_budget.h"
 #include "replication/detection.h"
 #include "replication/messages.h"
 #include "replication/store/config_channel.h"
@@ -54,6 +55,7 @@ class ReplicaState {
   ConfigChannel store;
   PauseDetector pause_detector;
   ProbeBackoff probe_backoff;
+  CrashBudget crash_budget;
 
   MatchConfig config;
   Revision revision = 0;
@@ -71,15 +73,17 @@ class ReplicaState {
   Tick saved_tick = 0;
   Tick trim_tick = 0;
   Tick seed_tick = 0;
-  EventBacklog unsaved_events;   // Against saved_tick.
-  EventBacklog unsynced_events;  // Against durable_tick.
+  TimePoint seed_sync_deadline = TimePoint::min();  // Until then, a pending fsync is not lag.
+  Tick unrecoverable_tick = 0;                      // See Replica::refuse_full_state.
+  EventBacklog unsaved_events;                      // Against saved_tick.
+  EventBacklog unsynced_events;                     // Against durable_tick.
 
   TimePoint start_time;
   std::uint64_t schedule_version = 0;
 
   bool has_loaded_game = false;
-  bool has_load_failed = false;  // See Replica::set_game_failed.
-  bool is_first_load = false;    // See Replica::set_first_load.
+  bool has_load_failed = false;   // See Replica::set_game_failed.
+  bool has_load_crashed = false;  // See Replica::set_load_crashed.
   bool is_diverged = false;
   bool awaits_full_state = false;  // The divergence ends with a frame that has the full state.
   std::string divergence_detail;
@@ -90,6 +94,7 @@ class ReplicaState {
   bool is_missing_clients = false;
   StandbyRank rank;
   std::optional<Bytes> crash_notice;
+  std::vector<std::string> load_crash_reports;
 
  private:
   Bytes message_buffer_;

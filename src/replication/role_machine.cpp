@@ -10,6 +10,8 @@ namespace {
 
 // A replica that has not acknowledged its whole seed cannot be listed, so a timeout may discard it.
 constexpr Duration kSeedTimeout = 2s;
+// The slowest disk, in bytes per second, whose fsync of a seed does not count as lag.
+constexpr double kMinSeedSyncRate = 10e6;
 
 }  // namespace
 
@@ -93,7 +95,7 @@ void RoleMachine::finish_game_load(Status status, TimePoint now) {
 
 bool RoleMachine::is_loading_game() const {
   return !is_final() &&
-         (!state_.has_loaded_game || std::ranges::any_of(followers_, &Follower::is_loading_game));
+         (!state_.has_loaded_game || std::ranges::any_of(followers_, &Follower::is_preparing));
 }
 
 void RoleMachine::provide_seed(ReplicaId spare_id, Bytes seed) {
@@ -112,6 +114,8 @@ void RoleMachine::finish_seed_load(Status status, TimePoint now) {
   const Seeder seeder = *empty->seeder;
   state_.log = FrameLog(empty->seed_position);
   state_.seed_tick = state_.simulated_tick = empty->seed_position.tick;
+  state_.seed_sync_deadline =
+      now + kMaxLag + from_seconds(static_cast<double>(empty->seed_bytes) / kMinSeedSyncRate);
   role_.emplace<Standby>(state_, followers_, seeder, now);
   send_seed_status(seeder.endpoint);
 }
@@ -141,6 +145,14 @@ void RoleMachine::handle_message(const WorkerEndpoint& worker, const ReplicaMess
   }
   const ReplicaEndpoint sender{.id = message.sender,
                                .worker = {.id = worker.id, .peer_address = worker.peer_address}};
+  state_.crash_budget.remove_suspect(sender.id);
+  if (std::holds_alternative<LoadCrashNotice>(message.body)) {
+    followers_.handle_load_crash(sender.id, now);
+    return;
+  }
+  if (state_.has_load_crashed) {
+    state_.send(sender, LoadCrashNotice{}, kAnyRevision);
+  }
   if (const auto* const notice = std::get_if<ConfigNotice>(&message.body)) {
     if (notice->is_removal) {
       handle_removal_notice(sender.id, message.revision, now);
@@ -235,6 +247,7 @@ void RoleMachine::handle_seed_chunk(const ReplicaEndpoint& sender, Revision revi
   state_.send(sender, SeedAckMessage{.index = chunk.index}, kAnyRevision);
   if (!was_complete && empty->seed.is_complete()) {
     empty->seed_position = chunk.position;
+    empty->seed_bytes = chunk.seed_bytes;
     state_.host.load_seed(empty->seed.take_seed(), chunk.position.tick);
   }
 }

@@ -45,6 +45,7 @@ class RoleMachine {
     SeedReceiver seed;
     std::optional<Seeder> seeder;
     LogPosition seed_position;
+    std::size_t seed_bytes = 0;
     Status load_status;
     TimePoint timeout_time;
   };

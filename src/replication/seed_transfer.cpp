@@ -12,7 +12,8 @@ constexpr Duration kMaxQueueingDelay = 20ms;
 constexpr std::size_t kMaxBurstChunkCount = 32;
 constexpr Duration kBurstInterval = 1ms;
 constexpr Duration kMinRetransmissionTimeout = 10ms;
-constexpr Duration kMaxRetransmissionTimeout = 50ms;
+constexpr Duration kMaxRetransmissionTimeout = 50ms;  // Or twice the shortest round trip.
+constexpr Duration kMaxUnmeasuredTimeout = 150ms;
 
 // The last chunk is shorter than the others, and may be empty.
 std::size_t count_chunks(std::size_t seed_bytes) { return seed_bytes / kSeedChunkBytes + 1; }
@@ -58,10 +59,13 @@ void SeedSender::handle_ack(std::size_t index, TimePoint now) {
   if (transmission == unacknowledged_.end()) {
     return;
   }
-  if (!transmission->is_repeated) {
-    retransmission_timeout_ = std::clamp(2 * (now - transmission->time), kMinRetransmissionTimeout,
-                                         kMaxRetransmissionTimeout);
+  if (transmission->is_repeated && min_round_trip_ == Duration::max()) {
+    // A timeout below the round trip repeats every chunk, and so never gets a sample.
+    retransmission_timeout_ = kMaxUnmeasuredTimeout;
+  } else if (!transmission->is_repeated) {
     min_round_trip_ = std::min(min_round_trip_, now - transmission->time);
+    retransmission_timeout_ = std::clamp(2 * (now - transmission->time), kMinRetransmissionTimeout,
+                                         std::max(kMaxRetransmissionTimeout, 2 * min_round_trip_));
     window_chunk_count_ = now - transmission->time <= min_round_trip_ + kMaxQueueingDelay
                               ? std::min(window_chunk_count_ + 1, kMaxWindowChunkCount)
                               : std::max(window_chunk_count_ - 1, kMinWindowChunkCount);
@@ -90,6 +94,7 @@ bool SeedReceiver::add_chunk(const SeedChunkMessage& chunk) {
     seed_bytes_ = chunk.seed_bytes;
     missing_count_ = count_chunks(seed_bytes_);
     has_chunk_.resize(missing_count_);
+    seed_.reserve(seed_bytes_);  // A reallocation would copy the seed on the worker's thread.
   }
   if (chunk.seed_bytes != seed_bytes_) {
     return false;

@@ -2,17 +2,22 @@
 
 #include <algorithm>
 
+#include "replication/record_recovery.h"
+
 namespace tickwire::replication {
 namespace {
 
 // A standby whose unapplied log exceeds kMaxLogBytes and the frames of kMaxLogTime stops answering,
-// so that the primary removes it.
+// so that the primary removes it. A spare only stops accepting frames until it has applied more.
 constexpr std::size_t kMaxLogBytes = 2 * kMaxFrameBytes;
 constexpr Duration kMaxLogTime = 4s;
 constexpr Duration kSparePollInterval = 200ms;
 // A creation's write may wait this long in the store's queue, and nobody plays yet. Urgent reads by
 // its spares would only lengthen that queue.
 constexpr Duration kCreationStallTimeout = 2s;
+// The time that the first standby leaves the primary to record the end. The second waits twice as
+// long, because a slow store must not get three proposals per match.
+constexpr Duration kEndRecordingDelay = 1s;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
 
 }  // namespace
@@ -48,8 +53,7 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
   const bool is_from_seeder = stream.term == 0 && seeder_ && sender.id == seeder_->endpoint.id;
   const bool is_from_primary = state_.revision != 0 && stream.term == state_.config.term &&
                                sender.id == state_.config.primary.id;
-  if (is_from_primary &&
-      state_.log.get_byte_count() > state_.scale_byte_limit(kMaxLogBytes, kMaxLogTime)) {
+  if (is_from_primary && !seeder_ && is_log_full()) {
     return;
   }
   const Tick previous_tick = state_.log.get_last_tick();
@@ -75,7 +79,9 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
 AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   FrameLog& log = state_.log;
   const Tick previous_tick = log.get_last_tick();
-  log.append_slice(stream.offset, stream.slice);
+  const bool is_full = is_log_full();
+  log.append_slice(stream.offset, is_full ? ByteSpan() : stream.slice);
+  state_.crash_budget.merge_crash_count(stream.crash_count);
   const LogPosition last = log.get_last_position();
   if (!stream.hints.empty() && last.tick > previous_tick) {
     state_.host.handle_hints(stream.hints, last.tick);
@@ -103,10 +109,18 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   state_.trim_tick = std::max(state_.trim_tick, std::min(stream.trim_tick, last.tick));
 
   AckMessage ack = make_ack(stream.term, now);
-  if (stream.sequence != 0) {
+  if (stream.sequence != 0 && !is_full) {
     ack.missing_ranges = log.list_missing_ranges(stream.sent_offset, kMaxMissingRangeCount);
   }
   return ack;
+}
+
+// Applied frames do not count: the primary bounds how many of them are retained.
+bool Standby::is_log_full() const {
+  const FrameLog& log = state_.log;
+  const LogPosition applied =
+      log.get_position(std::max(state_.simulated_tick, log.get_start().tick));
+  return log.get_end_offset() - applied.offset > state_.scale_byte_limit(kMaxLogBytes, kMaxLogTime);
 }
 
 void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
@@ -122,14 +136,12 @@ void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
   state_.start_time = schedule_.add_sample(stream.match_time, now);
 }
 
-AckMessage Standby::make_ack(Term term, TimePoint now) const {
+AckMessage Standby::make_ack(Term term, TimePoint now) {
   const Tick last_tick = state_.log.get_last_tick();
-  const Tick known_tick = std::max(last_tick, reported_replicated_tick_);
-  // Input frames wait in the log until the game has loaded.
-  const Tick current_tick =
-      state_.is_game_outdated && !state_.is_diverged ? last_tick : state_.simulated_tick;
-  const bool is_lagging = known_tick - current_tick > state_.count_ticks(kMaxLag) ||
-                          state_.unsynced_events.is_overdue(now);
+  catch_up_.update(state_, std::max(last_tick, reported_replicated_tick_), seeder_.has_value(),
+                   now);
+  const bool is_lagging = catch_up_.is_lagging() || (state_.unsynced_events.is_overdue(now) &&
+                                                     now >= state_.seed_sync_deadline);
   const MatchConfig* const proposal = state_.store.get_proposal();
   return {.term = term,
           .has_active_proposal =
@@ -141,6 +153,7 @@ AckMessage Standby::make_ack(Term term, TimePoint now) const {
           .health = {.is_diverged = state_.is_diverged && !state_.awaits_full_state,
                      .diverged_tick = state_.awaits_full_state ? state_.simulated_tick + 1 : 0,
                      .is_game_outdated = state_.is_game_outdated,
+                     .is_catching_up = catch_up_.is_catching_up(),
                      .has_load_failed = state_.has_load_failed,
                      .first_event = state_.first_event,
                      .is_leaving = state_.is_leaving,
@@ -267,6 +280,7 @@ void Standby::update(TimePoint now) {
     }
   } else {
     takeover_.reset();
+    propose_end_if_overdue(now);
     // A takeover starts with a read of the key, whose latency this hides.
     const Duration timeout = state_.options.failure_timeout;
     if (now - primary_.get_message_time() > timeout / 2 &&
@@ -274,6 +288,19 @@ void Standby::update(TimePoint now) {
         state_.config.standbys.front().id == state_.get_id()) {
       state_.store.refresh(timeout / 2, now);
     }
+  }
+}
+
+// A primary that has lost only its link to the store keeps sending heartbeats. Any member may
+// record the end, because every later primary has the saved last frame.
+void Standby::propose_end_if_overdue(TimePoint now) {
+  if (!is_end_saved(state_) || state_.store.get_proposal() != nullptr) {
+    return;
+  }
+  end_saved_time_ = std::min(end_saved_time_, now);
+  const bool is_first_standby = state_.config.standbys.front().id == state_.get_id();
+  if (now - end_saved_time_ >= (is_first_standby ? 1 : 2) * kEndRecordingDelay) {
+    state_.propose_finish(MatchPhase::kEnded, {}, now);
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "replication/catch_up_tracker.h"
 #include "replication/schedule_tracker.h"
 #include "replication/takeover.h"
 
@@ -47,8 +48,10 @@ class Standby {
 
  private:
   AckMessage accept_stream(const StreamMessage& stream, TimePoint now);
+  void propose_end_if_overdue(TimePoint now);
   void follow_schedule(const StreamMessage& stream, TimePoint now);
-  [[nodiscard]] AckMessage make_ack(Term term, TimePoint now) const;
+  [[nodiscard]] AckMessage make_ack(Term term, TimePoint now);
+  [[nodiscard]] bool is_log_full() const;
   [[nodiscard]] bool has_lost_primary(TimePoint now) const;
   [[nodiscard]] bool holds_every_released_tick() const;
   [[nodiscard]] TimePoint get_suspicion_time() const;
@@ -61,9 +64,11 @@ class Standby {
   std::optional<Takeover> takeover_;
   std::map<ReplicaId, Tick> exit_ticks_;  // Where the logs of members that have crashed end.
   ScheduleTracker schedule_;
+  CatchUpTracker catch_up_;
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick reported_replicated_tick_ = 0;              // It may be past the end of this log.
   TimePoint update_time_;
+  TimePoint end_saved_time_ = kNever;
   TimePoint spare_poll_time_ = TimePoint::min();
 };
 

@@ -84,8 +84,9 @@ TimePoint Takeover::get_oldest_read_time() const {
 bool Takeover::can_seal(TimePoint now) const {
   const TimePoint oldest_answer_time =
       std::max(get_oldest_read_time(), now - 2 * kStorePollInterval);
-  return state_.is_sealed() || (state_.store.has_answered_since(oldest_answer_time) &&
-                                (!peer_ || peer_->has_lost_primary));
+  return state_.is_sealed() ||
+         (state_.store.has_answered_since(oldest_answer_time) && state_.store.accepts_writes() &&
+          (!peer_ || peer_->has_lost_primary));
 }
 
 void Takeover::start_sealing(TimePoint now) {
@@ -302,6 +303,10 @@ std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary,
       peer_ && (peer_->is_gone || is_silent(peer_->message_time, silence_start));
   if (!has_sealed_all()) {
     return is_peer_lost ? "the primary and a standby are both gone" : "";
+  }
+  if (!peer_ && state_.crash_budget.is_exhausted() &&
+      (!dropped_peer_ || is_silent(dropped_peer_->message_time, silence_start))) {
+    return "the primary is gone, and the game crashes the nodes of new standbys";
   }
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {

@@ -2,6 +2,7 @@
 #include "journal/journal_replay.h"
 #include "journal/match_export.h"
 #include "node/archive_fixture.h"
+#include "support/known_failure.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
@@ -275,6 +276,16 @@ TEST_F(EventHistoryTest, FetchingStandbyLeadsAndGetsTheHistoryWhenEitherHolderRe
     end_match();
     expect_complete_archive();
   }
+}
+
+using EventHistoryKnownIssueTest = EventHistoryTest;
+
+TEST_F(EventHistoryKnownIssueTest, OlderEventsAreReadableAfterThePrimaryFailsDuringTheFetch) {
+  play_long_match(/*standby_count=*/1);
+  lose_original_replicas();
+  cluster->run_for(3s);
+  ASSERT_EQ(read_record().phase, MatchPhase::kRunning);
+  expect_known_failure([&] { EXPECT_TRUE(get_error(ReadEventsRequest{"m", 1}).is_ok()); });
 }
 
 TEST_F(EventHistoryTest, ResultNamesItsMissingEventsUntilAHolderReturns) {

@@ -32,7 +32,6 @@ class GameLoadTest : public ClusterTest {
     }
   }
 
-  // Afterwards the replicas of a match load at the same time.
   void load_level_on_every_node() {
     for (int index = 0; index < cluster->get_node_count(); ++index) {
       create_match(fmt::format("first-load-{}", index));
@@ -101,7 +100,7 @@ class GameLoadTest : public ClusterTest {
   std::vector<ControlResponse> responses;
 };
 
-TEST_F(GameLoadTest, ThreeReplicasLoadConcurrentlyWhileAnotherMatchPlays) {
+TEST_F(GameLoadTest, StandbysLoadConcurrentlyAfterThePrimaryWhileAnotherMatchPlays) {
   start_cluster({.cluster = {.node_count = 3}});
   create_match("running");
   const Client& client = join_match({"running", "alice"}).get_client();
@@ -109,11 +108,11 @@ TEST_F(GameLoadTest, ThreeReplicasLoadConcurrentlyWhileAnotherMatchPlays) {
   set_all_conditions({.extra_load_cost = kLoadTime});
 
   submit_creation("slow");
-  EXPECT_FALSE(wait_for_responses(kLoadTime));
+  EXPECT_FALSE(wait_for_responses(2 * kLoadTime));
   ASSERT_TRUE(wait_for_responses(200ms));
   EXPECT_TRUE(responses[0].status.is_ok()) << responses[0].status.get_message();
   EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
-  EXPECT_GE(client.get_view().get_tick() - first_tick, 595U);
+  EXPECT_GE(client.get_view().get_tick() - first_tick, 1195U);
   EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
   EXPECT_TRUE(join_match({"slow", "bob"}).get_client().has_view());
 }
@@ -145,7 +144,7 @@ TEST_F(GameLoadTest, RepeatedRequestsWaitForOneLoad) {
     submit_creation("slow", node_index);
     cluster->run_for(1s);
   }
-  ASSERT_TRUE(wait_for_responses(6s));
+  ASSERT_TRUE(wait_for_responses(kLoadTime + 6s));
   for (const ControlResponse& response : responses) {
     EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
   }
@@ -158,21 +157,21 @@ TEST_F(GameLoadTest, BurstOnAFreshClusterWaitsForTheFirstLoads) {
   for (int index = 0; index < 12; ++index) {
     submit_creation(fmt::format("m{}", index), index % 3);
   }
-  // The first primaries load, then their standbys, and then all other replicas.
-  ASSERT_TRUE(wait_for_responses(3 * kLoadTime + 2s));
+  // The first primaries load, then their standbys, then the other primaries, and then theirs.
+  ASSERT_TRUE(wait_for_responses(4 * kLoadTime + 2s));
   for (const ControlResponse& response : responses) {
     EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
   }
 }
 
-TEST_F(GameLoadTest, BurstOfAKnownLevelTakesTwoLoadTimes) {
+TEST_F(GameLoadTest, BurstOfAKnownLevelTakesFourLoadTimes) {
   start_cluster({.cluster = {.node_count = 3}});
   load_level_on_every_node();
   set_all_conditions({.extra_load_cost = kLoadTime});
   for (int index = 0; index < 12; ++index) {
     submit_creation(fmt::format("m{}", index), index % 3);
   }
-  ASSERT_TRUE(wait_for_responses(2 * kLoadTime + 2s));
+  ASSERT_TRUE(wait_for_responses(4 * kLoadTime + 2s));
   for (const ControlResponse& response : responses) {
     EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
   }
@@ -186,7 +185,7 @@ TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {
     submit_creation("slow");
     cluster->run_for(kLoadTime / 2);
     cluster->get_node(victim).kill();
-    ASSERT_TRUE(wait_for_responses(kLoadTime + 4s)) << victim;
+    ASSERT_TRUE(wait_for_responses(2 * kLoadTime + 4s)) << victim;
     EXPECT_TRUE(responses.back().status.is_ok()) << responses.back().status.get_message();
     EXPECT_EQ(get_summary("slow").standbys.size(), 2U);
   }

@@ -138,8 +138,9 @@ TEST_F(StateFramesTest, FormerPrimaryLeadsAgainOnlyWithANewInstance) {
   cluster->run_for(100ms);
   former.set_conditions({});
   get_node(match.standbys.at(0)).kill();
-  EXPECT_FALSE(cluster->run_until([&] { return count_events(kPrimaryChanged) == 2; }, 800ms));
+  // It has kept a reserve instance, so it does not wait for a load.
   EXPECT_TRUE(wait_for_play(400ms));
+  EXPECT_EQ(count_events(kPrimaryChanged), 2);
   read_summary(find_uninvolved_node(match));
   EXPECT_EQ(match.primary.id, first_primary.id);
 }

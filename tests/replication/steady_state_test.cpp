@@ -42,6 +42,7 @@ TEST(CreationTest, CreatorRecognisesItsOwnWriteAfterALostResponse) {
 TEST(CreationTest, FullWorkersRefuseTheMatchAndItsFirstStandbyIsRemoved) {
   ReplicaCluster cluster({});
   cluster.create_match();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.hosts.size() == 2; }, 50ms));
   cluster.are_workers_full = true;
   cluster.run_for(50ms);
   ASSERT_EQ(cluster.discard_reasons.size(), 2);

@@ -9,6 +9,12 @@ constexpr int kProbeChecksPerSecond = 15;
 
 }  // namespace
 
+FrameFollower::~FrameFollower() {
+  if (reserve_game_) {
+    context_.background.destroy(std::move(reserve_game_));
+  }
+}
+
 void FrameFollower::poll() {
   if (has_failed_) {
     return;
@@ -17,7 +23,11 @@ void FrameFollower::poll() {
          get_frame_kind(*search_tick_) != FrameKind::kFullState) {
     ++*search_tick_;
   }
-  if (!loader_.is_loading() && needs_unused_game()) {
+  if (reserve_game_ && needs_unused_game()) {
+    handle_loaded_game(*std::exchange(reserve_game_, std::nullopt));
+  }
+  if (!loader_.is_loading() && (needs_unused_game() || needs_reserve_game())) {
+    has_started_reserve_load_ |= !needs_unused_game();
     loader_.start_load([this](Result<MatchSetup> setup) {
       handle_loaded_game(std::move(setup));
       notify_change();
@@ -42,8 +52,10 @@ void FrameFollower::restore_game(bool requires_equal_bytes) {
         } else if (game.is_ok()) {
           context_.background.destroy(*std::move(game));  // Another primary has continued.
         }
+        replica_.set_game_outdated(runner_.get_match().is_game_outdated());
         notify_change();
       });
+  replica_.set_game_outdated(true);
 }
 
 // The handler may destroy this object, so a copy of it is called.
@@ -70,6 +82,16 @@ bool FrameFollower::needs_unused_game() const {
           (role == ReplicaRole::kPrimary && match.is_game_outdated()));
 }
 
+// After a handover this replica is the only standby, and could not take over during a load. A
+// deterministic game that has run stays current, so it needs no reserve.
+bool FrameFollower::needs_reserve_game() const {
+  const Match& match = runner_.get_match();
+  const ReplicaRole role = replica_.get_role();
+  return match.get_spec().standby_count == 1 && !has_started_reserve_load_ &&
+         (role == ReplicaRole::kPrimary || role == ReplicaRole::kCreating) &&
+         !match.is_game_unused() && (!match.is_deterministic() || match.has_diverged());
+}
+
 void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
   const bool is_needed = !has_failed_ && needs_unused_game();
   if (is_needed && !setup.is_ok()) {
@@ -81,7 +103,11 @@ void FrameFollower::handle_loaded_game(Result<MatchSetup> setup) {
                           context_.get_now());
   } else if (is_needed) {
     *setup = runner_.replace_game(std::move(*setup));
+    has_started_reserve_load_ = false;
     report_progress();
+  } else if (setup.is_ok() && has_started_reserve_load_) {
+    reserve_game_ = *std::move(setup);
+    return;
   }
   if (setup.is_ok() && setup->game) {
     context_.background.destroy(*std::move(setup));

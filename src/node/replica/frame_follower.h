@@ -19,6 +19,9 @@ class FrameFollower {
         runner_(runner),
         loader_(loader),
         handle_change_(std::move(handle_change)) {}
+  FrameFollower(const FrameFollower&) = delete;
+  FrameFollower& operator=(const FrameFollower&) = delete;
+  ~FrameFollower();
 
   // Call whenever the replica may have changed.
   void poll();
@@ -44,6 +47,7 @@ class FrameFollower {
   [[nodiscard]] FrameKind get_frame_kind(Tick tick) const;
   [[nodiscard]] bool is_input_frame_next() const;
   [[nodiscard]] bool needs_unused_game() const;
+  [[nodiscard]] bool needs_reserve_game() const;
   void notify_change() const;
   Status recover_state();
   void report_progress();
@@ -56,6 +60,9 @@ class FrameFollower {
   std::function<void()> handle_change_;
   // Set from a divergence until the recovery: the last tick that was searched for a full state.
   std::optional<Tick> search_tick_;
+  // An unused instance that a primary with one standby keeps for the time after its handover.
+  std::optional<MatchSetup> reserve_game_;
+  bool has_started_reserve_load_ = false;
   bool is_restoring_game_ = false;
   bool has_load_failed_ = false;
   bool has_failed_ = false;

@@ -24,6 +24,10 @@ class FrameKindPolicy {
   void select_kind(Frame& frame);
   // Call after Match::produce_frame.
   void record_frame(const Frame& frame, const TickCost& cost);
+  // True if `frame`, which has been produced, lacks the full state that `select_kind` requested.
+  [[nodiscard]] bool lacks_full_state(const Frame& frame) const {
+    return frame.tick == full_state_tick_ && frame.kind != FrameKind::kFullState;
+  }
   // Reports that a standby could not reproduce `tick`, and waits for the full state. Ignores 0.
   void record_divergence(Tick tick) { diverged_tick_ = std::max(diverged_tick_, tick); }
 

@@ -1,28 +1,9 @@
 #include "node/replica/game_loader.h"
 
-#include <xxhash.h>
-
 #include "match/match_setup.h"
 #include "node/control/placement.h"
 
 namespace tickwire {
-namespace {
-
-constexpr std::size_t kMaxLoadedLevelCount = 1024;
-
-std::uint64_t hash_level(MatchSpec spec) {
-  spec.match_id.clear();
-  spec.seed = 0;
-  spec.identity = {};
-  const Bytes bytes = serialize(spec);
-  return XXH3_64bits(bytes.data(), bytes.size());
-}
-
-}  // namespace
-
-bool GameLoader::has_loaded_level() const {
-  return context_.loaded_levels.contains(hash_level(spec_));
-}
 
 template <class Value, class Task>
 void GameLoader::run_task(BackgroundWork kind, Task task, Callback<Result<Value>> callback) {
@@ -58,12 +39,7 @@ template <class Value>
 Callback<Result<Value>> GameLoader::add_failure_report(Callback<Result<Value>> callback) {
   return [this, callback = std::move(callback),
           start_time = context_.get_now()](Result<Value> result) {
-    if (result.is_ok()) {
-      if (context_.loaded_levels.size() >= kMaxLoadedLevelCount) {
-        context_.loaded_levels.clear();
-      }
-      context_.loaded_levels.insert(hash_level(spec_));
-    } else {
+    if (!result.is_ok()) {
       // Only a slow failure lowers this worker's placement rank. A fast one delays a placement
       // little, and may be caused by the match's parameters.
       if (context_.get_now() - start_time > kLoadProgressInterval) {

@@ -29,8 +29,6 @@ class GameLoader {
   void cancel() { handle_.reset(); }
   [[nodiscard]] bool is_loading() const { return handle_ != nullptr; }
   [[nodiscard]] bool is_running_task(std::uint64_t id) const { return handle_ && *handle_ == id; }
-  // True if this worker has recently loaded a match that differs at most in its id and seed.
-  [[nodiscard]] bool has_loaded_level() const;
 
  private:
   template <class Value, class Task>

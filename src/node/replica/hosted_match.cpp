@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "node/control/crash_report.h"
 #include "node/replica/crash_notice.h"
 
 namespace tickwire {
@@ -60,14 +61,11 @@ void HostedMatch::load_game() {
   });
 }
 
-// A level that crashes the game must not crash three nodes at once. So the standbys load
-// concurrently with this replica only if this worker has loaded the level before.
 void HostedMatch::create_match(std::uint64_t spec_hash,
                                std::function<TimePoint()> choose_start_time) {
   created_spec_hash_ = spec_hash;
   spec_.identity = {.incarnation = id_, .spec_hash = spec_hash};
   choose_start_time_ = std::move(choose_start_time);
-  replica_.set_first_load(!loader_.has_loaded_level());
   replica_.create_match({.build = spec_.build,
                          .spec_hash = spec_hash,
                          .standby_count = spec_.standby_count,
@@ -102,14 +100,18 @@ void HostedMatch::handle_background_crash(std::uint64_t task_id) {
   if (!loader_.is_running_task(task_id)) {
     return;
   }
-  if (follower_ && follower_->is_restoring_game()) {
-    has_restore_crashed_ = true;
-    return;
-  }
-  const Status error =
-      make_error(StatusCode::kInternal, R"(the game crashed node "{}" in create_match or start)",
-                 context_.options.endpoint.node);
+  const Status error = make_error(
+      StatusCode::kInternal, R"(the game crashed node "{}" in {})", context_.options.endpoint.node,
+      follower_ && follower_->is_restoring_game() ? "restore" : "create_match or start");
   report_node_event(NodeEventKind::kGameCrashed, error.get_message());
+  // This process exits before its counter is scraped, so another node must report the crash too.
+  if (replica_.get_role() == ReplicaRole::kPrimary) {
+    has_restore_crashed_ = true;
+  } else if (replica_.get_role() == ReplicaRole::kCreating) {
+    send_crash_report(context_, directory_, spec_.match_id, error.get_message());
+  } else {
+    replica_.set_load_crashed();
+  }
   // kFailed ends the placement. After kLoadFailed it would continue, and crash the next node.
   for (const auto& callback : std::exchange(creation_callbacks_, {})) {
     callback({.outcome = HostReplicaResponse::Outcome::kFailed, .status = error});
@@ -318,6 +320,9 @@ void HostedMatch::report_node_event(NodeEventKind kind, std::string detail,
 }
 
 void HostedMatch::poll_replica() {
+  for (std::string& detail : replica_.take_load_crash_reports()) {
+    report_node_event(NodeEventKind::kGameCrashed, std::move(detail));
+  }
   if (choose_start_time_ && replica_.get_role() != ReplicaRole::kCreating) {
     finish_creation();
   }

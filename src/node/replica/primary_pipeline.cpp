@@ -61,6 +61,9 @@ Status PrimaryPipeline::run_tick() {
   const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
   runner_.get_journal().append_frame(runner_.get_frame_bytes(), flags.has_events || flags.is_last);
   replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
+  if (runner_.get_frame_kind_policy().lacks_full_state(frame)) {
+    replica_.refuse_full_state(now);
+  }
   const bool is_snapshot_required =
       tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
   is_encode_pending_ =

@@ -53,6 +53,9 @@ enum class RpcMethod : std::uint8_t {
   kReadIncarnationHistory,
   kDescribeIncarnation,
   kReadIncarnation,
+  kHasStableStore,
+  kLacksCopy,
+  kReportCrash,
 };
 
 struct RpcRequestMessage {

@@ -236,6 +236,7 @@ void StoreDispatcher::handle_response(std::uint64_t attempt_id, const StoreRespo
     return;
   }
   if (response.is_answered) {
+    has_alarm_ = response.has_alarm;
     record_answer(entry.mapped());
     finish_call(entry.mapped().call, response);
     for (const auto& [call, resend_id] : std::exchange(deferred_calls_, {})) {

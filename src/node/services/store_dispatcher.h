@@ -35,6 +35,7 @@ class StoreDispatcher final : public StoreClient {
     submit(std::move(request), [](const StoreResponse&, TimePoint) {});
   }
   bool poll_availability(Duration max_age) override;
+  [[nodiscard]] bool accepts_writes() const override { return !has_alarm_; }
   [[nodiscard]] std::optional<KeyRevision> get_creation_guard() const override {
     return creation_guard_;
   }
@@ -115,6 +116,7 @@ class StoreDispatcher final : public StoreClient {
   std::optional<TimePoint> silence_start_;  // The first send after the last answer.
   TimePoint answer_time_ = TimePoint::min();
   bool is_polling_availability_ = false;
+  bool has_alarm_ = false;   // As of the last answer.
   TimePoint activity_time_;  // Of the last send or finished call.
 };
 

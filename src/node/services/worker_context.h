@@ -1,8 +1,6 @@
 // The services that all parts of one worker share.
 #pragma once
 
-#include <set>
-
 #include "match/frame.h"
 #include "node/capacity/peer_delay.h"
 #include "node/services/archive_dispatcher.h"
@@ -74,7 +72,6 @@ struct WorkerContext {
   TimePoint next_trim_time = TimePoint::min();
   // Set after a slow, failed game load on this worker. Placement prefers other workers until then.
   TimePoint load_failure_end_time = TimePoint::min();
-  std::set<std::uint64_t> loaded_levels;  // See GameLoader::has_loaded_level.
 };
 
 }  // namespace tickwire

@@ -4,6 +4,7 @@
 
 #include "common/overloaded.h"
 #include "node/archive/archive_calls.h"
+#include "node/control/crash_report.h"
 #include "node/control/event_page.h"
 #include "transport/connect_token.h"
 
@@ -129,6 +130,7 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
 
 void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
                             MatchTable& matches) {
+  serve_crash_reports(context);
   context.rpc.serve<ReadHistoryRequest>(
       [&matches](const ReadHistoryRequest& request,
                  const Callback<ReadHistoryRequest::Response>& respond) {

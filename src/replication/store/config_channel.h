@@ -29,6 +29,7 @@ class ConfigChannel {
   void refresh(Duration max_age, TimePoint now);
   bool poll_availability(Duration max_age) { return store_.poll_availability(max_age); }
   [[nodiscard]] StoreClient& get_client() const { return store_; }
+  [[nodiscard]] bool accepts_writes() const { return store_.accepts_writes(); }
   // Requires that no proposal is pending.
   void propose(MatchConfig config, StorePriority priority, bool is_handover, TimePoint now);
   // Requires is_key_missing. Makes the pending proposal, or else the next, create the key.

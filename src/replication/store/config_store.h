@@ -98,6 +98,7 @@ struct StoreResponse {
   std::vector<StoreEntry> entries;
   // The companion and the guards that exist after the request. Only the companion has its value.
   std::vector<StoreEntry> other_entries;
+  bool has_alarm = false;  // The store is known to refuse writes, as etcd does during an alarm.
 
   // Returns kUnavailable unless `is_answered`.
   [[nodiscard]] Status get_status() const {

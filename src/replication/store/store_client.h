@@ -20,6 +20,9 @@ class StoreClient {
   // Returns whether the store has answered any request of this client within `max_age`. If not, it
   // makes sure that one is in progress, which all callers share.
   virtual bool poll_availability(Duration /*max_age*/) { return true; }
+  // False if the last answer said that the store refuses writes. A match must then not stop for a
+  // proposal, although the store answers its reads.
+  [[nodiscard]] virtual bool accepts_writes() const { return true; }
   // Returns a key and its revision at a time when the store had lost no claim. A creation that
   // starts now must not commit unless the key still has it.
   [[nodiscard]] virtual std::optional<KeyRevision> get_creation_guard() const { return {}; }

@@ -87,7 +87,9 @@ void EtcdClient::send_attempt(const StoreAttempt& attempt, TimePoint deadline,
       finish(status);
       return;
     }
-    finish(make_response(attempt.request, std::move(reply->entries)));
+    StoreResponse response = make_response(attempt.request, std::move(reply->entries));
+    response.has_alarm = !get_health().alarm.is_ok();
+    finish(std::move(response));
   });
 }
 

@@ -21,10 +21,13 @@ struct NodeConditions {
   bool blocks_store = false;  // Its requests to the store are lost. Only the simulator reads this.
   bool is_disk_full = false;  // Journal writes fail with ENOSPC.
   bool fails_game_load = false;  // Only a simulated node reads it: create_match returns an error.
-  Duration fsync_delay{};        // Added to each fsync of the journal.
-  Duration extra_tick_cost{};    // CPU time added to each match tick of each replica.
-  Duration extra_load_cost{};    // CPU time added to each call of create_match.
-  Duration peer_delay{};         // Added to the round trip to other nodes.
+  // Only a simulated node reads these two: create_match, or Game::restore, crashes the process.
+  bool crashes_game_load = false;
+  bool crashes_game_restore = false;
+  Duration fsync_delay{};      // Added to each fsync of the journal.
+  Duration extra_tick_cost{};  // CPU time added to each match tick of each replica.
+  Duration extra_load_cost{};  // CPU time added to each call of create_match.
+  Duration peer_delay{};       // Added to the round trip to other nodes.
   Duration wall_clock_offset{};
   // The share of datagrams from other nodes that is lost, 0 to 1. Only a real node reads it: the
   // simulated network has a loss of its own.

@@ -94,7 +94,10 @@ void SimulatedStore::receive_attempt(std::size_t member_index, const AttemptPoin
 }
 
 void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
-  StoreResponse response = data_.execute(attempt->request);
+  const bool is_refused =
+      has_alarm_ && attempt->request.kind == StoreRequest::Kind::kCompareAndSwap;
+  StoreResponse response = is_refused ? StoreResponse() : data_.execute(attempt->request);
+  response.has_alarm = has_alarm_;
   // A leader that has failed since it proposed the write leaves it committed and unanswered.
   if (is_available_) {
     answer_attempt(attempt, std::move(response),

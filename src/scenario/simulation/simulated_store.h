@@ -23,6 +23,8 @@ class SimulatedStore {
   void submit_attempt(StoreAttempt submitted, TimePoint send_time, Callback callback);
 
   void set_member_state(int member_index, StoreMemberState state);
+  // During an alarm, reads are answered and compare-and-swaps fail.
+  void set_alarm(bool has_alarm) { has_alarm_ = has_alarm; }
   // Returns the member that leads, or led last.
   [[nodiscard]] int get_leader_index() const { return leader_index_; }
   // `observer` sees each attempt when it is submitted.
@@ -61,6 +63,7 @@ class SimulatedStore {
   int leader_index_ = 0;
   bool is_available_ = true;
   bool has_leader_crashed_ = false;
+  bool has_alarm_ = false;
   TimePoint election_end_time_ = kNever;
   Timer election_timer_;
   TimePoint busy_until_;

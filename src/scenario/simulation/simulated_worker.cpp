@@ -11,6 +11,7 @@ namespace {
 constexpr WallTime kStartWallTime{1'893'456'000s};
 constexpr Duration kApiLatency = 200us;
 constexpr Duration kMaxEgressQueueDelay = 40ms;
+constexpr Duration kLoadCrashReportTime = 300ms;
 
 }  // namespace
 
@@ -297,11 +298,33 @@ void SimulatedWorker::submit_background_task(std::uint64_t task_id, BackgroundWo
   } else if (kind == BackgroundWork::kGameRestore) {
     cost += costs.game_restore;
   }
+  if ((kind == BackgroundWork::kGameLoad && process_.conditions.crashes_game_load) ||
+      (kind == BackgroundWork::kGameRestore && process_.conditions.crashes_game_restore)) {
+    crash_background_task(task_id);
+    return;
+  }
   post_callback(cpu_time_ + cost, [self = std::weak_ptr(self_), task_id] {
     if (const auto driver = self.lock()) {
       (*driver)->post_message([task_id](Worker& worker, TimePoint now) {
         worker.handle_background_completion(task_id, now);
       });
+    }
+  });
+}
+
+// As in the runtime, the workers run on for kLoadCrashReportTime.
+void SimulatedWorker::crash_background_task(std::uint64_t task_id) {
+  post_callback(cpu_time_, [self = std::weak_ptr(self_), task_id] {
+    if (const auto driver = self.lock()) {
+      (*driver)->post_message([task_id](Worker& worker, TimePoint /*now*/) {
+        worker.handle_background_crash(task_id);
+      });
+    }
+  });
+  post_callback(cpu_time_ + kLoadCrashReportTime, [self = std::weak_ptr(self_)] {
+    if (const auto driver = self.lock()) {
+      (*driver)->process_.has_crashed = true;
+      (*driver)->process_.request_exit();
     }
   });
 }

@@ -97,6 +97,7 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
   // Returns false if the queue is full, which drops the datagram.
   bool enter_egress_queue(std::size_t payload_size);
   void handle_game_crash();
+  void crash_background_task(std::uint64_t task_id);
   [[nodiscard]] TimePoint get_local_time() const { return process_.clock.to_local(cpu_time_); }
 
   SimulationEnvironment& environment_;

@@ -1,0 +1,57 @@
+#include "replication/crash_budget.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace tickwire::replication {
+namespace {
+
+// One crash can be the fault of its node, such as a damaged level file.
+constexpr int kMaxCrashCount = 2;
+// The loss of a zone can take both spares of a healthy match.
+constexpr int kMaxSuspectCount = 3;
+// Unrelated failures must not leave a match without spares for the rest of its life.
+constexpr Duration kSuspectLifetime = 5min;
+
+}  // namespace
+
+bool CrashBudget::record_crash(ReplicaId id) {
+  const bool is_new = crashed_ids_.insert(id).second;
+  merge_crash_count(crash_count_ + (is_new ? 1 : 0));
+  return is_new;
+}
+
+void CrashBudget::merge_crash_count(int crash_count) {
+  crash_count_ = std::clamp(crash_count, crash_count_, kMaxCrashCount);
+}
+
+void CrashBudget::add_suspect(const ReplicaEndpoint& replica, TimePoint now) {
+  suspects_.push_back({replica, now + kSuspectLifetime});
+}
+
+void CrashBudget::remove_suspect(ReplicaId id) {
+  std::erase_if(suspects_, [&](const Suspect& suspect) { return suspect.endpoint.id == id; });
+}
+
+void CrashBudget::remove_expired_suspects(TimePoint now) {
+  std::erase_if(suspects_, [&](const Suspect& suspect) { return now >= suspect.expiry_time; });
+}
+
+bool CrashBudget::is_exhausted() const { return crash_count_ >= kMaxCrashCount; }
+
+Status CrashBudget::check_placement(int starting_count) const {
+  if (is_exhausted()) {
+    return make_error(StatusCode::kInternal, "the game crashed {} nodes in create_match or restore",
+                      crash_count_);
+  }
+  const auto unconfirmed_count = std::ssize(suspects_) + starting_count;
+  if (unconfirmed_count >= (crash_count_ > 0 ? kMaxCrashCount - crash_count_ : kMaxSuspectCount)) {
+    return make_error(StatusCode::kUnavailable,
+                      "{} nodes have crashed or not answered in create_match or restore",
+                      crash_count_ + unconfirmed_count);
+  }
+  return {};
+}
+
+}  // namespace tickwire::replication

@@ -1,0 +1,45 @@
+// Bounds the nodes that are lost because a match's game crashes while it loads or restores.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "common/endpoints.h"
+#include "common/time.h"
+#include "tickwire/status.h"
+
+namespace tickwire::replication {
+
+// A process that crashes reports it. One that is killed, for example for its memory use, only falls
+// silent. Such a replica is a suspect until its process answers, or another spare has started.
+class CrashBudget {
+ public:
+  // Returns false if the crash of `id` is known already.
+  bool record_crash(ReplicaId id);
+  // Adopts the count of the primary, so that it survives a failover.
+  void merge_crash_count(int crash_count);
+  // `replica` has been dismissed as gone or silent before its game was ready.
+  void add_suspect(const ReplicaEndpoint& replica, TimePoint now);
+  void remove_suspect(ReplicaId id);
+  void remove_expired_suspects(TimePoint now);
+  void clear_suspects() { suspects_.clear(); }
+
+  // Returns an error if no further replica may be placed while `starting_count` replicas load or
+  // restore the game. Its code is kInternal if that is permanent.
+  [[nodiscard]] Status check_placement(int starting_count) const;
+  [[nodiscard]] bool is_exhausted() const;
+  [[nodiscard]] int get_crash_count() const { return crash_count_; }
+
+  struct Suspect {
+    ReplicaEndpoint endpoint;
+    TimePoint expiry_time;
+  };
+  [[nodiscard]] const std::vector<Suspect>& get_suspects() const { return suspects_; }
+
+ private:
+  int crash_count_ = 0;
+  std::set<ReplicaId> crashed_ids_;
+  std::vector<Suspect> suspects_;
+};
+
+}  // namespace tickwire::replication

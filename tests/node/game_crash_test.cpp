@@ -1,0 +1,106 @@
+// A game that crashes its process in create_match or restore.
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class GameCrashTest : public ClusterTest {
+ protected:
+  GameCrashTest() { start_cluster({.cluster = {.node_count = 8}}); }
+
+  void set_all_conditions(const NodeConditions& conditions) {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).set_conditions(conditions);
+    }
+  }
+
+  int count_stopped_nodes() {
+    int count = 0;
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      count += cluster->get_node(index).is_running() ? 0 : 1;
+    }
+    return count;
+  }
+
+  MatchSummary get_summary() {
+    int index = 0;
+    while (!cluster->get_node(index).is_running()) {
+      ++index;
+    }
+    return call<MatchStatus>(GetMatchRequest{"m"}, index).summary;
+  }
+};
+
+TEST_F(GameCrashTest, LevelThatStartsToCrashCostsTwoNodesAndTheMatchPlaysOn) {
+  const MatchSummary match = create_match("m");
+  set_all_conditions({.crashes_game_load = true});
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(40s);
+  EXPECT_EQ(count_stopped_nodes(), 1 + 2);
+  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 2 * 2);  // By each node, and by the primary.
+  EXPECT_EQ(get_summary().phase, MatchPhase::kRunning);
+  EXPECT_EQ(get_summary().standbys.size(), 1U);
+}
+
+TEST_F(GameCrashTest, NextPrimaryKeepsTheCrashCountAndAbortsWithoutAStandby) {
+  const MatchSummary match = create_match("m");
+  set_all_conditions({.crashes_game_load = true});
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  cluster->run_for(2s);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(12s);
+  EXPECT_EQ(count_stopped_nodes(), 2 + 2);
+  EXPECT_EQ(get_summary().phase, MatchPhase::kAborted);
+}
+
+TEST_F(GameCrashTest, CrashOfOneNodeDoesNotKeepTheMatchFromItsStandby) {
+  const MatchSummary match = create_match("m");
+  set_all_conditions({.crashes_game_load = true});
+  cluster->find_node(match.standbys[0].worker.node).kill();
+  ASSERT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kGameCrashed) > 0; }, 1s));
+  set_all_conditions({});
+  cluster->run_for(2s);
+  EXPECT_EQ(count_stopped_nodes(), 1 + 1);
+  EXPECT_EQ(get_summary().standbys.size(), 2U);
+}
+
+TEST_F(GameCrashTest, RestoreThatCrashesBothStandbysAbortsTheMatch) {
+  set_all_conditions({.crashes_game_restore = true});
+  create_match("m");  // Its standbys restore the game when it changes to input frames.
+  cluster->run_for(4s);
+  EXPECT_EQ(count_stopped_nodes(), 2);
+  EXPECT_EQ(get_summary().phase, MatchPhase::kAborted);
+  EXPECT_EQ(get_summary().end_reason, "the game crashed 2 nodes in create_match or restore");
+}
+
+TEST_F(GameCrashTest, CreationWithSettingsThatLoadedBeforeCostsOneNode) {
+  for (int index = 0; index < 2 * cluster->get_node_count(); ++index) {
+    create_match("earlier-" + std::to_string(index));
+  }
+  for (int index = 0; index < 2 * cluster->get_node_count(); ++index) {
+    call<AppliedTick>(EndMatchRequest{"earlier-" + std::to_string(index)});
+  }
+  set_all_conditions({.crashes_game_load = true});
+  EXPECT_THAT(get_error(CreateMatchRequest{make_test_spec("m")}),
+              is_error(StatusCode::kInternal, "the game crashed node"));
+  cluster->run_for(5s);
+  EXPECT_EQ(count_stopped_nodes(), 1);
+}
+
+TEST_F(GameCrashTest, CrashOfACreationIsReportedByANodeThatKeepsRunning) {
+  std::vector<int> reporting_nodes;
+  cluster->set_observer({.handle_event = [&](int node_index, const NodeEvent& event) {
+    if (event.kind == NodeEventKind::kGameCrashed && event.match_id == "m") {
+      reporting_nodes.push_back(node_index);
+    }
+  }});
+  set_all_conditions({.crashes_game_load = true});
+  ASSERT_FALSE(get_error(CreateMatchRequest{make_test_spec("m")}).is_ok());
+  cluster->run_for(1s);
+  EXPECT_TRUE(std::ranges::any_of(
+      reporting_nodes, [&](int node_index) { return cluster->get_node(node_index).is_running(); }));
+}
+
+}  // namespace
+}  // namespace tickwire::test

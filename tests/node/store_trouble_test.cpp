@@ -1,0 +1,69 @@
+// Healthy replicas while the store refuses writes, or while only the primary cannot reach it.
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class StoreTroubleTest : public ClusterTest {
+ protected:
+  StoreTroubleTest() {
+    start_cluster({.cluster = {.node_count = 4}});
+    match = create_match("m");
+    join_match({"m", "alice"});
+    cluster->run_for(1s);
+  }
+
+  SimulatedNode& get_primary_node() { return cluster->find_node(match.primary.worker.node); }
+  [[nodiscard]] const Client& get_client() { return players.back().get_client(); }
+
+  // Runs for one second, and returns by how many ticks the player's view has advanced.
+  Tick measure_view_tick_rate() {
+    const Tick start_tick = get_client().get_view().get_tick();
+    cluster->run_for(1s);
+    return get_client().get_view().get_tick() - start_tick;
+  }
+
+  bool wait_for_primary_change() {
+    return cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 1s);
+  }
+
+  MatchSummary match;
+};
+
+TEST_F(StoreTroubleTest, StandbysDoNotSealAPausedPrimaryDuringAnAlarm) {
+  cluster->get_store().set_alarm(true);
+  get_primary_node().set_conditions({.is_paused = true});
+  cluster->run_for(200ms);
+  get_primary_node().set_conditions({});
+  cluster->run_for(1s);
+  EXPECT_GE(measure_view_tick_rate(), 59U);
+}
+
+TEST_F(StoreTroubleTest, StandbyTakesOverWhenTheAlarmEnds) {
+  cluster->get_store().set_alarm(true);
+  get_primary_node().kill();
+  ASSERT_FALSE(wait_for_primary_change());
+  cluster->get_store().set_alarm(false);
+  EXPECT_TRUE(wait_for_primary_change());
+}
+
+TEST_F(StoreTroubleTest, DrainingPrimaryPlaysOnUntilTheAlarmEnds) {
+  cluster->get_store().set_alarm(true);
+  get_primary_node().start_drain();
+  cluster->run_for(2s);
+  EXPECT_GE(measure_view_tick_rate(), 59U);
+  cluster->get_store().set_alarm(false);
+  EXPECT_TRUE(wait_for_primary_change());
+}
+
+TEST_F(StoreTroubleTest, StandbyRecordsTheEndIfOnlyThePrimaryHasLostTheStore) {
+  const int api_node = find_uninvolved_node(match);
+  get_primary_node().set_conditions({.blocks_store = true});
+  submit_end_request(api_node);
+  cluster->run_for(3s);
+  EXPECT_EQ(get_client().get_disconnect_reason(), DisconnectReason::kMatchEnded);
+  EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, api_node).phase, MatchPhase::kEnded);
+}
+
+}  // namespace
+}  // namespace tickwire::test

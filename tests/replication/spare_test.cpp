@@ -1,0 +1,120 @@
+// Spares that are lost while they load, or that need long for their seed.
+#include "replication/replica_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+using enum ReplicaEventKind;
+
+// Returns a replica that the record does not list, or nullptr.
+ReplicaCluster::Host* find_spare(ReplicaCluster& match) {
+  const auto spare = std::ranges::find_if(
+      match.hosts, [&](const auto& entry) { return !match.config.has_member(entry.first); });
+  return spare == match.hosts.end() ? nullptr : spare->second.get();
+}
+
+// Calls `disturb` with the machine of each new spare, 20 ms into its load. Returns their number.
+int disturb_spares(RunningMatch& match, Duration duration,
+                   const std::function<void(int machine)>& disturb) {
+  std::set<ReplicaId> spare_ids;
+  match.run_until(
+      [&] {
+        for (const auto& [id, host] : match.hosts) {
+          if (!match.config.has_member(id) && spare_ids.insert(id).second) {
+            match.schedule(20ms, [disturb, machine = host->machine] { disturb(machine); });
+          }
+        }
+        return false;
+      },
+      duration);
+  return static_cast<int>(spare_ids.size());
+}
+
+TEST(SpareTest, LoadThatKillsItsProcessWithoutANoticeCostsThreeNodes) {
+  RunningMatch match({.machine_count = 10});
+  match.options.game_load_time = 1s;
+  match.kill_machine(match.get_standby_machine(0));
+  EXPECT_EQ(disturb_spares(match, 10s, [&](int machine) { match.kill_machine(machine); }), 3);
+  EXPECT_EQ(match.config.phase, MatchPhase::kRunning);
+
+  match.kill_machine(match.get_standby_machine(0));
+  match.run_for(11s);
+  EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+}
+
+TEST(SpareTest, SparesThatWereOnlyCutOffDoNotCountAsCrashes) {
+  RunningMatch match({.machine_count = 10});
+  match.options.game_load_time = 1s;
+  match.kill_machine(match.get_standby_machine(0));
+  ASSERT_EQ(disturb_spares(match, 5s, [&](int machine) { match.isolate_machine(machine, true); }),
+            3);
+  for (int machine = 0; machine < match.options.machine_count; ++machine) {
+    match.isolate_machine(machine, false);
+  }
+  EXPECT_TRUE(match.wait_until_steady(3s));
+}
+
+class SlowSeedTest : public testing::Test {
+ protected:
+  // Starts the replacement of a standby. With the delay of the spare's link, a seed of 1 MiB takes
+  // about 0.3 s.
+  void start_replacement(std::size_t seed_bytes) {
+    match.options.seed_padding_bytes = seed_bytes;
+    for (int machine = 0; machine < match.options.machine_count; ++machine) {
+      match.machines[machine].extra_delay = match.has_member_on(machine) ? 0ms : 30ms;
+    }
+    match.kill_machine(match.get_standby_machine(0));
+    ASSERT_TRUE(match.run_until([&] { return find_spare(match) != nullptr; }, 1s));
+    spare_id = find_spare(match)->endpoint.id;
+  }
+
+  bool wait_for_listing(Duration timeout) {
+    return match.run_until([&] { return match.config.has_member(spare_id); }, timeout);
+  }
+
+  RunningMatch match;
+  ReplicaId spare_id = 0;
+};
+
+TEST_F(SlowSeedTest, SpareIsListedAfterATransferOfSeveralSeconds) {
+  start_replacement(std::size_t{6} << 20);
+  EXPECT_FALSE(wait_for_listing(1500ms));
+  EXPECT_TRUE(wait_for_listing(3s)) << match.describe_state();
+}
+
+TEST_F(SlowSeedTest, PrimaryKeepsLargeFramesForTheWholeTransfer) {
+  match.options.large_frame_probability = 1;
+  start_replacement(std::size_t{10} << 20);
+  EXPECT_FALSE(wait_for_listing(3s));
+  EXPECT_TRUE(wait_for_listing(3s)) << match.describe_state();
+}
+
+TEST_F(SlowSeedTest, SpareSurvivesAStallOfItsWorker) {
+  start_replacement(std::size_t{1} << 20);
+  match.run_for(200ms);
+  match.pause_machine(match.find_host(spare_id)->machine, 400ms);
+  EXPECT_TRUE(wait_for_listing(2s)) << match.describe_state();
+}
+
+TEST(SpareTest, SpareThatDoesNotCatchUpIsDismissed) {
+  RunningMatch match;
+  match.set_leaving(match.get_standby_machine(0), true);
+  ASSERT_TRUE(match.run_until([&] { return find_spare(match) != nullptr; }, 1s));
+  find_spare(match)->is_simulating = false;
+  const ReplicaId spare_id = find_spare(match)->endpoint.id;
+  ASSERT_TRUE(match.run_until(
+      [&] { return match.find_host(spare_id) == nullptr || match.config.has_member(spare_id); },
+      4s));
+  EXPECT_FALSE(match.config.has_member(spare_id));
+  EXPECT_TRUE(match.wait_until_steady(2s));
+}
+
+TEST(SpareTest, CreationWaitsForASeedThatTakesSeveralSeconds) {
+  ReplicaCluster match({.link_delay = 20ms, .seed_padding_bytes = std::size_t{10} << 20});
+  match.create_match();
+  EXPECT_FALSE(match.run_until([&] { return match.is_steady(); }, 3500ms));
+  EXPECT_TRUE(match.run_until([&] { return match.is_steady(); }, 3s)) << match.describe_state();
+}
+
+}  // namespace
+}  // namespace tickwire::test
