@@ -51,6 +51,7 @@ class ScenarioGenerator {
     draw_downlink_cap();
     draw_overload();
     draw_slow_machine();
+    draw_counter_wrap();
     return std::move(scenario_);
   }
 
@@ -258,6 +259,21 @@ class ScenarioGenerator {
     }
     scenario_.duration_s = round_number(fault.at_s + kSlowFaultDurationS);
     scenario_.faults.push_back(fault);
+  }
+
+  // The faults start when the 16-bit counters of a session wrap: its inputs, the server's packet
+  // numbers and the spawn keys. The match really plays that long, because a value that has been
+  // stale since the join would look right in a session that merely started with high counters.
+  void draw_counter_wrap() {
+    const MatchSection& match = scenario_.match;
+    const SimulationSection& simulation = scenario_.simulation;
+    if (random_.draw_bool(0.998) || match.count > 1 || match.tick_rate < 60 ||
+        simulation.private_state_kib > 2) {
+      return;
+    }
+    scenario_.players.churn_per_minute = 0;
+    scenario_.warmup_s = round_number(65'536.0 / match.tick_rate +
+                                      match.extra_load_cost_ms / 1000 + draw_number(-0.5, 0.3));
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.
