@@ -17,6 +17,7 @@ constexpr std::size_t kCalibrationSampleCount = 3;
 // cache misses, which do not scale with its units. Its samples are weighted towards the default
 // cost.
 constexpr double kMinRepresentativeLoad = 0.1;
+constexpr Duration kSampleLifetime = 3s;
 
 // Returns the quantile of the newest `max_count` samples, rounded down to a sample.
 double get_quantile(const std::deque<double>& samples, std::size_t max_count, double quantile) {
@@ -58,6 +59,7 @@ void CostModel::update(const Demand& demand, TimePoint now) {
   for (Meter& meter : meters_) {
     if (meter.unit_count > 0) {
       take_sample(meter, elapsed_seconds);
+      meter.expiry_time = now + kSampleLifetime;
     }
     meter.seconds = meter.unit_count = 0;
   }
@@ -94,6 +96,25 @@ void CostModel::take_sample(Meter& meter, double elapsed_seconds) {
       std::min(recent_costs_.*meter.cost, get_quantile(meter.samples, kSteadySampleCount, 0.25));
 }
 
+UnitCosts CostModel::get_unexpired_costs(TimePoint now) const {
+  UnitCosts costs = steady_costs_;
+  for (const Meter& meter : meters_) {
+    if (now >= meter.expiry_time) {
+      costs.*meter.cost = UnitCosts().*meter.cost;
+    }
+  }
+  return costs;
+}
+
+void CostModel::discard_expired_samples(TimePoint now) {
+  for (Meter& meter : meters_) {
+    if (now >= meter.expiry_time) {
+      recent_costs_.*meter.cost = steady_costs_.*meter.cost = UnitCosts().*meter.cost;
+      meter = {meter.cost};
+    }
+  }
+}
+
 std::optional<double> CostModel::find_measured_snapshot_cost() const {
   const bool has_samples = !meters_[static_cast<std::size_t>(Activity::kSnapshots)].samples.empty();
   return has_samples ? std::optional(steady_costs_.snapshot) : std::nullopt;
@@ -102,6 +123,7 @@ std::optional<double> CostModel::find_measured_snapshot_cost() const {
 void CostModel::assume_snapshot_cost(double cost) {
   if (!find_measured_snapshot_cost()) {
     recent_costs_.snapshot = steady_costs_.snapshot = std::max(steady_costs_.snapshot, cost);
+    get_meter(Activity::kSnapshots).expiry_time = update_time_ + kSampleLifetime;
   }
 }
 

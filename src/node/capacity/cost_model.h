@@ -47,6 +47,10 @@ class CostModel {
   [[nodiscard]] const UnitCosts& get_recent_costs() const { return recent_costs_; }
   // The costs without one-time work. None exceeds its recent cost.
   [[nodiscard]] const UnitCosts& get_steady_costs() const { return steady_costs_; }
+  // Returns the steady costs, with the default for each activity that has not run for seconds.
+  [[nodiscard]] UnitCosts get_unexpired_costs(TimePoint now) const;
+  // Makes those defaults apply, until the activities have been measured again.
+  void discard_expired_samples(TimePoint now);
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
   // Returns the steady cost of a snapshot if this worker has timed any.
@@ -63,6 +67,7 @@ class CostModel {
     double seconds = 0;  // This and `unit_count` accumulate between two updates.
     double unit_count = 0;
     std::deque<double> samples{};  // From the newest to the oldest.
+    TimePoint expiry_time = kNever;
   };
 
   Meter& get_meter(Activity activity) { return meters_[static_cast<std::size_t>(activity)]; }

@@ -17,6 +17,8 @@ constexpr Duration kMaxCreationBurst = 200ms;
 constexpr Duration kMaxCreationDelay = 3500ms;
 // A smaller change of the rate limit is an event only if it is to or from an end of the range.
 constexpr int kMinReportedRateChange = 10;
+// A worker with this much headroom refuses nothing for a cost that it no longer measures.
+constexpr double kMinRemeasurementHeadroom = 0.5;
 
 double get_headroom(const Headroom& headroom, const ReplicaDescription& replica) {
   if (replica.is_new_match) {
@@ -143,12 +145,32 @@ double CapacityController::project_load(const ReplicaDescription& replica) const
   return input_.recent_costs.project_load(get_demand(replica), kMaxSnapshotRateLimit);
 }
 
-bool CapacityController::has_capacity(const ReplicaDescription& replica) const {
+bool CapacityController::can_fit_replica(const ReplicaDescription& replica) const {
   return can_fit(get_demand(replica), get_headroom(plan_.headroom, replica));
 }
 
+// Only work corrects an estimate, so one that refuses all work would last for ever. The sessions
+// that the worker has admitted will correct it too.
+bool CapacityController::can_fit_without_expired_costs(const ReplicaDescription& replica) const {
+  const double headroom = get_headroom(plan_.headroom, replica);
+  return input_.admitted.hosted.count_session_ticks() == 0 &&
+         headroom >= kMinRemeasurementHeadroom &&
+         costs_.get_unexpired_costs(context_.get_now())
+                 .project_load(get_demand(replica), kMinSnapshotRate) <= headroom;
+}
+
+bool CapacityController::has_capacity(const ReplicaDescription& replica) const {
+  return can_fit_replica(replica) || can_fit_without_expired_costs(replica);
+}
+
 bool CapacityController::admit_replica(const ReplicaDescription& replica) {
-  if (has_capacity(replica)) {
+  if (can_fit_replica(replica)) {
+    return true;
+  }
+  if (can_fit_without_expired_costs(replica)) {
+    costs_.discard_expired_samples(context_.get_now());
+    input_.recent_costs = costs_.get_recent_costs();
+    input_.steady_costs = costs_.get_steady_costs();
     return true;
   }
   count_refused_demand(get_demand(replica));

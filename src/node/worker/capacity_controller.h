@@ -43,6 +43,8 @@ class CapacityController {
  private:
   [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
   [[nodiscard]] bool can_fit(const Demand& demand, double headroom) const;
+  [[nodiscard]] bool can_fit_replica(const ReplicaDescription& replica) const;
+  [[nodiscard]] bool can_fit_without_expired_costs(const ReplicaDescription& replica) const;
   void count_refused_demand(const Demand& demand);
   void update_plan();
   void report_rate_change();
