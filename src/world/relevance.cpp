@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "world/bit_set.h"
+#include "world/whole_world_rule.h"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "world/relevance.cpp"
@@ -40,6 +41,10 @@ class WholeWorldRule final : public RelevanceRule {
 };
 
 }  // namespace
+
+bool is_whole_world_rule(const RelevanceRule& rule) {
+  return dynamic_cast<const WholeWorldRule*>(&rule) != nullptr;
+}
 
 std::optional<Point> find_view_centre(const World& world, PlayerIndex viewer) {
   const ObjectId avatar = world.get_viewer(viewer).avatar;

@@ -136,6 +136,20 @@ TEST_F(CodecTest, ObjectThatLeavesBeforeTheFirstAcknowledgementIsNotDespawned) {
   EXPECT_THAT(decoder.get_changes(), ElementsAre(ViewChange{drone, ChangeKind::kLeft}));
 }
 
+TEST(CodecPrivacyTest, SpawnsRevealNothingOfAnAvatarOutsideTheView) {
+  const auto encode_spawn = [](std::int32_t hidden_x) {
+    Connection connection;
+    connection.world.set_viewer(1, {connection.spawn_unit(connection.world, hidden_x)});
+    connection.deliver(std::nullopt);
+    for (Tick tick = 0; tick < 20; ++tick) {
+      connection.deliver(tick);
+    }
+    connection.spawn_unit(connection.world, kRadius - 100);
+    return connection.encode(20).payload;
+  };
+  EXPECT_EQ(encode_spawn(kRadius + 700), encode_spawn(kRadius + 900));
+}
+
 TEST_F(CodecTest, ReusedIndexOfAFullTypeIsADespawnAndASpawnWithoutOldFields) {
   while (!world.spawn(unit).is_null()) {
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "snapshot/format/record_model.h"
+#include "world/whole_world_rule.h"
 #include "world/world_access.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -40,6 +41,7 @@ HWY_EXPORT(find_nearest);
 AnchorFinder::AnchorFinder(const TickHistory& history)
     : plan_(history.get_plan()),
       world_(history.get_newest_world()),
+      hides_objects_(!is_whole_world_rule(history.get_rule())),
       choices_(plan_.layout->index_count) {}
 
 void AnchorFinder::find_anchors(const ChangeWindow& window, std::size_t age, MaskSpan anchored,
@@ -93,6 +95,10 @@ ObjectId AnchorFinder::select_avatar(std::size_t index, Word spawn_age,
   const PlayerIndex owner = world_.get_owner(world_.get_id(index));
   if (owner < viewers.size() && has_position(viewers[owner].avatar)) {
     return viewers[owner].avatar;
+  }
+  // A client that does not get the anchor would learn that a hidden avatar is nearer than its own.
+  if (hides_objects_) {
+    return {};
   }
   if (!avatars) {
     list_avatars(avatars.emplace());

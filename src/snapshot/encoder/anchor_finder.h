@@ -43,6 +43,7 @@ class AnchorFinder {
 
   const CodecPlan& plan_;
   const World& world_;
+  bool hides_objects_;
   std::vector<Choice> choices_;
 };
 
