@@ -6,6 +6,7 @@
 #include "match/state_frame.h"
 #include "world/spawn_keys.h"
 #include "world/world_access.h"
+#include "world/wrapped_fields.h"
 
 namespace tickwire {
 namespace {
@@ -202,7 +203,9 @@ void Simulation::run_inputs(std::span<const FrameInput> inputs) {
     bool has_input = false;
     for (; !inputs.empty() && inputs.front().player == player && error_.is_ok();
          inputs = inputs.subspan(1)) {
-      has_input |= !inputs.front().command;
+      if (!inputs.front().command && std::exchange(has_input, true)) {
+        wrap_predicted_fields(state_.world);
+      }
       run_input(inputs.front());
     }
     if (!has_input && player < player_capacity &&

@@ -11,7 +11,7 @@
 
 #include "common/error.h"
 #include "world/bit_set.h"
-#include "world/fields.h"
+#include "world/wrapped_fields.h"
 
 namespace tickwire {
 namespace {
@@ -72,12 +72,7 @@ void WorldAccess::canonicalize(World& world) {
       base += 64;
     }
     for (const FieldInfo& field : type.fields) {
-      if (field.options.wrap_bits != 0) {
-        const auto value_mask = static_cast<std::int32_t>(get_value_mask(field));
-        for (std::int32_t& value : world.get_column(field.column)) {
-          value &= value_mask;
-        }
-      }
+      wrap_column(world, field);
     }
     ++type_id.index;
   }

@@ -196,6 +196,19 @@ TEST_F(PredictorTest, AnObjectOfTheSeatsFormerHolderConfirmsNoSpawn) {
   successor.report_spawns(listener);
 }
 
+TEST_F(PredictorTest, ASpawnThatReplacesAnObjectInTheSameInputFlies) {
+  options.predict_input = [this](InputContext& context) {
+    if (context.input.get(fire) != 0) {
+      context.world.for_each(rocket, [&](ObjectId id) { context.world.despawn(id); });
+    }
+    apply_input(context);
+  };
+  submit(0, 0, 1);
+  submit(0, 0, 1);
+  submit(0);
+  EXPECT_EQ(predictor.get_world().get_column(rocket_x)[0], 10);
+}
+
 TEST_F(PredictorTest, ResimulationIsCappedAndResumesWhenTheServerCatchesUp) {
   for (std::size_t count = 0; count < 100; ++count) {
     ASSERT_EQ(submit(1), count < options.max_predicted_input_count);

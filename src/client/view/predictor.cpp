@@ -156,7 +156,6 @@ void InputPredictor::prefetch_for_input() const {
   prefetch_elements(spawned_objects_);
   prefetch_elements(wrapped_words_);
   prefetch_elements(world_.get_alive_mask().get_words());
-  prefetch_elements(alive_before_input_.get_words());
   prefetch_object(world_.get_viewer(session_.player));
   smoother_.prefetch_tracks();
 }
@@ -260,7 +259,6 @@ void InputPredictor::apply_input(PendingInput& pending) {
                                                                         : InputMode::kResimulation,
                        .tick_rate = session_.tick_rate,
                        .view_time = pending.view_time};
-  alive_before_input_ = world_.get_alive_mask();
   options_.predict_input(context);
   last_predicted_input_ = std::max(last_predicted_input_, pending.sequence);
   pending.spawn_count = std::max(pending.spawn_count, context.spawn_count);
@@ -276,14 +274,17 @@ void InputPredictor::apply_input(PendingInput& pending) {
 
 // Adds the objects that the last input has spawned.
 void InputPredictor::find_new_spawns() {
-  const std::span<const std::uint64_t> alive_words = world_.get_alive_mask().get_words();
-  for (std::size_t block = 0; block < alive_words.size(); ++block) {
-    const std::uint64_t new_bits = alive_words[block] & ~alive_before_input_.get_words()[block];
-    for_each_bit(new_bits, block * 64, [&](std::size_t index) {
-      if (const ObjectId id = world_.get_id(index); world_.get_owner(id) == session_.player) {
-        spawned_objects_.push_back({id, applied_count_});
-      }
-    });
+  TypeId type;
+  for (const TypeInfo& info : world_.get_schema().get_types()) {
+    if (info.spawn_key_field) {
+      for_each_owned_object(world_, type, session_.player, [&](ObjectId id) {
+        if (std::ranges::count(spawned_objects_, id, &SpawnedObject::id) == 0 &&
+            std::ranges::count(controlled_objects_, id) == 0) {
+          spawned_objects_.push_back({id, applied_count_});
+        }
+      });
+    }
+    ++type.index;
   }
 }
 

@@ -78,7 +78,6 @@ class InputPredictor {
   // Those of the first view. A former holder of the seat may have spawned them, with any key.
   std::vector<ObjectId> inherited_objects_;
   std::vector<WrappedWord> wrapped_words_;
-  ObjectMask alive_before_input_;
   std::vector<SpawnOutcome> spawn_outcomes_;
   std::vector<std::int32_t> dropped_spawn_keys_;
 };
