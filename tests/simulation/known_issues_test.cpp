@@ -1,0 +1,164 @@
+// Scenarios that break a promise through a bug in the README's known issues. A change of timing
+// can let one seed pass, so each promise is asserted for a range of seeds.
+#include <gmock/gmock.h>
+
+#include "arena/bot.h"
+#include "arena/game.h"
+#include "scenario/report/report.h"
+#include "scenario/simulation/random_scenario.h"
+#include "scenario/simulation/simulation.h"
+#include "support/known_failure.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::string_view kLateResume = "did not resume in time";
+constexpr std::string_view kLowRate = "fewer than 20 snapshots";
+
+const Application& get_arena() {
+  static const Application application{arena::make_game_definition(), arena::create_bot};
+  return application;
+}
+
+Scenario read_scenario(const std::string& path, const std::vector<std::string>& overrides = {}) {
+  return *read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/" + path + ".toml",
+                             get_arena().game.parameters, overrides);
+}
+
+Scenario read_open_fault(const std::string& name) {
+  return read_scenario("journal/open-faults/" + name);
+}
+
+// Two players in a small world, on lossless links.
+Scenario make_small_scenario() {
+  return {.warmup_s = 2,
+          .duration_s = 8,
+          .match = {.player_count = 2},
+          .parameters = generate_scenario(1, get_arena().game.parameters).parameters,
+          .players = {.frame_rate = 30},
+          .links = {{.rtt_low_ms = 40, .rtt_high_ms = 40, .options = {.loss_percent = 0}}}};
+}
+
+// Enough players for a stable 99.9th percentile, in the world of the customer's workload.
+Scenario read_peak(std::vector<std::string> overrides) {
+  overrides.insert(overrides.begin(), {"match.count=1", "match.player_count=32", "duration_s=10"});
+  return read_scenario("scenarios/peak", overrides);
+}
+
+void expect_known_scenario_failure(Scenario scenario, std::string_view symptom,
+                                   int seed_count = 100) {
+  std::vector<std::string> failures;
+  for (int index = 0; index < seed_count && failures.empty(); ++index, ++scenario.seed) {
+    const SimulationResult result = simulate_scenario(scenario, get_arena());
+    ASSERT_THAT(result.check_result.failures, testing::IsEmpty()) << "seed " << scenario.seed;
+    build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
+        .at("failures")
+        .get_to(failures);
+    std::erase_if(failures, [&](const std::string& failure) {
+      return failure.find(symptom) == std::string::npos;
+    });
+  }
+  test::expect_known_failure([&] { EXPECT_THAT(failures, testing::IsEmpty()); });
+}
+
+void expect_known_bound_failure(Scenario scenario, const Bound& bound) {
+  scenario.bounds = {bound};
+  expect_known_scenario_failure(std::move(scenario), bound.key + " is ", 3);
+}
+
+void expect_known_view_lag_failure(Scenario scenario) {
+  expect_known_bound_failure(std::move(scenario), {.key = "view_lag_ms.p999", .max = 100});
+}
+
+TEST(SlowMachineKnownIssueTest, PlayResumesIfAPrimaryIsThrottledAndTwoMachinesAreLeft) {
+  expect_known_scenario_failure(read_open_fault("sweep_9056059"), kLateResume);
+}
+
+TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagrams) {
+  expect_known_scenario_failure(read_open_fault("sweep_9015182"), kLateResume);
+}
+
+TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
+  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate);
+}
+
+TEST(SlowMachineKnownIssueTest, PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver) {
+  Scenario scenario = make_small_scenario();
+  scenario.faults = {{.at_s = 1, .action = FaultAction::kCpuOverload, .delay_ms = 30}};
+  expect_known_bound_failure(scenario, {.key = "primary_change_count", .min = 1});
+}
+
+TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
+  Scenario scenario = make_small_scenario();
+  scenario.cluster.node_count = 2;
+  scenario.cluster.standby_count = 1;
+  scenario.links.front().options.loss_percent = 10;
+  scenario.faults = {{.at_s = 0, .action = FaultAction::kSlowNetwork, .delay_ms = 60}};
+  expect_known_bound_failure(scenario, {.key = "view_lag_without_exclusions_ms.p999", .max = 100});
+}
+
+TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
+  expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate, 20);
+}
+
+TEST(OverloadKnownIssueTest, RestartedWorkerAdmitsNoMoreOfABurstThanItCanServe) {
+  Scenario scenario = make_small_scenario();
+  scenario.warmup_s = 5;
+  scenario.duration_s = 14;
+  scenario.cluster.node_count = 5;
+  scenario.match.count = 15;
+  scenario.match.start_spread_s = 3;
+  scenario.simulation.extra_snapshot_cost_us = 1800;
+  scenario.faults = {{.at_s = 0.5,
+                      .action = FaultAction::kDrain,
+                      .targets = {FaultTarget::kRandomNode},
+                      .duration_s = 3},
+                     {.at_s = 9, .action = FaultAction::kJoinStorm, .count = 50}};
+  expect_known_scenario_failure(scenario, kLowRate, 20);
+}
+
+TEST(OverloadKnownIssueTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
+  expect_known_scenario_failure(read_open_fault("slow_store_handover"), kLowRate);
+}
+
+TEST(OverloadKnownIssueTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
+  expect_known_scenario_failure(read_open_fault("heavy_game_with_node_loss"), kLowRate);
+}
+
+TEST(LatencyKnownIssueTest, ViewAgeIsWithin100MillisecondsOnALongPath) {
+  expect_known_bound_failure(read_peak({"link.rtt_ms=200", "link.loss_percent=2"}),
+                             {.key = "view_age_ms.p999", .max = 100});
+}
+
+TEST(LatencyKnownIssueTest, ViewLagIsWithin100MillisecondsWithLongLossBursts) {
+  expect_known_view_lag_failure(read_peak({"link.loss_model=gilbert"}));
+}
+
+TEST(LatencyKnownIssueTest, ViewLagIsWithin100MillisecondsWithDistantStandbys) {
+  expect_known_view_lag_failure(read_peak({"cluster.link_rtt_ms=25"}));
+}
+
+TEST(LatencyKnownIssueTest, ViewLagIsWithin100MillisecondsOnALoadedCore) {
+  expect_known_view_lag_failure(read_peak({"match.extra_tick_cost_us=13000"}));
+}
+
+TEST(LatencyKnownIssueTest, ViewLagIsWithin100MillisecondsOnAThinLink) {
+  expect_known_view_lag_failure(read_peak({"link.downlink_kbit_s=400"}));
+}
+
+TEST(LatencyKnownIssueTest, ViewLagIsWithin100MillisecondsUnderADownlinkCap) {
+  expect_known_view_lag_failure(read_peak({"match.max_downlink_kbit_s=300"}));
+}
+
+TEST(LatencyKnownIssueTest, ViewLagIsWithin100MillisecondsInAnEventBacklog) {
+  expect_known_view_lag_failure(
+      read_scenario("scenarios/event_backlog", {"match.count=1", "match.player_count=4"}));
+}
+
+TEST(LatencyKnownIssueTest, ThinLinkWithAShortQueueGetsTheMinimumRate) {
+  expect_known_bound_failure(read_peak({"link.downlink_kbit_s=300", "link.queue_ms=30"}),
+                             {.key = "snapshot_rate_hz.p50", .min = 20});
+}
+
+}  // namespace
+}  // namespace tickwire
