@@ -154,3 +154,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Spectators could not send commands](bug-spectator-command.md)
 - [A sender without a token delayed every join of a worker](bug-connect-limit-without-token.md)
 - [One crashed or quiet client made every seed large](bug-idle-client-in-seed.md)
+- [An idle cluster refused every match](bug-idle-refusal.md)
+- [Snapshots revealed that a hidden player was near](bug-hidden-avatar-anchor.md)
+- [A wrapped field left its range between two inputs](bug-wrap-between-inputs.md)
+- [A predicted spawn stood still](bug-replaced-predicted-spawn.md)
+- [No scenario reached the wrap of a counter](bug-sweep-counter-wrap.md)
