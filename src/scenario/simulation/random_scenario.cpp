@@ -272,8 +272,8 @@ class ScenarioGenerator {
       return;
     }
     scenario_.players.churn_per_minute = 0;
-    scenario_.warmup_s = round_number(65'536.0 / match.tick_rate +
-                                      match.extra_load_cost_ms / 1000 + draw_number(-0.5, 0.3));
+    scenario_.warmup_s = round_number(65'536.0 / match.tick_rate + match.extra_load_cost_ms / 1000 +
+                                      draw_number(-0.5, 0.3));
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.
