@@ -159,3 +159,13 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A wrapped field left its range between two inputs](bug-wrap-between-inputs.md)
 - [A predicted spawn stood still](bug-replaced-predicted-spawn.md)
 - [No scenario reached the wrap of a counter](bug-sweep-counter-wrap.md)
+- [A deposed primary released the events of its own fork](bug-deposed-primary-releases-fork.md)
+- [The API served the events of tick 0 before any disk had them](bug-start-events-before-fsync.md)
+- [A takeover listed two standbys on one machine](bug-two-replicas-on-one-machine.md)
+- [A diverged primary aborted its node when it seeded a spare](bug-diverged-primary-seeds-spare.md)
+- [One match crashed node after node](bug-load-crash-spreads.md)
+- [A large state or a slow restore kept a match from getting a standby](bug-spare-dropped-for-lag.md)
+- [Listed standbys could not take over, and no metric said so](bug-standby-cannot-take-over.md)
+- [Healthy matches froze under etcd's NOSPACE alarm](bug-etcd-alarm-freezes-matches.md)
+- [A match never ended if only its primary had lost etcd](bug-end-without-etcd-link.md)
+- [Failures that a match still does not survive in time](bug-limits-of-failover.md)
