@@ -30,6 +30,13 @@ class CommandLineTest : public ClusterTest {
             "--peer-bind=127.0.0.1:0"};
   }
 
+  // `started` is the first line of the node's output.
+  static ControlResponse call_node(const Json& started, const ControlRequest& request) {
+    ApiClient client(
+        {.credentials = *load_api_credentials(started["key_directory"]), .timeout = kTestTimeout});
+    return client.call("http://" + started["api_address"].get<std::string>(), request);
+  }
+
   // Runs a line of words that contain no space.
   static CommandResult run_line(const std::string& line,
                                 const std::vector<std::string>& more = {}) {
@@ -94,11 +101,6 @@ TEST_F(CommandLineTest, StandaloneNodeHostsAMatchFromCreationToResult) {
 
 TEST_F(CommandLineTest, RestartedStandaloneNodeKnowsEveryResultFromItsFirstAnswer) {
   constexpr int kMatchCount = 60;
-  const auto call_node = [&](const Json& started, const ControlRequest& request) {
-    ApiClient client(
-        {.credentials = *load_api_credentials(started["key_directory"]), .timeout = kTestTimeout});
-    return client.call("http://" + started["api_address"].get<std::string>(), request);
-  };
   Json started = start_in_background(get_standalone_arguments());
   for (int index = 0; index < kMatchCount; ++index) {
     const std::string match_id = fmt::format("m{}", index);
@@ -115,6 +117,21 @@ TEST_F(CommandLineTest, RestartedStandaloneNodeKnowsEveryResultFromItsFirstAnswe
 
   const ControlResponse response = call_node(started, ListMatchesRequest{.limit = 1000});
   EXPECT_EQ(std::get<MatchPage>(response.body).matches.size(), kMatchCount);
+}
+
+TEST_F(CommandLineTest, KilledStandaloneNodeDoesNotOfferAnAcknowledgedResultAgain) {
+  Json started = start_in_background(get_standalone_arguments());
+  ASSERT_TRUE(call_node(started, CreateMatchRequest{{.match_id = "m", .player_capacity = 1}})
+                  .status.is_ok());
+  ASSERT_TRUE(call_node(started, EndMatchRequest{"m"}).status.is_ok());
+  ASSERT_TRUE(call_node(started, GetResultRequest{"m"}).status.is_ok());
+  ASSERT_TRUE(call_node(started, AcknowledgeResultRequest{"m"}).status.is_ok());
+  process->send_signal(SIGKILL);
+  ASSERT_EQ(process->wait_for_exit(kTestTimeout), 128 + SIGKILL);
+
+  started = start_in_background(get_standalone_arguments());
+
+  EXPECT_EQ(call_node(started, GetResultRequest{"m"}).status.get_code(), StatusCode::kNotFound);
 }
 
 TEST_F(CommandLineTest, SecondNodeIsRefusedTheDataDirectoryAndThePortOfTheFirst) {

@@ -94,13 +94,24 @@ TEST_F(StaleCopyTest, HolderDoesNotUnlistMoreCompleteCopies) {
       },
       20s));
 
-  // Its own side of the partition gets what it has, and is told that more may exist.
+  // Its own side of the partition is told that more may exist. The other side unlists its copy
+  // from time to time, so each read waits for the listing.
   const int node_index = get_node_index(match.standbys.at(0));
+  const auto wait_for_listing = [&] {
+    for (const bool is_listed : {false, true}) {
+      ASSERT_TRUE(cluster->run_until(
+          [&] { return (read_record().archive_copies.size() > members.size()) == is_listed; },
+          20s));
+    }
+  };
+  wait_for_listing();
   const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
   EXPECT_THAT(result.missing_nodes, testing::SizeIs(3));
   EXPECT_TRUE(result.may_lack_events);
-  EXPECT_THAT(get_error(ReadEventsRequest{"m", live_events.size()}, node_index),
-              is_error(StatusCode::kUnavailable, "any further events"));
+  wait_for_listing();
+  EXPECT_FALSE(read_page(live_events.size() - 100, node_index).is_last_page);
+  EXPECT_EQ(get_error(ReadEventsRequest{"m", live_events.size()}, node_index).get_code(),
+            StatusCode::kUnavailable);
 
   set_peer_partition(members, false);
   EXPECT_THAT(expect_complete_archive().missing_nodes, IsEmpty());
@@ -117,6 +128,17 @@ TEST_F(StaleCopyTest, AbortedResultOutlivesTheOnlyLongestCopy) {
   write_record(config);
   cluster->run_for(10s);
   EXPECT_THAT(expect_complete_archive().missing_nodes, ElementsAre(longest.worker.node));
+}
+
+TEST_F(StaleCopyTest, PrimaryThatEndsBeforeMinTickDoesNotClaimACompleteResult) {
+  play_match();
+  // As if this replica had won a takeover, and had not appended the frames that it had fetched.
+  MatchConfig config = read_record();
+  config.phase = MatchPhase::kAborted;
+  config.min_tick = 1'000'000;
+  write_record(config);
+  cluster->run_for(10s);
+  EXPECT_TRUE(expect_complete_archive().may_lack_events);
 }
 
 TEST_F(StaleCopyTest, MissingNodesOmitsMembersThatHavePassedTheirCopiesOn) {

@@ -1,6 +1,7 @@
 #include "node/archive/archive_manager.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "journal/match_export.h"
 #include "node/archive/record_update.h"
@@ -32,6 +33,8 @@ constexpr Duration kEvacuationRetryDelay = 1s;
 // from the copy would abort it. This delay lets its primary, or the holder of a complete copy,
 // restore the record first.
 constexpr Duration kUnfinishedRestorationDelay = 5s;
+// Bounds the share of the copies in the periodic read of all revisions that a machine expects.
+constexpr std::size_t kMaxExpectedKeyCount = 16;
 constexpr Duration kCloseRecordPollInterval = 10ms;
 
 // Returns the events that `match` has in memory, followed by those of `later_frames`. Omits events
@@ -75,7 +78,7 @@ void ArchiveManager::recover_copies() {
         }
         unchecked_match_ids_.emplace(recovery->match_ids.begin(), recovery->match_ids.end());
         earlier_runs_close_number_ = close_log(kEarlierRunsId, {});
-        identify_store(context_, directory_, keys_,
+        identify_store(context_, directory_, keys_, /*known_id=*/0,
                        [this, match_ids = recovery->match_ids](const StoreIdentity& identity) {
                          attach_to_store({identity.id, identity.has_own_keys, match_ids});
                        });
@@ -92,6 +95,9 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
                                        [this, attachment] { attach_to_store(attachment); });
           return;
         }
+        attachment_ = {attachment.store_id, attachment.has_own_keys};
+        std::ranges::copy(std::views::keys(origins->other_store_ids),
+                          std::back_inserter(attachment_->match_ids));
         const Duration spacing = context_.options.is_standalone ? 0s : kCheckSpacing;
         Duration delay{};
         for (const std::string& match_id : attachment.match_ids) {
@@ -102,6 +108,29 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
           schedule_check(match_id, std::exchange(delay, delay + spacing));
         }
       });
+}
+
+// A running node cannot have changed its cluster. So if a node that has just started has given the
+// emptied store another id, the copies move to that id.
+void ArchiveManager::refresh_store_identity() {
+  if (!attachment_) {
+    return;
+  }
+  identify_store(context_, directory_, keys_, attachment_->store_id,
+                 [this](const StoreIdentity& identity) {
+                   attachment_->store_id = identity.id;
+                   context_.archive.submit(
+                       [attachment = *attachment_](ArchiveStore& store) {
+                         return store.attach_to_store(attachment);
+                       },
+                       [this](const Result<ArchiveOrigins>& origins) {
+                         if (!origins.is_ok()) {
+                           report_error({}, origins.get_status().get_message());
+                           context_.scheduler.run_after(kMinProbeInterval,
+                                                        [this] { refresh_store_identity(); });
+                         }
+                       });
+                 });
 }
 
 std::uint64_t ArchiveManager::close_log(ReplicaId replica_id, const ReplicaCloseRecord& close) {
@@ -269,10 +298,43 @@ void ArchiveManager::start_evacuation() {
     return;
   }
   evacuation_.start();
+  schedule_all_checks();
+}
+
+void ArchiveManager::check_all_copies() {
+  for (auto& [match_id, copy] : copies_) {
+    copy.listed_version.reset();
+    if (unchecked_match_ids_) {
+      unchecked_match_ids_->insert(match_id);
+    }
+  }
+  schedule_all_checks();
+}
+
+void ArchiveManager::schedule_all_checks() {
   Duration delay{};
   for (auto& [match_id, copy] : copies_) {
     copy.partner.reset();
     schedule_check(match_id, std::exchange(delay, delay + kCheckSpacing));
+  }
+}
+
+void ArchiveManager::append_expected_keys(std::vector<KeyRevision>& keys) {
+  auto entry = copies_.upper_bound(last_expected_match_id_);
+  for (std::size_t count = std::min(copies_.size(), kMaxExpectedKeyCount); count > 0; --count) {
+    entry = entry == copies_.end() ? copies_.begin() : entry;
+    const auto& [match_id, copy] = *entry++;
+    last_expected_match_id_ = match_id;
+    if (copy.partner) {
+      keys.push_back({get_match_key(match_id), copy.record_revision});
+    }
+  }
+}
+
+void ArchiveManager::handle_record_revision(const std::string& match_id, Revision revision) {
+  const auto copy = copies_.find(match_id);
+  if (copy != copies_.end() && copy->second.partner && copy->second.record_revision != revision) {
+    request_check(match_id);
   }
 }
 
@@ -456,6 +518,7 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
     // Only the record shows when a holder of the missing events has returned.
     if (!survey->get_confirmed_copies().empty() && summary.first_event == 1) {
       copy->partner = survey->get_confirmed_copies().front();
+      copy->record_revision = record.revision;
       copy->audit_interval =
           std::clamp(2 * copy->audit_interval, kMinAuditInterval, kMaxAuditInterval);
       copy->next_audit_time = context_.get_now() + copy->audit_interval;

@@ -39,6 +39,15 @@ class ArchiveManager {
   void add_copy(const std::string& match_id, const Status& write_status);
   // If this worker manages a copy of the match, compares it with `record`, or with the store's.
   void request_check(const std::string& match_id, std::optional<StoredConfig> record = {});
+  // Compares every copy with its record. Until that is done, `is_recovered` is false.
+  void check_all_copies();
+  // Appends the record keys of some copies, with the revisions that this worker knows. Successive
+  // calls cover all copies that would not read their records soon.
+  void append_expected_keys(std::vector<KeyRevision>& keys);
+  // Checks the copy if its record was at another revision than `revision`.
+  void handle_record_revision(const std::string& match_id, Revision revision);
+  // On the node's first worker: writes the store's identity again if it is lost, or lacks a key.
+  void refresh_store_identity();
   [[nodiscard]] bool is_listing_copies(const std::string& match_id) const;
   // True once the copies of earlier runs have been compared with their records.
   [[nodiscard]] bool is_recovered() const {
@@ -73,6 +82,7 @@ class ArchiveManager {
     bool is_listing_members = false;  // That check is the first of the last primary.
     // Another machine's copy that was as new. While it answers, the store is not consulted.
     std::optional<ArchiveCopy> partner;
+    Revision record_revision = 0;  // When `partner` was chosen.
     // The copy that this check has fetched for its older events.
     std::optional<ArchiveCopy> merged_source;
     TimePoint next_audit_time;
@@ -110,6 +120,7 @@ class ArchiveManager {
   void wait_for_listing(const std::string& match_id, const WorkerEndpoint& primary);
   void report_error(const std::string& match_id, const std::string& message);
 
+  void schedule_all_checks();
   // The steps of a check, in order.
   void schedule_check(const std::string& match_id, Duration delay,
                       std::optional<StoredConfig> record = {});
@@ -140,6 +151,9 @@ class ArchiveManager {
   std::map<std::string, Copy> copies_;
   // Of earlier runs. Absent until the disk has been read.
   std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
+  // The store's id, and the ids of the copies from other stores. Absent until both are known.
+  std::optional<StoreAttachment> attachment_;
+  std::string last_expected_match_id_;  // Of the last key from `append_expected_keys`.
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
   std::uint64_t earlier_runs_close_number_ = 0;  // Of the journal record that closed their logs.

@@ -15,6 +15,8 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
+// A new cluster can create a match this long before it has recorded its first period.
+constexpr Duration kMaxContinuityStartDelay = 500ms;
 
 enum class Relation : std::uint8_t {
   kSameMatch,
@@ -296,7 +298,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
                  .reason = "the match has no record, and the copy has no tick"});
     } else if (evidence_.has_expired_id || evidence_.may_be_evicted) {
       handle_probable_expiry();
-    } else if (is_own_store && !may_have_expired_without_trace()) {
+    } else if (context_.options.is_standalone ||
+               (is_own_store && !may_have_expired_without_trace())) {
       restore_record();
     } else {
       check_continuity();
@@ -334,16 +337,26 @@ class Listing : public std::enable_shared_from_this<Listing> {
   void check_continuity() {
     read_continuity(context_,
                     [this, self = shared_from_this()](const Result<ContinuityRecord>& continuity) {
-                      const Duration margin = get_clock_margin(context_);
                       if (!continuity.is_ok()) {
                         retry_after(kReadRetryDelay);
-                      } else if (continuity->covers(summary_.creation_time - margin,
-                                                    summary_.creation_time + margin)) {
+                      } else if (was_in_use_at_creation(*continuity)) {
                         handle_probable_expiry();
                       } else {
                         restore_record();
                       }
                     });
+  }
+
+  // Doubt speaks for restoring a record into the copy's own store, and against restoring it into
+  // another, whose backend could acknowledge it.
+  [[nodiscard]] bool was_in_use_at_creation(const ContinuityRecord& continuity) const {
+    const WallTime time = summary_.creation_time;
+    if (copy_.origin == CopyOrigin::kThisStore) {
+      const Duration margin = get_clock_margin(context_);
+      return continuity.covers(time - margin, time + margin);
+    }
+    return !continuity.periods.empty() &&
+           continuity.periods.front().start_time <= time + kMaxContinuityStartDelay;
   }
 
   // Another store that was in use at the match's creation is no replacement for the copy's store.

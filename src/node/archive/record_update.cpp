@@ -31,9 +31,13 @@ void add_listing(MatchConfig& config, const ArchiveCopy& added) {
     return;
   }
   if (copies.size() >= kMaxArchiveCopyCount) {
-    const auto evicted = std::ranges::find_if(copies, [&](const ArchiveCopy& copy) {
+    // Among equal copies, the holder of the oldest listing is the most likely to have stopped.
+    auto evicted = std::ranges::find_if(copies, [&](const ArchiveCopy& copy) {
       return is_more_complete(added.get_range(), copy.get_range());
     });
+    if (evicted == copies.end()) {
+      evicted = std::ranges::find(copies, added.get_range(), &ArchiveCopy::get_range);
+    }
     if (evicted == copies.end()) {
       return;
     }
@@ -99,9 +103,10 @@ void update_end(MatchConfig& config, const ArchiveSummary& summary, const Worker
     if (has_last_frame(config, summary)) {
       config.complete_position = std::max(config.complete_position, std::optional(position));
     }
-  } else if (!replication::is_of_lost_record(config) &&
+  } else if (!replication::is_of_lost_record(config) && position.tick >= config.min_tick &&
              config.primary == ReplicaEndpoint{summary.replica_id, holder}) {
     // A log that was read from disk may be from an older backup of that disk, but this one was not.
+    // A successor that never learned of its takeover lacks the frames up to `min_tick`.
     config.complete_position = position;
   }
 }

@@ -7,7 +7,7 @@
 namespace tickwire {
 
 // Lists `added` in place of an earlier copy of its node. If the list is full, `added` replaces a
-// less complete copy, or is left out.
+// copy that it contains, or is left out.
 void add_listing(MatchConfig& config, const ArchiveCopy& added);
 
 // Returns those of `nodes` whose listed copies hold nothing beyond `own_range`. A holder may unlist

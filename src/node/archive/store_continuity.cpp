@@ -26,6 +26,10 @@ ContinuityRecord parse_record(const StoreResponse& response) {
   return is_valid ? std::move(stored.record) : ContinuityRecord();
 }
 
+std::string format_record(ContinuityRecord record) {
+  return std::string(to_string_view(serialize(StoredContinuity{.record = std::move(record)})));
+}
+
 StoreRequest make_read_request() {
   return {.key = std::string(kContinuityKey), .priority = StorePriority::kBackground};
 }
@@ -47,6 +51,10 @@ void read_continuity(WorkerContext& context, Callback<Result<ContinuityRecord>> 
                            callback(response.get_status());
                          }
                        });
+}
+
+std::string format_first_period(WallTime time) {
+  return format_record({.periods = {{.start_time = time}}});
 }
 
 void ContinuityRecorder::record_progress() {
@@ -87,7 +95,7 @@ void ContinuityRecorder::update_record(const StoreResponse& response, WallTime n
   }
   StoreRequest write = make_read_request();
   write.kind = StoreRequest::Kind::kCompareAndSwap;
-  write.value = to_string_view(serialize(StoredContinuity{.record = std::move(record)}));
+  write.value = format_record(std::move(record));
   write.expected_revision = response.get_revision();
   context_.store.submit(std::move(write));
 }

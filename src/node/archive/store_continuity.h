@@ -29,6 +29,10 @@ struct ContinuityRecord {
 // A missing or unreadable record is empty. The error is kUnavailable.
 void read_continuity(WorkerContext& context, Callback<Result<ContinuityRecord>> callback);
 
+// Returns the value of kContinuityKey for a store that comes into use at `time`. Its period has
+// no end, so it covers no time.
+[[nodiscard]] std::string format_first_period(WallTime time);
+
 // Extends the newest period, or starts another after an outage or a restart of all nodes.
 class ContinuityRecorder {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/archive/store_continuity.h"
 #include "node/control/replica_probe.h"
 
 namespace tickwire {
@@ -11,8 +12,9 @@ constexpr std::uint8_t kFormatVersion = 1;
 constexpr Duration kKeyCheckPollInterval = 20ms;
 constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kRetryDelay = 500ms;
+constexpr std::size_t kMaxFingerprintCount = 1024;  // The oldest are dropped.
 
-// The value of the store's identity key. It is written once, and never changed.
+// The value of the store's identity key. Its id never changes.
 struct IdentityRecord {
   std::uint8_t version = kFormatVersion;
   StoreId id = 0;
@@ -29,38 +31,66 @@ std::vector<std::uint64_t> list_key_fingerprints(const Keyring& keyring) {
   return fingerprints;
 }
 
-// An unreadable record yields a random id, so that no existing copy is attributed to this store.
-StoreIdentity parse_identity(WorkerContext& context, const StoreEntry& entry) {
-  IdentityRecord record;
-  if (!deserialize(to_byte_span(entry.value), record) || record.version != kFormatVersion) {
-    return {.id = context.io.get_entropy().draw_id()};
-  }
-  const std::vector<std::uint64_t> own = list_key_fingerprints(*context.options.keyring);
-  return {record.id, std::ranges::find_first_of(own, record.key_fingerprints) != own.end()};
-}
-
 class Identification : public std::enable_shared_from_this<Identification> {
  public:
   Identification(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys,
-                 Callback<StoreIdentity> callback)
-      : context_(context), directory_(directory), keys_(keys), callback_(std::move(callback)) {}
+                 StoreId known_id, Callback<StoreIdentity> callback)
+      : context_(context),
+        directory_(directory),
+        keys_(keys),
+        known_id_(known_id),
+        callback_(std::move(callback)) {}
 
   void submit_request(StoreRequest request) {
     request.key = kIdentityKey;
+    if (!request.is_write()) {
+      request.guards = {{std::string(kContinuityKey)}};
+    }
     request.priority = StorePriority::kMaintenance;
     context_.store.submit(std::move(request), [this, self = shared_from_this()](
                                                   const StoreResponse& response, TimePoint) {
       if (!response.is_answered) {
         read_after_delay();
       } else if (response.entries.empty()) {
-        check_own_build();
+        has_continuity_ = !response.other_entries.empty();
+        known_id_ == 0 ? check_own_build() : write_new_identity();
       } else {
-        callback_(parse_identity(context_, response.entries.front()));
+        handle_identity(response.entries.front());
       }
     });
   }
 
  private:
+  // An unreadable record yields a random id, so that no existing copy is attributed to this store.
+  void handle_identity(const StoreEntry& entry) {
+    IdentityRecord record;
+    if (!deserialize(to_byte_span(entry.value), record) || record.version != kFormatVersion) {
+      callback_({.id = known_id_ != 0 ? known_id_ : context_.io.get_entropy().draw_id()});
+      return;
+    }
+    std::vector<std::uint64_t>& stored = record.key_fingerprints;
+    std::vector<std::uint64_t> added = list_key_fingerprints(*context_.options.keyring);
+    const bool has_own_keys = std::erase_if(added, [&](std::uint64_t fingerprint) {
+                                return std::ranges::count(stored, fingerprint) > 0;
+                              }) > 0;
+    if (!added.empty() && (has_own_keys || record.id == known_id_)) {
+      std::ranges::copy(added, std::back_inserter(stored));
+      stored.erase(stored.begin(), stored.end() - std::min<std::ptrdiff_t>(std::ssize(stored),
+                                                                           kMaxFingerprintCount));
+      // A store that refuses the write must not keep the node from serving its copies.
+      context_.store.submit(make_write_request(record, entry.revision));
+    }
+    callback_({record.id, has_own_keys});
+  }
+
+  static StoreRequest make_write_request(const IdentityRecord& record, Revision revision) {
+    return {.kind = StoreRequest::Kind::kCompareAndSwap,
+            .key = std::string(kIdentityKey),
+            .value = std::string(to_string_view(serialize(record))),
+            .expected_revision = revision,
+            .priority = StorePriority::kMaintenance};
+  }
+
   void read_after_delay() {
     context_.scheduler.run_after(context_.draw_delay(kRetryDelay),
                                  [self = shared_from_this()] { self->submit_request({}); });
@@ -94,17 +124,21 @@ class Identification : public std::enable_shared_from_this<Identification> {
               })) {
             wait_for_other_cluster();
           } else {
-            write_identity();
+            write_new_identity();
           }
         });
   }
 
-  void write_identity() {
+  void write_new_identity() {
     const IdentityRecord record{
-        .id = context_.io.get_entropy().draw_id(),
+        .id = known_id_ != 0 ? known_id_ : context_.io.get_entropy().draw_id(),
         .key_fingerprints = list_key_fingerprints(*context_.options.keyring)};
-    submit_request({.kind = StoreRequest::Kind::kCompareAndSwap,
-                    .value = std::string(to_string_view(serialize(record)))});
+    StoreRequest request = make_write_request(record, 0);
+    if (!has_continuity_) {
+      request.companion = {std::string(kContinuityKey),
+                           format_first_period(context_.io.get_wall_time())};
+    }
+    submit_request(std::move(request));
   }
 
   void wait_for_other_cluster() {
@@ -121,15 +155,18 @@ class Identification : public std::enable_shared_from_this<Identification> {
   WorkerContext& context_;
   WorkerDirectory& directory_;
   KeyMonitor& keys_;
+  StoreId known_id_;
   Callback<StoreIdentity> callback_;
+  bool has_continuity_ = false;
   bool has_reported_ = false;
 };
 
 }  // namespace
 
 void identify_store(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys,
-                    const Callback<StoreIdentity>& callback) {
-  std::make_shared<Identification>(context, directory, keys, callback)->submit_request({});
+                    StoreId known_id, const Callback<StoreIdentity>& callback) {
+  std::make_shared<Identification>(context, directory, keys, known_id, callback)
+      ->submit_request({});
 }
 
 }  // namespace tickwire

@@ -11,13 +11,13 @@ inline constexpr std::string_view kIdentityKey = "identity";
 
 struct StoreIdentity {
   StoreId id = 0;
-  bool has_own_keys =
-      false;  // The node that wrote the identity shared a cluster key with this one.
+  bool has_own_keys = false;  // A node that wrote the identity shared a cluster key with this one.
 };
 
 // Reads the identity, and writes one if the store has none. Repeats that until it succeeds, and
-// then calls `callback`.
+// then calls `callback`. `known_id` is the id that the store had earlier in this run, or 0. If the
+// identity is known to be this cluster's, it gains the fingerprints of this node's newer keys.
 void identify_store(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys,
-                    const Callback<StoreIdentity>& callback);
+                    StoreId known_id, const Callback<StoreIdentity>& callback);
 
 }  // namespace tickwire

@@ -14,6 +14,7 @@ static_assert(kMaxRoundInterval + 2s <= kVetoTimeout);
 // The fleet as a whole makes about one request in this time.
 constexpr Duration kFleetRequestInterval = 10ms;
 constexpr Duration kSiblingTimeout = 200ms;
+constexpr Duration kUrgentRepeatDelay = 500ms;
 
 // The caller is about to read these keys, so the receiver postpones its own round.
 struct ListExpectedKeysRequest {
@@ -33,8 +34,14 @@ struct ReportChangedKeysRequest {
 }  // namespace
 
 RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches,
+                               ArchiveManager& archives, WorkerDirectory& directory,
                                WorkerRegistration& registration, MachineTraffic& machine)
-    : context_(context), matches_(matches), registration_(registration), machine_(machine) {
+    : context_(context),
+      matches_(matches),
+      archives_(archives),
+      directory_(directory),
+      registration_(registration),
+      machine_(machine) {
   context_.rpc.serve<ListExpectedKeysRequest>(
       [this](const ListExpectedKeysRequest&, const Callback<std::vector<KeyRevision>>& respond) {
         postpone_round();
@@ -47,32 +54,44 @@ RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches
       });
 }
 
-// A store that has lost the registration may have lost claims too. So this worker takes part in no
-// creation until every machine has had a round, and its primaries have restored their records.
 void RecordVerifier::handle_registration() {
-  const KeyRevision guard{registration_.get_key(), registration_.get_revision()};
-  const Revision previous_revision = std::exchange(registration_revision_, guard.revision);
-  if (previous_revision == guard.revision) {
+  const Revision previous_revision =
+      std::exchange(registration_revision_, registration_.get_revision());
+  if (previous_revision == registration_revision_) {
     return;
   }
-  if (previous_revision == 0) {
-    schedule_round(context_.draw_delay(get_interval()));
-    // A restarted node cannot tell a lost registration from one that its drain has deleted.
-    if (!context_.options.has_earlier_run || context_.options.is_standalone ||
-        registration_.has_found_other_record()) {
-      context_.store.set_creation_guard(guard);
-      return;
+  if (previous_revision != 0) {
+    machine_.verify_registration();
+    handle_lost_registration(previous_revision);
+    suspend_creations();
+    return;
+  }
+  schedule_round(context_.draw_delay(get_interval()));
+  if (context_.options.is_standalone) {
+    barrier_.wait_for_standalone_recovery();
+  } else if (context_.options.has_earlier_run) {
+    // A backup has the registration of the earlier run too, so finding it is not enough.
+    suspend_creations();
+    if (registration_.has_found_other_record()) {
+      barrier_.search_running_match(directory_);
     }
   } else {
-    machine_.verify_registration();
+    barrier_.resume_creations();
   }
-  context_.store.suspend_creations();
-  // Another machine's estimate of the fleet's size can be twice this one's.
-  context_.scheduler.run_after(get_interval(/*fleet_scale=*/2) * 3 / 2, [this, guard] {
-    if (registration_revision_ == guard.revision) {
-      context_.store.set_creation_guard(guard);
-    }
-  });
+}
+
+// A store that has lost the registration may have lost records, claims and its identity too.
+void RecordVerifier::handle_lost_registration(Revision lost_revision) {
+  if (std::exchange(lost_revision_, lost_revision) != lost_revision) {
+    archives_.check_all_copies();
+    archives_.refresh_store_identity();
+    suspend_creations();
+  }
+}
+
+// Another machine's estimate of the fleet's size can be twice this one's.
+void RecordVerifier::suspend_creations() {
+  barrier_.suspend_creations(get_interval(/*fleet_scale=*/2) * 3 / 2);
 }
 
 Duration RecordVerifier::get_interval(int fleet_scale) const {
@@ -130,13 +149,28 @@ void RecordVerifier::read_revisions(const Round& round) {
     while (key != keys.end() && request.guards.size() < kMaxGuardCount) {
       request.guards.push_back({*key++});
     }
-    context_.store.submit(request,
-                          [this, round, request](const StoreResponse& response, TimePoint) {
-                            if (response.is_answered) {
-                              report_changes(round, request, response);
-                            }
-                          });
+    read_keys(round, request);
   }
+}
+
+// A congested store pauses background requests for longer than other workers wait for the records
+// that this one may have to restore. So a late request is repeated with a higher priority.
+void RecordVerifier::read_keys(const Round& round, StoreRequest request) {
+  const auto is_answered = std::make_shared<bool>();
+  const auto handle_response = [this, round, request, is_answered](const StoreResponse& response,
+                                                                   TimePoint) {
+    if (response.is_answered && !std::exchange(*is_answered, true)) {
+      report_changes(round, request, response);
+    }
+  };
+  context_.store.submit(request, handle_response);
+  request.priority = StorePriority::kMembership;
+  context_.scheduler.run_after(kUrgentRepeatDelay,
+                               [this, request, handle_response, is_answered, id = round_id_] {
+                                 if (!*is_answered && id == round_id_) {
+                                   context_.store.submit(request, handle_response);
+                                 }
+                               });
 }
 
 // The request has read every key of the round from its first to its last.
@@ -164,6 +198,10 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
     // Another value under the registration's key is that of a node with the same name.
     if (key == registration_.get_key() && revision == 0) {
       registration_.verify();
+      handle_lost_registration(registration_revision_);
+    }
+    if (key.starts_with(kMatchKeyPrefix)) {
+      archives_.handle_record_revision(key.substr(kMatchKeyPrefix.size()), revision);
     }
     if (key == get_suspicion_key(context_.options.endpoint.id)) {
       context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
@@ -180,7 +218,7 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
   }
 }
 
-std::vector<KeyRevision> RecordVerifier::list_expected_keys() const {
+std::vector<KeyRevision> RecordVerifier::list_expected_keys() {
   std::vector<KeyRevision> keys{{get_suspicion_key(context_.options.endpoint.id), 0}};
   if (registration_.is_registered()) {
     keys.push_back({registration_.get_key(), registration_revision_});
@@ -191,6 +229,7 @@ std::vector<KeyRevision> RecordVerifier::list_expected_keys() const {
       keys.push_back({get_match_key(match->get_spec().match_id), replica.get_revision()});
     }
   }
+  archives_.append_expected_keys(keys);
   return keys;
 }
 

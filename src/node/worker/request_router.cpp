@@ -234,7 +234,7 @@ void RequestRouter::create_match(const OperationPointer& operation,
   } else if (!existing.is_ok()) {
     retry(operation, existing.get_status());
   } else if ((existing->config.spec_hash != hash_spec(spec) &&
-              existing->config.end_reason != kRestoredEndReason) ||  // An archive file has no hash.
+              existing->config.spec_hash != 0) ||  // Restored from a file without a hash.
              (!spec.build.empty() && spec.build != existing->config.build)) {
     finish(operation, {make_error(StatusCode::kAlreadyExists,
                                   R"(match "{}" exists with other settings)", spec.match_id)});
@@ -319,7 +319,10 @@ void RequestRouter::route_request(const OperationPointer& operation,
     call_replica(operation, stored->config.primary.worker);
   } else {
     sweeper_.check_match(match_id, *stored);
-    if (std::holds_alternative<GetMatchRequest>(operation->request)) {
+    // The creator may not know yet that its write has committed. It would then not restore a lost
+    // record, so only a primary can confirm a creation in the first term.
+    const bool may_be_unstarted = operation->creation && stored->config.term == 1;
+    if (std::holds_alternative<GetMatchRequest>(operation->request) && !may_be_unstarted) {
       finish(operation, {.body = MatchStatus{summarize_match(match_id, stored->config)}});
     } else {
       call_replica(operation, stored->config.primary.worker);

@@ -29,7 +29,7 @@ class Worker::Implementation final : private PeerReceiver {
         archives(context, directory, key_monitor),
         copy_service(context, archives),
         matches(context, directory, archives, machine_traffic),
-        verifier(context, matches, registration, machine_traffic),
+        verifier(context, matches, archives, directory, registration, machine_traffic),
         sweeper(context, registration, directory, key_monitor, matches, verifier),
         router(context, directory, matches, sweeper) {
     serve_primary_requests(context, directory, matches);
@@ -277,7 +277,10 @@ void Worker::set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now) 
   implementation_->matches.get_gateway().set_keyring(keyring);
   implementation_->context.options.keyring = std::move(keyring);
   if (implementation_->registration.is_registered()) {
-    implementation_->run_call(now, [&] { implementation_->key_monitor.request_check(); });
+    implementation_->run_call(now, [&] {
+      implementation_->key_monitor.request_check();
+      implementation_->archives.refresh_store_identity();
+    });
   }
 }
 
