@@ -329,6 +329,9 @@ void HostedMatch::poll_replica() {
   if (runner_ && !is_closed_) {
     journal_new_frames();
     trimmer_->poll(replica_.get_saved_tick());
+    if (trimmer_->awaits_simulation()) {
+      batch_.start();
+    }
     update_replica_list();
     if (ReplicaEvents& events = runner_->get_events(); events.is_move_due()) {
       events.move_to_spool(replica_.get_saved_tick(),

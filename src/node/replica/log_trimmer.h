@@ -13,6 +13,8 @@ class LogTrimmer {
 
   // Runs the next step if the journal is low on space or damaged. Call it at least once per tick.
   void poll(Tick saved_tick);
+  // True once the history is copied. The checkpoint then needs all frames to be simulated.
+  [[nodiscard]] bool awaits_simulation() const { return attempt_ && attempt_->has_reached_tail; }
 
  private:
   struct Attempt {
