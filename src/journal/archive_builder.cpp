@@ -7,6 +7,8 @@ namespace {
 
 // Other tasks of the archive thread run between two parts.
 constexpr std::size_t kPartBytes = std::size_t{1} << 20;
+// The journal may lack a page for a moment, while it restores a moved directory.
+constexpr int kMaxDataLossCount = 3;
 
 }  // namespace
 
@@ -16,6 +18,11 @@ Result<std::optional<std::string>> ArchiveBuilder::write_part(ArchiveStore& stor
   if (!path.is_ok()) {
     file_->remove();
     file_.reset();
+    data_loss_count_ =
+        path.get_status().get_code() == StatusCode::kDataLoss ? data_loss_count_ + 1 : 0;
+    if (data_loss_count_ >= kMaxDataLossCount) {
+      TICKWIRE_RETURN_IF_ERROR(skip_lost_pages(store));
+    }
   } else if (*path) {
     spool_->remove_files();
   }
@@ -25,6 +32,7 @@ Result<std::optional<std::string>> ArchiveBuilder::write_part(ArchiveStore& stor
 Result<std::optional<std::string>> ArchiveBuilder::continue_file(ArchiveStore& store,
                                                                  bool is_orphaned) {
   if (!file_) {
+    spool_->reset_restore_backoff();
     file_ = store.make_scratch_file(summary_.replica_id);
     TICKWIRE_RETURN_IF_ERROR(write_header());
   }
@@ -43,12 +51,68 @@ Result<std::optional<std::string>> ArchiveBuilder::continue_file(ArchiveStore& s
   return {store.get_files().get_path(make_archive_name(summary_.match_id))};
 }
 
+// The log stays open until the copy is written, and keeps all later segments from being deleted.
+Status ArchiveBuilder::skip_lost_pages(ArchiveStore& store) {
+  const EventSequence previous_first_event = summary_.first_event;
+  EventLog intact_events(summary_.first_event);
+  for (const EventSpool::Page& page : spool_->get_pages()) {
+    if (page.first_sequence < summary_.first_event) {
+      continue;
+    }
+    const EventSequence end = page.first_sequence + page.archive_page.event_count;
+    const Result<EventLog> events =
+        spool_->read_events(store, page.first_sequence, end, kPartBytes);
+    if (events.get_status().get_code() != StatusCode::kDataLoss) {
+      TICKWIRE_RETURN_IF_ERROR(events);
+      intact_events.append_range(*events, end);
+      continue;
+    }
+    TICKWIRE_RETURN_IF_ERROR(
+        write_orphaned_events(store, std::exchange(intact_events, EventLog(end))));
+    summary_.first_event = end;
+    summary_.history_term = summary_.position.term;
+  }
+  return summary_.first_event == previous_first_event
+             ? Status()
+             : make_error(
+                   StatusCode::kDataLoss,
+                   "the scratch file and the log are both damaged, so this node's copy starts "
+                   "at event {}; its intact earlier events are in orphaned files",
+                   summary_.first_event);
+}
+
+Status ArchiveBuilder::write_orphaned_events(ArchiveStore& store, EventLog events) const {
+  if (events.get_first_sequence() == events.get_next_sequence()) {
+    return {};
+  }
+  ArchiveSummary summary = summary_;
+  // The last tick may lack events.
+  summary.position.tick =
+      std::max<Tick>(events.get_event(events.get_next_sequence() - 1).tick, 1) - 1;
+  summary.saved_tick = std::min(summary.saved_tick, summary.position.tick);
+  summary.is_over = false;
+  summary.result.clear();
+  ArchiveBuilder builder(summary,
+                         std::make_shared<EventSpool>(summary.match_id, summary.replica_id),
+                         std::move(events));
+  while (true) {
+    const Result<std::optional<std::string>> path =
+        builder.continue_file(store, /*is_orphaned=*/true);
+    if (!path.is_ok()) {
+      builder.file_->remove();
+    }
+    if (!path.is_ok() || *path) {
+      return path.get_status();
+    }
+  }
+}
+
 Status ArchiveBuilder::write_header() {
   pages_.clear();
   page_index_ = 0;
   next_sequence_ = summary_.first_event;
-  if (summary_.first_event == 1) {
-    for (const EventSpool::Page& page : spool_->get_pages()) {
+  for (const EventSpool::Page& page : spool_->get_pages()) {
+    if (page.first_sequence >= summary_.first_event) {
       pages_.push_back(page.archive_page);
     }
   }

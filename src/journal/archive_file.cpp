@@ -74,14 +74,15 @@ std::string make_archive_name(std::string_view match_id) {
   return fmt::format("{}{}{}", kNamePrefix, match_id, kNameSuffix);
 }
 
-Result<std::vector<std::string>> list_archives(const FileSystem& files) {
+Result<std::vector<std::string>> list_archives(const FileSystem& files, std::string_view suffix) {
   const auto infos = files.list_files();
   TICKWIRE_RETURN_IF_ERROR(infos);
+  const std::string name_end = fmt::format("{}{}", kNameSuffix, suffix);
   std::vector<std::string> match_ids;
   for (const auto& [name, size] : *infos) {
-    if (name.starts_with(kNamePrefix) && name.ends_with(kNameSuffix)) {
+    if (name.starts_with(kNamePrefix) && name.ends_with(name_end)) {
       match_ids.push_back(
-          name.substr(kNamePrefix.size(), name.size() - kNamePrefix.size() - kNameSuffix.size()));
+          name.substr(kNamePrefix.size(), name.size() - kNamePrefix.size() - name_end.size()));
     }
   }
   return match_ids;
@@ -103,12 +104,22 @@ Result<std::vector<SideFile>> list_side_files(const FileSystem& files) {
 
 Result<ArchiveReader> ArchiveReader::open(const FileSystem& files, std::string name) {
   ArchiveReader reader(files, std::move(name));
-  Bytes buffer;
-  TICKWIRE_RETURN_IF_ERROR(files.read_file(reader.name_, 0, kHeaderOffset, buffer));
-  TICKWIRE_RETURN_IF_ERROR(reader.read_header(ByteReader(buffer).read_fixed<std::uint32_t>()));
-  TICKWIRE_RETURN_IF_ERROR(reader.read_identity());
+  TICKWIRE_RETURN_IF_ERROR(reader.read_leading_blocks());
   TICKWIRE_RETURN_IF_ERROR(reader.read_trailer());
   return reader;
+}
+
+Result<ArchiveSummary> ArchiveReader::read_summary(const FileSystem& files, std::string name) {
+  ArchiveReader reader(files, std::move(name));
+  TICKWIRE_RETURN_IF_ERROR(reader.read_leading_blocks());
+  return reader.get_summary();
+}
+
+Status ArchiveReader::read_leading_blocks() {
+  Bytes buffer;
+  TICKWIRE_RETURN_IF_ERROR(files_->read_file(name_, 0, kHeaderOffset, buffer));
+  TICKWIRE_RETURN_IF_ERROR(read_header(ByteReader(buffer).read_fixed<std::uint32_t>()));
+  return read_identity();
 }
 
 Status ArchiveReader::read_header(std::size_t size) {
@@ -151,8 +162,13 @@ Status ArchiveReader::read_trailer() {
     offset += page.size;
   }
   Bytes buffer;
-  TICKWIRE_RETURN_IF_ERROR(files_->read_file(name_, offset, 1, buffer));
+  TICKWIRE_RETURN_IF_ERROR(files_->read_file(name_, offset - 1, 2, buffer));
   if (buffer.empty()) {
+    return make_error(StatusCode::kDataLoss,
+                      "{}, offset {}: the file ends before its last page does",
+                      files_->get_path(name_), offset - 1);
+  }
+  if (buffer.size() == 1) {
     return {};
   }
   const Result<ByteSpan> content = read_block(offset, kMaxTrailerBytes, buffer);

@@ -65,8 +65,11 @@ ArchivePage append_archive_page(const EventLog& events, EventSequence first, Eve
 [[nodiscard]] Bytes encode_archive_trailer(const ArchiveSummary& summary);
 
 [[nodiscard]] std::string make_archive_name(std::string_view match_id);
-// Returns the ids of the matches that have an archive file.
-Result<std::vector<std::string>> list_archives(const FileSystem& files);
+// Follows the name of an archive file that has failed its verification.
+inline constexpr const char* kCorruptSuffix = ".corrupt";
+// Returns the ids of the matches that have an archive file, with `suffix` after its name.
+Result<std::vector<std::string>> list_archives(const FileSystem& files,
+                                               std::string_view suffix = {});
 
 // The name of a copy that no node serves is that of the archive file, followed by a dot, a part
 // without a dot, and one of these.
@@ -86,6 +89,8 @@ class ArchiveReader {
  public:
   // Reads the header. `files` must outlive the reader.
   static Result<ArchiveReader> open(const FileSystem& files, std::string name);
+  // Also works for a file whose later blocks are damaged. The result lacks the creation time.
+  static Result<ArchiveSummary> read_summary(const FileSystem& files, std::string name);
 
   [[nodiscard]] const ArchiveSummary& get_summary() const { return header_.summary; }
   // Includes the events before ArchiveSummary::first_event.
@@ -109,6 +114,7 @@ class ArchiveReader {
   ArchiveReader(const FileSystem& files, std::string name)
       : files_(&files), name_(std::move(name)) {}
 
+  Status read_leading_blocks();
   Status read_identity();
   Status read_trailer();
   // Returns the verified content of the block at `offset`. It points into `buffer`.

@@ -3,12 +3,13 @@
 // `etcd.key_prefix`.
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 #include <vector>
 
 #include "common/serialization.h"
-#include "tickwire/status.h"
+#include "journal/file_system.h"
 
 namespace tickwire {
 
@@ -34,7 +35,16 @@ struct ArchiveOrigins {
 };
 
 [[nodiscard]] Bytes encode_archive_origins(const ArchiveOrigins& origins);
-// If `bytes` is corrupt, the result attributes every file to a store that does not exist.
-[[nodiscard]] ArchiveOrigins decode_archive_origins(ByteSpan bytes);
+
+// The second file has the same content, and is read if the first is damaged.
+inline constexpr std::array<const char*, 2> kOriginsNames{"origins.two", "origins.two.backup"};
+
+// Returns kNotFound for a missing file, and kDataLoss for a corrupt one.
+Result<ArchiveOrigins> read_origins_file(const FileSystem& files, const std::string& name);
+// Returns an error if no file can be read at present. If no file is intact, the result attributes
+// every archive file to a store that does not exist.
+Result<ArchiveOrigins> read_archive_origins(const FileSystem& files);
+// Appends a message for each damaged file.
+void verify_origins_files(const FileSystem& files, std::vector<std::string>& corruptions);
 
 }  // namespace tickwire

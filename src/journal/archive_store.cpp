@@ -1,18 +1,19 @@
 #include "journal/archive_store.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <limits>
 
 #include "common/error.h"
 #include "journal/archive_builder.h"
 #include "journal/match_export.h"
+#include "journal/recovered_logs.h"
 
 namespace tickwire {
 namespace {
 
 // Bounds the events that the recovery of a copy holds in memory.
 constexpr std::size_t kMaxRecoveryBytes = std::size_t{1} << 20;
-constexpr const char* kOriginsName = "origins.two";
 
 Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& name,
                                    std::string_view match_id) {
@@ -24,6 +25,11 @@ Result<ArchiveSummary> verify_file(const FileSystem& files, const std::string& n
                       files.get_path(name), reader->get_summary().match_id, match_id);
   }
   return reader->get_summary();
+}
+
+bool is_read_error(const Status& status) {
+  return !status.is_ok() && status.get_code() != StatusCode::kNotFound &&
+         status.get_code() != StatusCode::kDataLoss;
 }
 
 Status move_to_spool(ArchiveStore& store, EventLog& events, EventSpool& spool) {
@@ -79,51 +85,87 @@ Result<std::string> move_aside(FileSystem& files, const std::string& name,
 
 }  // namespace
 
-Result<ArchiveRecovery> ArchiveStore::recover_copies() {
+Result<ArchiveRecovery> ArchiveStore::recover_copies(bool skips_unreadable_files) {
   // A failure only wastes disk space.
   std::ignore = remove_stale_scratch_files(files_, recovery_range_.last);
   JournalIndex index = scan_journal(files_, {.segments = recovery_range_});
-  if (index.has_read_error) {
-    return Status(StatusCode::kUnavailable, index.corruptions.back());
+  if (index.has_read_error && !skips_unreadable_files) {
+    return Status(StatusCode::kUnavailable, fmt::format("{}", fmt::join(index.corruptions, "; ")));
   }
+  ArchiveRecovery recovery{.corruptions = std::move(index.corruptions),
+                           .is_complete = !index.has_read_error};
+  const std::vector<RecoveredLog> previous_logs = read_recovered_logs(files_);
+  std::vector<RecoveredLog> recovered_logs = previous_logs;
   for (const ReplicaLog& log : index.logs) {
-    if (log.close) {
+    const RecoveredLog entry{log.replica_id, log.get_position(), log.get_first_event()};
+    if (log.close || std::ranges::count(previous_logs, entry) > 0) {
       continue;
     }
-    const auto spool = std::make_shared<EventSpool>(log.seed.spec.match_id, log.replica_id);
-    Result<MatchExport> output = export_log(log, [&](EventLog& events) {
-      return log.get_first_event() > 1 ? Status() : move_to_spool(*this, events, *spool);
-    });
-    const bool is_corrupt = output.get_status().get_code() == StatusCode::kDataLoss;
-    Status status =
-        output.is_ok() ? build_copy(*this, *std::move(output), spool) : output.get_status();
-    spool->remove_files();
-    if (is_corrupt) {
-      index.corruptions.push_back(status.get_message());
-    } else if (!status.is_ok()) {
-      return status;
+    const Result<bool> is_recovered = recover_log(log, recovery.corruptions);
+    TICKWIRE_RETURN_IF_ERROR(is_recovered);
+    if (*is_recovered) {
+      recovered_logs.push_back(entry);
+    } else if (!skips_unreadable_files) {
+      return Status(StatusCode::kUnavailable, recovery.corruptions.back());
     }
+    recovery.is_complete &= *is_recovered;
+  }
+  if (!recovery.is_complete && recovered_logs != previous_logs) {
+    TICKWIRE_RETURN_IF_ERROR(
+        replace_file(kRecoveredLogsName, encode_recovered_logs(recovered_logs)));
   }
   TICKWIRE_RETURN_IF_ERROR(restore_displaced_copies());
+  verify_origins_files(files_, recovery.corruptions);
   auto match_ids = list_archives(files_);
   TICKWIRE_RETURN_IF_ERROR(match_ids);
-  return ArchiveRecovery{*std::move(match_ids), std::move(index.corruptions)};
+  recovery.match_ids = *std::move(match_ids);
+  auto corrupt_match_ids = list_archives(files_, kCorruptSuffix);
+  TICKWIRE_RETURN_IF_ERROR(corrupt_match_ids);
+  recovery.corrupt_match_ids = *std::move(corrupt_match_ids);
+  return recovery;
+}
+
+Result<bool> ArchiveStore::recover_log(const ReplicaLog& log,
+                                       std::vector<std::string>& corruptions) {
+  const std::string& match_id = log.seed.spec.match_id;
+  const auto spool = std::make_shared<EventSpool>(match_id, log.replica_id);
+  Result<MatchExport> output = export_log(log, [&](EventLog& events) {
+    return log.get_first_event() > 1 ? Status() : move_to_spool(*this, events, *spool);
+  });
+  const bool is_corrupt = output.get_status().get_code() == StatusCode::kDataLoss;
+  if (output.is_ok()) {
+    // A damaged log can state a saved tick that is past its last frame.
+    output->summary.saved_tick = std::min(output->summary.saved_tick, log.last_tick);
+  }
+  Status status =
+      output.is_ok() ? build_copy(*this, *std::move(output), spool) : output.get_status();
+  spool->remove_files();
+  if (status.is_ok()) {
+    return true;
+  }
+  corruptions.push_back(status.get_message());
+  // An existing copy that cannot be read is not replaced.
+  if (is_corrupt || is_read_error(verify_copy(match_id).get_status())) {
+    return is_corrupt;
+  }
+  return status;
 }
 
 Result<ArchiveOrigins> ArchiveStore::attach_to_store(const StoreAttachment& attachment) {
-  Bytes bytes;
-  const Status status =
-      files_.read_file(kOriginsName, 0, std::numeric_limits<std::uint32_t>::max(), bytes);
-  if (!status.is_ok() && status.get_code() != StatusCode::kNotFound) {
-    return status;
+  const Result<ArchiveOrigins> previous = read_archive_origins(files_);
+  TICKWIRE_RETURN_IF_ERROR(previous);
+  const ArchiveOrigins origins = previous->attach(attachment);
+  for (const char* name : kOriginsNames) {
+    if (const Result<ArchiveOrigins> stored = read_origins_file(files_, name);
+        stored.is_ok() && *stored == origins) {
+      continue;
+    }
+    // If nothing has changed, this only repairs one file, and may fail on a full disk.
+    const Status status = replace_file(name, encode_archive_origins(origins));
+    TICKWIRE_RETURN_IF_ERROR(origins == *previous ? Status() : status);
   }
-  const ArchiveOrigins previous = status.is_ok() ? decode_archive_origins(bytes) : ArchiveOrigins();
-  const ArchiveOrigins origins = previous.attach(attachment);
-  // An unchanged file is not rewritten, which works on a full disk too. The directory sync is
-  // repeated, since it may have failed.
-  TICKWIRE_RETURN_IF_ERROR(origins == previous
-                               ? files_.sync_directory()
-                               : replace_file(kOriginsName, encode_archive_origins(origins)));
+  // The directory sync of an earlier call may have failed.
+  TICKWIRE_RETURN_IF_ERROR(files_.sync_directory());
   return origins;
 }
 
@@ -133,6 +175,10 @@ Result<EventLog> ArchiveStore::read_journaled_events(const std::string& match_id
       scan_journal(files_, {.match_id = match_id, .segments = {.first = recovery_range_.last + 1}});
   const auto log = std::ranges::find(index.logs.rbegin(), index.logs.rend(), replica_id,
                                      &ReplicaLog::replica_id);
+  // An unreadable segment cuts a log short, but another attempt may read it.
+  if (index.has_read_error) {
+    return Status(StatusCode::kUnavailable, index.corruptions.front());
+  }
   if (log == index.logs.rend()) {
     return make_error(StatusCode::kDataLoss, R"(the journal has no log of match "{}")", match_id);
   }
@@ -153,14 +199,18 @@ Status ArchiveStore::commit_copy(const std::string& match_id, ScratchFile& file)
 
 Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file) {
   const Result<ArchiveSummary> existing = verify_copy(match_id);
-  if (const StatusCode code = existing.get_status().get_code();
-      !existing.is_ok() && code != StatusCode::kNotFound && code != StatusCode::kDataLoss) {
-    return existing.get_status();  // The unreadable copy may be the newer one.
-  }
   TICKWIRE_RETURN_IF_ERROR(file.sync());
   const Result<ArchiveSummary> summary = verify_file(files_, file.get_name(), match_id);
   TICKWIRE_RETURN_IF_ERROR(summary);
   const std::string name = make_archive_name(match_id);
+  if (is_read_error(existing.get_status())) {
+    // The unreadable copy may have more events, unless its header shows otherwise.
+    const Result<ArchiveSummary> header = ArchiveReader::read_summary(files_, name);
+    if (!header.is_ok() || !are_of_same_match(*header, *summary) ||
+        header->position != summary->position || header->first_event < summary->first_event) {
+      return existing.get_status();
+    }
+  }
   if (!existing.is_ok()) {
     return install_file(file, name);
   }
@@ -227,8 +277,10 @@ Status ArchiveStore::restore_displaced_copies() {
 
 Status ArchiveStore::replace_file(const std::string& name, ByteSpan bytes) {
   ScratchFile file = make_scratch_file(0);
-  TICKWIRE_RETURN_IF_ERROR(file.append(bytes));
-  return install_file(file, name);
+  Status status = file.append(bytes);
+  status = status.is_ok() ? install_file(file, name) : status;
+  file.remove();
+  return status;
 }
 
 Status ArchiveStore::install_file(ScratchFile& file, const std::string& name) {
@@ -245,7 +297,7 @@ Result<ArchiveSummary> ArchiveStore::verify_copy(const std::string& match_id) {
   const std::string name = make_archive_name(match_id);
   Result<ArchiveSummary> summary = verify_file(files_, name, match_id);
   if (summary.get_status().get_code() == StatusCode::kDataLoss) {
-    std::ignore = files_.rename_file(name, name + ".corrupt");
+    std::ignore = files_.rename_file(name, name + kCorruptSuffix);
   }
   return summary;
 }
@@ -253,6 +305,11 @@ Result<ArchiveSummary> ArchiveStore::verify_copy(const std::string& match_id) {
 Status ArchiveStore::read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
                                 Bytes& output) const {
   return files_.read_file(make_archive_name(match_id), offset, size, output);
+}
+
+bool ArchiveStore::remove_damaged_copy(const std::string& name, const ArchiveSummary& summary) {
+  const Result<ArchiveSummary> current = ArchiveReader::read_summary(files_, name);
+  return current.is_ok() && *current == summary && files_.remove_file(name).is_ok();
 }
 
 Result<bool> ArchiveStore::remove_copy(const ArchiveSummary& summary) {

@@ -12,6 +12,8 @@ namespace tickwire {
 struct ArchiveRecovery {
   std::vector<std::string> match_ids;  // Of all archive files.
   std::vector<std::string> corruptions;
+  std::vector<std::string> corrupt_match_ids;  // Of the files with kCorruptSuffix.
+  bool is_complete = true;  // Otherwise the segments must be kept for the next run.
 };
 
 // Blocks in the file system. Not thread-safe, but may run beside the JournalWriter.
@@ -22,7 +24,8 @@ class ArchiveStore {
       : files_(files), recovery_range_(recovery_range) {}
 
   // Writes a copy of every replica that earlier runs did not close. Repeat it after an error.
-  Result<ArchiveRecovery> recover_copies();
+  // With `skips_unreadable_files`, a read error counts as corruption, and leaves it incomplete.
+  Result<ArchiveRecovery> recover_copies(bool skips_unreadable_files = false);
   // Durably records that new copies belong to the store of `attachment`, and returns the stores of
   // the existing copies. Repeat the call after an error.
   Result<ArchiveOrigins> attach_to_store(const StoreAttachment& attachment);
@@ -58,8 +61,12 @@ class ArchiveStore {
                     Bytes& output) const;
   // Does nothing, and returns false, if the copy has been replaced since `summary` was read.
   Result<bool> remove_copy(const ArchiveSummary& summary);
+  // The same for the file `name`, with a `summary` from ArchiveReader::read_summary.
+  bool remove_damaged_copy(const std::string& name, const ArchiveSummary& summary);
 
  private:
+  // Returns false if a read error has prevented it.
+  Result<bool> recover_log(const ReplicaLog& log, std::vector<std::string>& corruptions);
   Status install_copy(const std::string& match_id, ScratchFile& file);
   Status restore_displaced_copies();
   // Renames `file` durably.

@@ -1,6 +1,7 @@
 #include "journal/event_spool.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/error.h"
 #include "match/envelope.h"
@@ -9,8 +10,6 @@ namespace tickwire {
 namespace {
 
 constexpr std::uint8_t kSpoolFormatVersion = 1;
-// Each attempt reads the whole journal of this run.
-constexpr int kMaxFailedRestoreCount = 3;
 
 }  // namespace
 
@@ -58,17 +57,32 @@ Result<EventLog> EventSpool::read_events(ArchiveStore& store, EventSequence firs
   for (std::size_t size = 0;
        page != pages_.end() && page->first_sequence < end && size < byte_count;
        size += page++->size) {
-    Result<EventLog> events = read_page(store, *page);
-    if (!events.is_ok() && failed_restore_count_ < kMaxFailedRestoreCount) {
-      if (restore_pages(store).is_ok()) {
-        events = read_page(store, *page);
-      }
-      failed_restore_count_ += events.is_ok() ? 0 : 1;
-    }
+    const Result<EventLog> events = read_or_restore_page(store, *page);
     TICKWIRE_RETURN_IF_ERROR(events);
     output.append_range(*events, std::min(end, events->get_next_sequence()));
   }
   return output;
+}
+
+Result<EventLog> EventSpool::read_or_restore_page(ArchiveStore& store, const Page& page) {
+  Result<EventLog> events = read_page(store, page);
+  // Each attempt reads the whole journal of this run, so the attempts back off exponentially.
+  if (!events.is_ok() && std::has_single_bit(++failed_read_count_)) {
+    restore_status_ = restore_pages(store);
+    events = read_page(store, page);
+    failed_read_count_ = events.is_ok() ? 0 : failed_read_count_;
+  }
+  if (events.is_ok()) {
+    return events;
+  }
+  const StatusCode code = events.get_status().get_code();
+  const bool is_lost =
+      (code == StatusCode::kDataLoss || code == StatusCode::kNotFound) &&
+      (restore_status_.is_ok() || restore_status_.get_code() == StatusCode::kDataLoss);
+  return make_error(is_lost ? StatusCode::kDataLoss : StatusCode::kUnavailable, "{}; {}",
+                    events.get_status().get_message(),
+                    restore_status_.is_ok() ? "the journal lacks these events too"
+                                            : restore_status_.get_message());
 }
 
 Result<EventLog> EventSpool::read_page(const ArchiveStore& store, const Page& page) const {

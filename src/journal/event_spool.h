@@ -28,9 +28,12 @@ class EventSpool {
   // have been appended, and the call may be repeated.
   Status append_events(ArchiveStore& store, const EventLog& events);
   // Returns events from `first` on, up to `end`, to the end of the spool, or to the end of the page
-  // that reaches `byte_count`. Writes the spool again from the journal if it is damaged.
+  // that reaches `byte_count`. Writes the spool again from the journal if it is damaged. If
+  // that fails, it returns kDataLoss if the journal lacks the events too, and else kUnavailable.
   Result<EventLog> read_events(ArchiveStore& store, EventSequence first, EventSequence end,
                                std::size_t byte_count);
+  // Makes the next read of a damaged page try the journal again.
+  void reset_restore_backoff() { failed_read_count_ = 0; }
   void remove_files();
 
   [[nodiscard]] EventSequence get_next_sequence() const { return next_sequence_; }
@@ -40,6 +43,7 @@ class EventSpool {
   // Sets the location of `page`.
   Status write_page(ArchiveStore& store, const EventLog& events, Page& page);
   Result<EventLog> read_page(const ArchiveStore& store, const Page& page) const;
+  Result<EventLog> read_or_restore_page(ArchiveStore& store, const Page& page);
   Status restore_pages(ArchiveStore& store);
 
   std::string match_id_;
@@ -48,7 +52,8 @@ class EventSpool {
   bool is_file_writable_ = false;
   std::vector<Page> pages_;
   EventSequence next_sequence_ = 1;
-  int failed_restore_count_ = 0;
+  std::uint64_t failed_read_count_ = 0;  // Since the last restoration that helped.
+  Status restore_status_;
 };
 
 }  // namespace tickwire

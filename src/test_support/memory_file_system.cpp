@@ -74,7 +74,8 @@ Status MemoryFileSystem::read_file(const std::string& name, std::uint64_t offset
   if (entry == files_.end()) {
     return make_not_found_error(name);
   }
-  if (name == unreadable_name_) {
+  const std::optional<std::uint64_t> bad_offset = entry->second->bad_offset;
+  if (name == unreadable_name_ || (bad_offset >= offset && *bad_offset - offset < size)) {
     return make_error(StatusCode::kUnavailable, "cannot read {}: Input/output error",
                       get_path(name));
   }

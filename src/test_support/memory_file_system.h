@@ -30,6 +30,10 @@ class MemoryFileSystem final : public FileSystem {
   void set_sync_failing(bool is_failing) { is_sync_failing_ = is_failing; }
   // Reads of the file fail with kUnavailable, until this is called with another name.
   void set_unreadable_file(std::string name) { unreadable_name_ = std::move(name); }
+  // Reads that include the byte at `offset` fail in the same way, until the file is replaced.
+  void set_bad_sector(const std::string& name, std::uint64_t offset) {
+    files_.at(name)->bad_offset = offset;
+  }
   // The size of the disk. Appends past it fail.
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
 
@@ -55,6 +59,7 @@ class MemoryFileSystem final : public FileSystem {
   struct File {
     Bytes bytes;
     std::vector<Sync> syncs;
+    std::optional<std::uint64_t> bad_offset;
 
     [[nodiscard]] std::uint64_t get_synced_size() const {
       return syncs.empty() ? 0 : syncs.back().size;

@@ -81,6 +81,22 @@ TEST_F(DamagedSegmentTest, FlippedByteInTheLastBatchOfAKilledNodeIsReported) {
   }
 }
 
+TEST_F(DamagedSegmentTest, IncompleteRecoveryIsNotRepeatedForALogThatItHasRecovered) {
+  commit_ticks(10);
+  node.restart();
+  node.restart();
+  node.get_disk().set_unreadable_file(make_segment_name(2));
+  ArchiveStore store(node.get_disk(), node.get_writer().get_recovery_range());
+  EXPECT_FALSE(store.recover_copies().is_ok());
+  const Result<ArchiveRecovery> recovery = store.recover_copies(/*skips_unreadable_files=*/true);
+  EXPECT_FALSE(recovery->is_complete);
+  ASSERT_THAT(recovery->match_ids, testing::ElementsAre("match-1"));
+  ASSERT_TRUE(*store.remove_copy(*store.verify_copy("match-1")));
+
+  node.get_disk().set_unreadable_file({});
+  EXPECT_THAT(recover_match_ids(), IsEmpty());
+}
+
 using DamagedSegmentKnownIssueTest = DamagedSegmentTest;
 
 TEST_F(DamagedSegmentKnownIssueTest, TruncationOfTheNewestSegmentIsReported) {

@@ -174,6 +174,8 @@ TEST_F(RetentionTest, EachCopyKeepsTheStoreUnderWhichItWasWritten) {
   EXPECT_THAT(attach({2, true, {"a", "b"}}), ElementsAre(Pair("b", 1)));
   EXPECT_THAT(attach({1, true, {"a", "b"}}), ElementsAre(Pair("a", 2)));
   node.get_disk().set_unreadable_file("origins.two");
+  EXPECT_THAT(attach({1, true, {"a", "b"}}), ElementsAre(Pair("a", 2)));
+  ASSERT_TRUE(node.get_disk().remove_file("origins.two.backup").is_ok());
   EXPECT_FALSE(store.attach_to_store({1, true, {"a", "b"}}).is_ok());
   node.get_disk().set_unreadable_file({});
   node.get_disk().corrupt_byte("origins.two", 3);
