@@ -146,7 +146,7 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
   }
   events_.handle_block(message.event_block);
   if (message.link_status) {
-    receive_time_ = now;
+    receive_time_ = any_link_status_time_ = now;
   }
   end(message.disconnect_reason);
 }
@@ -256,6 +256,10 @@ TimePoint ClientSession::get_probe_start_time() const {
   const Duration round_trip_time = std::chrono::milliseconds(link_status_.round_trip_ms);
   return std::min(snapshot_deadline,
                   *wait_start_time + round_trip_time + kAcknowledgementProbeDelay);
+}
+
+bool ClientSession::needs_search(TimePoint now) const {
+  return is_stalled_ && any_link_status_time_ < now - kStallDelay;
 }
 
 // Probes, events and path challenges do not count: they also reach a client that cannot play.

@@ -37,6 +37,8 @@ class ClientSession {
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
   [[nodiscard]] DisconnectReason get_end_reason() const { return end_reason_; }
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  // True if the client is stalled, unless its primary hears it and is ending the session.
+  [[nodiscard]] bool needs_search(TimePoint now) const;
   [[nodiscard]] bool is_event_lane_blocked() const { return is_event_lane_blocked_; }
   // Fills all but the counters.
   void describe_link(ConnectionStats& stats) const;
@@ -78,7 +80,8 @@ class ClientSession {
   bool is_event_lane_blocked_ = false;
   LinkStatus link_status_;
   // A primary sends the status only while it hears the client.
-  TimePoint link_status_time_ = TimePoint::min();
+  TimePoint link_status_time_ = TimePoint::min();  // Of the last one with a new tick.
+  TimePoint any_link_status_time_ = TimePoint::min();
 
   DisconnectReason end_reason_ = DisconnectReason::kNone;
   ClosingSchedule closing_schedule_;

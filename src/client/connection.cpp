@@ -46,7 +46,7 @@ class ClientConnection::Implementation {
       }
     } else if (const std::optional<ConnectReply> referral = handshake->take_referral()) {
       session->handle_referral(*referral, now);
-    } else if (!session->is_stalled()) {
+    } else if (!session->needs_search(now)) {
       handshake->stop_search();
     } else if (!handshake->is_active()) {
       handshake->start_search(session->get_replicas().list_addresses(), now);

@@ -9,12 +9,19 @@ constexpr std::size_t kSamplesPerBucket = 30;
 constexpr Duration kStepThreshold = 250ms;
 // The estimate runs at most 1 / kSlewDivisor faster or slower than the client's clock.
 constexpr int kSlewDivisor = 20;
+// A primary moves its schedule only by more than 2 s.
+constexpr Duration kMinScheduleMove = 1500ms;
+constexpr Duration kMaxLateSampleSpread = 100ms;
+constexpr Duration kScheduleMoveDelay = 500ms;
 
 }  // namespace
 
 void ServerClock::record_arrival(Tick tick, TimePoint now) {
   const TimePoint sample = now - get_tick_offset(tick, tick_rate_);
   const TimePoint origin = sample_count_ == 0 ? sample : get_origin(now);
+  if (sample_count_ != 0 && detect_moved_schedule(sample, now)) {
+    bucket_minima_.fill(std::min(sample, late_sample_.value_or(sample)));
+  }
   TimePoint& minimum = bucket_minima_[sample_count_ / kSamplesPerBucket % bucket_minima_.size()];
   minimum = sample_count_ % kSamplesPerBucket == 0 ? sample : std::min(minimum, sample);
   ++sample_count_;
@@ -23,6 +30,18 @@ void ServerClock::record_arrival(Tick tick, TimePoint now) {
   const bool is_step = std::chrono::abs(target_origin_ - origin) > kStepThreshold;
   origin_ = is_step ? target_origin_ : origin;
   update_time_ = now;
+}
+
+bool ServerClock::detect_moved_schedule(TimePoint sample, TimePoint now) {
+  if (sample - target_origin_ < kMinScheduleMove) {
+    late_sample_.reset();
+    return false;
+  }
+  if (!late_sample_ || std::chrono::abs(sample - *late_sample_) > kMaxLateSampleSpread) {
+    late_sample_ = sample;
+    late_sample_time_ = now;
+  }
+  return now - late_sample_time_ >= kScheduleMoveDelay;
 }
 
 std::optional<double> ServerClock::estimate_tick(TimePoint now) const {

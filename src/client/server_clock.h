@@ -20,6 +20,9 @@ class ServerClock {
  private:
   // Returns the estimate, at `now`, of when tick 0 arrived.
   [[nodiscard]] TimePoint get_origin(TimePoint now) const;
+  // Returns true once the samples have been late by a constant time, as after the primary has moved
+  // its schedule. The delay of a backlog shrinks instead.
+  bool detect_moved_schedule(TimePoint sample, TimePoint now);
 
   int tick_rate_;
   // Buckets hold a number of samples and not a time, so that a blackout does not empty them.
@@ -29,6 +32,9 @@ class ServerClock {
   TimePoint update_time_;
   TimePoint origin_;
   TimePoint target_origin_;
+  // The first of the latest samples that were late by about the same time, and its arrival time.
+  std::optional<TimePoint> late_sample_;
+  TimePoint late_sample_time_;
 };
 
 }  // namespace tickwire

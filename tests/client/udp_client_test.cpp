@@ -143,6 +143,17 @@ TEST_P(UdpClientTest, AddedLinkDoesNotDelayAKickThatArrivedDuringAPause) {
   EXPECT_GT(count_received_datagrams(client.receive()), previous_count + 10);
 }
 
+// A pause of kSessionTimeout would otherwise end a session whose datagrams are in the socket.
+TEST_P(UdpClientTest, RunsNoTimerAfterAPauseUntilItHasReceived) {
+  UdpClient client = *UdpClient::connect(options, token);
+  ASSERT_TRUE(play_ten_inputs(client));
+  const TimePoint pause_end_time = read_monotonic_clock() + 1100ms;
+  ASSERT_TRUE(serve_until([&] { return read_monotonic_clock() > pause_end_time; }));
+  client.send();
+  EXPECT_EQ(client.get_client().get_state(), ConnectionState::kConnected);
+  EXPECT_TRUE(play_ten_inputs(client));
+}
+
 TEST_P(UdpClientTest, ChildProcessesInheritNothingAndNoDescriptorLeaks) {
   {
     UdpClient client = *UdpClient::connect(options, token);

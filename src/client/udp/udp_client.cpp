@@ -48,8 +48,18 @@ class UdpClient::Implementation {
     }
   }
 
-  TimePoint receive() {
+  // After a pause since `receive`, the socket may hold datagrams that would prevent a timeout. So
+  // one call is skipped.
+  void send_unless_paused() {
     const TimePoint now = read_clock();
+    has_skipped_send = !has_skipped_send && now - receive_time > kMaxReceiveInterval;
+    if (!has_skipped_send) {
+      send(now);
+    }
+  }
+
+  TimePoint receive() {
+    TimePoint now = read_clock();
     const TimePoint arrival_time = now - receive_time > kMaxReceiveInterval ? receive_time : now;
     receive_time = now;
     for (int count = 0; count < kMaxDatagramsPerReceive; ++count) {
@@ -61,6 +71,10 @@ class UdpClient::Implementation {
         link->push_downlink(datagram->source, datagram->payload, arrival_time);
       } else {
         client.handle_datagram(datagram->source, datagram->payload, now);
+        // After a long callback, the remaining datagrams are much newer than `now`.
+        if (const TimePoint time = read_clock(); time - now > kMaxReceiveInterval) {
+          now = receive_time = time;
+        }
       }
     }
     while (const auto datagram = link ? link->poll_downlink(now) : std::nullopt) {
@@ -73,6 +87,7 @@ class UdpClient::Implementation {
   ClientSocket socket;
   std::optional<LinkModel> link;
   TimePoint receive_time = read_clock();
+  bool has_skipped_send = false;
 };
 
 Result<UdpClient> UdpClient::connect(ClientOptions options, std::string_view token,
@@ -101,7 +116,7 @@ const Client& UdpClient::get_client() const { return implementation_->client; }
 
 TimePoint UdpClient::receive() { return implementation_->receive(); }
 
-void UdpClient::send() { implementation_->send(read_clock()); }
+void UdpClient::send() { implementation_->send_unless_paused(); }
 
 void UdpClient::wait(Duration timeout) {
   const Client& client = implementation_->client;

@@ -1,5 +1,7 @@
 #include "client/view/replicated_state.h"
 
+#include <algorithm>
+
 namespace tickwire {
 namespace {
 
@@ -14,13 +16,24 @@ class DecoderChanges final : public ViewChanges {
   const SnapshotDecoder& decoder_;
 };
 
+// Enough for the baselines that are in flight at any supported round trip.
+constexpr std::size_t kMinViewCount = 24;
+
+// The decoder never evicts the newest third of its views, which must cover the drawn time.
+std::size_t compute_min_view_count(const ClientOptions& options, int tick_rate) {
+  const auto delay_ticks =
+      static_cast<std::size_t>(options.max_interpolation_delay * tick_rate / 1s);
+  return std::clamp<std::size_t>(3 * (delay_ticks + 2), kMinViewCount, UINT8_MAX - 1);
+}
+
 }  // namespace
 
 ReplicatedState::ReplicatedState(const ClientOptions& options, const SessionInfo& session,
                                  std::shared_ptr<DecoderWorkspace> workspace)
     : options_(options),
       session_(session),
-      decoder_(std::move(workspace), session.player),
+      decoder_(std::move(workspace), session.player,
+               compute_min_view_count(options, session.tick_rate)),
       interpolator_(options.interpolation_coverage,
                     to_seconds(options.max_interpolation_delay) * session.tick_rate) {}
 

@@ -94,6 +94,12 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
       })) {
     return;
   }
+  // So does the token of a player who has just quit, and whose seat the next tick frees.
+  const std::optional<PlayerIndex> seat = context_.seats.find_player(request.claims.player_id);
+  if (seat && *seat < sessions_.size() && sessions_[*seat] &&
+      sessions_[*seat]->has_client_closed()) {
+    return;
+  }
   GatewayState::Refusal& refusal = context_.gateway.locate_refusal(request.identity);
   if (refusal.token_id != request.identity.token_id || refusal.nonce != request.identity.nonce) {
     DisconnectReason reason = check_token(request);
@@ -101,8 +107,7 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
       reason = check_seat(request);
     }
     if (reason == DisconnectReason::kNone) {
-      const bool is_rejoin = context_.seats.find_player(request.claims.player_id).has_value();
-      pending_joins_.push_back({std::move(request), is_rejoin});
+      pending_joins_.push_back({std::move(request), seat.has_value()});
       return;
     }
     // A successor of this primary may have freed a seat. The client repeats its request.
