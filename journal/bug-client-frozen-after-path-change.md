@@ -15,6 +15,10 @@ These clients never timed out, because any datagram restarted the timeout. Now p
 not. Snapshots, link statuses and the replies of standbys do, so a client still waits through a slow takeover. A session
 that is ending sends the link status while it hears its client.
 
+A later model-run test showed that the standbys' replies still kept a client waiting that had lost only the primary's
+datagrams. A standby now stops replying once the match has run for 10 s during the client's stall, so that client times
+out after 20 s (`DepartureTest.ClientThatHearsOnlyTheStandbysOfARunningMatchTimesOut`).
+
 **Failed attempt.** New events also restarted the timeout at first. They arrive with the probes, so that changed nothing.
 
 **Cost.** No format changes. With a server of 0.3.0, a new client times out if its last events take over 10 s.

@@ -18,6 +18,10 @@ ended with `kKicked` and lacked the event that preceded the kick.
 
 The last four were found by reading the code for the same mistake.
 
+A model-run test of this fix found two more faults of a replica that is seeded after the end of a session. It sent a
+kicked client the events up to its seed, because it had counted them before it had its history; it now counts again. And
+it gave a replaced client no reason; it now infers `kReplaced` from the used token and the seat. `DepartureTest` has both.
+
 **Cost.** A hint takes up to four more bytes for each free seat. A kicked player who was unreachable for over 10 s, and
 has missed an event, is told `kTimedOut` and may ask the backend for a token once more.
 

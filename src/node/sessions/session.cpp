@@ -171,6 +171,9 @@ void Session::check_input_gap(ByteSpan input_block, TimePoint now) {
 void Session::handle_progress(const ClientMessage& message, TimePoint now) {
   is_progress_current_ = true;
   has_client_closed_ = has_client_closed_ || message.is_closing;
+  if (!is_client_stalled_ || message.baseline_tick > policy_.get_baseline()) {
+    stall_start_tick_ = context_.match.get_tick();
+  }
   is_client_stalled_ = message.is_stalled;
   client_list_hash_ = message.replica_list_hash;
   const EventSequence previous_event = events_.get_acknowledged();
@@ -193,6 +196,11 @@ void Session::answer_on_standby(const ClientMessage& message, TimePoint now) {
       send_ending_messages(now);
     }
   } else if (message.requests_reply) {
+    // A reply keeps the client waiting, which is pointless if the match has long run without it.
+    if (is_client_stalled_ &&
+        context_.match.get_tick() - stall_start_tick_ >= context_.count_ticks(kSessionTimeout)) {
+      return;
+    }
     ServerMessage reply;
     if (message.is_stalled && client_list_hash_ != context_.replica_list_hash) {
       reply.replicas = context_.replicas;
@@ -206,6 +214,7 @@ void Session::handle_join_request(JoinRequest request, TimePoint now) {
     return;
   }
   receive_time_ = now;
+  stall_start_tick_ = context_.match.get_tick();
   is_client_stalled_ =
       context_.match.get_tick() > join_tick_ + context_.count_ticks(kMaxAdmissionDelay);
   link_.set_address(request.address, request.local_ip);
@@ -519,6 +528,9 @@ void Session::send_ending_messages(TimePoint now) {
   }
   if (ending_->position) {
     released_position_ = ending_->position;
+    // The first count included all events before this replica's seed, which may have arrived since.
+    ending_->event_end = std::min(
+        ending_->event_end, context_.event_log.count_events_through(ending_->position->tick) + 1);
   }
   if (!events_.is_delivered(ending_->event_end)) {
     // Without a block, the message only makes the client report what it has received.

@@ -146,9 +146,10 @@ class Session {
   Tick join_tick_;
   // Nullopt until this replica has released a tick to the session since its promotion.
   std::optional<Position> released_position_;
-  int input_gap_count_ = 0;  // Consecutive input blocks that started after the next input.
-  Tick status_tick_ = 0;     // Of the last LinkStatus.
-  Tick list_tick_ = 0;       // Of the last replica list.
+  int input_gap_count_ = 0;    // Consecutive input blocks that started after the next input.
+  Tick stall_start_tick_ = 0;  // Valid while `is_client_stalled_`.
+  Tick status_tick_ = 0;       // Of the last LinkStatus.
+  Tick list_tick_ = 0;         // Of the last replica list.
   // The seat's `tick - next_input_sequence` when this replica first saw it. Its growth is the
   // number of ticks that had no input.
   std::int64_t initial_input_offset_;

@@ -62,7 +62,10 @@ SessionTable::~SessionTable() {
 
 void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
   if (request.is_search) {
-    send_reply(request, find_end_reason(request.identity));
+    const DisconnectReason reason = find_end_reason(request.identity);
+    send_reply(request, reason == DisconnectReason::kNone && is_replaced(request)
+                            ? DisconnectReason::kReplaced
+                            : reason);
     return;
   }
   if (request.is_cancellation) {
@@ -235,6 +238,17 @@ DisconnectReason SessionTable::find_end_reason(const SessionIdentity& identity) 
   return seat->state == SeatState::kFree && seat->leave_reason != LeaveReason::kKicked
              ? get_end_reason(*seat)
              : DisconnectReason::kTimedOut;
+}
+
+bool SessionTable::is_replaced(const JoinRequest& request) const {
+  const std::optional<PlayerIndex> player = context_.seats.find_player(request.claims.player_id);
+  if (!context_.is_primary() || !player || find_session(request.identity) != nullptr) {
+    return false;
+  }
+  const Seat& seat = context_.seats.get_seat(*player);
+  return seat.session.token_id != request.identity.token_id &&
+         seat.session_tick <= context_.replicated_tick &&
+         context_.seats.is_token_used(request.identity.token_id);
 }
 
 DisconnectReason SessionTable::check_token(const JoinRequest& request) const {

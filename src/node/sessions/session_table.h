@@ -77,6 +77,8 @@ class SessionTable {
   [[nodiscard]] Session* find_session(const SessionIdentity& identity) const;
   // Returns why the session of `identity` is over, or kNone if it is not or that is unknown.
   [[nodiscard]] DisconnectReason find_end_reason(const SessionIdentity& identity) const;
+  // True if a later session of the same player has the seat. It needs no record of the earlier one.
+  [[nodiscard]] bool is_replaced(const JoinRequest& request) const;
   [[nodiscard]] DisconnectReason check_token(const JoinRequest& request) const;
   [[nodiscard]] DisconnectReason check_seat(const JoinRequest& request) const;
   void send_reply(JoinRequest& request, DisconnectReason refusal);
