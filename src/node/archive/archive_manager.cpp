@@ -25,6 +25,9 @@ constexpr Duration kPrimaryListingDelay = 10ms;
 constexpr Duration kStandbyListingDelay = 500ms;
 // Spreads the checks of many copies over time.
 constexpr Duration kCheckSpacing = 2ms;
+// A file that fails so many attempts of the recovery is left to the node's next start.
+constexpr int kMaxStrictRecoveryCount = 3;
+constexpr Duration kStrictRecoveryInterval = 1s;
 // A removed replica waits this long for the other members' fsyncs before it writes a copy.
 constexpr Duration kReplacementQueryInterval = 100ms;
 constexpr int kMaxReplacementQueryCount = 5;
@@ -64,20 +67,36 @@ ArchiveManager::ArchiveManager(WorkerContext& context, WorkerDirectory& director
   }
 }
 
-void ArchiveManager::recover_copies() {
+void ArchiveManager::recover_copies(int attempt_number) {
+  const bool is_strict = attempt_number <= kMaxStrictRecoveryCount;
   context_.archive.submit(
-      [](ArchiveStore& store) { return store.recover_copies(); },
-      [this](const Result<ArchiveRecovery>& recovery) {
+      [is_strict](ArchiveStore& store) { return store.recover_copies(!is_strict); },
+      [=, this](const Result<ArchiveRecovery>& recovery) {
         if (!recovery.is_ok()) {
           report_error({}, recovery.get_status().get_message());
-          context_.scheduler.run_after(kMinProbeInterval, [this] { recover_copies(); });
+          context_.scheduler.run_after(is_strict ? kStrictRecoveryInterval : kMinProbeInterval,
+                                       [=, this] { recover_copies(attempt_number + 1); });
           return;
         }
         for (const std::string& corruption : recovery->corruptions) {
           report_error({}, corruption);
         }
         unchecked_match_ids_.emplace(recovery->match_ids.begin(), recovery->match_ids.end());
-        earlier_runs_close_number_ = close_log(kEarlierRunsId, {});
+        if (recovery->is_complete) {
+          earlier_runs_close_number_ = close_log(kEarlierRunsId, {});
+        } else {
+          --pending_write_count_;
+          ++unevacuated_count_;
+          report_error({},
+                       "the recovery has skipped an unreadable file, so results of earlier runs "
+                       "may be missing or incomplete; the node keeps their segments, and tries "
+                       "again at its next start");
+        }
+        for (const std::string& match_id : recovery->corrupt_match_ids) {
+          // The store under which the file was written is no longer recorded.
+          damaged_copies_.watch_file(make_archive_name(match_id) + kCorruptSuffix,
+                                     CopyOrigin::kOtherCluster);
+        }
         identify_store(context_, directory_, keys_, /*known_id=*/0,
                        [this, match_ids = recovery->match_ids](const StoreIdentity& identity) {
                          attach_to_store({identity.id, identity.has_own_keys, match_ids});
@@ -407,6 +426,7 @@ void ArchiveManager::verify_file(const Check& check,
       [match_id = check.match_id](ArchiveStore& store) { return store.verify_copy(match_id); },
       [=, this](const Result<ArchiveSummary>& summary) {
         const StatusCode code = summary.get_status().get_code();
+        handle_verification(check.match_id, code);
         if (code != StatusCode::kOk) {
           mark_checked(check.match_id);
         }
@@ -592,6 +612,22 @@ void ArchiveManager::abandon_foreign_copy(const Check& check) {
                "the archive file was written under another etcd cluster or key prefix, so it is "
                "kept but not served; check etcd.endpoints and etcd.key_prefix");
   stop_tracking_copy(check);
+}
+
+void ArchiveManager::handle_verification(const std::string& match_id, StatusCode code) {
+  const auto entry = copies_.find(match_id);
+  if (entry == copies_.end()) {
+    return;
+  }
+  Copy& copy = entry->second;
+  // A transfer may have found the file corrupt, and renamed it.
+  const bool is_gone = code == StatusCode::kDataLoss || code == StatusCode::kNotFound;
+  copy.is_unreadable = !is_gone && code != StatusCode::kOk;
+  if (code != StatusCode::kOk) {
+    copy.partner.reset();
+    damaged_copies_.watch_file(make_archive_name(match_id) + (is_gone ? kCorruptSuffix : ""),
+                               copy.origin);
+  }
 }
 
 void ArchiveManager::mark_checked(const std::string& match_id) {

@@ -11,6 +11,7 @@
 #include "match/match.h"
 #include "node/archive/copy_listing.h"
 #include "node/archive/copy_sender.h"
+#include "node/archive/damaged_copy_collector.h"
 #include "node/archive/store_identity.h"
 #include "node/control/worker_directory.h"
 #include "replication/store/stored_config.h"
@@ -49,6 +50,11 @@ class ArchiveManager {
   // On the node's first worker: writes the store's identity again if it is lost, or lacks a key.
   void refresh_store_identity();
   [[nodiscard]] bool is_listing_copies(const std::string& match_id) const;
+  // True if the last verification of the copy failed with a read error.
+  [[nodiscard]] bool is_copy_unreadable(const std::string& match_id) const {
+    const auto copy = copies_.find(match_id);
+    return copy != copies_.end() && copy->second.is_unreadable;
+  }
   // True once the copies of earlier runs have been compared with their records.
   [[nodiscard]] bool is_recovered() const {
     return unchecked_match_ids_ && unchecked_match_ids_->empty();
@@ -92,6 +98,7 @@ class ArchiveManager {
     std::optional<TimePoint> record_loss_time;  // Since then, every check has found no record.
     std::uint64_t close_record_number = 0;      // Of the journal record that closed the copy's log.
     CopyOrigin origin = CopyOrigin::kThisStore;
+    bool is_unreadable = false;
     bool had_failure = false;  // The last check found too few copies, or a holder without one.
   };
   // The copy of a replica, while it is being written.
@@ -109,7 +116,7 @@ class ArchiveManager {
     std::uint64_t id = 0;
   };
 
-  void recover_copies();
+  void recover_copies(int attempt_number = 1);
   void attach_to_store(const StoreAttachment& attachment);
   // Returns the number of the journal record.
   std::uint64_t close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
@@ -137,6 +144,7 @@ class ArchiveManager {
   void orphan_copy(const Check& check, const ArchiveSummary& summary, std::string_view reason);
   void abandon_foreign_copy(const Check& check);
 
+  void handle_verification(const std::string& match_id, StatusCode code);
   void mark_checked(const std::string& match_id);
   // Returns null if the copy is gone or a later check has started.
   Copy* find_copy(const Check& check);
@@ -157,9 +165,10 @@ class ArchiveManager {
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
   std::uint64_t earlier_runs_close_number_ = 0;  // Of the journal record that closed their logs.
-  // Counts the copies that belong to another store.
+  // Counts the copies that belong to another store, and an incomplete recovery.
   std::size_t unevacuated_count_ = 0;
   bool is_accepting_ = true;
+  DamagedCopyCollector damaged_copies_{context_};
   EvacuationProgress evacuation_{context_.scheduler};
   CopySender sender_{context_, directory_, evacuation_};
 };

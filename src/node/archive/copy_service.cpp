@@ -124,7 +124,10 @@ void CopyService::describe_copy(const DescribeCopyRequest& request, Incarnation 
                                           .first_event = reader->get_summary().first_event}
                               : CopyState();
       },
-      [this, respond](CopyState state) {
+      [this, respond, match_id = request.match_id](CopyState state) {
+        if (archives_.is_copy_unreadable(match_id)) {
+          state = {};
+        }
         state.is_leaving = archives_.is_evacuating();
         state.accepts_copies = archives_.is_accepting();
         respond(state);
@@ -150,7 +153,8 @@ void CopyService::read_copy(const ReadCopyRequest& request, Incarnation incarnat
         return answer_request(store, request, incarnation);
       },
       [this, respond, match_id = request.match_id](ControlResponse response) {
-        if (response.status.get_code() == StatusCode::kDataLoss) {
+        if (response.status.get_code() == StatusCode::kDataLoss ||
+            response.status.get_code() == StatusCode::kInternal) {
           archives_.request_check(match_id);
         }
         respond(std::move(response));

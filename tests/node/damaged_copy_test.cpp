@@ -1,0 +1,190 @@
+// Archive files, scratch files and segments that are corrupt, truncated or unreadable.
+#include "journal/archive_origins.h"
+#include "node/archive_fixture.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class DamagedCopyTest : public ArchiveTest {
+ protected:
+  void create_storm_match(int standby_count, int storm_count,
+                          const SimulatedClusterOptions& options) {
+    start_cluster(options);
+    MatchSpec spec = make_test_spec("m");
+    spec.allows_fault_injection = true;
+    spec.standby_count = standby_count;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    for (int storm = 0; storm < storm_count; ++storm) {
+      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(3000)});
+    }
+    cluster->run_for(3s);
+    for (EventPage page; !(page = read_page(live_events.size() + 1, 0)).events.empty();) {
+      append_events(page, live_events);
+    }
+  }
+
+  std::vector<SimulatedNode*> finish_with_two_copies(int node_count = 4) {
+    create_storm_match(1, 3, {.cluster = {.node_count = node_count}});
+    end_match();
+    std::vector<SimulatedNode*> holders = find_holders();
+    EXPECT_EQ(holders.size(), 2U);
+    return holders;
+  }
+
+  // Returns with "m" finished and "running" not, and both nodes down.
+  SimulatedNode& crash_both_nodes() {
+    create_storm_match(1, 3, {.cluster = {.node_count = 2}});
+    end_match();
+    MatchSpec spec = make_test_spec("running");
+    spec.standby_count = 1;
+    call<MatchStatus>(CreateMatchRequest{spec});
+    cluster->run_for(1s);
+    cluster->get_node(0).kill();
+    cluster->get_node(1).kill();
+    return cluster->get_node(0);
+  }
+
+  static std::vector<FileInfo> list_files(SimulatedNode& node, std::string_view prefix) {
+    std::vector<FileInfo> files = *node.get_disk().list_files();
+    std::erase_if(files, [&](const FileInfo& file) { return !file.name.starts_with(prefix); });
+    return files;
+  }
+
+  SimulatedNode& find_primary_node() { return cluster->find_node(match.primary.worker.node); }
+
+  std::string archive_name = make_archive_name("m");
+};
+
+TEST_F(DamagedCopyTest, CopyWithABadSectorIsReplacedAndDeletedByTheAcknowledgement) {
+  const std::vector<SimulatedNode*> holders = finish_with_two_copies();
+  holders[0]->get_disk().set_bad_sector(archive_name, 100000);
+  cluster->run_for(25s);
+  holders[1]->kill();
+  cluster->run_for(5s);
+  expect_complete_archive();
+
+  holders[1]->restart();
+  cluster->run_for(1s);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(10s);
+  EXPECT_THAT(find_holders(), IsEmpty());
+}
+
+TEST_F(DamagedCopyTest, CopyWithABadSectorIsRewrittenIfNoOtherMachineExists) {
+  const std::vector<SimulatedNode*> holders = finish_with_two_copies(2);
+  holders[0]->get_disk().set_bad_sector(archive_name, 100000);
+  cluster->run_for(25s);
+  EXPECT_TRUE(ArchiveReader::open(holders[0]->get_disk(), archive_name)->verify_events().is_ok());
+}
+
+TEST_F(DamagedCopyTest, TruncatedCopyIsReplacedBeforeItsNextAudit) {
+  const std::vector<SimulatedNode*> holders = finish_with_two_copies();
+  cluster->run_for(90s);
+  MemoryFileSystem& disk = holders[0]->get_disk();
+  Bytes bytes;
+  ASSERT_TRUE(disk.read_file(archive_name, 0, 100000, bytes).is_ok());
+  ASSERT_TRUE(disk.remove_file(archive_name).is_ok());
+  ASSERT_TRUE((*disk.create_file(archive_name))->append(bytes).is_ok());
+  cluster->run_for(15s);
+  holders[1]->kill();
+  cluster->run_for(5s);
+  expect_complete_archive();
+}
+
+TEST_F(DamagedCopyTest, CorruptFileIsKeptUntilTheAcknowledgement) {
+  SimulatedNode& holder = *finish_with_two_copies()[0];
+  holder.get_disk().corrupt_byte(archive_name, 100000);
+  cluster->run_for(20s);
+  EXPECT_EQ(list_files(holder, archive_name + ".corrupt").size(), 1U);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(10s);
+  EXPECT_THAT(list_files(holder, archive_name), IsEmpty());
+}
+
+TEST_F(DamagedCopyTest, CorruptOriginsFileIsReportedAndRepaired) {
+  SimulatedNode& holder = *finish_with_two_copies()[0];
+  holder.kill();
+  const ArchiveOrigins origins = *read_archive_origins(holder.get_disk());
+  holder.get_disk().corrupt_byte("origins.two", 3);
+  holder.restart();
+  cluster->run_for(2s);
+  EXPECT_THAT(events, Contains(Field(&NodeEvent::detail, HasSubstr("origins.two, offset 0"))));
+  EXPECT_EQ(*read_origins_file(holder.get_disk(), "origins.two"), origins);
+}
+
+TEST_F(DamagedCopyTest, UnreadableSegmentHidesNoArchiveFileAndIsRecoveredByALaterStart) {
+  SimulatedNode& node = crash_both_nodes();
+  node.get_disk().set_unreadable_file(list_files(node, "journal-").back().name);
+  node.restart();
+  cluster->run_for(5s);
+  expect_complete_archive();
+
+  node.kill();
+  node.get_disk().set_unreadable_file({});
+  node.restart();
+  cluster->run_for(1s);
+  EXPECT_THAT(*list_archives(node.get_disk()), Contains("running"));
+}
+
+TEST_F(DamagedCopyTest, ScratchFileIsRestoredAfterManyFailedAttempts) {
+  create_storm_match(1, 10, {.cluster = {.node_count = 2}});
+  SimulatedNode& node = find_primary_node();
+  ASSERT_TRUE(node.get_disk().remove_file(list_files(node, "scratch-").at(0).name).is_ok());
+  node.get_disk().set_unreadable_file(list_files(node, "journal-").back().name);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_EQ(get_error(ReadEventsRequest{"m", 1}).get_code(), StatusCode::kUnavailable);
+  }
+  node.get_disk().set_unreadable_file({});
+  end_match();
+  EXPECT_EQ(find_holders().size(), 2U);
+  expect_complete_archive();
+}
+
+TEST_F(DamagedCopyTest, LogIsClosedAlthoughItAndItsScratchFileAreDamaged) {
+  create_storm_match(2, 10, {.cluster = {.node_count = 3}});
+  SimulatedNode& node = find_primary_node();
+  const FileInfo scratch = list_files(node, "scratch-").at(0);
+  node.get_disk().corrupt_byte(scratch.name, scratch.size / 2);
+  node.get_disk().corrupt_byte(list_files(node, "journal-").back().name, 20000);
+  end_match();
+  cluster->run_for(25s);
+  EXPECT_TRUE(scan_journal(node.get_disk()).logs.at(0).close);
+  EXPECT_THAT(list_files(node, "archive-"),
+              Contains(Field(&FileInfo::name, testing::EndsWith(".orphaned"))));
+  EXPECT_EQ(ArchiveReader::open(node.get_disk(), archive_name)->get_summary().first_event, 1U);
+  expect_complete_archive();
+}
+
+using DamagedCopyKnownIssueTest = DamagedCopyTest;
+
+TEST_F(DamagedCopyKnownIssueTest, CorruptOnlyCopyIsRebuiltOrReportedAsDataLoss) {
+  SimulatedNode& node = crash_both_nodes();
+  node.get_disk().corrupt_byte(archive_name, 100000);
+  node.restart();
+  cluster->run_for(1s);
+  ASSERT_EQ(list_files(node, archive_name + ".corrupt").size(), 1U);
+  expect_known_failure([&] {
+    EXPECT_THAT(get_error(GetResultRequest{"m"}).get_code(),
+                testing::AnyOf(StatusCode::kOk, StatusCode::kDataLoss));
+  });
+}
+
+TEST_F(DamagedCopyKnownIssueTest, NodeThatRestartsOnAFullDiskServesItsArchiveFiles) {
+  SimulatedNode& node = crash_both_nodes();
+  node.set_conditions({.is_disk_full = true});
+  node.restart();
+  cluster->run_for(15s);
+  ASSERT_EQ(list_files(node, archive_name).size(), 1U);
+  const Status status = get_error(GetResultRequest{"m"});
+  ASSERT_NE(status.get_code(), StatusCode::kNotFound);
+  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
