@@ -109,7 +109,8 @@ void Follower::send_stream_message(LogOffset offset, ByteSpan slice, ByteSpan hi
       .trim_tick = state_->trim_tick,
       .match_time = now + send_delay - state_->start_time + min_round_trip_.value_or(0s) / 2,
       .schedule_version = state_->schedule_version,
-      .crash_count = state_->crash_budget.get_crash_count()};
+      .crash_count = state_->crash_budget.get_crash_count(),
+      .requests_takeover = term_ != 0 && state_->requests_takeover};
   state_->send(endpoint_, message, known_revision_);
   if (is_last && timed_sequence_ == 0) {
     timed_sequence_ = sequence_;
@@ -326,7 +327,7 @@ bool Follower::is_behind_log() const {
 
 bool Follower::is_background_spare() const {
   const MatchConfig* const proposal = state_->store.get_proposal();
-  return has_log_position() && term_ != 0 && !skips_game_load_ &&
+  return has_log_position() && (term_ != 0 || state_->revision == 0) && !skips_game_load_ &&
          !state_->config.has_member(endpoint_.id) &&
          (proposal == nullptr || !proposal->has_member(endpoint_.id));
 }

@@ -93,7 +93,7 @@ class Follower {
     return is_promotable() && !progress_.health.is_game_outdated &&
            progress_.health.diverged_tick == 0;
   }
-  // True if it is a spare with a seed that no creation, takeover or stalled match waits for.
+  // True if it is a spare with a seed that no takeover or stalled match waits for.
   [[nodiscard]] bool is_background_spare() const;
   // True if it is the only standby, and receives frames too slowly for the match to continue.
   [[nodiscard]] bool is_blocking() const { return is_blocking_; }

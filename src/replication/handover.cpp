@@ -15,6 +15,8 @@ constexpr Duration kMinProbingTime = 400ms;
 constexpr Duration kProbeGraceAfterPromotion = 500ms;
 // A proposal stops the match until the store answers, so the store must have just answered a read.
 constexpr Duration kMaxStoreAnswerAge = 50ms;
+// After this long without an answer, the standbys may have a better path to the store.
+constexpr Duration kMaxStoreSilence = 400ms;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::uint64_t kLoadSpreadPermille = 200;
 // A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
@@ -42,6 +44,12 @@ bool is_urgent(HandoverReason reason) {
 bool Handover::is_active() const {
   const MatchConfig* const proposal = state_.store.get_proposal();
   return successor_id_ != 0 || (proposal != nullptr && proposal->primary.id != state_.get_id());
+}
+
+bool Handover::is_blocked_by_store(TimePoint now) const {
+  return probed_since_ &&
+         now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime) + kMaxStoreSilence &&
+         !state_.store.has_answered_since(now - kMaxStoreSilence) && !list_successors(now).empty();
 }
 
 void Handover::update(TimePoint now) {

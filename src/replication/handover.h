@@ -19,6 +19,9 @@ class Handover {
 
   // True while this primary must not tick: it waits for its successor, or for the proposal.
   [[nodiscard]] bool is_active() const;
+  // True if the clients do not reach this primary, and only the store's silence prevents a
+  // handover.
+  [[nodiscard]] bool is_blocked_by_store(TimePoint now) const;
   [[nodiscard]] bool is_awaiting(const Follower& follower) const {
     return follower.get_id() == successor_id_;
   }

@@ -37,9 +37,12 @@ struct StreamMessage {
   Duration match_time{};               // Since tick 0, at the expected time of arrival.
   std::uint64_t schedule_version = 0;  // Changes when the time of tick 0 is moved.
   int crash_count = 0;                 // See CrashBudget.
+  // The primary is alive, but can neither serve the match nor hand it over.
+  bool requests_takeover = false;
 
   TICKWIRE_FIELDS(term, sequence, offset, sent_offset, slice, hints, last_tick, replicated_tick,
-                  saved_tick, trim_tick, match_time, schedule_version, crash_count)
+                  saved_tick, trim_tick, match_time, schedule_version, crash_count,
+                  requests_takeover)
 };
 
 struct StandbyHealth {

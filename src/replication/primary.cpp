@@ -16,12 +16,14 @@ Primary::Primary(ReplicaState& state, FollowerSet& followers, const MatchConfig&
       handover_(state, followers),
       update_time_(now) {
   state_.log.drop_incomplete_frames();
+  state_.requests_takeover = false;
   followers_.apply_config(now);
   record_listings(previous, now);
 }
 
 void Primary::handle_config(const MatchConfig& previous, TimePoint now) {
   const MatchConfig& config = state_.config;
+  state_.requests_takeover = false;
   for (const ReplicaEndpoint& standby : previous.standbys) {
     if (!config.has_member(standby.id)) {
       state_.host.report_event(ReplicaEventKind::kStandbyRemoved,
@@ -53,6 +55,11 @@ void Primary::update(TimePoint now) {
     reconfiguration_.update(now);
   }
   handover_.update(now);
+  // After the last frame, the standbys cannot notice from a stall that this primary hears nothing.
+  const bool is_end_stalled = state_.log.get_last_position().is_final &&
+                              state_.saved_tick < state_.log.get_last_tick() &&
+                              !has_following_standby();
+  state_.requests_takeover = is_end_stalled || handover_.is_blocked_by_store(now);
 
   const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
   for (Follower& follower : followers_) {

@@ -33,6 +33,7 @@ Standby::Standby(ReplicaState& state, FollowerSet& spares, std::optional<Seeder>
 void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   const MatchConfig& config = state_.config;
   takeover_.reset();
+  is_takeover_requested_ = false;
   spares_.clear(now);
   std::erase_if(exit_ticks_, [&](const auto& entry) { return !config.has_member(entry.first); });
   // What a spare has heard from its seeder, such as silence or a crash notice, still applies.
@@ -129,6 +130,7 @@ void Standby::follow_schedule(const StreamMessage& stream, TimePoint now) {
     return;
   }
   newest_message_ = message;
+  is_takeover_requested_ = stream.requests_takeover;
   if (stream.schedule_version != state_.schedule_version) {
     state_.schedule_version = stream.schedule_version;
     schedule_ = {};
@@ -252,7 +254,8 @@ TimePoint Standby::get_suspicion_time() const {
 }
 
 bool Standby::has_lost_primary(TimePoint now) const {
-  return state_.is_sealed() || primary_.is_gone() || now >= get_suspicion_time();
+  return state_.is_sealed() || primary_.is_gone() || is_takeover_requested_ ||
+         now >= get_suspicion_time();
 }
 
 void Standby::update(TimePoint now) {

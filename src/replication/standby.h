@@ -67,6 +67,7 @@ class Standby {
   CatchUpTracker catch_up_;
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick reported_replicated_tick_ = 0;              // It may be past the end of this log.
+  bool is_takeover_requested_ = false;             // By the newest message of the primary.
   TimePoint update_time_;
   TimePoint end_saved_time_ = kNever;
   TimePoint spare_poll_time_ = TimePoint::min();

@@ -23,6 +23,12 @@ class StoreTroubleTest : public ClusterTest {
     return get_client().get_view().get_tick() - start_tick;
   }
 
+  void delay_all_fsyncs(Duration delay) {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).set_conditions({.fsync_delay = delay});
+    }
+  }
+
   bool wait_for_primary_change() {
     return cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 1s);
   }
@@ -63,6 +69,32 @@ TEST_F(StoreTroubleTest, StandbyRecordsTheEndIfOnlyThePrimaryHasLostTheStore) {
   cluster->run_for(3s);
   EXPECT_EQ(get_client().get_disconnect_reason(), DisconnectReason::kMatchEnded);
   EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, api_node).phase, MatchPhase::kEnded);
+}
+
+TEST_F(StoreTroubleTest, StandbyTakesOverFromAPrimaryWithoutClientsAndStore) {
+  get_primary_node().set_conditions(
+      {.blocks_client_input = true, .blocks_client_output = true, .blocks_store = true});
+  cluster->run_for(100ms);
+  const Tick tick = get_client().get_view().get_tick();
+  EXPECT_TRUE(
+      cluster->run_until([&] { return get_client().get_view().get_tick() > tick; }, 1900ms));
+}
+
+TEST_F(StoreTroubleTest, StandbyEndsTheMatchIfThePrimaryStopsReceivingBeforeTheEndIsSaved) {
+  const int api_node = find_uninvolved_node(match);
+  delay_all_fsyncs(400ms);
+  submit_end_request(api_node);
+  get_primary_node().set_conditions({.blocks_cluster_input = true});
+  cluster->run_for(2s);
+  EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}, api_node).summary.phase, MatchPhase::kEnded);
+}
+
+TEST_F(StoreTroubleTest, SlowFsyncOfTheLastFrameCausesNoTakeover) {
+  delay_all_fsyncs(400ms);
+  submit_end_request(find_uninvolved_node(match));
+  cluster->run_for(2s);
+  EXPECT_EQ(count_events(NodeEventKind::kMatchEnded), 1);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
 }  // namespace

@@ -116,5 +116,17 @@ TEST(SpareTest, CreationWaitsForASeedThatTakesSeveralSeconds) {
   EXPECT_TRUE(match.run_until([&] { return match.is_steady(); }, 3s)) << match.describe_state();
 }
 
+TEST(SpareTest, CreationKeepsASpareWhoseWorkerStallsDuringTheSeed) {
+  ReplicaCluster match({.standby_count = 1, .seed_padding_bytes = std::size_t{4} << 20});
+  match.create_match();
+  match.run_for(50ms);
+  ASSERT_EQ(match.hosts.size(), 2U);
+  for (int machine = 1; machine < match.options.machine_count; ++machine) {
+    match.machines[machine].resume_time = match.now + 400ms;
+  }
+  EXPECT_TRUE(match.run_until([&] { return match.is_steady(); }, 1s)) << match.describe_state();
+  EXPECT_TRUE(match.discard_reasons.empty());
+}
+
 }  // namespace
 }  // namespace tickwire::test
