@@ -9,6 +9,8 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kMaxChunkInterval = 500ms;
 // A target is silent while its archive thread verifies and syncs a large copy.
 constexpr Duration kTargetTimeout = 5s;
+// A target may have exited since its probe.
+constexpr Duration kFirstPollTimeout = 1s;
 
 }  // namespace
 
@@ -74,7 +76,7 @@ void CopySender::poll_target(const TransferPointer& transfer) {
     return;
   }
   context_.rpc.call(transfer->target, DescribeCopyRequest{transfer->job->survey->get_match_id()},
-                    {kTargetTimeout},
+                    {transfer->has_answered ? kTargetTimeout : kFirstPollTimeout},
                     std::bind_front(&CopySender::handle_target_state, this, transfer));
 }
 
@@ -88,12 +90,14 @@ void CopySender::handle_target_state(const TransferPointer& transfer,
   if (transfer->is_finished) {
     return;
   }
+  transfer->has_answered = true;
   if (!state.is_ok() || !state->accepts_copies || transfer->job->is_cancelled()) {
     finish_transfer(transfer, /*is_copied=*/false);
-  } else if (transfer->job->survey->is_covered_by(*state)) {
-    // Another holder has sent it, or the transfer has outlasted kCopyFetchTimeout.
+  } else if (transfer->may_be_delivered && transfer->job->survey->is_covered_by(*state)) {
     confirm_incarnation(transfer);
   } else {
+    // An older file may have lost its place in the record. Only a transfer has it listed again.
+    transfer->may_be_delivered |= !transfer->job->survey->is_covered_by(*state);
     continue_transfer(transfer);
   }
 }
@@ -130,6 +134,7 @@ void CopySender::request_fetch(const TransferPointer& transfer) {
       [this, transfer, request_time = context_.get_now()](const Result<bool>& is_copied) {
         transfer->is_fetch_pending = false;
         if (!is_copied.is_ok()) {
+          transfer->may_be_delivered = true;
           return;
         }
         if (*is_copied || transfer->last_chunk_time >= request_time) {

@@ -33,7 +33,11 @@ class CopySender {
     std::shared_ptr<Job> job;
     WorkerEndpoint target;
     TimePoint last_chunk_time = TimePoint::min();
+    bool has_answered = false;
     bool is_fetch_pending = false;
+    // The target has lacked the copy, which another holder may be sending, or the transfer has
+    // outlasted kCopyFetchTimeout.
+    bool may_be_delivered = false;
     bool is_finished = false;
   };
   using TransferPointer = std::shared_ptr<Transfer>;
