@@ -10,6 +10,8 @@ namespace {
 // Starts when the last replica has loaded its game and its seed. Loads have their own timeout on
 // each host.
 constexpr Duration kSeedingTimeout = 3s;
+// A load may take longer than a drain. The request is then repeated on another node.
+constexpr Duration kMaxLoadTimeWhileLeaving = 1s;
 
 }  // namespace
 
@@ -23,6 +25,7 @@ Creation::Creation(ReplicaState& state, FollowerSet& spares, const MatchConfig& 
                 .incarnation = config.incarnation,
                 .term = 1,
                 .primary = state.options.endpoint},
+      start_time_(now),
       timeout_time_(now + kSeedingTimeout),
       poll_time_(now) {
   check(validate_match_config(proposal_).is_ok(), "create_match requires a valid standby_count");
@@ -38,6 +41,9 @@ Status Creation::update(TimePoint now) {
 
 Status Creation::seed_standbys(TimePoint now) {
   if (!state_.has_loaded_game || std::ranges::any_of(spares_, &Follower::is_preparing)) {
+    if (state_.is_leaving && now - start_time_ > kMaxLoadTimeWhileLeaving) {
+      return {StatusCode::kUnavailable, "the node that was loading the game is leaving"};
+    }
     timeout_time_ = now + kSeedingTimeout;
   }
   if (!state_.has_loaded_game) {

@@ -21,6 +21,7 @@ class Creation {
   ReplicaState& state_;
   FollowerSet& spares_;
   MatchConfig proposal_;
+  TimePoint start_time_;
   TimePoint timeout_time_;
   TimePoint poll_time_;
 };

@@ -65,6 +65,8 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
       request.excluded_workers.push_back(follower.get_endpoint().worker.id);
     }
   }
+  request.accepts_last_resort =
+      request.is_new_match || is_urgent || request.retained_workers.size() <= max_standby_count_;
   std::erase_if(exclusions_, [&](const Exclusion& exclusion) { return now >= exclusion.end_time; });
   for (const Exclusion& exclusion : exclusions_) {
     request.excluded_workers.push_back(exclusion.worker);
@@ -83,6 +85,38 @@ void FollowerSet::search_spare(const ReplicaEndpoint* other_member, TimePoint no
                                         const Result<ReplicaEndpoint>& result, TimePoint time) {
     if (const auto set = self.lock()) {
       (*set)->handle_search_result(result, time);
+    }
+  });
+}
+
+void FollowerSet::search_unused_zone(TimePoint now) {
+  if (!check_crash_budget().is_ok()) {
+    return;
+  }
+  StandbyRequest request{.retained_workers = {state_.config.primary.worker},
+                         .excluded_workers = {},
+                         .accepts_last_resort = false,
+                         .requires_unused_zone = true};
+  for (const ReplicaEndpoint& member : state_.config.standbys) {
+    request.retained_workers.push_back(member.worker);
+  }
+  for (const LoadFailure& failure : load_failures_) {
+    if (now - failure.time < kLoadFailureExclusionTime) {
+      request.excluded_nodes.push_back(failure.node);
+    }
+  }
+  state_.host.find_standby(request, [self = std::weak_ptr(self_), revision = state_.revision](
+                                        const Result<ReplicaEndpoint>& result, TimePoint time) {
+    const auto pointer = self.lock();
+    if (!pointer || !result.is_ok()) {
+      return;
+    }
+    FollowerSet& set = **pointer;
+    if (set.state_.revision == revision && set.search_state_ == SearchState::kIdle &&
+        set.size() == set.state_.config.standbys.size()) {
+      set.handle_search_result(result, time);
+    } else {
+      set.state_.send(*result, ConfigNotice{.is_removal = true}, kAnyRevision);
     }
   });
 }

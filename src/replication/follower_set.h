@@ -22,6 +22,10 @@ class FollowerSet {
   FollowerSet(const FollowerSet&) = delete;
   FollowerSet& operator=(const FollowerSet&) = delete;
 
+  // Call in every role, for each configuration that this replica adopts.
+  void record_standby_count(std::size_t count) {
+    max_standby_count_ = std::max(max_standby_count_, count);
+  }
   // Streams the log to the spares and to the standbys of the configuration, in its term.
   void apply_config(TimePoint now);
   // Asks the host for one more spare, unless a search is running or the last one has just failed.
@@ -29,6 +33,9 @@ class FollowerSet {
   void search_spare(const ReplicaEndpoint* other_member, TimePoint now);
   // `id` has reported that the game crashed its node in a load or restore.
   void handle_load_crash(ReplicaId id, TimePoint now);
+  // Asks the host for a spare in a zone that no member is in. This search neither delays that of
+  // `search_spare` nor affects its status, and its spare is dismissed if the members have changed.
+  void search_unused_zone(TimePoint now);
   // Keeps searches away from `worker` for a short time.
   void exclude_worker(WorkerId worker, TimePoint now);
   // Dismisses the followers that match `predicate`, except members of the configuration and of the
@@ -76,6 +83,7 @@ class FollowerSet {
   std::function<void(TimePoint)> listener_;
   std::vector<Follower> followers_;
   Term term_ = 0;
+  std::size_t max_standby_count_ = 0;
 
   // Callbacks hold a weak reference, because they may outlive this object.
   std::shared_ptr<FollowerSet*> self_ = std::make_shared<FollowerSet*>(this);

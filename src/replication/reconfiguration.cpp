@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/zone_spread.h"
+
 namespace tickwire::replication {
 namespace {
 
@@ -13,6 +15,8 @@ constexpr Duration kMaxSpareLag = 250ms;
 constexpr double kMinStaggeredRepairLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
 constexpr double kMinSlowRepairLoad = 0.6;
+constexpr Duration kMinZoneSearchInterval = 1s;
+constexpr Duration kMaxZoneSearchInterval = 15s;
 
 }  // namespace
 
@@ -35,6 +39,7 @@ void Reconfiguration::update(TimePoint now) {
   if (is_steady()) {
     short_stagger_.reset();
     long_stagger_.reset();
+    repair_shared_zone(now);
     return;
   }
   update_spares(now);
@@ -77,6 +82,25 @@ void Reconfiguration::update(TimePoint now) {
   state_.propose(std::move(proposal), now);
 }
 
+// Each wait is one to two intervals, so that the matches do not all move when a zone returns.
+void Reconfiguration::repair_shared_zone(TimePoint now) {
+  if (find_standby_in_shared_zone(state_.config) == nullptr) {
+    zone_search_time_ = kNever;
+    zone_search_interval_ = {};
+    return;
+  }
+  if (zone_search_time_ != kNever && now < zone_search_time_) {
+    return;
+  }
+  if (zone_search_time_ != kNever && !state_.is_leaving && !state_.is_diverged) {
+    followers_.search_unused_zone(now);
+  }
+  zone_search_interval_ =
+      std::clamp(2 * zone_search_interval_, kMinZoneSearchInterval, kMaxZoneSearchInterval);
+  zone_search_time_ = now + zone_search_interval_ +
+                      Duration(state_.options.endpoint.id % zone_search_interval_.count());
+}
+
 // A re-election restarts the candidate's search for a spare. A primary that is slow, or that has
 // not replicated its log since its previous re-election, would only stall again.
 bool Reconfiguration::should_yield_to_candidate() const {
@@ -95,7 +119,9 @@ void Reconfiguration::update_spares(TimePoint now) {
     }
   }
   const auto is_unusable = [&](const Follower& spare) {
-    return !spare.is_fit() || std::ssize(fit_standbys) == state_.config.standby_count ||
+    return !spare.is_fit() ||
+           (std::ssize(fit_standbys) == state_.config.standby_count &&
+            !adds_zone(state_.config, spare.get_endpoint())) ||
            std::ranges::any_of(fit_standbys, [&](const ReplicaEndpoint& standby) {
              return is_on_same_machine(standby, spare.get_endpoint());
            });
@@ -156,15 +182,23 @@ std::vector<ReplicaEndpoint> Reconfiguration::select_standbys(TimePoint now) con
     return followers_.is_listed(follower) && follower.is_promotable();
   };
 
-  select([&](const Follower& follower) {
-    return followers_.is_listed(follower) && follower.is_fit();
-  });
   // A spare displaces a working standby only once its disk and its game have proved to work, and
   // it has the older events.
-  select([&](const Follower& follower) {
+  const auto can_displace = [&](const Follower& follower) {
     return is_ready_spare(follower, now) && follower.get_progress().durable_tick > 0 &&
            !follower.get_progress().health.is_catching_up && !followers_.lacks_history(follower);
+  };
+  const bool has_zone_spare = std::ranges::any_of(followers_, [&](const Follower& follower) {
+    return can_displace(follower) && adds_zone(state_.config, follower.get_endpoint());
   });
+  const ReplicaEndpoint* const displaced =
+      has_zone_spare ? find_standby_in_shared_zone(state_.config) : nullptr;
+
+  select([&](const Follower& follower) {
+    return followers_.is_listed(follower) && follower.is_fit() &&
+           (displaced == nullptr || displaced->id != follower.get_id());
+  });
+  select(can_displace);
   // A standby that is leaving waits for its replacement, unless no worker takes one.
   const bool awaits_replacement = followers_.get_search_status().is_ok();
   const auto lacks_history = [&](const ReplicaEndpoint& standby) {

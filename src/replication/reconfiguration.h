@@ -21,6 +21,7 @@ class Reconfiguration {
   [[nodiscard]] std::span<const ReplicaEndpoint> get_next_standbys() const;
 
  private:
+  void repair_shared_zone(TimePoint now);
   void update_spares(TimePoint now);
   [[nodiscard]] std::vector<ReplicaEndpoint> select_standbys(TimePoint now) const;
   [[nodiscard]] bool is_ready_spare(const Follower& follower, TimePoint now) const;
@@ -34,6 +35,8 @@ class Reconfiguration {
   FollowerSet& followers_;
   std::vector<ReplicaEndpoint> intended_standbys_;
   Tick reelection_tick_ = 0;  // The log's last tick at the previous re-election.
+  TimePoint zone_search_time_ = kNever;
+  Duration zone_search_interval_{};
   Stagger short_stagger_{30ms, 200ms};
   Stagger long_stagger_{100ms, 600ms};
 };

@@ -322,6 +322,7 @@ void RoleMachine::adopt_config(const MatchConfig& config, Revision revision, Tim
         is_of_same_match(state_.config, config) ? kLostRecordEndReason : kReplacedEndReason, now);
     return;
   }
+  followers_.record_standby_count(config.standbys.size());
   const MatchConfig* const proposal = state_.store.get_proposal();
   const bool is_own_proposal = proposal != nullptr && proposal->attempt_id == config.attempt_id &&
                                proposal->primary == config.primary;

@@ -131,6 +131,38 @@ TEST_F(EvacuationTest, TargetsThatStartDuringTheEvacuationAreUsed) {
   expect_two_copies_on_new_nodes(2);
 }
 
+TEST_F(EvacuationTest, ResultStaysReadableWhenItPassesMoreNodesThanTheRecordLists) {
+  constexpr int kNodeCount = 20;
+  play_match({.cluster = {.node_count = kNodeCount}});
+  end_match();
+  for (int running_count = kNodeCount; running_count > 3; --running_count) {
+    SimulatedNode& holder = *find_holders().at(0);
+    holder.start_drain();
+    ASSERT_TRUE(cluster->run_until([&] { return !holder.is_running(); }, 5s));
+  }
+  cluster->run_for(1s);
+  expect_complete_archive();
+}
+
+TEST_F(EvacuationTest, TargetsThatHaveAnUnlistedCopyListItAgain) {
+  play_match({.cluster = {.node_count = 3}});
+  end_match();
+  cluster->run_for(60s);
+  MatchConfig config = read_record();
+  config.archive_copies.resize(1);
+  const std::string key = get_match_key("m");
+  get_store_data().execute(
+      {.kind = StoreRequest::Kind::kCompareAndSwap,
+       .key = key,
+       .value = format_match_config(config),
+       .expected_revision = get_store_data().execute({.key = key}).get_revision()});
+  SimulatedNode& holder = cluster->find_node(config.archive_copies[0].worker.node);
+  holder.start_drain();
+  ASSERT_TRUE(cluster->run_until([&] { return !holder.is_running(); }, 5s));
+  cluster->run_for(100ms);
+  EXPECT_THAT(read_record().archive_copies, testing::SizeIs(3));
+}
+
 TEST_F(EvacuationTest, DrainHandsResultsOverWhileItsMatchCannotMove) {
   start_old_nodes();
   create_results(2);
@@ -178,6 +210,34 @@ TEST_F(EvacuationTest, DrainDoesNotWaitForAForwardedCreation) {
   node.start_drain();
   EXPECT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 3s));
   EXPECT_THAT(status, is_error(StatusCode::kUnavailable, "loading"));
+}
+
+TEST_F(EvacuationTest, DrainDoesNotWaitForTheLoadOfANewMatch) {
+  start_old_nodes();
+  for (int index = 0; index < kOldNodeCount; ++index) {
+    cluster->get_node(index).set_conditions({.extra_load_cost = 20s});
+  }
+  cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
+                          [](const ControlResponse&) {});
+  cluster->run_for(1s);
+  for (int index = 0; index < kOldNodeCount; ++index) {
+    cluster->get_node(index).start_drain();
+  }
+  cluster->run_for(6s);
+  for (int index = 0; index < kOldNodeCount; ++index) {
+    EXPECT_FALSE(cluster->get_node(index).is_running()) << index;
+  }
+}
+
+TEST_F(EvacuationTest, CordonedNodeIsNoSecondStandbyOfANewMatch) {
+  start_old_nodes();
+  create_match("before");
+  start_cordon(0);
+  cluster->run_for(10ms);
+  create_match("after");
+  cluster->run_for(3s);
+  call<AppliedTick>(EndMatchRequest{"before"});
+  EXPECT_TRUE(cluster->run_until([&] { return !cluster->get_node(0).is_running(); }, 5s));
 }
 
 }  // namespace

@@ -70,6 +70,19 @@ TEST_F(FleetPlacementTest, NewMatchesUseASmallZone) {
   EXPECT_EQ(count_matches_in_three_zones(), 12);
 }
 
+TEST_F(FleetPlacementTest, MatchesMoveAStandbyToAZoneThatReturns) {
+  start_cluster({.cluster = {.node_count = 6, .zone_count = 3}});
+  drain_nodes([](int index) { return index % 3 == 2; });
+  create_matches(4);
+  SimulatedClient& player = join_match({"match-0", "player"});
+  cluster->get_node(2).restart();
+  cluster->run_for(20s);
+  EXPECT_EQ(count_matches_in_three_zones(), 4);
+  EXPECT_EQ(count_events(NodeEventKind::kStandbyRemoved), 4);
+  EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+  EXPECT_EQ(player.get_client().get_state(), ConnectionState::kConnected);
+}
+
 TEST_F(FleetPlacementTest, StandbysAreFoundAfterTheLossOfMostWorkers) {
   constexpr int kNodeCount = 60;
   start_cluster({.cluster = {.node_count = kNodeCount, .zone_count = 6}});

@@ -376,7 +376,8 @@ class ReplicaCluster {
     }
     Result<ReplicaEndpoint> result = Status(
         are_workers_full ? StatusCode::kResourceExhausted : StatusCode::kNotFound, "no worker");
-    if (!candidates.empty() && !are_workers_full) {
+    // All machines are in one zone.
+    if (!candidates.empty() && !are_workers_full && !request.requires_unused_zone) {
       result = add_host(candidates[random.draw_bits() % candidates.size()]).endpoint;
     }
     run_on_host(host.endpoint.id, 4 * options.link_delay,
