@@ -1,0 +1,94 @@
+// Open bugs in what becomes of a match's result. README.md lists them under "Known issues".
+#include "node/result_fixture.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+class ResultKnownIssueTest : public ResultTest {
+ protected:
+  void set_member_conditions(const NodeConditions& conditions) {
+    for (const ReplicaEndpoint& member :
+         {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
+      get_node(member).set_conditions(conditions);
+    }
+  }
+};
+
+TEST_F(ResultKnownIssueTest, IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown) {
+  play_match();
+  end_match();
+  std::ranges::for_each(find_holders(), &SimulatedNode::kill);
+  delete_all_keys();
+  cluster->run_for(15s);
+  const Status status = get_error(GetMatchRequest{"m"}, find_uninvolved_node(match));
+  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
+}
+
+TEST_F(ResultKnownIssueTest, ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower) {
+  start_cluster({.cluster = {.node_count = 3}});
+  create_match("m");
+  restart_cluster_after_power_loss();
+  delete_all_keys();
+  cluster->run_for(20s);
+  const Status status = get_error(GetMatchRequest{"m"});
+  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
+}
+
+TEST_F(ResultKnownIssueTest, ReplicasThatAreCutOffFromEverythingAgreeOnTheAbort) {
+  play_match();
+  set_member_conditions({.is_partitioned = true});
+  ASSERT_TRUE(cluster->run_until([&] { return read_record().phase == MatchPhase::kAborted; }, 40s));
+  const ControlResponse response =
+      cluster->call_node(get_node_index(match.primary), GetMatchRequest{"m"});
+  const auto* const status = std::get_if<MatchStatus>(&response.body);
+  expect_known_failure(
+      [&] { EXPECT_TRUE(status == nullptr || status->summary.phase == MatchPhase::kAborted); });
+}
+
+TEST_F(ResultKnownIssueTest, MissingNodesNamesDisksThatWereRestoredFromBackups) {
+  play_match();
+  stop_cluster();
+  for (const ReplicaEndpoint& member : get_members(read_record())) {
+    get_node(member).restore_stale_disk();
+  }
+  restart_cluster_after_power_loss();
+  cluster->run_for(30s);
+  const auto result = call<MatchResult>(GetResultRequest{"m"});
+  ASSERT_LT(result.last_tick, live_events.back().tick);
+  ASSERT_TRUE(result.may_lack_events);
+  expect_known_failure(
+      [&] { EXPECT_THAT(result.missing_nodes, testing::Not(testing::IsEmpty())); });
+}
+
+TEST_F(ResultKnownIssueTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) {
+  play_match();
+  const Tick tick = call<AppliedTick>(SendCommandRequest{"m", "no effect"}).tick;
+  restart_cluster_after_power_loss();
+  cluster->run_for(30s);
+  const auto result = call<MatchResult>(GetResultRequest{"m"});
+  expect_known_failure([&] { EXPECT_GE(result.last_tick, tick); });
+}
+
+TEST_F(ResultKnownIssueTest, MatchOutlivesTheLossOfTheStoresRevisions) {
+  play_match();
+  get_store_data() = {};
+  cluster->run_for(20s);
+  ASSERT_TRUE(has_record());
+  expect_known_failure([&] { EXPECT_EQ(read_record().phase, MatchPhase::kRunning); });
+}
+
+TEST_F(ResultKnownIssueTest, ResultOutlivesThreeDisksThatAreDestroyedWithinFourSeconds) {
+  play_match();
+  end_match();
+  for (SimulatedNode* holder : find_holders()) {
+    holder->wipe_disk();
+    cluster->run_for(2s);
+  }
+  cluster->run_for(20s);
+  const Status status = get_error(GetResultRequest{"m"}, find_uninvolved_node(match));
+  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
