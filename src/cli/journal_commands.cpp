@@ -126,13 +126,42 @@ void print_export(const MatchExport& output, const Schema* schema,
              summary.is_over ? fmt::format("result {:?}", summary.result) : "no result");
 }
 
-Status export_events(const GameDefinition& game, const JournalArguments& arguments) {
+// Returns the incarnation that `requested` names in hexadecimal, or else the latest. Names the
+// others on standard error.
+Result<Incarnation> choose_incarnation(const std::vector<ArchiveSummary>& matches,
+                                       const std::string& requested) {
+  const auto format_incarnation = [](const ArchiveSummary& match) {
+    return fmt::format("{:016x}", match.identity.incarnation);
+  };
+  const auto chosen = requested.empty() ? matches.begin()
+                                        : std::ranges::find(matches, requested, format_incarnation);
+  for (auto match = matches.begin(); match != matches.end(); ++match) {
+    if (match != chosen) {
+      fmt::print(stderr, "another match has this id: --incarnation {}\n",
+                 format_incarnation(*match));
+    }
+  }
+  if (chosen == matches.end() && !requested.empty()) {
+    return make_error(StatusCode::kNotFound, R"(no journal or archive has the incarnation "{}")",
+                      requested);
+  }
+  return chosen == matches.end() ? 0 : chosen->identity.incarnation;
+}
+
+Status export_events(const GameDefinition& game, const JournalArguments& arguments,
+                     const std::string& requested_incarnation) {
   TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", arguments.match_id));
   const auto journals = JournalSet::open(arguments.directories, {.match_id = arguments.match_id});
   TICKWIRE_RETURN_IF_ERROR(journals);
   std::vector<std::string> corruptions = (*journals)->get_corruptions();
-  const Result<MatchExport> output = export_match(arguments.match_id, (*journals)->get_logs(),
-                                                  (*journals)->get_directories(), corruptions);
+  const Result<Incarnation> incarnation =
+      choose_incarnation(list_incarnations(arguments.match_id, (*journals)->get_logs(),
+                                           (*journals)->get_directories()),
+                         requested_incarnation);
+  TICKWIRE_RETURN_IF_ERROR(incarnation);
+  const Result<MatchExport> output =
+      export_match(arguments.match_id, (*journals)->get_logs(), (*journals)->get_directories(),
+                   corruptions, *incarnation);
   if (output.is_ok()) {
     print_export(*output, output->summary.build == game.build ? game.schema.get() : nullptr,
                  corruptions, arguments.prints_json);
@@ -153,11 +182,16 @@ void add_journal_commands(CommandLine& command_line) {
   add_directory_options(list, *arguments);
   list.footer("Exit status: 0 all data is intact, 1 some is corrupt, 2 bad input.");
 
+  const auto incarnation = std::make_shared<std::string>();
   CLI::App& export_command = command_line.add_command(
       command_line.get_group("match", "Create, control and read matches"), "export",
       "Print a match's events and result from the disks of its nodes, without a cluster",
-      [&game, arguments] { return report_status(export_events(game, *arguments)); });
+      [&game, arguments, incarnation] {
+        return report_status(export_events(game, *arguments, *incarnation));
+      });
   add_match_options(export_command, *arguments);
+  export_command.add_option("--incarnation", *incarnation,
+                            "Which of several matches with this id to print (default: the latest)");
   export_command.footer(
       "Every saved event is printed if the directories include those of all but one of the\n"
       "match's last nodes. Events after the last recorded saved tick are marked as unconfirmed:\n"

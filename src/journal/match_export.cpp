@@ -1,6 +1,7 @@
 #include "journal/match_export.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/error.h"
 #include "common/time.h"
@@ -33,6 +34,35 @@ void prepend_sources(std::vector<ExportSource> sources, MatchExport& output) {
       }
     }
   }
+}
+
+// Opens the match's archive file in each of `directories`, and its orphaned and displaced files.
+std::vector<ArchiveReader> open_archives(std::string_view match_id,
+                                         std::span<const FileSystem* const> directories,
+                                         std::vector<std::string>& corruptions) {
+  std::vector<ArchiveReader> archives;
+  for (const FileSystem* files : directories) {
+    std::vector names{make_archive_name(match_id)};
+    if (const Result<std::vector<SideFile>> side_files = list_side_files(*files);
+        side_files.is_ok()) {
+      for (const SideFile& file : *side_files) {
+        if (file.match_id == match_id) {
+          names.push_back(file.name);
+        }
+      }
+    } else {
+      corruptions.push_back(side_files.get_status().get_message());
+    }
+    for (std::string& name : names) {
+      if (Result<ArchiveReader> archive = ArchiveReader::open(*files, std::move(name));
+          archive.is_ok()) {
+        archives.push_back(*std::move(archive));
+      } else if (archive.get_status().get_code() != StatusCode::kNotFound) {
+        corruptions.push_back(archive.get_status().get_message());
+      }
+    }
+  }
+  return archives;
 }
 
 }  // namespace
@@ -126,19 +156,51 @@ Result<MatchExport> export_log(const ReplicaLog& log, const EventDrain& drain) {
   return output;
 }
 
-Result<MatchExport> export_match(std::string_view match_id, std::span<const ReplicaLog* const> logs,
+std::vector<ArchiveSummary> list_incarnations(std::string_view match_id,
+                                              std::span<const ReplicaLog* const> logs,
+                                              std::span<const FileSystem* const> directories) {
+  std::vector<ArchiveSummary> sources;
+  std::vector<std::string> corruptions;  // The export reports them.
+  std::ranges::transform(open_archives(match_id, directories, corruptions),
+                         std::back_inserter(sources), &ArchiveReader::get_summary);
+  for (const ReplicaLog* log : logs) {
+    sources.push_back(summarize_log(*log));
+  }
+  std::ranges::stable_sort(sources, std::greater(), &ArchiveSummary::creation_time);
+  std::set<Incarnation> seen;
+  std::erase_if(sources, [&](const ArchiveSummary& source) {
+    return !seen.insert(source.identity.incarnation).second;
+  });
+  return sources;
+}
+
+std::vector<const ReplicaLog*> select_logs(std::span<const ReplicaLog* const> logs,
+                                           Incarnation incarnation) {
+  std::vector<const ReplicaLog*> selected;
+  std::ranges::copy_if(logs, std::back_inserter(selected), [&](const ReplicaLog* log) {
+    return log->seed.spec.identity.incarnation == incarnation;
+  });
+  return selected;
+}
+
+Result<MatchExport> export_match(std::string_view match_id,
+                                 std::span<const ReplicaLog* const> all_logs,
                                  std::span<const FileSystem* const> directories,
-                                 std::vector<std::string>& corruptions) {
+                                 std::vector<std::string>& corruptions,
+                                 std::optional<Incarnation> incarnation) {
+  if (!incarnation) {
+    const std::vector<ArchiveSummary> matches = list_incarnations(match_id, all_logs, directories);
+    incarnation = matches.empty() ? 0 : matches.front().identity.incarnation;
+  }
+  const std::vector<const ReplicaLog*> logs = select_logs(all_logs, *incarnation);
   std::vector<ExportSource> sources;
   Tick saved_tick = 0;
-  for (const FileSystem* files : directories) {
-    if (const auto archive = ArchiveReader::open(*files, make_archive_name(match_id));
-        archive.is_ok()) {
-      sources.push_back({archive->get_summary().position, archive->get_summary().first_event,
-                         [archive] { return export_archive(*archive); }});
-      saved_tick = std::max(saved_tick, archive->get_summary().saved_tick);
-    } else if (archive.get_status().get_code() != StatusCode::kNotFound) {
-      corruptions.push_back(archive.get_status().get_message());
+  for (const ArchiveReader& archive : open_archives(match_id, directories, corruptions)) {
+    if (const ArchiveSummary& summary = archive.get_summary();
+        summary.identity.incarnation == incarnation) {
+      sources.push_back(
+          {summary.position, summary.first_event, [archive] { return export_archive(archive); }});
+      saved_tick = std::max(saved_tick, summary.saved_tick);
     }
   }
   std::ranges::move(list_log_sources(logs), std::back_inserter(sources));

@@ -29,12 +29,23 @@ bool prepend_older_events(const MatchExport& older, MatchExport& output);
 // Returns the events before the first of `log`'s seed, as far back as it and `logs` have them.
 Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaLog* const> logs);
 
-// Exports the newest of the match's logs and of its archive files in `directories`. A source that
-// cannot be read is described in `corruptions`, and the next newest is used. Returns kNotFound if
-// none is left. Older events that the newest lacks come from the others, or `corruptions` says that
-// they are missing.
-Result<MatchExport> export_match(std::string_view match_id, std::span<const ReplicaLog* const> logs,
+// Returns a summary of one source for each incarnation with `match_id` that `logs` or `directories`
+// have, the one that was created last first. All matches of releases before 0.4.0 count as one.
+[[nodiscard]] std::vector<ArchiveSummary> list_incarnations(
+    std::string_view match_id, std::span<const ReplicaLog* const> logs,
+    std::span<const FileSystem* const> directories);
+[[nodiscard]] std::vector<const ReplicaLog*> select_logs(std::span<const ReplicaLog* const> logs,
+                                                         Incarnation incarnation);
+
+// Exports the newest of the match's `all_logs` and of its archive files in `directories`. A source
+// that cannot be read is described in `corruptions`, and the next newest is used. Returns kNotFound
+// if none is left. Older events that the newest lacks come from the others, or `corruptions` says
+// that they are missing. Orphaned and displaced files count as archive files. Uses only the sources
+// with `incarnation`, which defaults to that of the match that was created last.
+Result<MatchExport> export_match(std::string_view match_id,
+                                 std::span<const ReplicaLog* const> all_logs,
                                  std::span<const FileSystem* const> directories,
-                                 std::vector<std::string>& corruptions);
+                                 std::vector<std::string>& corruptions,
+                                 std::optional<Incarnation> incarnation = {});
 
 }  // namespace tickwire

@@ -61,6 +61,25 @@ TEST_F(CopyDeletionTest, RunningMatchWithTheSameIdProvesNothing) {
   EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 3);
 }
 
+TEST_F(CopyDeletionTest, BothMatchesWithOneIdCanBeExported) {
+  const Incarnation first = read_record().incarnation;
+  std::ranges::for_each(replace_ended_match(), &SimulatedNode::restart);
+  const Incarnation second = read_record().incarnation;
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(5s);
+  std::vector<const FileSystem*> disks;
+  disks.reserve(cluster->get_node_count());
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    disks.push_back(&cluster->get_node(index).get_disk());
+  }
+  std::vector<std::string> corruptions;
+  EXPECT_THAT(list_incarnations("m", {}, disks), SizeIs(2));
+  EXPECT_EQ(export_match("m", {}, disks, corruptions)->summary.identity.incarnation, second);
+  EXPECT_GT(export_match("m", {}, disks, corruptions, first)->events.get_next_sequence(),
+            live_events.size());
+  EXPECT_THAT(corruptions, IsEmpty());
+}
+
 TEST_F(CopyDeletionTest, AcknowledgedMatchWithTheSameIdProvesNothing) {
   const std::vector<SimulatedNode*> holders = replace_ended_match();
   cluster->run_for(5s);
@@ -186,6 +205,17 @@ TEST_F(CopyDeletionTest, ExpiredResultIsNotOfferedAgainHoweverRecentItSeems) {
   cluster->run_for(10s);
   EXPECT_FALSE(has_record());
   EXPECT_EQ(count_files(""), 0);
+}
+
+// Holders of release 0.3.0 do not read the ledger.
+TEST_F(CopyDeletionTest, ExpiredRecordWithoutAnIncarnationLeavesATombstone) {
+  end_match();
+  acknowledge_result();
+  MatchConfig config = read_record();
+  config.incarnation = 0;
+  write_record(config);
+  wait_for_expiry();
+  EXPECT_THAT(list_keys("tombstones/m"), SizeIs(1));
 }
 
 TEST_F(CopyDeletionTest, ExpiredAbortLeavesNoKeyOfItsOwn) {

@@ -117,6 +117,21 @@ TEST_F(StaleCopyTest, HolderDoesNotUnlistMoreCompleteCopies) {
   EXPECT_THAT(expect_complete_archive().missing_nodes, IsEmpty());
 }
 
+TEST_F(StaleCopyTest, CopyOfADeposedPrimaryDoesNotStandInForThoseOfAnAbortedMatch) {
+  play_match();
+  get_node(match.primary).set_conditions({.is_partitioned_from_peers = true});
+  cluster->run_for(3s);
+  std::ignore = get_error(SendCommandRequest{"m", "throw"}, get_node_index(match.standbys.at(0)));
+  const auto lists_deposed_copy = [&] {
+    return std::ranges::count(read_record().archive_copies, match.primary.worker,
+                              &ArchiveCopy::worker) > 0;
+  };
+  ASSERT_TRUE(cluster->run_until(lists_deposed_copy, 10s));
+  EXPECT_EQ(get_error(ReadEventsRequest{"m", live_events.size()}, get_node_index(match.primary))
+                .get_code(),
+            StatusCode::kUnavailable);
+}
+
 TEST_F(StaleCopyTest, AbortedResultOutlivesTheOnlyLongestCopy) {
   play_match();
   std::ignore = get_error(SendCommandRequest{"m", "throw"});

@@ -3,9 +3,24 @@
 #include <algorithm>
 
 #include "node/archive/archive_calls.h"
+#include "replication/record_recovery.h"
 
 namespace tickwire {
 namespace {
+
+bool is_on_member_node(const MatchConfig& config, const ArchiveCopy& copy) {
+  return std::ranges::any_of(get_members(config), [&](const ReplicaEndpoint& member) {
+    return member.worker.node == copy.worker.node;
+  });
+}
+
+// The log of a last member is a prefix of the match's. Any other copy of an earlier term than
+// `last_term` may end with events in place of which a later primary has saved others.
+bool may_have_forked(const MatchConfig& config, const ArchiveCopy& copy, Term last_term) {
+  const bool knows_last_members =
+      config.term >= last_term && !replication::is_of_lost_record(config);
+  return copy.position.term < last_term && !(knows_last_members && is_on_member_node(config, copy));
+}
 
 // The copy of a deposed primary can end at or after the match's last tick.
 bool has_last_frame(const MatchConfig& config, const ArchiveCopy& copy) {
@@ -13,12 +28,8 @@ bool has_last_frame(const MatchConfig& config, const ArchiveCopy& copy) {
     return copy.position == config.complete_position;
   }
   // Holders of releases before 0.4.0 do not record the last frame's term.
-  const auto is_on_node = [&](const ReplicaEndpoint& member) {
-    return member.worker.node == copy.worker.node;
-  };
   return copy.position.tick == config.min_tick &&
-         (copy.position.term == config.term ||
-          std::ranges::any_of(get_members(config), is_on_node));
+         (copy.position.term == config.term || is_on_member_node(config, copy));
 }
 
 // `copies` are the most complete first.
@@ -47,6 +58,10 @@ std::vector<ArchiveCopy> list_readable_copies(const MatchConfig& config) {
     const std::optional<LogPosition> position =
         last == copies.end() ? std::nullopt : std::optional(last->position);
     std::erase_if(copies, [&](const ArchiveCopy& copy) { return copy.position != position; });
+  } else if (!copies.empty()) {
+    std::erase_if(copies, [&, last_term = copies.front().position.term](const ArchiveCopy& copy) {
+      return may_have_forked(config, copy, last_term);
+    });
   }
   return copies;
 }

@@ -48,12 +48,9 @@ void LedgerBucket::add_entry(const Entry& entry) {
   entries.push_back(entry);
 }
 
-std::uint64_t hash_match_id(std::string_view match_id) {
-  return XXH3_64bits(match_id.data(), match_id.size());
-}
-
 std::string get_ledger_key(std::string_view match_id) {
-  return fmt::format("{}{:03x}", kLedgerKeyPrefix, hash_match_id(match_id) % kLedgerBucketCount);
+  return fmt::format("{}{:03x}", kLedgerKeyPrefix,
+                     XXH3_64bits(match_id.data(), match_id.size()) % kLedgerBucketCount);
 }
 
 }  // namespace tickwire

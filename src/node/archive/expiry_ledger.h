@@ -17,7 +17,7 @@ inline constexpr std::size_t kMaxLedgerEntryCount = 256;  // Per bucket.
 // The value of one key.
 struct LedgerBucket {
   struct Entry {
-    std::uint64_t id = 0;  // An incarnation, a replica id, or the hash of a match id.
+    std::uint64_t id = 0;  // An incarnation, or else the id of a last member.
     CopyRange acknowledged_range;
     std::int64_t end_time_s = 0;  // Of the match, since the epoch.
 
@@ -40,7 +40,6 @@ struct LedgerBucket {
   TICKWIRE_FIELDS(entries, evicted_end_time_s)
 };
 
-[[nodiscard]] std::uint64_t hash_match_id(std::string_view match_id);
 // Returns the key of the bucket that has the entries of all matches with `match_id`.
 [[nodiscard]] std::string get_ledger_key(std::string_view match_id);
 

@@ -25,15 +25,29 @@ std::string_view get_value(const StoreResponse& response) {
   return response.entries.empty() ? std::string_view() : response.entries.front().value;
 }
 
+std::string get_tombstone_key(std::string_view match_id) {
+  return std::string(kTombstoneKeyPrefix).append(match_id);
+}
+
 // Without an incarnation, only the copies of the last members can be identified.
-std::vector<std::uint64_t> list_ledger_ids(const ExpiredRecord& record) {
-  const MatchConfig& config = record.stored.config;
+std::vector<std::uint64_t> list_ledger_ids(const MatchConfig& config) {
   if (config.incarnation != 0) {
     return {config.incarnation};
   }
-  std::vector ids{hash_match_id(record.match_id)};
+  std::vector<std::uint64_t> ids;
   std::ranges::transform(get_members(config), std::back_inserter(ids), &ReplicaEndpoint::id);
   return ids;
+}
+
+// It speaks to the other copies of such a match, and to holders that do not read the ledger.
+std::optional<KeyWrite> make_tombstone_write(const ExpiredRecord& record) {
+  const MatchConfig& config = record.stored.config;
+  if (config.incarnation != 0) {
+    return std::nullopt;
+  }
+  const Tombstone tombstone{.end_time = config.end_time, .member_ids = list_ledger_ids(config)};
+  return KeyWrite{get_tombstone_key(record.match_id),
+                  std::string(to_string_view(serialize(tombstone)))};
 }
 
 void delete_record(WorkerContext& context, const ExpiredRecord& record) {
@@ -49,7 +63,7 @@ void move_record_to_ledger(WorkerContext& context, const ExpiredRecord& record,
                            const StoreResponse& bucket_response, int remaining_write_count) {
   const MatchConfig& config = record.stored.config;
   LedgerBucket bucket = LedgerBucket::parse(get_value(bucket_response));
-  for (const std::uint64_t id : list_ledger_ids(record)) {
+  for (const std::uint64_t id : list_ledger_ids(config)) {
     bucket.add_entry({id, get_acknowledged_range(config), to_epoch_seconds(config.end_time)});
   }
   std::string value = bucket.format();
@@ -60,7 +74,8 @@ void move_record_to_ledger(WorkerContext& context, const ExpiredRecord& record,
                           .key = get_ledger_key(record.match_id),
                           .value = value,
                           .expected_revision = bucket_response.get_revision(),
-                          .priority = StorePriority::kBackground},
+                          .priority = StorePriority::kBackground,
+                          .companion = make_tombstone_write(record)},
                          [=, &context](const StoreResponse& response, TimePoint) {
                            if (get_value(response) == value) {
                              delete_record(context, record);
@@ -86,9 +101,6 @@ ExpiryEvidence evaluate_bucket(const LedgerBucket& bucket, const ArchiveSummary&
       evidence.acknowledged_range = entry->acknowledged_range;
     }
   }
-  const LedgerBucket::Entry* const same_id = bucket.find_entry(hash_match_id(summary.match_id));
-  evidence.has_expired_id =
-      same_id != nullptr && was_created_before(summary, same_id->end_time_s, clock_margin);
   evidence.may_be_evicted = was_created_before(summary, bucket.evicted_end_time_s, clock_margin);
   return evidence;
 }
@@ -105,7 +117,7 @@ ExpiryEvidence add_tombstone(ExpiryEvidence evidence, std::string_view value,
   if (std::ranges::count(tombstone.member_ids, summary.replica_id) > 0) {
     evidence.acknowledged_range = summary.has_saved_end() ? summary.get_range() : CopyRange();
   }
-  evidence.has_expired_id |=
+  evidence.has_expired_id =
       was_created_before(summary, to_epoch_seconds(tombstone.end_time), clock_margin);
   return evidence;
 }
@@ -136,7 +148,7 @@ void delete_expired_records(WorkerContext& context, const std::vector<ExpiredRec
 void read_expiry_evidence(WorkerContext& context, const ArchiveSummary& summary,
                           const Callback<Result<ExpiryEvidence>>& callback) {
   const std::string claim_key = get_claim_key(summary.match_id);
-  const std::string tombstone_key = std::string(kTombstoneKeyPrefix).append(summary.match_id);
+  const std::string tombstone_key = get_tombstone_key(summary.match_id);
   const Duration margin = get_clock_margin(context);
   context.store.submit(
       {.key = get_ledger_key(summary.match_id),

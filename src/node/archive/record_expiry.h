@@ -8,7 +8,7 @@
 
 namespace tickwire {
 
-// Releases before 0.4.0 wrote these keys instead of the ledger.
+// A record without an incarnation also leaves such a key.
 inline constexpr std::string_view kTombstoneKeyPrefix = "tombstones/";
 
 struct ExpiredRecord {

@@ -7,7 +7,7 @@
 
 #include "common/error.h"
 #include "common/parallel.h"
-#include "journal/archive_file.h"
+#include "journal/match_export.h"
 
 namespace tickwire {
 namespace {
@@ -115,11 +115,14 @@ Result<std::unique_ptr<JournalSet>> JournalSet::open(std::span<const std::filesy
 }
 
 Result<MatchJournal> JournalSet::assemble_match() const {
-  if (logs_.empty()) {
+  const std::vector<ArchiveSummary> matches = list_incarnations(match_id_, logs_, directories_);
+  const std::vector<const ReplicaLog*> logs =
+      select_logs(logs_, matches.empty() ? 0 : matches.front().identity.incarnation);
+  if (logs.empty()) {
     return make_error(StatusCode::kNotFound, R"(no journal has match "{}"{})", match_id_,
                       corruptions_.empty() ? "" : "; " + corruptions_.front());
   }
-  return MatchJournal(*find_newest_log(logs_), logs_);
+  return MatchJournal(*find_newest_log(logs), logs);
 }
 
 std::vector<TickRange> JournalSet::list_missing_ticks(const MatchJournal& journal) const {
@@ -139,6 +142,7 @@ std::vector<TickRange> JournalSet::list_missing_ticks(const MatchJournal& journa
   for (const FileSystem* files : directories_) {
     const auto archive = ArchiveReader::open(*files, make_archive_name(match_id_));
     if (archive.is_ok() &&
+        archive->get_summary().identity == journal.get_newest_log().seed.spec.identity &&
         archive->get_summary().position > journal.get_newest_log().get_position()) {
       known_tick = std::max(known_tick, archive->get_summary().position.tick);
     }
