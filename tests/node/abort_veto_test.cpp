@@ -93,6 +93,15 @@ TEST_F(AbortVetoTest, MatchResumesAfterAllLinksBetweenItsReplicasHaveFailed) {
   expect_match_to_play();
 }
 
+TEST_F(AbortVetoTest, WorkerVetoesWithoutItsOwnPeerSocket) {
+  start_playing(5);
+  for (const ReplicaEndpoint& member : get_members(read_record())) {
+    get_node(member).set_conditions({.egress_kbit_s = 0.001});
+  }
+  cluster->run_for(30s);
+  EXPECT_EQ(read_record().phase, MatchPhase::kRunning);
+}
+
 TEST_F(AbortVetoTest, KeysOfDeadWorkersAreDeleted) {
   start_playing(5);
   std::ranges::for_each(get_members(read_record()),

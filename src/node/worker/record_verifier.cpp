@@ -186,7 +186,10 @@ void RecordVerifier::report_changes(const Round& round, const StoreRequest& requ
         changes.keys.push_back({key, revision});
       }
     }
-    if (!changes.keys.empty()) {
+    // A veto must not depend on the peer network.
+    if (worker.id == context_.options.endpoint.id) {
+      handle_changed_keys(changes.keys);
+    } else if (!changes.keys.empty()) {
       context_.rpc.call(worker, changes, {kSiblingTimeout}, [](const Result<std::monostate>&) {});
     }
   }
