@@ -169,3 +169,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Healthy matches froze under etcd's NOSPACE alarm](bug-etcd-alarm-freezes-matches.md)
 - [A match never ended if only its primary had lost etcd](bug-end-without-etcd-link.md)
 - [Failures that a match still does not survive in time](bug-limits-of-failover.md)
+- [What the fixes cost on the tick path and in a failover](cost-of-fixes-0.4.md)

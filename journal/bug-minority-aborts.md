@@ -27,9 +27,12 @@ the standby both abort only if every key has stayed. The wait overlaps the 10 s 
 
 The witness stays. It protects replicas that have lost etcd but not their peers.
 
+**After the fix,** an independent, model-run test of it blocked all inbound UDP of the three replicas, and the match was
+still aborted: a worker reported the key to itself through its peer socket. It now handles its own keys directly.
+
 **Cost.** One more key per worker in an existing read. An abort by the scan takes one more probe round, 1 s, and two
 requests per silent replica. While a partition lasts, each scan of a match on the other side costs up to three writes
 and three deletions. A match whose replicas are alive but cannot reach each other now waits for the network. The keys
 of dead workers are deleted by every 64th page of the scan.
 
-**Tests.** `AbortVetoTest`. Without the fix, the three tests with a live replica fail.
+**Tests.** `AbortVetoTest`. Without the fix, the tests with a live replica fail.
