@@ -43,6 +43,11 @@ void Reconfiguration::update(TimePoint now) {
     return;
   }
   update_spares(now);
+  // A stalled match must not wait for a read of the store once its spare is ready.
+  if (followers_.size() > state_.config.standbys.size() &&
+      std::ranges::any_of(followers_, &Follower::is_lost)) {
+    state_.store.poll_availability(state_.options.failure_timeout / 2);
+  }
 
   const TimePoint seal_time = get_first_seal_time();
   const bool is_reelection = seal_time != kNever;
@@ -55,8 +60,13 @@ void Reconfiguration::update(TimePoint now) {
     return;
   }
   // A pending removal makes the match depend on the other standby until the store answers, even if
-  // the removed one returns.
-  if (!is_reelection && standbys.size() < state_.config.standbys.size() &&
+  // the removed one returns. And if this primary only receives nothing, its write would commit, and
+  // take the match from healthy standbys that are about to take over.
+  const bool removes_standby =
+      std::ranges::any_of(state_.config.standbys, [&](const ReplicaEndpoint& standby) {
+        return std::ranges::find(standbys, standby) == standbys.end();
+      });
+  if (!is_reelection && removes_standby &&
       !(state_.store.poll_availability(state_.options.failure_timeout) &&
         state_.store.accepts_writes())) {
     return;

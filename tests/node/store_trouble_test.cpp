@@ -97,5 +97,27 @@ TEST_F(StoreTroubleTest, SlowFsyncOfTheLastFrameCausesNoTakeover) {
   EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
 }
 
+// If only the answers are lost, such a write commits, and the healthy standbys discard themselves.
+TEST_F(StoreTroubleTest, PrimaryThatHearsNothingFromTheStoreProposesNoReplacementOfItsStandby) {
+  MatchSpec spec = make_test_spec("single");
+  spec.standby_count = 1;
+  const MatchSummary single = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  cluster->run_for(1s);
+  events.clear();
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions(
+        {.is_partitioned = SimulatedNode::make_name(index) != single.standbys[0].worker.node});
+  }
+  cluster->run_for(1s);
+  // Of the events of a reconfiguration, only a proposal names replicas.
+  const auto count_replica_events = [&](NodeEventKind kind) {
+    return std::ranges::count_if(events, [&](const NodeEvent& event) {
+      return event.match_id == "single" && event.kind == kind && !event.replica_ids.empty();
+    });
+  };
+  ASSERT_GT(count_replica_events(NodeEventKind::kStandbySeeded), 0);
+  EXPECT_EQ(count_replica_events(NodeEventKind::kReconfigurationStarted), 0);
+}
+
 }  // namespace
 }  // namespace tickwire::test
