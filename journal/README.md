@@ -170,3 +170,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A match never ended if only its primary had lost etcd](bug-end-without-etcd-link.md)
 - [Failures that a match still does not survive in time](bug-limits-of-failover.md)
 - [What the fixes cost on the tick path and in a failover](cost-of-fixes-0.4.md)
+- [A primary that received nothing replaced its healthy standbys](bug-deaf-primary-replaces-standbys.md)
+- [A primary that could neither serve nor hand over kept its match](bug-useless-primary-with-heartbeats.md)

@@ -10,6 +10,9 @@ views nor `match_ended`.
 **Fix.** A standby that knows the last frame to be saved proposes the end itself: the first after 1 s, and the second after
 2 s. That is safe, because every later primary has that frame.
 
+On real processes the result could be read only 16 s after the last tick. The likely reason is that the standbys leave the
+listing of the copies to the primary while it still tries.
+
 **Cost.** Up to two more writes per match while etcd takes over a second to record an end.
 
 **Test.** `StoreTroubleTest.StandbyRecordsTheEndIfOnlyThePrimaryHasLostTheStore`.

@@ -20,7 +20,8 @@ then cost a healthy match its standbys for good. A suspect is dropped when its p
 started, or after five minutes.
 
 **What remains.** The bound is per match, so many matches of one broken level can still end many nodes, and so can a backend
-that repeats a crashing creation.
+that repeats a crashing creation. By the code, a creation whose first load is killed without a signal handler, as for its
+memory use, is also placed again until its request times out.
 
 A player's input that crashes a primary whose notice is lost still costs a second node. Its successor cannot tell that
 silence from a machine failure, so it has nobody to blame. Sending the inputs ahead of the tick does not help unless the

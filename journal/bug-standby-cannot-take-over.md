@@ -8,7 +8,10 @@ An independent, model-run test of the game interface found the first form. Earli
 | `tickwire_unprotected_matches` was 0 while the only standby loaded or waited for a full state. | It counted every standby that answered. | It counts only one that can take over now. |
 | With one standby, a failure after a handover waited for a whole level load. | The former primary started to load its next instance only then. | Such a primary loads a reserve instance in advance. Loading just before the handover was rejected, because most handovers cannot wait. |
 
-**What remains.** A game that declares determinism, diverges in every tick and saves more than a state frame can hold has no
+**What remains.** The status of a match does not say whether a standby is ready. That needs a further call between nodes,
+because the format of the existing one must not change.
+
+A game that declares determinism, diverges in every tick and saves more than a state frame can hold has no
 frame kind that works. Its standbys are replaced over and over, and the alerts fire.
 
 If the primary fails between a divergence and the full state, only it had the released state. Not using input frames would
