@@ -17,7 +17,8 @@ and the word of any match with that id all counted as proof.
 - The acknowledgement records which range the backend could read. A copy is deleted only if its incarnation is the
   record's and that range contains it, or if that incarnation's primary confirms two durable replicas.
 - An expiring record leaves its incarnation and range in a *ledger* of at most 4,096 keys with 256 entries each.
-  Tombstones are no longer written. They were unbounded, and a clock that had been ahead made every match leave one.
+  Tombstones were unbounded, and a clock that had been ahead made every match leave one. Now only records without an
+  incarnation do. Dropping those too let a returning node of 0.3.0 offer its results again.
 - In every other case the file stays. Clocks only choose between restoring a record and orphaning the file.
 - A copy of another incarnation is moved aside instead of overwritten, and no orphaned file replaces another.
 - A standalone node deletes a copy only after its log's close is durable, and confirms the acknowledgement after that.
@@ -37,4 +38,5 @@ each match loaded one after another. `GameLoadTest` caught it.
 So does a removed standby's copy from 0.3.0, and a copy that was out of reach at the acknowledgement of an abort. The
 replication messages are at version 5, and 0.3.0 cannot read new logs.
 
-**Tests.** `CopyDeletionTest` in `tests/node/copy_deletion_test.cpp`, and `PartialCopyTest`.
+**Tests.** `CopyDeletionTest` in `tests/node/copy_deletion_test.cpp`, `PartialCopyTest`, and
+`CommandLineTest.KilledStandaloneNodeDoesNotOfferAnAcknowledgedResultAgain`.

@@ -22,6 +22,12 @@ alone, and only a restored record could be corrected by a copy.
 - A copy with a *saved* last frame turns an unacknowledged abort into an end, unless its replica lived to tell
   the players of the abort. An unsaved last frame no longer restores
   a record as ended.
+- The last primary claims a complete abort only if its log reaches `min_tick`. A successor that never heard of its takeover
+  lacked saved events.
+
+**Two regressions,** found by a model-run test of this fix. The fallback first used a deposed primary's copy too, whose
+unsaved events took the sequences of saved ones; it now uses a copy of an earlier term only on a last member's node. And a full
+list first evicted no equal copy, so eight stopped nodes kept the running holders out.
 
 **Rejected.** Writing the term with the end itself would not help records of 0.3.0, and no copy is readable before the
 first listing anyway. Marking unreachable holders in the record would let the small side of a partition shorten the

@@ -35,6 +35,39 @@ TEST_F(ResultKnownIssueTest, ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower
   expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
 }
 
+TEST_F(ResultKnownIssueTest, ResultThatWasAcknowledgedAfterTheBackupGetsAFinalAnswer) {
+  play_match();
+  const MemoryStore backup = get_store_data();
+  end_match();
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(1s);
+  ASSERT_EQ(count_files(""), 0);
+  get_store_data() = backup;
+  restart_cluster_after_power_loss();
+  cluster->run_for(1min);
+  const Status status = get_error(GetResultRequest{"m"});
+  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kUnavailable); });
+}
+
+TEST_F(ResultKnownIssueTest, CopyThatReturnsBetweenTheReadAndTheAcknowledgementIsKept) {
+  play_match();
+  SimulatedNode& stale_node = stop_first_standby();
+  const MatchConfig config = read_record();
+  for (const ReplicaEndpoint& member : get_members(config)) {
+    get_node(member).lose_power();
+  }
+  stale_node.restart();
+  cluster->run_for(40s);
+  const int node_index = get_node_index(match.standbys.at(0));
+  ASSERT_LT(call<MatchResult>(GetResultRequest{"m"}, node_index).last_tick,
+            live_events.back().tick);
+  get_node(config.primary).restart();
+  cluster->run_for(1s);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  cluster->run_for(10s);
+  expect_known_failure([&] { EXPECT_GT(count_files(".orphaned"), 0); });
+}
+
 TEST_F(ResultKnownIssueTest, ReplicasThatAreCutOffFromEverythingAgreeOnTheAbort) {
   play_match();
   set_member_conditions({.is_partitioned = true});

@@ -1,0 +1,14 @@
+# Bugs in results that stay open
+
+Each has a test in `ResultKnownIssueTest`. None of the fixes below was built.
+
+| Bug | Why it stays |
+| --- | --- |
+| Replicas that are cut off from etcd and from all other nodes report `running` after the abort. | From outside they look dead. Stopping them needs a lease, and so clocks, and would stop healthy matches in every etcd outage. |
+| A confirmed creation vanishes if all keys and its replicas' first tick are lost together. | The creation would have to wait for an fsync on two disks, so a stalled disk would block it. That is possible, and was not tried. |
+| A result that was acknowledged after etcd's backup stays `unavailable`. | No copy is left to say so. The reader would have to ask each restarted member whether it lacks one. There was no time for that. |
+| An acknowledgement covers a copy that returned after the backend's last read. | The request does not say what the backend has read, and adding that changes the API. |
+| `missing_nodes` is empty after disks were restored from backups. | Nothing outside those disks records how far they were. `may_lack_events` is set. |
+| A power loss of the cluster loses the last acknowledged inputs and commands. | They are acknowledged from two memories. An fsync per tick would add its time to every view. |
+| Matches are aborted when etcd's revisions go back under running nodes. | A reused revision lets a removed member win a comparison, so continuing could give two primaries. |
+| Three disks that are destroyed within 4 s lose a result. | A result has two or three copies, and a repair takes seconds. More copies only move the limit. |
