@@ -117,6 +117,8 @@ ByteSpan Replica::get_frame(Tick tick) const {
   return implementation_->get_state().log.get_frame(tick);
 }
 
+const replication::FrameLog& Replica::get_log() const { return implementation_->get_state().log; }
+
 void Replica::set_simulated_tick(Tick tick, TimePoint now) {
   check(tick <= get_last_tick(), "the simulated tick is past the end of the log");
   ReplicaState& state = implementation_->get_state();

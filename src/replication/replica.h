@@ -14,6 +14,10 @@
 
 namespace tickwire {
 
+namespace replication {
+class FrameLog;
+}  // namespace replication
+
 enum class ReplicaRole : std::uint8_t {
   kEmpty,     // Loads the game, and waits for its seed.
   kCreating,  // Loads the game, seeds the first standbys, and creates the key.
@@ -111,6 +115,7 @@ class Replica {
   // Requires simulated tick < `tick` <= get_last_tick(). Valid until the next call that is not
   // const.
   [[nodiscard]] ByteSpan get_frame(Tick tick) const;
+  [[nodiscard]] const replication::FrameLog& get_log() const;
   // Reports that the frames up to `tick` were simulated with matching hashes.
   void set_simulated_tick(Tick tick, TimePoint now);
   // Reports that the seed and the frames up to `tick` are fsynced.

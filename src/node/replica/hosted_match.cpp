@@ -453,7 +453,12 @@ void HostedMatch::close() {
                             get_age(), {config, replica_.get_revision()});
   if (has_ended && !runner_->get_match().is_over()) {
     // kMatchEnded tells a client that it has every event, and this replica lacks the last frames.
-    runner_->get_sessions().close_without_notice();
+    if (runner_->get_sessions().get_session_count() > 0 && !follower_->has_failed() &&
+        runner_->get_tick() == replica_.get_last_tick()) {
+      final_frame_fetcher_.emplace(context_, replica_, *runner_, [this] { poll_replica(); });
+    } else {
+      runner_->get_sessions().close_without_notice();
+    }
     return;
   }
   runner_->get_sessions().close(

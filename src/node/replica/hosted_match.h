@@ -6,6 +6,7 @@
 #include "node/archive/archive_manager.h"
 #include "node/capacity/cost_model.h"
 #include "node/control/placement.h"
+#include "node/replica/final_frame_fetcher.h"
 #include "node/replica/frame_follower.h"
 #include "node/replica/game_loader.h"
 #include "node/replica/history_fetcher.h"
@@ -169,6 +170,7 @@ class HostedMatch final : private ReplicaHost {
   std::optional<FrameFollower> follower_;
   std::optional<LogTrimmer> trimmer_;              // From the seed until the close.
   std::optional<HistoryFetcher> history_fetcher_;  // Until the older events are durable.
+  std::optional<FinalFrameFetcher> final_frame_fetcher_;
   std::optional<std::uint64_t> created_spec_hash_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;

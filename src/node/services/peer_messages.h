@@ -56,6 +56,7 @@ enum class RpcMethod : std::uint8_t {
   kHasStableStore,
   kLacksCopy,
   kReportCrash,
+  kReadFinalLog,
 };
 
 struct RpcRequestMessage {

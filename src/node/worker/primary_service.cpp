@@ -137,6 +137,12 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
         HostedMatch* const match = matches.find_replica(request.replica_id);
         answer_history_request(match == nullptr ? nullptr : match->find_events(), request, respond);
       });
+  context.rpc.serve<ReadFinalLogRequest>(
+      [&matches](const ReadFinalLogRequest& request,
+                 const Callback<ReadFinalLogRequest::Response>& respond) {
+        const HostedMatch* const match = matches.find_replica(request.replica_id);
+        respond(read_final_log(match == nullptr ? nullptr : &match->get_replica(), request.offset));
+      });
   context.rpc.serve<AreEventsDurableRequest>(
       [&matches](const AreEventsDurableRequest& request, const Callback<bool>& respond) {
         HostedMatch* const match = matches.find_replica(request.replica_id);

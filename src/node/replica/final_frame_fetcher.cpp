@@ -1,0 +1,87 @@
+#include "node/replica/final_frame_fetcher.h"
+
+#include <algorithm>
+
+#include "transport/admission.h"
+
+namespace tickwire {
+namespace {
+
+// The loss of one datagram loses a whole response.
+constexpr std::size_t kMaxSliceBytes = 4096;
+constexpr Duration kRequestTimeout = 250ms;
+
+}  // namespace
+
+ReadFinalLogRequest::Response read_final_log(const Replica* replica,
+                                             replication::LogOffset offset) {
+  if (replica == nullptr || replica->get_config().phase != MatchPhase::kEnded) {
+    return std::nullopt;
+  }
+  const ByteSpan slice = replica->get_log().get_slice(offset, kMaxSliceBytes);
+  return slice.empty() ? std::nullopt : std::optional(Bytes(slice.begin(), slice.end()));
+}
+
+FinalFrameFetcher::FinalFrameFetcher(WorkerContext& context, const Replica& replica,
+                                     MatchRunner& runner, std::function<void()> handle_close)
+    : context_(context),
+      runner_(runner),
+      handle_close_(std::move(handle_close)),
+      log_(replica.get_log().get_last_position()),
+      last_tick_(replica.get_config().min_tick),
+      sources_(get_members(replica.get_config())),
+      timeout_time_(context.get_now() + kSessionTimeout) {
+  send_request();
+}
+
+void FinalFrameFetcher::send_request() {
+  const ReplicaEndpoint& source = sources_.front();
+  context_.rpc.call(
+      source.worker, ReadFinalLogRequest{source.id, log_.get_end_offset()}, {kRequestTimeout},
+      [self = std::weak_ptr(self_)](const Result<ReadFinalLogRequest::Response>& response) {
+        if (const auto fetcher = self.lock()) {
+          (*fetcher)->handle_response(response);
+        }
+      });
+}
+
+void FinalFrameFetcher::handle_response(const Result<ReadFinalLogRequest::Response>& response) {
+  if (response.is_ok() && *response) {
+    log_.append_slice(log_.get_end_offset(), **response);
+  } else if (response.get_status().get_code() == StatusCode::kUnavailable) {
+    std::ranges::rotate(sources_, sources_.begin() + 1);
+  } else {
+    sources_.erase(sources_.begin());
+  }
+  if (apply_frames() && !runner_.get_match().is_over() && !sources_.empty() &&
+      context_.get_now() < timeout_time_) {
+    send_request();
+  } else {
+    close_sessions();
+  }
+}
+
+bool FinalFrameFetcher::apply_frames() {
+  while (runner_.get_tick() < log_.get_last_tick()) {
+    const ByteSpan frame = log_.get_frame(runner_.get_tick() + 1);
+    const bool needs_game = peek_frame(frame).value_or(FrameHeader()).kind == FrameKind::kInput;
+    if ((needs_game && runner_.get_match().is_game_outdated()) ||
+        !runner_.apply_frame(frame).is_ok()) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void FinalFrameFetcher::close_sessions() {
+  MatchSessions& sessions = runner_.get_sessions();
+  if (runner_.get_match().is_over() && runner_.get_tick() == last_tick_) {
+    sessions.release(last_tick_, last_tick_, context_.get_now());
+    sessions.close(DisconnectReason::kMatchEnded, context_.get_now());
+  } else {
+    sessions.close_without_notice();
+  }
+  handle_close_();
+}
+
+}  // namespace tickwire

@@ -1,0 +1,49 @@
+// Completes the log of a standby whose match has ended before it got the last frames. A client that
+// reaches only this standby gets its last events and kMatchEnded from it.
+#pragma once
+
+#include "node/replica/match_runner.h"
+#include "replication/frame_log.h"
+#include "replication/replica.h"
+
+namespace tickwire {
+
+// Answered with the next bytes of the log stream, or with nothing if the replica lacks them.
+struct ReadFinalLogRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadFinalLog;
+  using Response = std::optional<Bytes>;
+  ReplicaId replica_id = 0;
+  replication::LogOffset offset = 0;
+  TICKWIRE_FIELDS(replica_id, offset)
+};
+
+// `replica` is null if the worker has no such replica.
+ReadFinalLogRequest::Response read_final_log(const Replica* replica, replication::LogOffset offset);
+
+class FinalFrameFetcher {
+ public:
+  // Starts at once. `replica` must be a member of an ended match, so that its log is a prefix of
+  // the final one, and `runner` must have applied that log. The references must outlive the
+  // fetcher. It closes the sessions of `runner`, and then calls `handle_close`.
+  FinalFrameFetcher(WorkerContext& context, const Replica& replica, MatchRunner& runner,
+                    std::function<void()> handle_close);
+
+ private:
+  void send_request();
+  void handle_response(const Result<ReadFinalLogRequest::Response>& response);
+  // Returns false if a frame does not fit the match.
+  bool apply_frames();
+  void close_sessions();
+
+  WorkerContext& context_;
+  MatchRunner& runner_;
+  std::function<void()> handle_close_;
+  replication::FrameLog log_;
+  Tick last_tick_;
+  std::vector<ReplicaEndpoint> sources_;  // The first is asked next.
+  TimePoint timeout_time_;
+  // Callbacks hold a weak reference, because they may outlive this object.
+  std::shared_ptr<FinalFrameFetcher*> self_ = std::make_shared<FinalFrameFetcher*>(this);
+};
+
+}  // namespace tickwire
