@@ -177,3 +177,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [What the fixes cost on the tick path and in a failover](cost-of-fixes-0.4.md)
 - [A primary that received nothing replaced its healthy standbys](bug-deaf-primary-replaces-standbys.md)
 - [A primary that could neither serve nor hand over kept its match](bug-useless-primary-with-heartbeats.md)
+- [A standby without the last frames left its clients to time out](bug-end-at-lagging-standby.md)
+- [A client with a large world capacity discarded views that it needed](bug-too-few-retained-views.md)
+- [A pause between `receive` and `send` timed out a client](bug-timeout-after-pause.md)
+- [A player who quit and returned at once was refused](bug-return-in-tick-of-quit.md)
+- [After a pause of the match, nothing was interpolated for 100 views](bug-clock-after-moved-schedule.md)
+- [The downlink cap was exceeded after the last tick](bug-cap-after-last-tick.md)
