@@ -18,12 +18,17 @@ constexpr Duration kSuspectLifetime = 5min;
 
 bool CrashBudget::record_crash(ReplicaId id) {
   const bool is_new = crashed_ids_.insert(id).second;
-  merge_crash_count(crash_count_ + (is_new ? 1 : 0));
+  set_crash_count(crash_count_ + (is_new ? 1 : 0));
   return is_new;
 }
 
-void CrashBudget::merge_crash_count(int crash_count) {
-  crash_count_ = std::clamp(crash_count, crash_count_, kMaxCrashCount);
+void CrashBudget::set_crash_count(int crash_count) {
+  crash_count_ = std::clamp(crash_count, 0, kMaxCrashCount);
+}
+
+void CrashBudget::record_successful_start() {
+  suspects_.clear();
+  crash_count_ = is_exhausted() ? crash_count_ : 0;
 }
 
 void CrashBudget::add_suspect(const ReplicaEndpoint& replica, TimePoint now) {
@@ -40,13 +45,14 @@ void CrashBudget::remove_expired_suspects(TimePoint now) {
 
 bool CrashBudget::is_exhausted() const { return crash_count_ >= kMaxCrashCount; }
 
-Status CrashBudget::check_placement(int starting_count) const {
+Status CrashBudget::check_placement(int starting_count, int lost_count) const {
   if (is_exhausted()) {
     return make_error(StatusCode::kInternal, "the game crashed {} nodes in create_match or restore",
                       crash_count_);
   }
   const auto unconfirmed_count = std::ssize(suspects_) + starting_count;
-  if (unconfirmed_count >= (crash_count_ > 0 ? kMaxCrashCount - crash_count_ : kMaxSuspectCount)) {
+  if (unconfirmed_count >= kMaxSuspectCount ||
+      (crash_count_ > 0 && crash_count_ + starting_count - lost_count >= kMaxCrashCount)) {
     return make_error(StatusCode::kUnavailable,
                       "{} nodes have crashed or not answered in create_match or restore",
                       crash_count_ + unconfirmed_count);

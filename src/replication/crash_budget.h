@@ -17,16 +17,18 @@ class CrashBudget {
   // Returns false if the crash of `id` is known already.
   bool record_crash(ReplicaId id);
   // Adopts the count of the primary, so that it survives a failover.
-  void merge_crash_count(int crash_count);
+  void set_crash_count(int crash_count);
   // `replica` has been dismissed as gone or silent before its game was ready.
   void add_suspect(const ReplicaEndpoint& replica, TimePoint now);
   void remove_suspect(ReplicaId id);
   void remove_expired_suspects(TimePoint now);
-  void clear_suspects() { suspects_.clear(); }
+  // A replica has loaded and run the game, so the earlier losses were faults of their nodes.
+  void record_successful_start();
 
   // Returns an error if no further replica may be placed while `starting_count` replicas load or
-  // restore the game. Its code is kInternal if that is permanent.
-  [[nodiscard]] Status check_placement(int starting_count) const;
+  // restore the game, of which `lost_count` do not answer. Its code is kInternal if that is
+  // permanent.
+  [[nodiscard]] Status check_placement(int starting_count, int lost_count) const;
   [[nodiscard]] bool is_exhausted() const;
   [[nodiscard]] int get_crash_count() const { return crash_count_; }
 

@@ -250,7 +250,7 @@ void Follower::handle_ack(const AckMessage& ack, Revision revision, TimePoint no
   progress_.held_tick = std::max(progress_.held_tick, ack.last_tick);
   progress_.simulated_tick = std::max(progress_.simulated_tick, ack.simulated_tick);
   if (progress_.health.is_catching_up && !ack.health.is_catching_up && !is_gone_) {
-    state_->crash_budget.clear_suspects();
+    state_->crash_budget.record_successful_start();
   }
   const bool was_diverged = progress_.health.is_diverged;
   progress_.health = ack.health;

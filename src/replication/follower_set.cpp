@@ -122,8 +122,13 @@ void FollowerSet::search_unused_zone(TimePoint now) {
 }
 
 Status FollowerSet::check_crash_budget() const {
-  return state_.crash_budget.check_placement(
-      static_cast<int>(std::ranges::count_if(followers_, &Follower::is_starting_game)));
+  int starting_count = 0;
+  int lost_count = 0;
+  for (const Follower& follower : followers_) {
+    starting_count += follower.is_starting_game() ? 1 : 0;
+    lost_count += follower.is_starting_game() && follower.is_lost() ? 1 : 0;
+  }
+  return state_.crash_budget.check_placement(starting_count, lost_count);
 }
 
 // Any answer from a suspect's worker shows that it has not crashed.

@@ -82,7 +82,7 @@ AckMessage Standby::accept_stream(const StreamMessage& stream, TimePoint now) {
   const Tick previous_tick = log.get_last_tick();
   const bool is_full = is_log_full();
   log.append_slice(stream.offset, is_full ? ByteSpan() : stream.slice);
-  state_.crash_budget.merge_crash_count(stream.crash_count);
+  state_.crash_budget.set_crash_count(stream.crash_count);
   const LogPosition last = log.get_last_position();
   if (!stream.hints.empty() && last.tick > previous_tick) {
     state_.host.handle_hints(stream.hints, last.tick);

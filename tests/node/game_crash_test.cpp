@@ -65,6 +65,39 @@ TEST_F(GameCrashTest, CrashOfOneNodeDoesNotKeepTheMatchFromItsStandby) {
   EXPECT_EQ(get_summary().standbys.size(), 2U);
 }
 
+TEST_F(GameCrashTest, CrashesWithASuccessfulLoadBetweenThemDoNotAddUp) {
+  create_match("m");
+  for (int round = 0; round < 2; ++round) {
+    events.clear();
+    set_all_conditions({.crashes_game_load = true});
+    cluster->find_node(get_summary().standbys.at(0).worker.node).kill();
+    ASSERT_TRUE(
+        cluster->run_until([&] { return count_events(NodeEventKind::kGameCrashed) > 0; }, 1s));
+    set_all_conditions({});
+    cluster->run_for(3s);
+    EXPECT_EQ(get_summary().standbys.size(), 2U);
+  }
+}
+
+TEST_F(GameCrashTest, CrashInTheLoadOfAReserveInstanceDoesNotAbortTheMatch) {
+  cluster.reset();
+  game.create_match = [create_setup = game.create_match](const MatchInfo& info) {
+    Result<MatchSetup> setup = create_setup(info);
+    setup->is_deterministic = false;
+    return setup;
+  };
+  start_cluster({.cluster = {.node_count = 4}});
+  MatchSpec spec = make_test_spec("m");
+  spec.standby_count = 1;
+  const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  cluster->run_for(1s);
+  cluster->find_node(match.standbys[0].worker.node).set_conditions({.crashes_game_load = true});
+  cluster->find_node(match.primary.worker.node).start_drain();
+  cluster->run_for(12s);
+  ASSERT_GT(count_events(NodeEventKind::kGameCrashed), 0);
+  EXPECT_EQ(get_summary().phase, MatchPhase::kRunning);
+}
+
 TEST_F(GameCrashTest, RestoreThatCrashesBothStandbysAbortsTheMatch) {
   set_all_conditions({.crashes_game_restore = true});
   create_match("m");  // Its standbys restore the game when it changes to input frames.

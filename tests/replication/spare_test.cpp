@@ -1,5 +1,6 @@
 // Spares that are lost while they load, or that need long for their seed.
 #include "replication/replica_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -40,6 +41,21 @@ TEST(SpareTest, LoadThatKillsItsProcessWithoutANoticeCostsThreeNodes) {
   match.kill_machine(match.get_standby_machine(0));
   match.run_for(11s);
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+}
+
+TEST(SpareKnownIssueTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingSpares) {
+  RunningMatch match({.machine_count = 10});
+  match.options.game_load_time = 1s;
+  match.kill_machine(match.get_standby_machine(0));
+  int kill_count = 0;
+  disturb_spares(match, 5s, [&](int machine) {
+    if (kill_count < 3) {
+      ++kill_count;
+      match.kill_machine(machine);
+    }
+  });
+  ASSERT_EQ(kill_count, 3);
+  expect_known_failure([&] { EXPECT_TRUE(match.is_steady()); });
 }
 
 TEST(SpareTest, SparesThatWereOnlyCutOffDoNotCountAsCrashes) {

@@ -105,9 +105,10 @@ void HostedMatch::handle_background_crash(std::uint64_t task_id) {
       follower_ && follower_->is_restoring_game() ? "restore" : "create_match or start");
   report_node_event(NodeEventKind::kGameCrashed, error.get_message());
   // This process exits before its counter is scraped, so another node must report the crash too.
-  if (replica_.get_role() == ReplicaRole::kPrimary) {
+  // The match does not need a primary's reserve instance, so a crash in its load aborts nothing.
+  if (replica_.get_role() == ReplicaRole::kPrimary && follower_->is_restoring_game()) {
     has_restore_crashed_ = true;
-  } else if (replica_.get_role() == ReplicaRole::kCreating) {
+  } else if (is_primary()) {
     send_crash_report(context_, directory_, spec_.match_id, error.get_message());
   } else {
     replica_.set_load_crashed();
