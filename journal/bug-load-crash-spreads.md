@@ -19,7 +19,14 @@ suspects stop the search too. Counting silence as a crash was rejected, because 
 then cost a healthy match its standbys for good. A suspect is dropped when its process answers, when another spare has
 started, or after five minutes.
 
-**What remains.** The bound is per match, so many matches of one broken level can still end many nodes, and so can a backend
+An independent, model-run test of the first version found three ways in which it aborted a match needlessly. Two are fixed:
+a successful load now resets the count, and a crash in the load of a primary's reserve instance is only a failover.
+
+**What remains.** The third is that three unrelated kills of loading spares look exactly like a load that exhausts memory.
+Such a match gets no spare, where 0.3.0 gave it one (`SpareKnownIssueTest`). The limit stays, because without it one match
+can end every node.
+
+The bound is per match, so many matches of one broken level can still end many nodes, and so can a backend
 that repeats a crashing creation. By the code, a creation whose first load is killed without a signal handler, as for its
 memory use, is also placed again until its request times out.
 
