@@ -125,6 +125,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [After etcd lost keys, a result was `not_found` and its id could be taken](bug-uncertain-not-found.md)
 - [`match export` and `replay` mixed two matches with one id](bug-export-of-reused-id.md)
 - [Bugs in results that stay open](open-result-limits.md)
+- [Review of the tests that changed for 0.4](test-review-0.4.md)
 - [A new primary acknowledged inputs that it never got](bug-false-input-acknowledgement.md)
 - [A client was told `kMatchEnded` or `kKicked` without its last events](bug-reason-without-last-events.md)
 - [Clients were dropped as too far behind when a stalled disk recovered](bug-backlog-of-unsaved-events.md)

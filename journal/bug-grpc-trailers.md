@@ -5,7 +5,7 @@
 **Symptom.** Under concurrent listings, about 5% of the requests failed with "no gRPC status", and the message blamed a
 correct setting. The node repeated them.
 
-**Cause.** By the tester's reading of libcurl 7.88, it ends a stream without its trailers while another stream of the
+**Cause.** By a model's reading of libcurl 7.88, it ends a stream without its trailers while another stream of the
 connection is paused. The client required the trailer `grpc-status`.
 
 **Fix.** A reply without that trailer counts if its body is exactly one complete message. etcd sends the message of a

@@ -1,0 +1,30 @@
+# Review of the tests that changed for 0.4
+
+When a fault test fails, the system is fixed, and the test keeps its limits, timing, workload and seed. A test that was
+itself wrong is replaced by one as strict. This page records an independent, model-run review of the tests, which applied
+that rule to every change of an existing test, fixture or checker since 5491534. The review only read the code and ran
+nothing. No file in `scenarios/` and no scenario check changed.
+
+| Test or fixture | Change | Verdict |
+| --- | --- | --- |
+| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). `kMaxCreationTime` is three loads of 60 s, so by calculation such a burst times out if a load takes over 45 s. |
+| `ExpiredRecordTest.HolderThatReturnsAfterTheRetentionDeletesItsCopy` | It no longer asserts that the expiry leaves no tombstone. | **Weakened.** The assertion was right, and `CopyDeletionTest` makes it only for an aborted match. |
+| `SeatTest.ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused` | It runs without events. | Rightly replaced for `kKicked`, which a client that lacks events must not get; `SessionEndTest` has that case. **Weakened** for `kReplaced`, whose expectation was right with events. |
+| `GameLoadTest.CreationSurvivesTheLossOfEachLoadingNode` | The limit rose from one load time to two, and the kill no longer meets a loading standby. | A looser limit in a fault test, accepted as the recorded cost of that fix. The old limit required parallel loads, which let one creation crash three nodes. The unchanged `CreationOfANewLevelSurvivesTheLossOfEachLoadingNode` kills in both phases, with this limit. |
+| `GameLoadTest.StandbysLoadConcurrentlyAfterThePrimaryWhileAnotherMatchPlays`, `RepeatedRequestsWaitForOneLoad` | A creation takes one more load time. | Rightly replaced, for the same reason. The margins are unchanged. |
+| `CreationTest.FullWorkersRefuseTheMatchAndItsFirstStandbyIsRemoved` | The workers become full once the first standby is placed. | As strict. That placement now follows the primary's load, and the assertions are unchanged. |
+| `StateFramesTest.FormerPrimaryLeadsAgainOnlyWithANewInstance` | It expects a takeover within 400 ms instead of none for 800 ms. | Rightly replaced. The wait was [the bug](bug-standby-cannot-take-over.md). The self-checking game still fails the test if a used instance is restored. |
+| `FailoverTest.JoinThatWaitsAtAStandbyTakesOneRoundTripAfterThePromotion` | The client stays, and its join may take a round trip and a tick. | Rightly replaced. It required [a seat for a client that had gone](bug-seat-of-absent-player.md). |
+| `MatchTest.UsedTokenIsEvictedOnlyLongAfterItsExpiry` | It presents 1,200 tokens instead of 200. | As strict. Eviction now starts at 1,024 records. It also checks the latest evicted expiry. |
+| `EtcdGrpcTest.UnexpectedReplyIsAnErrorAndNeverAMissingKey` | One complete message without trailers is accepted. | Rightly replaced. It required [a valid reply to be discarded](bug-grpc-trailers.md). Five other bodies must fail. |
+| `PartialCopyTest.CopyOfAnEarlierMatchWithTheSameIdIsNotMerged` | It compares the whole summary, and expects both files. | Stricter. |
+| `ExpiredRecordTest.LedgerEntryDoesNotApplyToALaterMatchWithTheSameId`, and its fixture | It looks for a ledger entry instead of a tombstone. The earlier release's record has no incarnation. | As strict. That record still leaves a tombstone, so the test covers both. |
+| `LostRecordTest.MatchWhoseIdIsTakenAgainLeavesItsEventsOnDisk` | The other match has another incarnation. | As strict. Otherwise it would be the same match. |
+| `ManyRecordsTest` | Matches whose records say acknowledged are first acknowledged through the API. | As strict. A forged flag no longer deletes a copy. Counts and limits are unchanged. |
+| `RetentionTest.EachCopyKeepsTheStoreUnderWhichItWasWritten` | It checks the new backup file, and removes it before the old assertions. | Stricter. |
+| `UpgradeTest` | It also runs on data of 0.3.0, and expects acknowledged files to be deleted. | Stricter. The data of 0.2.0 is unchanged. |
+| `CommandLineTest`, `DeploymentTest`, `EtcdClientTest`, the test server, `MemoryFileSystem` | Shared code moved, and assertions and faults were added. | As strict. |
+| `ReplicaCluster` | Its invariants apply only to match records, and it has no second zone to offer. | As strict. The other keys are new. |
+| The simulator | It has new faults, and gives no request to a stopping worker. | As strict. The runtime routes requests in the same way. |
+| The sweep's generator | At most one seed in 500 first plays 65,536 ticks, without churn. | As strict. The draw is the last one, so all other seeds keep their scenarios. |
+| The `KnownIssueTest` suites | New | Each asserts its promise inside `expect_known_failure`, on a set-up that matches its entry in the README. All are simulated with fixed seeds, except `ApiKnownIssueTest`, which uses sockets in a fixed order. A shrinking MTU, a join that is refused above 20 snapshots per second, and a machine that drops part of its input have no such test. |
