@@ -90,6 +90,17 @@ TEST_F(TlsTest, DoctorRefusesTheKeyOfAnotherCertificate) {
               exits_with(1, "not a matching pair"));
 }
 
+TEST_F(TlsTest, DoctorRefusesAnExpiredCertificate) {
+  // With 0 days, the certificate expires in the second in which it is signed.
+  ASSERT_EQ(run_command({"openssl", "x509", "-in", get_path("api.pem"), "-signkey",
+                         get_path("api.key"), "-days", "0", "-out", get_path("expired.pem")})
+                .exit_status,
+            0);
+  EXPECT_THAT(run_command({kTestServer, "doctor", "--config", get_path("node.toml"),
+                           "--api-certificate-file", get_path("expired.pem")}),
+              exits_with(1, "api.certificate_file has expired"));
+}
+
 TEST_F(TlsTest, ConnectionErrorsNameTheSchemeAndTheCaFile) {
   start_node();
   const auto fetch_error = [](const std::string& url, const std::string& ca_file) {

@@ -1,6 +1,7 @@
 #include "runtime/process/diagnostics.h"
 
 #include <fcntl.h>
+#include <openssl/pem.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -86,6 +87,25 @@ Finding check_addresses(const NodeConfig& config) {
           "client.bind, peer.bind and api.bind are addresses of this machine"};
 }
 
+// Checks the first certificate of the chain `pem`.
+Status validate_validity_period(const std::string& pem) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(
+      BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  if (certificate == nullptr) {
+    return {StatusCode::kInvalidArgument, "api.certificate_file has no PEM certificate"};
+  }
+  if (X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0) {
+    return {StatusCode::kFailedPrecondition, "api.certificate_file has expired; renew it"};
+  }
+  if (X509_cmp_current_time(X509_get0_notBefore(certificate.get())) > 0) {
+    return {StatusCode::kFailedPrecondition,
+            "api.certificate_file is not valid yet; check this machine's clock"};
+  }
+  return {};
+}
+
 // Starts a server on a free loopback port, which validates the certificate as the node's would.
 Status validate_api_certificate(const NodeConfig& config) {
   Result<HttpServerOptions> options = load_api_server_options(config);
@@ -93,7 +113,10 @@ Status validate_api_certificate(const NodeConfig& config) {
   options->bind_address = make_loopback_address(0);
   const Result<std::unique_ptr<HttpServer>> server = HttpServer::bind(std::move(*options));
   TICKWIRE_RETURN_IF_ERROR(server);
-  return (*server)->start([](const HttpRequest&, const HttpResponder&) {});
+  TICKWIRE_RETURN_IF_ERROR((*server)->start([](const HttpRequest&, const HttpResponder&) {}));
+  const Result<std::string> pem = read_file(config.api_certificate_file);
+  TICKWIRE_RETURN_IF_ERROR(pem);
+  return validate_validity_period(*pem);
 }
 
 Finding check_api_certificate(const NodeConfig& config) {
