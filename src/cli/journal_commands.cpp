@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/journal_output.h"
+#include "journal/archive_origins.h"
 #include "journal/match_export.h"
 #include "runtime/disk/journal_set.h"
 #include "runtime/http/api_fields.h"
@@ -61,6 +62,7 @@ Status list_journals(const JournalArguments& arguments) {
   }
   for (const FileSystem* files : (*journals)->get_directories()) {
     TICKWIRE_RETURN_IF_ERROR(describe_archives(*files, rows, corruptions));
+    verify_origins_files(*files, corruptions);
   }
   std::stable_sort(rows.begin(), rows.end(), [](const Json& left, const Json& right) {
     return left["match_id"] < right["match_id"];
