@@ -132,6 +132,15 @@ TEST_F(JournalToolsTest, CorruptionFailsEveryToolWithTheFileAndOffset) {
   }
 }
 
+TEST_F(JournalToolsTest, ListReportsACorruptOriginsFile) {
+  const std::string directory = get_path("recording");
+  read_json({"verify-determinism", "--ticks=10", "--players=4", "--record", directory});
+  std::ofstream(directory + "/origins.two") << "damaged content";
+  const CommandResult result = run_tool({"journal", "list", directory});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.output, HasSubstr("origins.two, offset 0"));
+}
+
 // The logs of discarded replicas are deleted when their disks fill up.
 TEST_F(JournalToolsTest, ReplayFailsAndNamesTheTicksThatNoJournalHas) {
   const GameDefinition game = make_test_game();

@@ -106,6 +106,18 @@ TEST_F(DamagedSegmentKnownIssueTest, TruncationOfTheNewestSegmentIsReported) {
   expect_known_failure([&] { EXPECT_THAT(list_corruptions(), testing::Not(IsEmpty())); });
 }
 
+TEST_F(DamagedSegmentKnownIssueTest, LogWhoseCloseRecordWasTruncatedIsNotRecovered) {
+  commit_ticks(10);
+  node.append({1, ReplicaCloseRecord{CloseKind::kEnded}});
+  ASSERT_TRUE(node.commit());
+  truncate_first_segment(find_frame(5).offset);
+  node.get_writer().report_data_loss(1, {StatusCode::kDataLoss, "truncated"});
+  node.get_writer().close_segment();
+  ASSERT_TRUE(node.commit());
+  ASSERT_TRUE(node.get_writer().is_healthy());
+  expect_known_failure([&] { EXPECT_THAT(recover_match_ids(), IsEmpty()); });
+}
+
 class PendingRecoveryTest : public DamagedSegmentTest {
  protected:
   static constexpr std::uint64_t kQuotaBytes = 20000;
