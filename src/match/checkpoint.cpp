@@ -26,7 +26,7 @@ Bytes encode_checkpoint(const CheckpointContent& content) {
   ByteWriter writer(bytes);
   events.save(writer, events.get_first_sequence(), events.get_next_sequence());
   const Bytes compressed_events = compress_bytes(bytes, kEventCompressionLevel);
-  const Bytes compressed_state = compress_bytes(content.state, kStateCompressionLevel);
+  const Bytes compressed_state = compress_bytes(content.state.join_parts(), kStateCompressionLevel);
   bytes.clear();
   writer.write_fixed(kCheckpointFormatVersion);
   write_values(writer, Checkpoint{content.header, compressed_events, compressed_state,

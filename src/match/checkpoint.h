@@ -5,6 +5,7 @@
 
 #include "match/event_log.h"
 #include "match/match_spec.h"
+#include "match/state_section.h"
 
 namespace tickwire {
 
@@ -42,7 +43,7 @@ struct Checkpoint {
 struct CheckpointContent {
   CheckpointHeader header;
   EventLog events;
-  Bytes state;
+  StateSection state;
   Term history_term = 0;  // See Checkpoint.
   // Only for a seed: the events that precede `events`, of which it keeps a summary.
   EventLog omitted_events;

@@ -14,15 +14,15 @@ MatchState::MatchState(MatchSpec spec, const std::shared_ptr<const WorldLayout>&
       seats(header.spec.player_capacity, header.spec.spectator_capacity),
       rewind_history(layout, header.spec.tick_rate) {}
 
-Bytes MatchState::save_section(ByteSpan private_bytes) const {
-  Bytes section;
-  // Usually covers the seats and the rewind history too.
-  section.reserve(3 * world.get_words().size_bytes() + private_bytes.size());
-  ByteWriter writer(section);
-  WorldAccess::save(world, writer);
-  seats.save(writer);
-  rewind_history.save(writer);
-  write_values(writer, random.get_state(), next_private_hash_tick, private_bytes);
+StateSection MatchState::save_section(ByteSpan private_bytes) const {
+  StateSection section{.rewind_history = rewind_history};
+  // Usually covers the seats too.
+  section.prefix.reserve(2 * world.get_words().size_bytes());
+  ByteWriter prefix_writer(section.prefix);
+  WorldAccess::save(world, prefix_writer);
+  seats.save(prefix_writer);
+  ByteWriter suffix_writer(section.suffix);
+  write_values(suffix_writer, random.get_state(), next_private_hash_tick, private_bytes);
   return section;
 }
 

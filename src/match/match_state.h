@@ -12,8 +12,9 @@ struct MatchState {
   MatchState(MatchSpec spec, const std::shared_ptr<const WorldLayout>& layout);
 
   // Returns the state section of a checkpoint, with `private_bytes` as the output of Game::save.
-  [[nodiscard]] Bytes save_section(ByteSpan private_bytes) const;
-  // Reads what `save_section` returned at `tick`. Changes neither the header nor the events.
+  [[nodiscard]] StateSection save_section(ByteSpan private_bytes) const;
+  // Reads the joined parts that `save_section` returned at `tick`. Changes neither the header nor
+  // the events.
   Status load_section(ByteSpan section, Tick tick);
 
   // Ends the changes of a tick: canonicalizes the world and records the rewind history.

@@ -28,12 +28,22 @@ RewindHistory::RewindHistory(std::shared_ptr<const WorldLayout> layout, int tick
     type_offsets_.push_back(record_size_);
     record_size_ += type.options.rewindable ? (type.column_count + 1) * stride : 0;
   }
-  records_.resize(record_size_ * tick_capacity_);
+  records_.resize(tick_capacity_);
+  std::ranges::generate(records_, [this] { return std::make_shared<Record>(record_size_); });
+}
+
+RewindHistory::Record& RewindHistory::get_writable_record(std::size_t index) {
+  if (records_[index].use_count() > 1) {
+    records_[index] = std::make_shared<Record>(record_size_);
+  }
+  // use_count does not synchronize with the thread that released the last copy. The release of this
+  // temporary does.
+  return *std::shared_ptr(records_[index]);
 }
 
 void RewindHistory::record(const World& world) {
   newest_tick_ = world.get_tick();
-  const auto record = std::span(records_).subspan(newest_tick_ % tick_capacity_ * record_size_);
+  const auto record = std::span(get_writable_record(newest_tick_ % tick_capacity_));
   for (std::size_t index = 0; index < type_offsets_.size(); ++index) {
     const TypeId type{static_cast<std::uint8_t>(index)};
     const TypeInfo& info = world.get_schema().get_type(type);
@@ -82,8 +92,8 @@ std::optional<RewindHistory::Samples> RewindHistory::find_samples(ViewTime time,
   }
   time = clamp_time(time);
   const auto read_word = [&](Tick tick, std::size_t column_index) {
-    return records_[tick % tick_capacity_ * record_size_ + type_offsets_[column.type.index] +
-                    column_index * range.stride + slot];
+    return (*records_[tick % tick_capacity_])[type_offsets_[column.type.index] +
+                                              column_index * range.stride + slot];
   };
   if (read_word(time.to_tick, type.column_count) != id.generation) {
     return std::nullopt;
@@ -126,13 +136,17 @@ std::optional<float> RewindHistory::rewind(ViewTime time, ObjectId id, FloatFiel
 }
 
 void RewindHistory::save(ByteWriter& writer) const {
-  writer.write_bytes(std::as_bytes(std::span(records_)));
+  for (const std::shared_ptr<Record>& record : records_) {
+    writer.write_bytes(std::as_bytes(std::span(*record)));
+  }
 }
 
 void RewindHistory::load(ByteReader& reader, Tick newest_tick) {
   newest_tick_ = newest_tick;
-  const auto destination = std::as_writable_bytes(std::span(records_));
-  std::ranges::copy(reader.read_bytes(destination.size()), destination.begin());
+  for (std::size_t index = 0; index < tick_capacity_; ++index) {
+    const auto destination = std::as_writable_bytes(std::span(get_writable_record(index)));
+    std::ranges::copy(reader.read_bytes(destination.size()), destination.begin());
+  }
 }
 
 }  // namespace tickwire

@@ -12,6 +12,7 @@ namespace tickwire {
 
 inline constexpr Duration kRewindDuration = 300ms;
 
+// A copy shares the records until one side overwrites them, and another thread may read it.
 class RewindHistory {
  public:
   RewindHistory(std::shared_ptr<const WorldLayout> layout, int tick_rate);
@@ -28,9 +29,14 @@ class RewindHistory {
   [[nodiscard]] std::optional<float> rewind(ViewTime time, ObjectId id, FloatField field) const;
 
   void save(ByteWriter& writer) const;
+  [[nodiscard]] std::size_t get_saved_size() const {
+    return tick_capacity_ * record_size_ * sizeof(std::int32_t);
+  }
   void load(ByteReader& reader, Tick newest_tick);
 
  private:
+  using Record = std::vector<std::int32_t>;
+
   struct Samples {
     std::int32_t from = 0;
     std::int32_t to = 0;
@@ -39,6 +45,8 @@ class RewindHistory {
 
   [[nodiscard]] std::optional<Samples> find_samples(ViewTime time, ObjectId id,
                                                     Column column) const;
+  // Returns an unshared record, whose content is unspecified.
+  Record& get_writable_record(std::size_t index);
 
   std::shared_ptr<const WorldLayout> layout_;
   std::size_t tick_capacity_;
@@ -46,7 +54,7 @@ class RewindHistory {
   // generation of each live object.
   std::vector<std::size_t> type_offsets_;
   std::size_t record_size_ = 0;
-  std::vector<std::int32_t> records_;  // A ring, by tick.
+  std::vector<std::shared_ptr<Record>> records_;  // A ring, by tick.
   Tick newest_tick_ = 0;
 };
 

@@ -52,7 +52,7 @@ Status StateFrameCodec::record_change(ByteSpan private_bytes, Frame& frame) {
 
 void StateFrameCodec::record_full_state(Frame& frame) const {
   Bytes& full_state = frame.state_change.full_state;
-  full_state = compress_bytes(state_.save_section(state_.private_state.get_bytes()),
+  full_state = compress_bytes(state_.save_section(state_.private_state.get_bytes()).join_parts(),
                               kFullStateCompressionLevel);
   if (full_state.size() > kMaxFullStateBytes) {
     full_state.clear();

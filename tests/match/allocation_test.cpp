@@ -35,5 +35,17 @@ TEST_P(AllocationTest, OnlyEventsAllocateInSteadyState) {
 INSTANTIATE_TEST_SUITE_P(Kinds, AllocationTest,
                          testing::Values(FrameKind::kInput, FrameKind::kState));
 
+// The rewind history has 7 records at 20 ticks per second, and 39 at 128.
+TEST(CheckpointCaptureTest, DoesNotCopyTheRewindHistory) {
+  const GameDefinition game = test::make_test_game();
+  const auto measure_capture = [&](int tick_rate) {
+    MatchSpec spec = test::make_test_spec();
+    spec.tick_rate = tick_rate;
+    const auto match = *Match::create(game, spec);
+    return measure_allocation([&] { EXPECT_TRUE(match->capture_checkpoint(1).is_ok()); });
+  };
+  EXPECT_LT(measure_capture(128), measure_capture(20) + 1024);
+}
+
 }  // namespace
 }  // namespace tickwire

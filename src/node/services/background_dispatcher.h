@@ -1,6 +1,7 @@
 // Runs work that is too long for the tick path on other threads.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -31,8 +32,10 @@ class BackgroundDispatcher {
     const auto state = std::make_shared<State>(std::move(task));
     const std::uint64_t task_id = continuations_.allocate_task_id();
     BackgroundHandle handle = std::make_shared<std::uint64_t>(task_id);
-    continuations_.add_continuation(task_id, [this, state, owner = std::weak_ptr(handle),
+    ++task_counts_[kind];
+    continuations_.add_continuation(task_id, [this, kind, state, owner = std::weak_ptr(handle),
                                               continuation = std::move(continuation)] {
+      --task_counts_[kind];
       if constexpr (std::is_constructible_v<std::invoke_result_t<Task&>, Status>) {
         if (!state->result) {
           state->result.emplace(Status(StatusCode::kResourceExhausted,
@@ -61,11 +64,18 @@ class BackgroundDispatcher {
         [holder = std::make_shared<std::optional<Value>>(std::move(value))] { holder->reset(); });
   }
 
+  // Counts the submitted tasks whose completion has not been handled.
+  [[nodiscard]] std::size_t count_tasks(BackgroundWork kind) const {
+    const auto entry = task_counts_.find(kind);
+    return entry == task_counts_.end() ? 0 : entry->second;
+  }
+
   void handle_completion(std::uint64_t task_id) { continuations_.run_continuation(task_id); }
 
  private:
   WorkerIo& io_;
   ContinuationTable continuations_;
+  std::map<BackgroundWork, std::size_t> task_counts_;
 };
 
 // A deleter that runs the destructor on another thread.

@@ -93,7 +93,9 @@ void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork 
                                           std::function<void()> task) {
   const bool is_restore = kind == BackgroundWork::kGameRestore;
   // The match's players may be waiting for a restore, or for the checkpoint of its only standby.
-  const bool keeps_priority = is_restore || kind == BackgroundWork::kCheckpoint;
+  // A listing frees the worker's allocations, so under SCHED_IDLE it could hold that heap's lock.
+  const bool keeps_priority =
+      is_restore || kind == BackgroundWork::kCheckpoint || kind == BackgroundWork::kListing;
   if (kind != BackgroundWork::kGameLoad && !is_restore) {
     background_.start_task(task_id, std::move(task), keeps_priority);
     return;
