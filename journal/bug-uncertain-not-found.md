@@ -19,7 +19,7 @@ and never gained a rotated key. A repeated creation was confirmed from the recor
 - A worker with records to restore rewrites the key `recovery`. The others wait until that stops, plus four times etcd's
   current latency. A restarted node waits too, unless another node hosts a running match, which rules out a restore.
 - The periodic read of revisions includes the records of up to 16 copies per worker, and is repeated with a higher priority
-  after 500 ms.
+  after 500 ms. One missing record makes the worker check all its copies.
 - The identity gains the fingerprints of new keys. A record is restored into another store only if that came into use after
   the match's creation. A restored record has the hash of the settings.
 - In the first term, only the primary confirms a creation.

@@ -91,6 +91,20 @@ TEST_F(CertainAbsenceTest, CreationsWaitForHoldersThatASlowStoreDelays) {
   EXPECT_TRUE(is_denied());
 }
 
+TEST_F(CertainAbsenceTest, OneLostRecordMakesAHolderCheckAllItsCopies) {
+  constexpr int kMatchCount = 150;
+  start_cluster({.cluster = {.node_count = 3}});
+  const MemoryStore backup = get_store_data();
+  for (int index = 0; index < kMatchCount; ++index) {
+    create_match(fmt::format("m{}", index));
+    call<AppliedTick>(EndMatchRequest{fmt::format("m{}", index)});
+  }
+  cluster->run_for(90s);
+  get_store_data() = backup;
+  cluster->run_for(3s);
+  EXPECT_EQ(list_keys(std::string(kMatchKeyPrefix)).size(), kMatchCount);
+}
+
 TEST_F(CertainAbsenceTest, StaleCopyDoesNotRestoreARecordWhileACompleteOneRuns) {
   play_match({.cluster = {.node_count = 12}});
   SimulatedNode& stale_node = stop_first_standby();

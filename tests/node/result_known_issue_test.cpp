@@ -25,6 +25,27 @@ TEST_F(ResultKnownIssueTest, IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown)
   expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
 }
 
+TEST_F(ResultKnownIssueTest, ResultIsNotDeniedRightAfterARestoreUnderRunningNodes) {
+  start_cluster({.cluster = {.node_count = 4}});
+  const MemoryStore backup = get_store_data();
+  play_match_on_cluster();
+  end_match();
+  get_store_data() = backup;
+  const Status status = get_error(GetResultRequest{"m"});
+  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
+}
+
+TEST_F(ResultKnownIssueTest, NodeWithAnEmptyDiskDoesNotDenyAResultThatIsAboutToBeRestored) {
+  play_match();
+  end_match();
+  const int node_index = find_uninvolved_node(match);
+  cluster->get_node(node_index).wipe_disk();
+  delete_all_keys();
+  cluster->get_node(node_index).restart();
+  const Status status = get_error(GetResultRequest{"m"}, node_index);
+  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
+}
+
 TEST_F(ResultKnownIssueTest, ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower) {
   start_cluster({.cluster = {.node_count = 3}});
   create_match("m");

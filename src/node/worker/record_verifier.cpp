@@ -204,7 +204,12 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
       handle_lost_registration(registration_revision_);
     }
     if (key.starts_with(kMatchKeyPrefix)) {
-      archives_.handle_record_revision(key.substr(kMatchKeyPrefix.size()), revision);
+      const std::string match_id = key.substr(kMatchKeyPrefix.size());
+      // A backup can have every registration, and still lack the records of many copies.
+      if (revision == 0 && archives_.is_managing_copy(match_id) && archives_.is_recovered()) {
+        archives_.check_all_copies();
+      }
+      archives_.handle_record_revision(match_id, revision);
     }
     if (key == get_suspicion_key(context_.options.endpoint.id)) {
       context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
