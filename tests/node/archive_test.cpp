@@ -343,6 +343,7 @@ TEST_F(ExpiredRecordTest, HolderThatReturnsAfterTheRetentionDeletesItsCopy) {
   SimulatedNode* const holder = find_holders().at(0);
   holder->kill();
   acknowledge_and_wait_for_deletion();
+  EXPECT_THAT(get_store_data().execute({.key = "tombstones/m"}).entries, IsEmpty());
   holder->restart();
   cluster->run_for(5s);
   expect_no_match();

@@ -33,11 +33,12 @@ void answer_history_request(ReplicaEvents* events, const ReadHistoryRequest& req
 }
 
 HistoryFetcher::HistoryFetcher(WorkerContext& context, ReplicaEvents& events,
-                               ReplicaJournal& journal, std::string match_id, Handlers handlers)
+                               ReplicaJournal& journal, const MatchSpec& spec, Handlers handlers)
     : context_(context),
       events_(events),
       journal_(journal),
-      match_id_(std::move(match_id)),
+      match_id_(spec.match_id),
+      incarnation_(spec.identity.incarnation),
       handlers_(std::move(handlers)),
       batch_bytes_(kCopyChunkBytes / 4),
       timeout_(4 * kMinRequestTimeout),
@@ -81,8 +82,8 @@ void HistoryFetcher::send_request() {
   } else {
     context_.rpc.call(
         archive_sources_[source_index_ - sources.size()],
-        ReadArchivedHistoryRequest{match_id_, /*incarnation=*/0,
-                                   *events_.get_missing_history_term(), first, end, batch_bytes_},
+        ReadArchivedHistoryRequest{match_id_, incarnation_, *events_.get_missing_history_term(),
+                                   first, end, batch_bytes_},
         {timeout_}, handle_answer);
   }
 }

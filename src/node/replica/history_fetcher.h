@@ -29,14 +29,13 @@ class HistoryFetcher {
   struct Handlers {
     // Returns the replicas that may have the history, the preferred one first.
     std::function<std::vector<ReplicaEndpoint>()> list_sources;
-    std::function<WallTime()> get_creation_time;
     // Called after each batch. It may destroy the fetcher.
     std::function<void()> handle_progress;
   };
 
   // Starts at once. The references must outlive the fetcher, and `events` must lack its history.
   HistoryFetcher(WorkerContext& context, ReplicaEvents& events, ReplicaJournal& journal,
-                 std::string match_id, Handlers handlers);
+                 const MatchSpec& spec, Handlers handlers);
 
   // `worker` has an archive file of the match.
   void add_archive_source(const WorkerEndpoint& worker);
@@ -51,6 +50,7 @@ class HistoryFetcher {
   ReplicaEvents& events_;
   ReplicaJournal& journal_;
   std::string match_id_;
+  Incarnation incarnation_;
   Handlers handlers_;
   std::vector<WorkerEndpoint> archive_sources_;  // One per node.
   std::size_t source_index_ = 0;

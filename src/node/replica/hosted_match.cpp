@@ -281,11 +281,9 @@ void HostedMatch::start_history_fetch() {
         sources, [&](const auto& source) { return source.worker.machine == seeder_machine_; });
     return sources;
   };
-  const auto get_creation_time = [this] { return context_.io.get_wall_time() - get_age(); };
   replica_.set_first_event(runner_->get_events().get_missing_range().second, context_.get_now());
-  history_fetcher_.emplace(
-      context_, runner_->get_events(), runner_->get_journal(), spec_.match_id,
-      HistoryFetcher::Handlers{list_sources, get_creation_time, [this] { poll_replica(); }});
+  history_fetcher_.emplace(context_, runner_->get_events(), runner_->get_journal(), spec_,
+                           HistoryFetcher::Handlers{list_sources, [this] { poll_replica(); }});
 }
 
 void HostedMatch::add_history_source(const WorkerEndpoint& worker) {

@@ -53,8 +53,6 @@ enum class RpcMethod : std::uint8_t {
   kReadIncarnationHistory,
   kDescribeIncarnation,
   kReadIncarnation,
-  kHasStableStore,
-  kLacksCopy,
   kReportCrash,
   kReadFinalLog,
 };
