@@ -1,6 +1,7 @@
 #include "transport/estimation/path_mtu.h"
 
 #include "sessions/session_checks.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -81,6 +82,17 @@ TEST(PathMtuTest, ShrinkingPathCostsOneRoundTripOfSnapshots) {
     EXPECT_LE(count_missed_ticks(client, first_index), rtt_ms * 60 / 1000 + 5) << ball_count;
     expect_complete_history(cluster, client);
   }
+}
+
+TEST(PathMtuKnownIssueTest, ViewStaysWithin100MillisecondsWhenThePathShrinks) {
+  SessionCluster cluster(make_spec(4600, /*event_interval_ticks=*/1000), 1);
+  SessionClient& client = cluster.join_client("alice", make_link(1500, 200));
+  cluster.run_for(2s);
+  const std::size_t first_index = client.views.size() - 1;
+  limit_downlink(client, 1252);
+  cluster.run_for(3s);
+  ASSERT_EQ(get_datagram_size(cluster, client), 1252);
+  expect_known_failure([&] { EXPECT_LE(count_missed_ticks(client, first_index), 6U); });
 }
 
 TEST(PathMtuTest, SmallPayloadsCauseNoProbe) {

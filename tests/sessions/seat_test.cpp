@@ -103,8 +103,8 @@ TEST(SeatTest, KickReachesTheClientAcrossAFailover) {
 
 TEST(SeatTest, ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused) {
   for (const Reason reason : {Reason::kKicked, Reason::kReplaced}) {
-    // Without events, because a client that lacks one is not told kKicked.
-    SessionCluster cluster(make_spec(20, 0));
+    // A client that lacks an event is not told kKicked.
+    SessionCluster cluster(reason == Reason::kKicked ? make_spec(20, 0) : make_test_spec());
     cluster.step = 4ms;
     SessionClient& client = cluster.join_client("alice");
     client.is_frozen = true;
