@@ -153,10 +153,13 @@ Status JournalWriter::write_batch() {
   TICKWIRE_RETURN_IF_ERROR(file_->append(batch));
   TICKWIRE_RETURN_IF_ERROR(file_->sync());
 
+  const bool had_damaged_log = has_damaged_log();
   for (const std::size_t size : std::span(record_sizes_).first(record_count)) {
     track_replica(batch.first(size).subspan(kRecordHeaderBytes));
     batch = batch.subspan(size);
   }
+  // The next run must not recover from the damaged segment, which may have lost close records.
+  is_header_outdated_ |= had_damaged_log && !has_damaged_log();
   synced_size_ += batch_size;
   segments_.back().size = synced_size_;
   durable_record_count_ += record_count;

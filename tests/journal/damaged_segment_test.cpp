@@ -106,16 +106,19 @@ TEST_F(DamagedSegmentKnownIssueTest, TruncationOfTheNewestSegmentIsReported) {
   expect_known_failure([&] { EXPECT_THAT(list_corruptions(), testing::Not(IsEmpty())); });
 }
 
-TEST_F(DamagedSegmentKnownIssueTest, LogWhoseCloseRecordWasTruncatedIsNotRecovered) {
+TEST_F(DamagedSegmentTest, LogWhoseCloseRecordWasTruncatedIsNotRecovered) {
   commit_ticks(10);
+  ScriptedMatch other(game, make_test_spec("match-2"));
+  node.start_replica(2, other.get_match());
   node.append({1, ReplicaCloseRecord{CloseKind::kEnded}});
   ASSERT_TRUE(node.commit());
   truncate_first_segment(find_frame(5).offset);
   node.get_writer().report_data_loss(1, {StatusCode::kDataLoss, "truncated"});
   node.get_writer().close_segment();
+  node.start_replica(2, other.get_match());
   ASSERT_TRUE(node.commit());
   ASSERT_TRUE(node.get_writer().is_healthy());
-  expect_known_failure([&] { EXPECT_THAT(recover_match_ids(), IsEmpty()); });
+  EXPECT_THAT(recover_match_ids(), testing::ElementsAre("match-2"));
 }
 
 class PendingRecoveryTest : public DamagedSegmentTest {
