@@ -184,3 +184,16 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A player who quit and returned at once was refused](bug-return-in-tick-of-quit.md)
 - [After a pause of the match, nothing was interpolated for 100 views](bug-clock-after-moved-schedule.md)
 - [The downlink cap was exceeded after the last tick](bug-cap-after-last-tick.md)
+- [A node kept saving events into a segment that had lost its earlier records](bug-overwritten-segment.md)
+- [A truncated segment needed a restart of the node](bug-restart-after-truncation.md)
+- [Damage at the end of a segment was taken for a torn tail](bug-unreported-segment-damage.md)
+- [A damaged frame made a node offer an acknowledged result again](bug-close-record-after-gap.md)
+- [An unreadable or truncated archive file counted as a copy](bug-damaged-copy-counted.md)
+- [A corrupt archive file outlived its acknowledgement](bug-corrupt-file-after-acknowledgement.md)
+- [One unreadable segment hid all results of a node, and disabled its quota](bug-unreadable-segment.md)
+- [A lost scratch file made saved events 404, and kept a log open for ever](bug-scratch-file-restoration.md)
+- [A corrupt `origins.two` was replaced silently](bug-corrupt-origins.md)
+- [The checks of free space missed inodes and a separate journal volume](bug-disk-space-checks.md)
+- [Standbys of a match with many events did not trim their logs](bug-standby-trim.md)
+- [`match export` failed when a running node deleted a segment](bug-export-during-trim.md)
+- [`doctor` accepted an expired certificate](bug-doctor-expired-certificate.md)
