@@ -12,13 +12,26 @@ TEST(ThreadLimitTest, BackgroundTaskRunsOnceAThreadCanStart) {
   std::atomic<int> run_count = 0;
   {
     const ThreadStartFailure failure;
-    threads.start_task(1, [&] { ++run_count; });
+    threads.start_task(
+        1, [&] { ++run_count; }, /*keeps_priority=*/false, read_monotonic_clock() + 1h);
     std::this_thread::sleep_for(BackgroundThreads::kStartRetryInterval);
     EXPECT_THAT(threads.poll_tasks(), testing::IsEmpty());
   }
   EXPECT_TRUE(wait_until([&] { return !threads.poll_tasks().empty(); }));
   EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(kTestTimeout));
   EXPECT_EQ(run_count, 1);
+}
+
+TEST(ThreadLimitTest, TasksWithoutADeadlineRunWhileNoThreadCanStart) {
+  const WakeupEvent wakeup;
+  BackgroundThreads threads(wakeup);
+  const ThreadStartFailure failure;
+  std::atomic<int> run_count = 0;
+  threads.start_task(1, [&] { ++run_count; });
+  threads.start_task(2, [&] { ++run_count; });
+  EXPECT_TRUE(BackgroundThreads::wait_for_all_tasks(kTestTimeout));
+  EXPECT_EQ(run_count, 2);
+  EXPECT_THAT(threads.poll_tasks(), testing::ElementsAre(1, 2));
 }
 
 TEST(ThreadLimitTest, BackgroundTaskCompletesWithoutRunningAtItsStartDeadline) {

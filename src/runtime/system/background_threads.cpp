@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <condition_variable>
+#include <deque>
 #include <fstream>
 #include <mutex>
 #include <thread>
@@ -37,12 +39,40 @@ struct BackgroundThreads::Task {
   std::atomic<bool> is_complete = false;
 };
 
+// Its thread never changes to SCHED_IDLE, so the owner may lock it.
+struct BackgroundThreads::ReserveQueue {
+  // A null task ends the thread.
+  void push(std::shared_ptr<Task> task) {
+    const std::scoped_lock lock(mutex);
+    tasks.push_back(std::move(task));
+    condition.notify_one();
+  }
+
+  std::shared_ptr<Task> pop() {
+    std::unique_lock lock(mutex);
+    condition.wait(lock, [this] { return !tasks.empty(); });
+    std::shared_ptr<Task> task = std::move(tasks.front());
+    tasks.pop_front();
+    return task;
+  }
+
+  std::mutex mutex;
+  std::condition_variable condition;
+  std::deque<std::shared_ptr<Task>> tasks;
+};
+
 BackgroundThreads::BackgroundThreads(const WakeupEvent& wakeup)
-    : notifier_(std::make_shared<Notifier>()) {
+    : notifier_(std::make_shared<Notifier>()), reserve_queue_(std::make_shared<ReserveQueue>()) {
   notifier_->wakeup = &wakeup;
+  std::thread([queue = reserve_queue_, notifier = notifier_] {
+    while (const std::shared_ptr<Task> task = queue->pop()) {
+      run_task(*task, *notifier);
+    }
+  }).detach();
 }
 
 BackgroundThreads::~BackgroundThreads() {
+  reserve_queue_->push(nullptr);
   const std::scoped_lock lock(notifier_->mutex);
   notifier_->wakeup = nullptr;
 }
@@ -57,20 +87,26 @@ void BackgroundThreads::start_task(std::uint64_t task_id, std::function<void()> 
   start_thread(task);
 }
 
+void BackgroundThreads::run_task(Task& task, Notifier& notifier) {
+  set_thread_name("background");
+  pthread_getcpuclockid(pthread_self(), &task.cpu_clock);
+  task.thread_id = gettid();
+  std::exchange(task.function, nullptr)();
+  task.is_complete = true;
+  if (const std::scoped_lock lock(notifier.mutex); notifier.wakeup != nullptr) {
+    notifier.wakeup->notify();
+  }
+  --running_task_count;
+}
+
 void BackgroundThreads::start_thread(const std::shared_ptr<Task>& task) {
   ++running_task_count;
-  task->has_thread = start_detached_thread([task, notifier = notifier_] {
-    set_thread_name("background");
-    pthread_getcpuclockid(pthread_self(), &task->cpu_clock);
-    task->thread_id = gettid();
-    std::exchange(task->function, nullptr)();
-    task->is_complete = true;
-    if (const std::scoped_lock lock(notifier->mutex); notifier->wakeup != nullptr) {
-      notifier->wakeup->notify();
-    }
-    --running_task_count;
-  });
-  if (!task->has_thread) {
+  task->has_thread =
+      start_detached_thread([task, notifier = notifier_] { run_task(*task, *notifier); });
+  if (!task->has_thread && task->start_deadline == kNever) {
+    task->has_thread = task->has_final_priority = true;
+    reserve_queue_->push(task);
+  } else if (!task->has_thread) {
     --running_task_count;
     start_retry_time_ = read_monotonic_clock() + kStartRetryInterval;
   }

@@ -23,8 +23,9 @@ class BackgroundThreads {
   // Does not wait for the tasks.
   ~BackgroundThreads();
 
-  // A task that `keeps_priority` never changes to SCHED_IDLE. If the system refuses a thread,
-  // `poll_tasks` retries. From `start_deadline` on, it reports the task as complete without running
+  // A task that `keeps_priority` never changes to SCHED_IDLE. If the system refuses a thread, a
+  // task without a `start_deadline` runs on a reserve thread, after the earlier such tasks. For any
+  // other, `poll_tasks` retries until the deadline, and then reports it as complete without running
   // it.
   void start_task(std::uint64_t task_id, std::function<void()> function,
                   bool keeps_priority = false, TimePoint start_deadline = kNever);
@@ -41,10 +42,13 @@ class BackgroundThreads {
  private:
   struct Notifier;
   struct Task;
+  struct ReserveQueue;
 
+  static void run_task(Task& task, Notifier& notifier);
   void start_thread(const std::shared_ptr<Task>& task);
 
   std::shared_ptr<Notifier> notifier_;
+  std::shared_ptr<ReserveQueue> reserve_queue_;
   std::vector<std::shared_ptr<Task>> tasks_;
   TimePoint start_retry_time_;
 };
