@@ -184,8 +184,18 @@ TEST_F(ApiTest, BadPathOrQueryGetsASpecificError) {
   expect_refusal(send("POST", "/v1/matches/m%00x/end"), 400, "match_id");
   expect_refusal(send("POST", "/v1/matches/m/end?force=1"), 400, "query parameter \"force\"");
   expect_refusal(send("GET", "/v1/matches?limit=ten"), 400, "limit must be an integer");
+  expect_refusal(send("GET", "/v1/matches?limit=1%00x"), 400, "limit must be an integer");
   expect_refusal(send("GET", "/v1/matches?limit=1&limit=2"), 400, "\"limit\" repeats");
   expect_refusal(send("GET", "/v1/matches?limt=1"), 400, "unknown field \"limt\"");
+}
+
+TEST_F(ApiTest, PostWithoutFieldsRefusesAny) {
+  router.add_route("POST", "/drain", ApiRole::kAdmin, [] { return HttpResponse(); });
+
+  expect_refusal(send("POST", "/drain", R"({"node":"other"})"), 400, "takes no field");
+  expect_refusal(send("POST", "/drain?node=other"), 400, "takes no field");
+  EXPECT_EQ(send("POST", "/drain").status_code, 200);
+  EXPECT_EQ(send("POST", "/drain", "{}").status_code, 200);
 }
 
 TEST_F(ApiTest, EncodedSlashIsPartOfTheMatchId) {

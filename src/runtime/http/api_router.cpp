@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <strings.h>
 
+#include "common/error.h"
 #include "runtime/system/system.h"
 #include "runtime/system/text_encoding.h"
 
@@ -15,6 +16,19 @@ std::string get_bearer_credential(const std::string& authorization) {
   return strncasecmp(authorization.c_str(), scheme.c_str(), scheme.size()) == 0
              ? authorization.substr(scheme.size())
              : "";
+}
+
+// For a POST that takes no field.
+Status validate_empty_request(const HttpRequest& request) {
+  const Result<Json> body = request.body.empty() ? Json::object() : parse_json(request.body);
+  TICKWIRE_RETURN_IF_ERROR(body);
+  if (*body != Json::object() || !request.query.empty()) {
+    return make_error(
+        StatusCode::kInvalidArgument,
+        "POST {} takes no field or query parameter, and acts on the node that receives it",
+        request.path);
+  }
+  return {};
 }
 
 }  // namespace
@@ -40,8 +54,11 @@ void ApiRouter::add_route(std::string method, std::string path, std::optional<Ap
                           std::function<HttpResponse()> handler) {
   routes_.push_back(
       {std::move(method), std::move(path), role,
-       [handler = std::move(handler)](const HttpRequest& /*request*/,
-                                      const HttpResponder& responder) { responder(handler()); }});
+       [handler = std::move(handler)](const HttpRequest& request, const HttpResponder& responder) {
+         const Status status =
+             request.method == "POST" ? validate_empty_request(request) : Status();
+         responder(status.is_ok() ? handler() : make_error_response(status));
+       }});
 }
 
 void ApiRouter::set_credentials(ApiCredentials credentials) {

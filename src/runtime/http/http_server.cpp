@@ -33,8 +33,10 @@ int get_socket(MHD_Connection* connection) {
   return MHD_get_connection_info(connection, MHD_CONNECTION_INFO_CONNECTION_FD)->connect_fd;
 }
 
+// Replaces an encoded NUL, at which the JSON parser would stop reading a number.
 std::string decode_url_component(std::string text) {
   text.resize(MHD_http_unescape(text.data()));
+  std::ranges::replace(text, '\0', '?');
   return text;
 }
 
