@@ -1,0 +1,134 @@
+#include "node/cluster_fixture.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+class EchoGame : public TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void handle_backend_command(TickContext& context, std::string_view command) override {
+    context.emit_event(get_test_schema().echo_event, to_byte_span(command), {});
+  }
+};
+
+using RequestKnownIssueTest = ClusterTest;
+
+// The first attempt of `end` times out in the match's queue, and later attempts find it full.
+TEST_F(RequestKnownIssueTest, RefusedEndHasNoEffect) {
+  start_cluster();
+  MatchSpec spec = make_test_spec("m");
+  spec.tick_rate = 20;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  const auto submit_commands = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      cluster->submit_request(0, SendCommandRequest{"m", "c"}, [](const ControlResponse&) {});
+    }
+  };
+  submit_commands(110);
+  cluster->run_for(50ms);
+  std::optional<StatusCode> code;
+  cluster->submit_request(1, EndMatchRequest{"m"}, [&](const ControlResponse& response) {
+    code = response.status.get_code();
+  });
+  for (int step = 0; step < 100; ++step) {
+    cluster->run_for(5ms);
+    submit_commands(16);
+  }
+  cluster->run_for(5s);
+  ASSERT_TRUE(code.has_value());
+  ASSERT_EQ(call<MatchStatus>(GetMatchRequest{"m"}).summary.phase, MatchPhase::kEnded);
+
+  expect_known_failure([&] { EXPECT_NE(code, StatusCode::kResourceExhausted); });
+}
+
+TEST_F(RequestKnownIssueTest, RepeatedCreationMayStateADefault) {
+  start_cluster();
+  MatchSpec spec = make_test_spec("m");
+  const ParameterSpec& parameter = game.parameters.front();
+  spec.parameters.erase(parameter.name);
+  call<MatchStatus>(CreateMatchRequest{spec});
+  spec.parameters[parameter.name] = parameter.default_value;
+  const Status status = get_error(CreateMatchRequest{spec});
+
+  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+}
+
+TEST_F(RequestKnownIssueTest, EventPagesArriveDespiteLossBetweenNodes) {
+  game = make_test_game<EchoGame>();
+  start_cluster({.cluster = {.link_loss_percent = 10}});
+  MatchSpec spec = make_test_spec("m");
+  spec.parameters["event_interval_ticks"] = 0.0;
+  const MatchSummary match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+  call_concurrently(
+      std::vector<ControlRequest>(120, SendCommandRequest{"m", std::string(500, 'c')}));
+  cluster->run_for(1s);
+  ASSERT_EQ(call<EventPage>(ReadEventsRequest{"m", 100, 1}).events.size(), 1);
+  int failure_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    failure_count +=
+        get_error(ReadEventsRequest{"m", 1, 1000}, find_uninvolved_node(match)).is_ok() ? 0 : 1;
+  }
+
+  expect_known_failure([&] { EXPECT_EQ(failure_count, 0); });
+}
+
+TEST_F(RequestKnownIssueTest, NodeWithManyWorkersIssuesTokensWithoutTheStore) {
+  start_cluster({.cluster = {.node_count = 5, .threads_per_node = 8}});
+  cluster->run_for(15s);
+  create_match("m");
+  call<IssuedToken>(IssueTokenRequest{"m", "p"});
+  cluster->get_node(0).set_conditions({.blocks_store = true});
+  int failure_count = 0;
+  for (int index = 0; index < 8; ++index) {
+    failure_count += get_error(IssueTokenRequest{"m", "p"}).is_ok() ? 0 : 1;
+  }
+
+  expect_known_failure([&] { EXPECT_EQ(failure_count, 0); });
+}
+
+TEST_F(RequestKnownIssueTest, NoTokenIsIssuedAfterTheEnd) {
+  start_cluster();
+  const MatchSummary match = create_match("m");
+  cluster->run_for(1s);
+  SimulatedNode& standby = cluster->find_node(match.standbys.at(0).worker.node);
+  standby.set_conditions({.is_partitioned = true});
+  call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
+  std::optional<Status> status;
+  standby.submit_control_request(IssueTokenRequest{"m", "p"}, [&](const ControlResponse& response) {
+    status = response.status;
+  });
+  ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 6s));
+
+  expect_known_failure([&] { EXPECT_FALSE(status->is_ok()); });
+}
+
+TEST_F(RequestKnownIssueTest, LargeFleetLooksForLostMatchesSoonAfterItsStart) {
+  start_cluster({.cluster = {.node_count = 50, .threads_per_node = 4}});
+  bool has_swept = false;
+  cluster->get_store().set_observer(
+      [&](const StoreRequest& request) { has_swept |= request.key == "sweep_cursor"; });
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).lose_power();
+    cluster->get_node(index).restart();
+  }
+  has_swept = false;
+  const TimePoint start_time = cluster->get_time();
+  ASSERT_TRUE(cluster->run_until([&] { return has_swept; }, 60s));
+
+  expect_known_failure([&] { EXPECT_LT(cluster->get_time() - start_time, 3s); });
+}
+
+TEST_F(RequestKnownIssueTest, RecordOfAnUnacknowledgedResultExpires) {
+  start_cluster({.record_retention = 60s});
+  create_match("m");
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(15min);
+  const auto page = call<MatchPage>(ListMatchesRequest{});
+
+  expect_known_failure([&] { EXPECT_THAT(page.matches, testing::IsEmpty()); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
