@@ -197,3 +197,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Standbys of a match with many events did not trim their logs](bug-standby-trim.md)
 - [`match export` failed when a running node deleted a segment](bug-export-during-trim.md)
 - [`doctor` accepted an expired certificate](bug-doctor-expired-certificate.md)
+- [Listings and large checkpoints made healthy primaries fail over](bug-requests-delay-ticks.md)
+- [A drain or cordon ignored its request's fields](bug-drain-ignores-body.md)
