@@ -83,6 +83,26 @@ Result<std::string> move_aside(FileSystem& files, const std::string& name,
   return side_name;
 }
 
+// Returns the match's readable orphaned files, those with the latest events first.
+std::vector<ArchiveReader> open_orphans(const FileSystem& files, std::string_view match_id) {
+  std::vector<ArchiveReader> orphans;
+  if (const Result<std::vector<SideFile>> side_files = list_side_files(files); side_files.is_ok()) {
+    for (const SideFile& file : *side_files) {
+      if (file.match_id != match_id || !file.name.ends_with(kOrphanedSuffix)) {
+        continue;
+      }
+      if (Result<ArchiveReader> reader = ArchiveReader::open(files, file.name);
+          reader.is_ok() && reader->verify_events().is_ok()) {
+        orphans.push_back(*std::move(reader));
+      }
+    }
+  }
+  std::ranges::stable_sort(orphans, std::greater(), [](const ArchiveReader& orphan) {
+    return orphan.get_summary().first_event;
+  });
+  return orphans;
+}
+
 }  // namespace
 
 Result<ArchiveRecovery> ArchiveStore::recover_copies(bool skips_unreadable_files) {
@@ -231,15 +251,37 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
     Result<MatchExport> merged = export_file(files_, is_newer ? file.get_name() : name);
     TICKWIRE_RETURN_IF_ERROR(merged);
     if (prepend_older_events(*older_copy, *merged)) {
+      for (const ArchiveReader& orphan : open_orphans(files_, match_id)) {
+        if (const Result<MatchExport> oldest = export_archive(orphan); oldest.is_ok()) {
+          std::ignore = prepend_older_events(*oldest, *merged);
+        }
+      }
       file.remove();  // The builder's file may have the same name.
       return build_copy(*this, *std::move(merged),
                         std::make_shared<EventSpool>(match_id, newer.replica_id));
     }
     // Events lie between the two, and a file holds only one range.
-    TICKWIRE_RETURN_IF_ERROR(move_aside(files_, older_name, older, kOrphanedSuffix));
+    TICKWIRE_RETURN_IF_ERROR(orphan_unmerged_copy(older_name, older));
   }
   // The directory sync of the existing copy may have failed.
   return is_newer ? install_file(file, name) : files_.sync_directory();
+}
+
+// The holder of the newer copy fetches the older one again at each check.
+Status ArchiveStore::orphan_unmerged_copy(const std::string& name, const ArchiveSummary& summary) {
+  if (std::ranges::count(open_orphans(files_, summary.match_id), summary,
+                         &ArchiveReader::get_summary) > 0) {
+    return {};
+  }
+  const Result<std::string> orphan_name = move_aside(files_, name, summary, kOrphanedSuffix);
+  TICKWIRE_RETURN_IF_ERROR(orphan_name);
+  unmerged_paths_[summary.match_id].push_back(files_.get_path(*orphan_name));
+  return {};
+}
+
+std::vector<std::string> ArchiveStore::take_unmerged_paths(const std::string& match_id) {
+  auto entry = unmerged_paths_.extract(match_id);
+  return entry.empty() ? std::vector<std::string>() : std::move(entry.mapped());
 }
 
 Result<std::string> ArchiveStore::commit_orphaned_copy(const std::string& match_id,

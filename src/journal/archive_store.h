@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "journal/archive_file.h"
 #include "journal/archive_origins.h"
@@ -47,6 +48,9 @@ class ArchiveStore {
   // which gets its name back once that is free: at the next start, or when the new copy is
   // orphaned.
   Status commit_copy(const std::string& match_id, ScratchFile& file);
+  // Returns the paths of the files that `commit_copy` has orphaned since the last call. A later
+  // merge includes their events if it closes the gap.
+  std::vector<std::string> take_unmerged_paths(const std::string& match_id);
   // For a match whose id has been reused: renames `file` to an orphaned file, which no node reads
   // or deletes, and returns its path.
   Result<std::string> commit_orphaned_copy(const std::string& match_id, ReplicaId replica_id,
@@ -69,12 +73,15 @@ class ArchiveStore {
   Result<bool> recover_log(const ReplicaLog& log, std::vector<std::string>& corruptions);
   Status install_copy(const std::string& match_id, ScratchFile& file);
   Status restore_displaced_copies();
+  // Orphans the file `name`, which has the copy with `summary`, unless an equal one is orphaned.
+  Status orphan_unmerged_copy(const std::string& name, const ArchiveSummary& summary);
   // Renames `file` durably.
   Status install_file(ScratchFile& file, const std::string& name);
   Status replace_file(const std::string& name, ByteSpan bytes);
 
   FileSystem& files_;
   SegmentRange recovery_range_;
+  std::map<std::string, std::vector<std::string>> unmerged_paths_;  // By match id.
 };
 
 // Work for the thread that owns the store.

@@ -109,6 +109,25 @@ TEST_F(PartialCopyTest, OrphanedFileIsNeverOverwritten) {
   EXPECT_EQ(disk.list_files()->size(), 2U);
 }
 
+TEST_F(PartialCopyTest, UnmergedCopyIsOrphanedAndReportedOnce) {
+  older.position.tick = 49;
+  merge_copies();
+  std::ignore = store.take_unmerged_paths("m");
+  commit_copy(older);
+  EXPECT_EQ(disk.list_files()->size(), 2U);
+  EXPECT_THAT(store.take_unmerged_paths("m"), testing::IsEmpty());
+}
+
+TEST_F(PartialCopyTest, CopyThatClosesTheGapAlsoMergesTheOrphanedFile) {
+  ArchiveSummary middle = older;
+  middle.first_event = 21;
+  middle.history_term = 2;
+  older.position.tick = 30;
+  merge_copies();
+  commit_copy(middle);
+  EXPECT_EQ(store.open_copy("m")->get_summary().first_event, 1U);
+}
+
 TEST_F(PartialCopyTest, TwoPartialCopiesKeepTheEarlierGap) {
   older.first_event = 11;
   older.history_term = 1;

@@ -423,8 +423,17 @@ void ArchiveManager::probe_other_holder(const Check& check,
 void ArchiveManager::verify_file(const Check& check,
                                  const std::optional<StoredConfig>& known_record) {
   context_.archive.submit(
-      [match_id = check.match_id](ArchiveStore& store) { return store.verify_copy(match_id); },
-      [=, this](const Result<ArchiveSummary>& summary) {
+      [match_id = check.match_id](ArchiveStore& store) {
+        return std::pair(store.verify_copy(match_id), store.take_unmerged_paths(match_id));
+      },
+      [=, this](const std::pair<Result<ArchiveSummary>, std::vector<std::string>>& outcome) {
+        const auto& [summary, unmerged_paths] = outcome;
+        for (const std::string& path : unmerged_paths) {
+          report_error(check.match_id,
+                       fmt::format("events are missing between two partial copies, so the older "
+                                   "one is now the orphaned file {}",
+                                   path));
+        }
         const StatusCode code = summary.get_status().get_code();
         handle_verification(check.match_id, code);
         if (code != StatusCode::kOk) {

@@ -75,10 +75,12 @@ void SimulatedJournal::run_archive_tasks() {
   }
   disk_.set_time(queue_.get_time());
   disk_.set_full(conditions_.is_disk_full);
-  ArchiveStore store(disk_, writer_->get_recovery_range());
+  if (!archive_store_) {
+    archive_store_.emplace(disk_, writer_->get_recovery_range());
+  }
   for (; !archive_tasks_.empty() && archive_tasks_.front().first <= queue_.get_time();
        archive_tasks_.pop_front()) {
-    archive_tasks_.front().second(store);
+    archive_tasks_.front().second(*archive_store_);
   }
   archive_timer_.schedule(archive_tasks_.empty() ? kNever : archive_tasks_.front().first);
 }

@@ -59,6 +59,7 @@ class SimulatedJournal {
   std::vector<std::uint64_t> appended_counts_;
   std::vector<std::uint64_t> submitted_counts_;
   std::vector<JournalProgress> progress_;
+  std::optional<ArchiveStore> archive_store_;
   TimePoint commit_start_time_ = kNever;
   TimePoint commit_end_time_ = kNever;  // kNever unless a commit is in progress.
 };
