@@ -199,3 +199,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [`doctor` accepted an expired certificate](bug-doctor-expired-certificate.md)
 - [Listings and large checkpoints made healthy primaries fail over](bug-requests-delay-ticks.md)
 - [A drain or cordon ignored its request's fields](bug-drain-ignores-body.md)
+- [A rollout left results on no running node](bug-abandoned-results.md)
+- [A cordoned node refused requests and took new matches, and a drain waited for a level load](bug-cordon-and-drain.md)
+- [Large fleets found no standby or no room beside idle machines](bug-stale-worker-sample.md)
+- [Replicas shared a zone although another was available](bug-shared-zone.md)
+- [A node that moved to another machine left its keys in etcd](bug-machine-keys.md)
+- [A partial copy became an orphaned file without a log line](bug-silent-orphan.md)
