@@ -26,6 +26,8 @@ a successful load now resets the count, and a crash in the load of a primary's r
 Such a match gets no spare, where 0.3.0 gave it one (`SpareKnownIssueTest`). The limit stays, because without it one match
 can end every node.
 
+The crash of a primary's reserve load is not counted, so a match with one standby can cost three nodes.
+
 The bound is per match, so many matches of one broken level can still end many nodes, and so can a backend
 that repeats a crashing creation. By the code, a creation whose first load is killed without a signal handler, as for its
 memory use, is also placed again until its request times out.
@@ -35,7 +37,9 @@ silence from a machine failure, so it has nobody to blame. Sending the inputs ah
 primary waits for the answer, which adds a round trip to every tick and still leaves a window. Only a separate process for
 the game would close it.
 
-**Cost.** Every creation takes two load times, where known settings took one. One byte in each `StreamMessage`.
+**Cost.** Every creation takes two load times, where known settings took one. A burst on nodes that have not measured the
+game yet takes four, where it took two or three, so it can outlast the 3 minutes of a request if a load takes over 45 s.
+One byte in each `StreamMessage`.
 
 **Tests.** `GameCrashTest`, and the first two of `SpareTest`.
 `FailoverKnownIssueTest.CrashOfACutOffPrimaryCostsOneNode` shows what remains.
