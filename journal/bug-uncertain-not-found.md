@@ -16,6 +16,7 @@ and never gained a rotated key. A repeated creation was confirmed from the recor
 
 - A worker that loses its registration checks all its copies, and writes the store's identity back. An unfinished copy
   reserves its id with a claim at once, and restores the record only after creations have resumed.
+  That holds for a copy that seems to be of another store too, which otherwise aborted a healthy match.
 - A worker with records to restore rewrites the key `recovery`. The others wait until that stops, plus four times etcd's
   current latency. A restarted node waits too, unless another node hosts a running match, which rules out a restore.
 - The periodic read of revisions includes the records of up to 16 copies per worker, and is repeated with a higher priority

@@ -116,6 +116,15 @@ TEST_F(CertainAbsenceTest, StaleCopyDoesNotRestoreARecordWhileACompleteOneRuns) 
   EXPECT_EQ(read_record().phase, MatchPhase::kEnded);
 }
 
+TEST_F(CertainAbsenceTest, NodeThatStartsRightAfterAllKeysAreDeletedDoesNotAbortARunningMatch) {
+  play_match();
+  SimulatedNode& stale_node = stop_first_standby();
+  delete_all_keys();
+  stale_node.restart();
+  cluster->run_for(15s);
+  EXPECT_EQ(read_record().phase, MatchPhase::kRunning);
+}
+
 TEST_F(CertainAbsenceTest, ExpiredRecordFromABackupGivesWayToALaterMatch) {
   start_cluster({.cluster = {.node_count = 4}, .record_retention = 1min});
   create_match("m");

@@ -383,7 +383,10 @@ class Listing : public std::enable_shared_from_this<Listing> {
                        .end_time = context_.io.get_wall_time()};
     if (summary_.has_saved_end()) {
       set_saved_end(config, summary_.position);
-    } else if (!may_restore_unfinished_) {
+    } else if (!may_restore_unfinished_ ||
+               (!context_.options.is_standalone && context_.store.are_creations_suspended())) {
+      // Even a copy that seems to be of another store may be of a running match: after the loss of
+      // all keys, this node may have written a new identity before the others restored theirs.
       reserve_id(config);
       return;
     }
