@@ -7,9 +7,9 @@ nothing. No file in `scenarios/` and no scenario check changed.
 
 | Test or fixture | Change | Verdict |
 | --- | --- | --- |
-| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). `kMaxCreationTime` is three loads of 60 s, so by calculation such a burst times out if a load takes over 45 s. |
-| `ExpiredRecordTest.HolderThatReturnsAfterTheRetentionDeletesItsCopy` | It no longer asserts that the expiry leaves no tombstone. | **Weakened.** The assertion was right, and `CopyDeletionTest` makes it only for an aborted match. |
-| `SeatTest.ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused` | It runs without events. | Rightly replaced for `kKicked`, which a client that lacks events must not get; `SessionEndTest` has that case. **Weakened** for `kReplaced`, whose expectation was right with events. |
+| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). `kMaxCreationTime` is three loads of 60 s, so by calculation such a burst times out if a load takes over 45 s. That cost is now documented, and remains. |
+| `ExpiredRecordTest.HolderThatReturnsAfterTheRetentionDeletesItsCopy` | It lost the assertion that the expiry leaves no tombstone. | Weakened at first, and as strict again: the assertion is restored. |
+| `SeatTest.ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused` | Its `kKicked` case runs without events. | Rightly replaced for `kKicked`, which a client that lacks events must not get; `SessionEndTest` has that case. The `kReplaced` case was weakened in the same way at first, and has its events again. |
 | `GameLoadTest.CreationSurvivesTheLossOfEachLoadingNode` | The limit rose from one load time to two, and the kill no longer meets a loading standby. | A looser limit in a fault test, accepted as the recorded cost of that fix. The old limit required parallel loads, which let one creation crash three nodes. The unchanged `CreationOfANewLevelSurvivesTheLossOfEachLoadingNode` kills in both phases, with this limit. |
 | `GameLoadTest.StandbysLoadConcurrentlyAfterThePrimaryWhileAnotherMatchPlays`, `RepeatedRequestsWaitForOneLoad` | A creation takes one more load time. | Rightly replaced, for the same reason. The margins are unchanged. |
 | `CreationTest.FullWorkersRefuseTheMatchAndItsFirstStandbyIsRemoved` | The workers become full once the first standby is placed. | As strict. That placement now follows the primary's load, and the assertions are unchanged. |
@@ -25,6 +25,6 @@ nothing. No file in `scenarios/` and no scenario check changed.
 | `UpgradeTest` | It also runs on data of 0.3.0, and expects acknowledged files to be deleted. | Stricter. The data of 0.2.0 is unchanged. |
 | `CommandLineTest`, `DeploymentTest`, `EtcdClientTest`, the test server, `MemoryFileSystem` | Shared code moved, and assertions and faults were added. | As strict. |
 | `ReplicaCluster` | Its invariants apply only to match records, and it has no second zone to offer. | As strict. The other keys are new. |
-| The simulator | It has new faults, and gives no request to a stopping worker. | As strict. The runtime routes requests in the same way. |
+| The simulator | It has new faults, gives no request to a stopping worker, and keeps one `ArchiveStore` per process. | As strict. The runtime routes requests and keeps its store in the same way. |
 | The sweep's generator | At most one seed in 500 first plays 65,536 ticks, without churn. | As strict. The draw is the last one, so all other seeds keep their scenarios. |
-| The `KnownIssueTest` suites | New | Each asserts its promise inside `expect_known_failure`, on a set-up that matches its entry in the README. All are simulated with fixed seeds, except `ApiKnownIssueTest`, which uses sockets in a fixed order. A shrinking MTU, a join that is refused above 20 snapshots per second, and a machine that drops part of its input have no such test. |
+| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `NodeKnownIssueTest`, which use real sockets and processes in a fixed order. `RecordOfAnUnacknowledgedResultExpires` asserts a remedy instead of a promise, and that remedy would hide an unacknowledged result. There is no such test for a join that is refused above 20 snapshots per second, a machine that drops part of its input, or a creation that is refused after room has appeared. |
