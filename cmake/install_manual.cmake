@@ -1,8 +1,9 @@
 # Installs docs/ and the changelog with links that are valid in the installation. Runs at install
 # time, with source_directory, doc_directory, data_directory and include_directory set.
 
+get_filename_component(prefix "${CMAKE_INSTALL_PREFIX}/" ABSOLUTE)
 foreach(name doc data include)
-  cmake_path(ABSOLUTE_PATH ${name}_directory BASE_DIRECTORY "${CMAKE_INSTALL_PREFIX}/")
+  cmake_path(ABSOLUTE_PATH ${name}_directory BASE_DIRECTORY "${prefix}")
 endforeach()
 file(RELATIVE_PATH data_link "${doc_directory}" "${data_directory}")
 file(RELATIVE_PATH include_link "${doc_directory}" "${include_directory}")

@@ -205,3 +205,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Replicas shared a zone although another was available](bug-shared-zone.md)
 - [A node that moved to another machine left its keys in etcd](bug-machine-keys.md)
 - [A partial copy became an orphaned file without a log line](bug-silent-orphan.md)
+- [An installation with a relative prefix failed](bug-relative-install-prefix.md)

@@ -27,4 +27,4 @@ nothing. No file in `scenarios/` and no scenario check changed.
 | `ReplicaCluster` | Its invariants apply only to match records, and it has no second zone to offer. | As strict. The other keys are new. |
 | The simulator | It has new faults, gives no request to a stopping worker, and keeps one `ArchiveStore` per process. | As strict. The runtime routes requests and keeps its store in the same way. |
 | The sweep's generator | At most one seed in 500 first plays 65,536 ticks, without churn. | As strict. The draw is the last one, so all other seeds keep their scenarios. |
-| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `NodeKnownIssueTest`, which use real sockets and processes in a fixed order. `RecordOfAnUnacknowledgedResultExpires` asserts a remedy instead of a promise, and that remedy would hide an unacknowledged result. There is no such test for a join that is refused above 20 snapshots per second, a machine that drops part of its input, or a creation that is refused after room has appeared. |
+| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `NodeKnownIssueTest`, which use real sockets and processes in a fixed order. `RecordOfAnUnacknowledgedResultExpires` asserts a remedy instead of a promise, and that remedy would hide an unacknowledged result; it has since been replaced by `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull`. There is no such test for a join that is refused above 20 snapshots per second, a machine that drops part of its input, or a creation that is refused after room has appeared. |

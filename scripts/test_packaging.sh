@@ -37,7 +37,7 @@ build_installed_example() {
 # Installs into `prefix` and builds the example in `hockey`, unless an earlier test has.
 prepare_installation() {
   [[ ! -d hockey ]] || return 0
-  run_quietly cmake --install "$source_directory/build/release" --prefix "$PWD/staging"
+  run_quietly cmake --install "$source_directory/build/release" --prefix staging
   mv staging prefix # An installation must be relocatable.
   build_installed_example prefix hockey
 }

@@ -120,15 +120,5 @@ TEST_F(RequestKnownIssueTest, LargeFleetLooksForLostMatchesSoonAfterItsStart) {
   expect_known_failure([&] { EXPECT_LT(cluster->get_time() - start_time, 3s); });
 }
 
-TEST_F(RequestKnownIssueTest, RecordOfAnUnacknowledgedResultExpires) {
-  start_cluster({.record_retention = 60s});
-  create_match("m");
-  call<AppliedTick>(EndMatchRequest{"m"});
-  cluster->run_for(15min);
-  const auto page = call<MatchPage>(ListMatchesRequest{});
-
-  expect_known_failure([&] { EXPECT_THAT(page.matches, testing::IsEmpty()); });
-}
-
 }  // namespace
 }  // namespace tickwire::test

@@ -135,6 +135,13 @@ TEST_F(FailoverKnownIssueTest, PlayResumesIfThePrimaryFailsDuringAStoreOutage) {
   expect_known_late_resume();
 }
 
+TEST_F(FailoverKnownIssueTest, PlayResumesIfThePrimaryFailsWhileTheStoreIsFull) {
+  start_playing();
+  cluster->get_store().set_alarm(true);
+  get_node(match.primary).kill();
+  expect_known_late_resume();
+}
+
 TEST_F(FailoverKnownIssueTest, PlayResumesIfOnlyADrainingNodeCanTakeAStandby) {
   start_playing(/*standby_count=*/1, {.cluster = {.node_count = 3}});
   // The node stays in its drain, because it has the only standbys of the other matches.
