@@ -30,6 +30,10 @@ The witness stays. It protects replicas that have lost etcd but not their peers.
 **After the fix,** an independent, model-run test of it blocked all inbound UDP of the three replicas, and the match was
 still aborted: a worker reported the key to itself through its peer socket. It now handles its own keys directly.
 
+A second lead held in the simulator. One worker reads for its whole machine, and postpones the others' rounds. If its
+node lacks etcd, their vetoes came after up to 9.6 s. A worker whose last round got no answer now reads only for itself
+(`SharedMachineVetoTest`). Its first failed round still postpones the others once. That change has had no independent test.
+
 **Cost.** One more key per worker in an existing read. An abort by the scan takes one more probe round, 1 s, and two
 requests per silent replica. While a partition lasts, each scan of a match on the other side costs up to three writes
 and three deletions. A match whose replicas are alive but cannot reach each other now waits for the network. The keys

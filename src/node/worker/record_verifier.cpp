@@ -118,7 +118,10 @@ void RecordVerifier::start_round() {
   postpone_round();
   const auto round = std::make_shared<std::vector<WorkerKeys>>();
   round->push_back({context_.options.endpoint, list_expected_keys()});
-  const std::vector<WorkerEndpoint> siblings = machine_.list_siblings();
+  // A worker that cannot read must not postpone the rounds of those that can.
+  const std::vector<WorkerEndpoint> siblings = std::exchange(is_round_unanswered_, true)
+                                                   ? std::vector<WorkerEndpoint>()
+                                                   : machine_.list_siblings();
   for (const WorkerEndpoint& sibling : siblings) {
     context_.rpc.call(
         sibling, ListExpectedKeysRequest{}, {kSiblingTimeout},
@@ -160,6 +163,7 @@ void RecordVerifier::read_keys(const Round& round, StoreRequest request) {
   const auto handle_response = [this, round, request, is_answered](const StoreResponse& response,
                                                                    TimePoint) {
     if (response.is_answered && !std::exchange(*is_answered, true)) {
+      is_round_unanswered_ = false;
       report_changes(round, request, response);
     }
   };

@@ -52,6 +52,7 @@ class RecordVerifier {
   CreationBarrier barrier_{context_, registration_, matches_, archives_};
   std::size_t worker_count_ = 0;
   std::uint64_t round_id_ = 0;
+  bool is_round_unanswered_ = false;
   Revision registration_revision_ = 0;
   Revision lost_revision_ = 0;  // Of the last registration whose loss has been handled.
 };

@@ -1,15 +1,13 @@
 // The veto of a worker that shares its machine with a node that cannot reach the store.
 #include "node/cluster_fixture.h"
 #include "replication/store/worker_suspicion.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-using AbortVetoKnownIssueTest = ClusterTest;
+using SharedMachineVetoTest = ClusterTest;
 
-// Each verification round of the blocked node postpones the primary's, and then reads nothing.
-TEST_F(AbortVetoKnownIssueTest, WorkerVetoesInTimeIfAnotherNodeOfItsMachineLacksTheStore) {
+TEST_F(SharedMachineVetoTest, WorkerVetoesInTimeIfAnotherNodeOfItsMachineLacksTheStore) {
   const ClusterSection layout{.node_count = 6, .nodes_per_machine = 2};
   start_cluster({.cluster = layout});
   const WorkerEndpoint primary = create_match("m").primary.worker;
@@ -24,7 +22,7 @@ TEST_F(AbortVetoKnownIssueTest, WorkerVetoesInTimeIfAnotherNodeOfItsMachineLacks
   const std::string key = get_suspicion_key(primary.id);
   const auto is_vetoed = [&] { return store.execute({.key = key}).entries.empty(); };
   Duration max_veto_delay{};
-  // A random delay selects the node that starts a round, so only some vetoes are late.
+  // A random delay selects the node that starts a round, so this takes many attempts.
   for (int attempt = 0; attempt < 100 && max_veto_delay <= kVetoTimeout; ++attempt) {
     store.execute({.kind = StoreRequest::Kind::kCompareAndSwap, .key = key, .value = "{}"});
     ASSERT_FALSE(is_vetoed());
@@ -32,7 +30,7 @@ TEST_F(AbortVetoKnownIssueTest, WorkerVetoesInTimeIfAnotherNodeOfItsMachineLacks
     ASSERT_TRUE(cluster->run_until(is_vetoed, 1min));
     max_veto_delay = std::max(max_veto_delay, cluster->get_time() - start_time);
   }
-  expect_known_failure([&] { EXPECT_LE(max_veto_delay, kVetoTimeout); });
+  EXPECT_LE(max_veto_delay, kVetoTimeout);
 }
 
 }  // namespace
