@@ -7,7 +7,7 @@ nothing. No file in `scenarios/` and no scenario check changed.
 
 | Test or fixture | Change | Verdict |
 | --- | --- | --- |
-| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). `kMaxCreationTime` is three loads of 60 s, so by calculation such a burst times out if a load takes over 45 s. That cost is now documented, and remains. |
+| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). `kMaxCreationTime` is three loads of 60 s, so by calculation such a burst times out if a load takes over 45 s. The README lists that as a known issue. |
 | `ExpiredRecordTest.HolderThatReturnsAfterTheRetentionDeletesItsCopy` | It lost the assertion that the expiry leaves no tombstone. | Weakened at first, and as strict again: the assertion is restored. |
 | `SeatTest.ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused` | Its `kKicked` case runs without events. | Rightly replaced for `kKicked`, which a client that lacks events must not get; `SessionEndTest` has that case. The `kReplaced` case was weakened in the same way at first, and has its events again. |
 | `GameLoadTest.CreationSurvivesTheLossOfEachLoadingNode` | The limit rose from one load time to two, and the kill no longer meets a loading standby. | A looser limit in a fault test, accepted as the recorded cost of that fix. The old limit required parallel loads, which let one creation crash three nodes. The unchanged `CreationOfANewLevelSurvivesTheLossOfEachLoadingNode` kills in both phases, with this limit. |
@@ -27,4 +27,4 @@ nothing. No file in `scenarios/` and no scenario check changed.
 | `ReplicaCluster` | Its invariants apply only to match records, and it has no second zone to offer. | As strict. The other keys are new. |
 | The simulator | It has new faults, gives no request to a stopping worker, and keeps one `ArchiveStore` per process. | As strict. The runtime routes requests and keeps its store in the same way. |
 | The sweep's generator | At most one seed in 500 first plays 65,536 ticks, without churn. | As strict. The draw is the last one, so all other seeds keep their scenarios. |
-| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `NodeKnownIssueTest`, which use real sockets and processes in a fixed order. `RecordOfAnUnacknowledgedResultExpires` asserts a remedy instead of a promise, and that remedy would hide an unacknowledged result; it has since been replaced by `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull`. There is no such test for a join that is refused above 20 snapshots per second, a machine that drops part of its input, or a creation that is refused after room has appeared. |
+| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `NodeKnownIssueTest`, which use real sockets and processes in a fixed order. One test expected the record of an unacknowledged result to expire, which would have hidden that result; `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull` rightly replaces it. The README marks the known issues that have no test. |
