@@ -23,7 +23,8 @@ and never gained a rotated key. A repeated creation was confirmed from the recor
   after 500 ms. One missing record makes the worker check all its copies.
 - The identity gains the fingerprints of new keys. A record is restored into another store only if that came into use after
   the match's creation. A restored record has the hash of the settings.
-- In the first term, only the primary confirms a creation.
+- In the first term, only the primary confirms a creation. That rule at first also applied to records without an
+  incarnation, so a creation that was repeated during an upgrade from 0.2.0 got `unavailable`.
 
 **Failed attempts.** Making every restarted node wait cost it 3 s of new matches after each crash. Scaling the wait by the
 *slowest* request made it 8 s when 11% of the requests were lost, which failed seed 967 of the sweep. The rule for another

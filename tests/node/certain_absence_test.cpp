@@ -41,6 +41,23 @@ class CertainAbsenceTest : public ResultTest {
   }
 };
 
+TEST_F(CertainAbsenceTest, RepeatedCreationOfAnEarlierReleasesMatchNeedsNoAnswerOfItsPrimary) {
+  play_match();
+  MatchConfig config = read_record();
+  for (const ReplicaEndpoint& member : get_members(config)) {
+    cluster->find_node(member.worker.node).set_conditions({.is_paused = true});
+  }
+  config.incarnation = 0;
+  get_store_data().execute(
+      {.kind = StoreRequest::Kind::kCompareAndSwap,
+       .key = get_match_key("m"),
+       .value = format_match_config(config),
+       .expected_revision = get_store_data().execute({.key = get_match_key("m")}).get_revision()});
+  MatchSpec spec = make_test_spec("m");
+  spec.allows_fault_injection = true;
+  EXPECT_TRUE(get_error(CreateMatchRequest{spec}, find_uninvolved_node(match)).is_ok());
+}
+
 TEST_F(CertainAbsenceTest, OldResultIsNeverDeniedAfterAllKeysAreDeleted) {
   play_match();
   end_match();

@@ -320,8 +320,10 @@ void RequestRouter::route_request(const OperationPointer& operation,
   } else {
     sweeper_.check_match(match_id, *stored);
     // The creator may not know yet that its write has committed. It would then not restore a lost
-    // record, so only a primary can confirm a creation in the first term.
-    const bool may_be_unstarted = operation->creation && stored->config.term == 1;
+    // record, so only a primary can confirm a creation in the first term. The primary of an earlier
+    // release's record may not know the call.
+    const bool may_be_unstarted =
+        operation->creation && stored->config.term == 1 && stored->config.incarnation != 0;
     if (std::holds_alternative<GetMatchRequest>(operation->request) && !may_be_unstarted) {
       finish(operation, {.body = MatchStatus{summarize_match(match_id, stored->config)}});
     } else {
