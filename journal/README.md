@@ -206,3 +206,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A node that moved to another machine left its keys in etcd](bug-machine-keys.md)
 - [A partial copy became an orphaned file without a log line](bug-silent-orphan.md)
 - [An installation with a relative prefix failed](bug-relative-install-prefix.md)
+- [Two fixes slowed the failovers of a lost zone](bug-zone-loss-store-load.md)
+- [A scenario could state one bound twice](bug-duplicate-scenario-bound.md)

@@ -19,8 +19,8 @@ and never gained a rotated key. A repeated creation was confirmed from the recor
   That holds for a copy that seems to be of another store too, which otherwise aborted a healthy match.
 - A worker with records to restore rewrites the key `recovery`. The others wait until that stops, plus four times etcd's
   current latency. A restarted node waits too, unless another node hosts a running match, which rules out a restore.
-- The periodic read of revisions includes the records of up to 16 copies per worker, and is repeated with a higher priority
-  after 500 ms. One missing record makes the worker check all its copies.
+- The periodic read of revisions includes the records of up to 16 copies per worker. One missing record makes the worker
+  check all its copies.
 - The identity gains the fingerprints of new keys. A record is restored into another store only if that came into use after
   the match's creation. A restored record has the hash of the settings.
 - In the first term, only the primary confirms a creation. That rule at first also applied to records without an
@@ -29,6 +29,10 @@ and never gained a rotated key. A repeated creation was confirmed from the recor
 **Failed attempts.** Making every restarted node wait cost it 3 s of new matches after each crash. Scaling the wait by the
 *slowest* request made it 8 s when 11% of the requests were lost, which failed seed 967 of the sweep. The rule for another
 store first applied to standalone nodes too, which then disowned the results of their last half second.
+
+A late read of revisions was at first repeated with a higher priority, so that a congested etcd could not delay it past the
+wait. That [slowed the failovers of a lost zone](bug-zone-loss-store-load.md), and was removed. So a worker that has not
+noticed the loss yet can still be too late if etcd is congested.
 
 **What cannot be fixed.** With all keys gone and every holder down, a used id looks like a new one. Both matches then stay on
 disk. Asking every worker instead of watching one key would take millions of calls in a large fleet, and would still miss

@@ -45,7 +45,9 @@ void Reconfiguration::update(TimePoint now) {
   update_spares(now);
   // A stalled match must not wait for a read of the store once its spare is ready.
   if (followers_.size() > state_.config.standbys.size() &&
-      std::ranges::any_of(followers_, &Follower::is_lost)) {
+      std::ranges::none_of(followers_, [&](const Follower& follower) {
+        return followers_.is_listed(follower) && !follower.is_lost();
+      })) {
     state_.store.poll_availability(state_.options.failure_timeout / 2);
   }
 

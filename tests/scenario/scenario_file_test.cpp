@@ -142,6 +142,7 @@ TEST(ScenarioFileTest, ErrorsNameTheFileLineKeyAndAllowedValues) {
       {"[expect]\nx = 5", "expect.x is 5; allowed: { min = NUMBER }"},
       {"[expect]\nx = { maximum = 5 }", "expect.x.maximum is 5"},
       {"[expect]\nx = { min = 2, max = 1 }", "expect.x has min = 2"},
+      {"[expect]\nx.y = { min = 1 }\n'x.y' = { max = 2 }", "expect.x.y is given twice"},
       {"name = 1\nname = 2", "test.toml:2: "},
   };
   for (const auto& [text, expected_message] : cases) {

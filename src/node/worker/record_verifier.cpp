@@ -14,7 +14,6 @@ static_assert(kMaxRoundInterval + 2s <= kVetoTimeout);
 // The fleet as a whole makes about one request in this time.
 constexpr Duration kFleetRequestInterval = 10ms;
 constexpr Duration kSiblingTimeout = 200ms;
-constexpr Duration kUrgentRepeatDelay = 500ms;
 
 // The caller is about to read these keys, so the receiver postpones its own round.
 struct ListExpectedKeysRequest {
@@ -152,29 +151,14 @@ void RecordVerifier::read_revisions(const Round& round) {
     while (key != keys.end() && request.guards.size() < kMaxGuardCount) {
       request.guards.push_back({*key++});
     }
-    read_keys(round, request);
+    context_.store.submit(request,
+                          [this, round, request](const StoreResponse& response, TimePoint) {
+                            if (response.is_answered) {
+                              is_round_unanswered_ = false;
+                              report_changes(round, request, response);
+                            }
+                          });
   }
-}
-
-// A congested store pauses background requests for longer than other workers wait for the records
-// that this one may have to restore. So a late request is repeated with a higher priority.
-void RecordVerifier::read_keys(const Round& round, StoreRequest request) {
-  const auto is_answered = std::make_shared<bool>();
-  const auto handle_response = [this, round, request, is_answered](const StoreResponse& response,
-                                                                   TimePoint) {
-    if (response.is_answered && !std::exchange(*is_answered, true)) {
-      is_round_unanswered_ = false;
-      report_changes(round, request, response);
-    }
-  };
-  context_.store.submit(request, handle_response);
-  request.priority = StorePriority::kMembership;
-  context_.scheduler.run_after(kUrgentRepeatDelay,
-                               [this, request, handle_response, is_answered, id = round_id_] {
-                                 if (!*is_answered && id == round_id_) {
-                                   context_.store.submit(request, handle_response);
-                                 }
-                               });
 }
 
 // The request has read every key of the round from its first to its last.

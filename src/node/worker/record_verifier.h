@@ -36,7 +36,6 @@ class RecordVerifier {
   void postpone_round();
   void start_round();
   void read_revisions(const Round& round);
-  void read_keys(const Round& round, StoreRequest request);
   void report_changes(const Round& round, const StoreRequest& request,
                       const StoreResponse& response);
   void handle_changed_keys(const std::vector<KeyRevision>& keys);

@@ -366,6 +366,9 @@ class ScenarioReader {
                                           *bound.min, *bound.max));
     }
     if (bound.min || bound.max) {
+      if (std::ranges::count(scenario_.bounds, key, &Bound::key) > 0) {
+        errors_.add_error(node, fmt::format("expect.{} is given twice", key));
+      }
       scenario_.bounds.push_back(std::move(bound));
     }
   }
