@@ -1,6 +1,7 @@
 #include "runtime/system/signals.h"
 
 #include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -121,7 +122,10 @@ std::optional<int> SignalReceiver::wait_for_signal(Duration timeout,
 ExitTimer::ExitTimer(std::chrono::seconds timeout, int exit_status) {
   timer_exit_status = exit_status;
   struct sigaction action{};
-  action.sa_handler = [](int /*signal_number*/) { _exit(timer_exit_status); };
+  // ThreadSanitizer's _exit flushes standard error, which may be what blocks.
+  action.sa_handler = [](int /*signal_number*/) {
+    syscall(SYS_exit_group, timer_exit_status.load());
+  };
   sigaction(SIGALRM, &action, nullptr);
   unblock_signal(SIGALRM);
   alarm(timeout.count());
