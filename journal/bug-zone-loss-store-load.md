@@ -19,4 +19,8 @@ at once.
 
 A lower priority does not help, because a worker with one request sends it at once.
 
+Without the repeat, `AbortTest.EventsThatPartitionedReplicasDeliveredAreInTheResult` failed. After a partition, a
+standby's read for listing its new copy waited behind a background request that the partition had lost, and the repeat's
+answer had happened to release it. That read now has the priority of the write that follows it.
+
 **Open.** The remaining seeds miss 2 s, as in 0.3.0, so `FleetModelTest` passes by its seed.

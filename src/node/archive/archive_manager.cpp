@@ -450,8 +450,10 @@ void ArchiveManager::verify_file(const Check& check,
           copy->partner.reset();
           const bool was_listed =
               copy->listed_version == std::pair(summary->replica_id, summary->get_range());
-          list_copy(context_, {*summary, copy->origin, was_listed}, known_record,
-                    may_restore_unfinished(*copy),
+          list_copy(context_,
+                    {*summary, copy->origin, was_listed,
+                     /*is_of_this_run=*/copy->close_record_number != 0},
+                    known_record, may_restore_unfinished(*copy),
                     std::bind_front(&ArchiveManager::handle_listing, this, check, *summary));
         }
       });

@@ -113,8 +113,12 @@ class Listing : public std::enable_shared_from_this<Listing> {
   }
 
   void read_record() {
+    // A result is incomplete until its new copies are listed, so that must not wait behind a
+    // background request that a partition has lost.
+    const bool is_new = copy_.is_of_this_run && !copy_.was_listed;
     context_.store.submit(
-        {.key = get_match_key(summary_.match_id), .priority = StorePriority::kBackground},
+        {.key = get_match_key(summary_.match_id),
+         .priority = is_new ? StorePriority::kMaintenance : StorePriority::kBackground},
         [this, self = shared_from_this()](const StoreResponse& response, TimePoint) {
           const Result<StoredConfig> record = parse_stored_config(summary_.match_id, response);
           if (record.is_ok()) {

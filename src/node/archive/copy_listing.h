@@ -17,7 +17,8 @@ enum class CopyOrigin : std::uint8_t {
 struct HeldCopy {
   ArchiveSummary summary;
   CopyOrigin origin = CopyOrigin::kThisStore;
-  bool was_listed = false;  // The last record that this worker read listed the copy's range.
+  bool was_listed = false;      // The last record that this worker read listed the copy's range.
+  bool is_of_this_run = false;  // A replica of this process wrote it.
 };
 
 struct ListingOutcome {
