@@ -153,7 +153,7 @@ struct GameDefinition {
   std::string build;
   std::shared_ptr<const Schema> schema;
   std::vector<ParameterSpec> parameters{};
-  // Called on every replica, from any thread. An error refuses the match.
+  // Called on every replica, from any thread. After an error, up to four other nodes are tried.
   std::function<Result<MatchSetup>(const MatchInfo&)> create_match;
 };
 
