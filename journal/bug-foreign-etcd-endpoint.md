@@ -9,15 +9,19 @@ it, and two of six matches were aborted because their records seemed lost.
 
 **Fix.** `EtcdClient` reads the cluster id of every reply, and fails the attempts of a member that is not in the
 selected cluster. `ClusterSelector` selects the id that a majority of the endpoints reports, and keeps it while there is
-no majority. A starting node sends no request until a majority agrees or every endpoint has been tried. If two clusters
-answer and neither has a majority, it uses neither, and `/readyz` names the cause.
+no majority. A starting node sends no request until a majority agrees or every endpoint has been tried. It then needs
+half of the endpoints, and most of those that answered, in one cluster. Otherwise it uses none, and `/readyz` names the cause.
+
+The first version took any cluster that was the only one to answer, and none if two answered without a majority. An
+independent, model-run test of the core broke both rules. Nodes that started before their own etcd confirmed
+acknowledgements in the foreign one, and deleted the copies. With one member down, a restarted node used no endpoint.
 
 Keeping the first id for ever was rejected. The wrong endpoint may answer first, and a restored etcd has a new id.
 
 **Cost.** Without a majority of answering endpoints, a node's start waits up to 3 s longer. After a restore, running
 nodes resume only once a majority of the endpoints has answered.
 
-**Limits.** A node that starts while only the wrong endpoint answers uses it until a majority is back. Two etcd clusters
+**Limits.** With just two endpoints, a node that starts while only the wrong one answers uses it. Two etcd clusters
 that were created with the same peer URLs and token have the same id.
 
-**Tests.** `EtcdClientTest.MemberThatMovesToAnotherClusterIsIgnored` and the four tests after it.
+**Tests.** `EtcdClientTest.MemberThatMovesToAnotherClusterIsIgnored` and the six tests after it.

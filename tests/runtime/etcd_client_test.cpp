@@ -115,6 +115,26 @@ TEST_F(EtcdClientTest, ClientStartsWhileAMemberIsDown) {
   EXPECT_TRUE(send_attempt(0, kTestTimeout));
 }
 
+TEST_F(EtcdClientTest, ForeignMemberIsNotUsedWhileTheOtherMembersAreDown) {
+  PortReservation ports;
+  start_client({first.url, "http://" + to_string(make_loopback_address(*ports.reserve_ports(1))),
+                "http://" + to_string(make_loopback_address(*ports.reserve_ports(1)))});
+  client->start_probes();
+
+  EXPECT_FALSE(send_attempt(0, kTestTimeout));
+}
+
+TEST_F(EtcdClientTest, ClientStartsWithAForeignMemberWhileAMemberIsDown) {
+  PortReservation ports;
+  first.cluster_id = 2;
+  start_client({first.url, second.url, third.url,
+                "http://" + to_string(make_loopback_address(*ports.reserve_ports(1)))});
+  client->start_probes();
+
+  EXPECT_FALSE(send_attempt(0, kTestTimeout));
+  EXPECT_TRUE(send_attempt(1, kTestTimeout));
+}
+
 TEST_F(EtcdClientTest, RefusedConnectionFailsBeforeTheTimeout) {
   PortReservation ports;
   start_client({"http://" + to_string(make_loopback_address(*ports.reserve_ports(1)))});

@@ -18,7 +18,7 @@ EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultInject
       observer_(std::move(observer)),
       faults_(faults),
       member_healths_(options_.endpoints.size()),
-      cluster_selector_(options_.endpoints.size()),
+      cluster_selector_(options_.endpoints.size(), 1),
       http_client_(options_.tls, ConnectionPolicy::kLowLatency) {
   check(!options_.endpoints.empty(), "EtcdOptions::endpoints is empty");
   // Without probes, the first answer selects the cluster.
@@ -111,18 +111,22 @@ bool EtcdClient::is_selection_pending() const {
 
 Status EtcdClient::check_cluster(std::size_t member_index) const {
   const std::scoped_lock lock(mutex_);
-  return cluster_selector_.is_foreign(member_index)
-             ? make_error(StatusCode::kUnavailable,
-                          "{} is ignored, because it is in another etcd cluster than other "
-                          "members of etcd.endpoints",
-                          options_.endpoints[member_index])
-             : Status();
+  if (!cluster_selector_.is_foreign(member_index)) {
+    return {};
+  }
+  return make_error(
+      StatusCode::kUnavailable, "{} is ignored, because {}", options_.endpoints[member_index],
+      cluster_selector_.has_selection()
+          ? "it is in another etcd cluster than most of etcd.endpoints"
+          : "too many of etcd.endpoints have not answered, or are in another etcd cluster");
 }
 
 void EtcdClient::start_probes() {
   {
     const std::scoped_lock lock(mutex_);
-    cluster_selector_ = ClusterSelector(options_.endpoints.size());
+    // A wrong endpoint can be the only one that answers, as after a power loss of the cluster.
+    cluster_selector_ =
+        ClusterSelector(options_.endpoints.size(), (options_.endpoints.size() + 1) / 2);
   }
   for (std::size_t index = 0; index < options_.endpoints.size(); ++index) {
     schedule_probe(index, read_monotonic_clock());
