@@ -85,6 +85,15 @@ TEST_F(MatchSweeperTest, KeepsTheRecordUntilADayAfterItsAcknowledgement) {
   EXPECT_TRUE(read_record().empty());
 }
 
+TEST_F(MatchSweeperTest, ClockOfOneNodeDoesNotExpireARecord) {
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(1s);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->get_node(0).set_conditions({.wall_clock_offset = 25h});
+  cluster->run_for(40s);
+  EXPECT_EQ(read_record().size(), 1U);
+}
+
 class ShortRetentionTest : public MatchSweeperTest {
  protected:
   ShortRetentionTest() : MatchSweeperTest(1min) {}

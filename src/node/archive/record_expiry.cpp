@@ -124,10 +124,13 @@ ExpiryEvidence add_tombstone(ExpiryEvidence evidence, std::string_view value,
 
 }  // namespace
 
+WallTime get_expiry_time(const WorkerContext& context, const MatchConfig& config) {
+  return std::max(config.end_time, config.acknowledgement_time) + context.options.record_retention;
+}
+
 bool is_expired(const WorkerContext& context, const MatchConfig& config) {
   return config.is_result_acknowledged &&
-         context.io.get_wall_time() > std::max(config.end_time, config.acknowledgement_time) +
-                                          context.options.record_retention;
+         context.io.get_wall_time() > get_expiry_time(context, config);
 }
 
 CopyRange get_acknowledged_range(const MatchConfig& config) {

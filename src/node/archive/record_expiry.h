@@ -16,6 +16,7 @@ struct ExpiredRecord {
   StoredConfig stored;
 };
 
+[[nodiscard]] WallTime get_expiry_time(const WorkerContext& context, const MatchConfig& config);
 // True if the result was acknowledged longer ago than the retention.
 [[nodiscard]] bool is_expired(const WorkerContext& context, const MatchConfig& config);
 

@@ -55,6 +55,7 @@ enum class RpcMethod : std::uint8_t {
   kReadIncarnation,
   kReportCrash,
   kReadFinalLog,
+  kReadWallTime,
 };
 
 struct RpcRequestMessage {

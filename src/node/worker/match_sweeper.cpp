@@ -139,7 +139,7 @@ void MatchSweeper::sweep_records(const std::vector<StoreEntry>& entries) {
       expired_records.push_back({std::move(match_id), {*std::move(config), entry.revision}});
     }
   }
-  delete_expired_records(context_, expired_records);
+  expiry_confirmer_.confirm_and_delete(std::move(expired_records));
 }
 
 // A dead worker does not delete its key, and no suspecting worker knows that it is the last.

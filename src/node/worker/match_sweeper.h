@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "node/archive/expiry_confirmer.h"
 #include "node/archive/store_continuity.h"
 #include "node/control/key_monitor.h"
 #include "node/worker/config_cache.h"
@@ -58,6 +59,7 @@ class MatchSweeper {
   const KeyMonitor& keys_;
   const MatchTable& matches_;
   RecordVerifier& verifier_;
+  ExpiryConfirmer expiry_confirmer_{context_, directory_};
   ContinuityRecorder continuity_{context_, registration_};
   std::set<std::string> checked_match_ids_;
   std::uint64_t page_count_ = 0;
