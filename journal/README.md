@@ -208,3 +208,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [An installation with a relative prefix failed](bug-relative-install-prefix.md)
 - [Two fixes slowed the failovers of a lost zone](bug-zone-loss-store-load.md)
 - [A scenario could state one bound twice](bug-duplicate-scenario-bound.md)
+- [One wrong clock freed the ids of acknowledged matches](bug-clock-frees-match-ids.md)
