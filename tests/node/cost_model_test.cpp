@@ -109,6 +109,29 @@ TEST_F(CostModelTest, FixedCostsOfOneSessionAreNotMultiplied) {
   EXPECT_NEAR(model.get_steady_costs().primary_tick, 10 * kCosts.primary_tick, 1e-6);
 }
 
+TEST_F(CostModelTest, PeerSnapshotCostAppliesUpToTheOwnMeasurement) {
+  run_matches(100ms, 10);
+  model.assume_snapshot_cost(8 * kCosts.snapshot);
+  run_matches(100ms, 10);
+  EXPECT_NEAR(model.get_steady_costs().snapshot / kCosts.snapshot, 8, 0.01);
+  run_matches(2s);
+  EXPECT_NEAR(model.get_steady_costs().snapshot / kCosts.snapshot, 1, 0.01);
+}
+
+TEST_F(CostModelTest, FloodRaisesNoUnitCost) {
+  run_matches(3s);
+  for (int update = 0; update < 30; ++update) {
+    model.record_datagrams(10'000, 5'000);
+    model.record_activity(Activity::kClientInput, 10ms, 0);
+    model.record_busy_time(15ms);
+    run_matches(100ms);
+  }
+  EXPECT_NEAR(get_factor(model.get_recent_costs()), 1, 0.01);
+  EXPECT_NEAR(model.get_flood_load(), 0.15, 0.01);
+  run_matches(500ms);
+  EXPECT_EQ(model.get_flood_load(), 0);
+}
+
 TEST(DemandTest, RateLimitAppliesOnlyToFasterMatches) {
   Demand demand;
   demand.add_primary(30, 10);

@@ -1,13 +1,12 @@
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-using EmptySeatsKnownIssueTest = ClusterTest;
+using EmptySeatsTest = ClusterTest;
 
 // A snapshot takes 1 ms, so each player takes 6% of a worker at the full rate.
-TEST_F(EmptySeatsKnownIssueTest, WorkerWithRoomKeepsTheFullRate) {
+TEST_F(EmptySeatsTest, WorkerWithRoomKeepsTheFullRate) {
   start_cluster({.cluster = {.node_count = 3}, .costs = {.snapshot_encode = 1ms}});
   MatchSpec spec = make_test_spec("m");
   spec.player_capacity = 64;
@@ -17,7 +16,7 @@ TEST_F(EmptySeatsKnownIssueTest, WorkerWithRoomKeepsTheFullRate) {
   cluster->run_for(10s);
   const WorkerStats stats = cluster->find_node(match.primary.worker.node).get_worker_stats();
   ASSERT_EQ(stats.session_count, 2U);
-  expect_known_failure([&] { EXPECT_EQ(stats.snapshot_rate_limit, kMaxTickRate); });
+  EXPECT_EQ(stats.snapshot_rate_limit, kMaxTickRate);
 }
 
 }  // namespace

@@ -4,11 +4,12 @@
 namespace tickwire::test {
 namespace {
 
-class FloodKnownIssueTest : public ClusterTest {
+class FloodTest : public ClusterTest {
  protected:
   // Starts a match with one player, and then records the delays of all ticks.
-  MatchSummary start_match(const CpuCosts& costs) {
-    start_cluster({.cluster = {.node_count = 3}, .costs = costs});
+  MatchSummary start_match(const CpuCosts& costs, std::uint64_t seed = 1) {
+    players.clear();
+    start_cluster({.seed = seed, .cluster = {.node_count = 3}, .costs = costs});
     MatchSummary match = create_match("m");
     join_match({"m", "p"});
     cluster->run_for(1s);
@@ -20,21 +21,46 @@ class FloodKnownIssueTest : public ClusterTest {
     return match;
   }
 
+  void send_junk(const Address& destination, int datagrams_per_ms) {
+    const std::unique_ptr<PlayerSocket> socket = cluster->open_socket();
+    for (int elapsed_ms = 0; elapsed_ms < 5000; ++elapsed_ms) {
+      for (int index = 0; index < datagrams_per_ms; ++index) {
+        socket->send_datagram(destination, Bytes(100));
+      }
+      cluster->run_for(1ms);
+    }
+  }
+
   Duration max_tick_delay{};
 };
 
-TEST_F(FloodKnownIssueTest, BurstOfCreationsDelaysNoTick) {
-  start_match({.datagram_receive = 50us});  // A machine that is short of CPU time.
-  cluster->run_for(200ms);
-  ASSERT_LT(max_tick_delay, 10ms);
+using FloodKnownIssueTest = FloodTest;
 
+// The junk takes 60% of the worker's time.
+TEST_F(FloodTest, JunkDatagramsCauseNoRefusal) {
+  const MatchSummary match = start_match({.datagram_receive = 50us});
+  send_junk(match.primary.worker.client_address, 12);
+  EXPECT_EQ(cluster->find_node(match.primary.worker.node).get_worker_stats().snapshot_rate_limit,
+            kMaxTickRate);
+  EXPECT_TRUE(join_match({"m", "second"}).get_client().has_view());
+  EXPECT_EQ(call<MatchStatus>(GetMatchRequest{"m"}).summary.term, match.term);
+}
+
+// A change of timing can let one seed pass, so the promise is asserted for a range of seeds.
+TEST_F(FloodKnownIssueTest, BurstOfCreationsDelaysNoTick) {
   std::vector<ControlRequest> requests;
   requests.reserve(700);
   for (int index = 0; index < 700; ++index) {
     requests.emplace_back(CreateMatchRequest{make_test_spec(std::to_string(index))});
   }
-  call_concurrently(requests);
-  cluster->run_for(1s);
+  for (std::uint64_t seed = 1; seed <= 8 && max_tick_delay < 100ms; ++seed) {
+    max_tick_delay = {};
+    start_match({.datagram_receive = 50us}, seed);  // A machine that is short of CPU time.
+    cluster->run_for(200ms);
+    ASSERT_LT(max_tick_delay, 10ms);
+    call_concurrently(requests);
+    cluster->run_for(1s);
+  }
 
   expect_known_failure([&] { EXPECT_LT(max_tick_delay, 100ms); });
 }
@@ -42,13 +68,7 @@ TEST_F(FloodKnownIssueTest, BurstOfCreationsDelaysNoTick) {
 // The worker can read 20,000 datagrams per second, and gets as many.
 TEST_F(FloodKnownIssueTest, JunkDatagramsMoveNoMatch) {
   const MatchSummary match = start_match({.datagram_receive = 50us});
-  const std::unique_ptr<PlayerSocket> socket = cluster->open_socket();
-  for (int elapsed_ms = 0; elapsed_ms < 5000; ++elapsed_ms) {
-    for (int index = 0; index < 20; ++index) {
-      socket->send_datagram(match.primary.worker.client_address, Bytes(100));
-    }
-    cluster->run_for(1ms);
-  }
+  send_junk(match.primary.worker.client_address, 20);
   cluster->run_for(1s);
   const Term term = call<MatchStatus>(GetMatchRequest{"m"}).summary.term;
 

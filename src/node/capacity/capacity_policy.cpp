@@ -46,7 +46,8 @@ double get_committed_load(const UnitCosts& costs, const Workload& workload) {
 int find_fitting_rate(const CapacityInput& input) {
   const auto limits = std::views::iota(kMinSnapshotRate + 1, kMaxSnapshotRateLimit + 1);
   const auto first_excessive = std::ranges::partition_point(limits, [&](int limit) {
-    return input.recent_costs.project_load(input.current.hosted, limit) <= kMaxLoad;
+    return input.recent_costs.project_load(input.current.hosted, limit) + input.flood_load <=
+           kMaxLoad;
   });
   return kMinSnapshotRate + static_cast<int>(first_excessive - limits.begin());
 }
@@ -115,10 +116,12 @@ void plan_handover(const CapacityInput& input, CapacityPlan& plan) {
 
 CapacityPlan plan_capacity(const CapacityInput& input) {
   const UnitCosts& costs = input.recent_costs;
-  const double committed_load = std::max(get_committed_load(input.steady_costs, input.admitted),
-                                         get_committed_load(input.steady_costs, input.current));
+  // Empty seats count only for admission, because each join lowers the rate at once.
+  const double occupied_load = get_committed_load(input.steady_costs, input.current);
+  const double committed_load =
+      std::max(get_committed_load(input.steady_costs, input.admitted), occupied_load);
   CapacityPlan plan;
-  plan_rate(input, committed_load, plan);
+  plan_rate(input, occupied_load, plan);
   plan.is_highly_loaded = costs.project_load(input.current.hosted, kMaxSnapshotRateLimit) >
                           (input.was_highly_loaded ? kHighLoadEnd : kHighLoadStart);
   plan.coalesces_events = plan.is_highly_loaded || input.is_congested;

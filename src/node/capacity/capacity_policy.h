@@ -24,6 +24,8 @@ struct CapacityInput {
   Workload admitted;  // Adds the seats of new matches whose players have not joined yet.
   // The players of a burst of new matches are still joining, which raises even the steady costs.
   bool has_creation_burst = false;
+  // It lowers the snapshot rate, but causes no refusal and no handover.
+  double flood_load = 0;
   // From PeerDelay.
   Duration queue_delay{};
   bool is_congested = false;
@@ -33,8 +35,8 @@ struct CapacityInput {
   int max_rate_limit = kMaxSnapshotRateLimit;
 };
 
-// The load at kMinSnapshotRate that each kind of request may add. If any of these is exhausted, the
-// plan's rate is kMinSnapshotRate.
+// The load at kMinSnapshotRate that each kind of request may add. If the current workload
+// exhausts any of these, the plan's rate is kMinSnapshotRate.
 struct Headroom {
   double new_work = 0;     // A match's first primary, or a spectator.
   double new_standby = 0;  // A standby of a match whose primary has been admitted.

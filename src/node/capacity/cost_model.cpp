@@ -18,6 +18,8 @@ constexpr std::size_t kCalibrationSampleCount = 3;
 // cost.
 constexpr double kMinRepresentativeLoad = 0.1;
 constexpr Duration kSampleLifetime = 3s;
+// An update interval with more unauthenticated datagrams than this share of all counts as a flood.
+constexpr double kMaxUnauthenticatedShare = 0.25;
 
 // Returns the quantile of the newest `max_count` samples, rounded down to a sample.
 double get_quantile(const std::deque<double>& samples, std::size_t max_count, double quantile) {
@@ -25,6 +27,19 @@ double get_quantile(const std::deque<double>& samples, std::size_t max_count, do
   std::vector<double> sorted(samples.begin(), samples.begin() + static_cast<std::ptrdiff_t>(count));
   std::ranges::sort(sorted);
   return sorted[static_cast<std::size_t>(quantile * static_cast<double>(count - 1))];
+}
+
+double get_recent_cost(const std::deque<double>& samples) {
+  return get_quantile(samples, kRecentSampleCount, 0.5);
+}
+
+double get_steady_cost(const std::deque<double>& samples) {
+  return std::min(get_recent_cost(samples), get_quantile(samples, kSteadySampleCount, 0.25));
+}
+
+void add_sample(std::deque<double>& samples, double sample) {
+  samples.push_front(sample);
+  samples.resize(std::min(samples.size(), kSteadySampleCount));
 }
 
 }  // namespace
@@ -56,6 +71,10 @@ void CostModel::update(const Demand& demand, TimePoint now) {
   }
   meters_.back().seconds = std::max(other_seconds, 0.0);
   meters_.back().unit_count += (demand.primary_ticks + demand.standby_ticks) * elapsed_seconds;
+  separate_flood_load(elapsed_seconds);
+  if (const Meter& meter = get_meter(Activity::kSnapshots); meter.unit_count > 0) {
+    add_sample(unweighted_snapshot_samples_, meter.seconds / meter.unit_count);
+  }
   for (Meter& meter : meters_) {
     if (meter.unit_count > 0) {
       take_sample(meter, elapsed_seconds);
@@ -63,6 +82,7 @@ void CostModel::update(const Demand& demand, TimePoint now) {
     }
     meter.seconds = meter.unit_count = 0;
   }
+  update_snapshot_cost();
   if (!is_calibrated()) {
     // A primary's tick costs at least as much as a standby's.
     recent_costs_.primary_tick = steady_costs_.primary_tick =
@@ -74,6 +94,27 @@ void CostModel::update(const Demand& demand, TimePoint now) {
   update_time_ = now;
 }
 
+// Datagrams are read in batches, so unauthenticated ones have no measured time of their own. In a
+// flood, they are charged whatever exceeds the known costs.
+void CostModel::separate_flood_load(double elapsed_seconds) {
+  double flood_seconds = 0;
+  if (static_cast<double>(unauthenticated_datagram_count_) >
+      kMaxUnauthenticatedShare * static_cast<double>(datagram_count_)) {
+    for (Meter* const meter : {&get_meter(Activity::kClientInput), &meters_.back()}) {
+      const double excess_seconds =
+          std::max(meter->seconds - meter->unit_count * (recent_costs_.*meter->cost), 0.0);
+      meter->seconds -= excess_seconds;
+      flood_seconds += meter->unit_count > 0 ? excess_seconds : 0;
+    }
+  }
+  add_sample(flood_load_samples_, flood_seconds / elapsed_seconds);
+  datagram_count_ = unauthenticated_datagram_count_ = 0;
+}
+
+double CostModel::get_flood_load() const {
+  return flood_load_samples_.empty() ? 0 : get_recent_cost(flood_load_samples_);
+}
+
 void CostModel::take_sample(Meter& meter, double elapsed_seconds) {
   // Ticks share no fixed costs, so their samples have full weight at any load.
   const bool is_tick =
@@ -83,17 +124,31 @@ void CostModel::take_sample(Meter& meter, double elapsed_seconds) {
   // Tick costs settle quickly, and new matches wait for their calibration. The other costs are
   // inflated by the first joins for longer, so they start with samples of the default cost.
   if (meter.samples.empty() && !is_tick) {
-    meter.samples.assign(kCalibrationSampleCount, steady_costs_.*meter.cost);
+    meter.samples.assign(kCalibrationSampleCount, UnitCosts().*meter.cost);
   }
-  meter.samples.push_front(
-      std::lerp(UnitCosts().*meter.cost, meter.seconds / meter.unit_count, weight));
-  meter.samples.resize(std::min(meter.samples.size(), kSteadySampleCount));
+  add_sample(meter.samples,
+             std::lerp(UnitCosts().*meter.cost, meter.seconds / meter.unit_count, weight));
   if (meter.samples.size() < kCalibrationSampleCount) {
     return;
   }
-  recent_costs_.*meter.cost = get_quantile(meter.samples, kRecentSampleCount, 0.5);
-  steady_costs_.*meter.cost =
-      std::min(recent_costs_.*meter.cost, get_quantile(meter.samples, kSteadySampleCount, 0.25));
+  recent_costs_.*meter.cost = get_recent_cost(meter.samples);
+  steady_costs_.*meter.cost = get_steady_cost(meter.samples);
+}
+
+// The first samples, and those of a few sessions, are weighted towards the default cost, which can
+// be far too low. Without that weighting they are too high. The peers' cost applies between these
+// two bounds, which are equal on a busy worker.
+void CostModel::update_snapshot_cost() {
+  const std::deque<double>& samples = get_meter(Activity::kSnapshots).samples;
+  if (samples.empty()) {
+    // Not the recent cost, or the empty seats of an idle worker would make it decline handovers.
+    steady_costs_.snapshot = std::max(UnitCosts().snapshot, peer_snapshot_cost_);
+    return;
+  }
+  const double min_cost =
+      std::min(peer_snapshot_cost_, get_steady_cost(unweighted_snapshot_samples_));
+  recent_costs_.snapshot = std::max(get_recent_cost(samples), min_cost);
+  steady_costs_.snapshot = std::max(get_steady_cost(samples), min_cost);
 }
 
 UnitCosts CostModel::get_unexpired_costs(TimePoint now) const {
@@ -107,6 +162,10 @@ UnitCosts CostModel::get_unexpired_costs(TimePoint now) const {
 }
 
 void CostModel::discard_expired_samples(TimePoint now) {
+  if (now >= get_meter(Activity::kSnapshots).expiry_time) {
+    peer_snapshot_cost_ = 0;
+    unweighted_snapshot_samples_.clear();
+  }
   for (Meter& meter : meters_) {
     if (now >= meter.expiry_time) {
       recent_costs_.*meter.cost = steady_costs_.*meter.cost = UnitCosts().*meter.cost;
@@ -116,13 +175,13 @@ void CostModel::discard_expired_samples(TimePoint now) {
 }
 
 std::optional<double> CostModel::find_measured_snapshot_cost() const {
-  const bool has_samples = !meters_[static_cast<std::size_t>(Activity::kSnapshots)].samples.empty();
-  return has_samples ? std::optional(steady_costs_.snapshot) : std::nullopt;
+  const Meter& meter = meters_[static_cast<std::size_t>(Activity::kSnapshots)];
+  return meter.samples.empty() ? std::nullopt : std::optional(get_steady_cost(meter.samples));
 }
 
 void CostModel::assume_snapshot_cost(double cost) {
+  peer_snapshot_cost_ = std::max(peer_snapshot_cost_, cost);
   if (!find_measured_snapshot_cost()) {
-    recent_costs_.snapshot = steady_costs_.snapshot = std::max(steady_costs_.snapshot, cost);
     get_meter(Activity::kSnapshots).expiry_time = update_time_ + kSampleLifetime;
   }
 }

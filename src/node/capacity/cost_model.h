@@ -40,12 +40,18 @@ class CostModel {
   // Reports a call or a timer of the control plane. It is charged like the other work of one
   // replica tick, so that a burst of requests does not count as the cost of the running matches.
   void record_control_event() { ++meters_.back().unit_count; }
+  // Reports received datagrams. The `unauthenticated_count` of them that belong to no session or
+  // peer raise no unit cost.
+  void record_datagrams(std::uint64_t count, std::uint64_t unauthenticated_count) {
+    datagram_count_ += count;
+    unauthenticated_datagram_count_ += unauthenticated_count;
+  }
   // Call every kUpdateInterval while there is work. `demand` is what the worker does now.
   void update(const Demand& demand, TimePoint now);
 
   // The median of the latest samples. It includes one-time work that lasts for most of them.
   [[nodiscard]] const UnitCosts& get_recent_costs() const { return recent_costs_; }
-  // The costs without one-time work. None exceeds its recent cost.
+  // The costs without one-time work. No measured one exceeds its recent cost.
   [[nodiscard]] const UnitCosts& get_steady_costs() const { return steady_costs_; }
   // Returns the steady costs, with the default for each activity that has not run for seconds.
   [[nodiscard]] UnitCosts get_unexpired_costs(TimePoint now) const;
@@ -53,11 +59,14 @@ class CostModel {
   void discard_expired_samples(TimePoint now);
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
-  // Returns the steady cost of a snapshot if this worker has timed any.
+  // Returns the steady cost of a snapshot by this worker's own samples, if it has any.
   [[nodiscard]] std::optional<double> find_measured_snapshot_cost() const;
-  // Takes another worker's cost of a snapshot, which applies until this one has timed its own. With
-  // the default, a restarted worker would attract far more matches than it can serve.
+  // Takes another worker's cost of a snapshot. The highest applies from the next update, as far as
+  // this worker's own samples allow. With the default, a restarted worker would attract far more
+  // matches than it can serve.
   void assume_snapshot_cost(double cost);
+  // The recent share of the worker's time that a flood of unauthenticated datagrams takes.
+  [[nodiscard]] double get_flood_load() const;
   // The fraction of about the last second in which the worker was not waiting.
   [[nodiscard]] double get_measured_load() const { return measured_load_; }
 
@@ -71,7 +80,9 @@ class CostModel {
   };
 
   Meter& get_meter(Activity activity) { return meters_[static_cast<std::size_t>(activity)]; }
+  void separate_flood_load(double elapsed_seconds);
   void take_sample(Meter& meter, double elapsed_seconds);
+  void update_snapshot_cost();
 
   // In the order of Activity, and then the rest of the busy time.
   std::array<Meter, 5> meters_{{{&UnitCosts::primary_tick},
@@ -79,7 +90,12 @@ class CostModel {
                                 {&UnitCosts::snapshot},
                                 {&UnitCosts::session_tick},
                                 {&UnitCosts::replica_tick}}};
-  Duration busy_time_{};  // Since the last update.
+  std::deque<double> unweighted_snapshot_samples_;
+  double peer_snapshot_cost_ = 0;
+  std::deque<double> flood_load_samples_;
+  Duration busy_time_{};  // This and the two counts accumulate between two updates.
+  std::uint64_t datagram_count_ = 0;
+  std::uint64_t unauthenticated_datagram_count_ = 0;
   TimePoint update_time_;
   UnitCosts recent_costs_;
   UnitCosts steady_costs_;

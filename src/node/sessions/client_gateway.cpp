@@ -135,6 +135,7 @@ void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> 
   DatagramFault fault = DatagramFault::kMalformed;
   if (type == PacketType::kClientData) {
     fault = handle_client_data(*state_, source, datagram, receive_time, now);
+    state_->stats.session_datagram_count += fault == DatagramFault::kNone ? 1 : 0;
   } else if (type == PacketType::kHello) {
     fault = handle_hello(*state_, source, datagram, now);
   } else if (type == PacketType::kConnect) {

@@ -13,6 +13,7 @@
 namespace tickwire {
 
 struct GatewayStats {
+  std::uint64_t session_datagram_count = 0;  // Those that a session has accepted.
   std::uint64_t malformed_datagram_count = 0;
   std::uint64_t forged_datagram_count = 0;  // Includes unknown connection ids.
   std::uint64_t replayed_datagram_count = 0;

@@ -45,6 +45,7 @@ void CapacityController::update() {
   costs_.update(sum_demand(matches_, SeatCounting::kOccupied), now);
   input_.recent_costs = costs_.get_recent_costs();
   input_.steady_costs = costs_.get_steady_costs();
+  input_.flood_load = costs_.get_flood_load();
   context_.peer_delay.update(now);
   update_demand();
   balancer_.update();
@@ -173,7 +174,7 @@ bool CapacityController::admit_replica(const ReplicaDescription& replica) {
     input_.steady_costs = costs_.get_steady_costs();
     return true;
   }
-  count_refused_demand(get_demand(replica));
+  hold_minimum_rate();
   return false;
 }
 
@@ -182,7 +183,7 @@ bool CapacityController::admit_join(bool is_spectator) {
   Demand session;
   session.add_sessions(input_.admitted.hosted.get_max_tick_rate(), 1);
   if (!can_fit(session, is_spectator ? plan_.headroom.new_work : plan_.headroom.seat)) {
-    count_refused_demand(session);
+    hold_minimum_rate();
     return false;
   }
   input_.current.hosted.add_demand(session);
@@ -205,14 +206,11 @@ TimePoint CapacityController::schedule_creation(const MatchSpec& spec) {
   return start_time;
 }
 
-// Lowers the rate to its minimum for kRaiseDelay, by planning once with `demand` included. A worker
-// must lower its rate before it refuses work, also if `demand` alone exceeds its free capacity.
-void CapacityController::count_refused_demand(const Demand& demand) {
-  const Demand admitted = input_.admitted.hosted;
-  input_.admitted.hosted.add_demand(demand);
-  update_plan();
+// A worker must lower its rate before it refuses work, also if the cause is empty seats, or a
+// request that alone exceeds its free capacity.
+void CapacityController::hold_minimum_rate() {
   earliest_raise_time_ = context_.get_now() + kRaiseDelay;
-  input_.admitted.hosted = admitted;
+  plan_.load_rate_limit = kMinSnapshotRate;
   update_plan();
 }
 

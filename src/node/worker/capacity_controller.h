@@ -45,7 +45,7 @@ class CapacityController {
   [[nodiscard]] bool can_fit(const Demand& demand, double headroom) const;
   [[nodiscard]] bool can_fit_replica(const ReplicaDescription& replica) const;
   [[nodiscard]] bool can_fit_without_expired_costs(const ReplicaDescription& replica) const;
-  void count_refused_demand(const Demand& demand);
+  void hold_minimum_rate();
   void update_plan();
   void report_rate_change();
 

@@ -65,8 +65,10 @@ Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
       ++standby_count;
       max_share = std::max(
           max_share, shares[match->get_primary_machine()] += 1.0 / std::max(spec.standby_count, 1));
-    } else if (match->get_replica().get_term() > 1 || !match->is_primary()) {
-      // This match came from another machine, so it occupies the reserve until it ends.
+    } else if (seats == SeatCounting::kOccupied &&
+               (match->get_replica().get_term() > 1 || !match->is_primary())) {
+      // This match came from another machine, so it occupies the reserve until it ends. New work
+      // is admitted only with a complete reserve.
       Demand promotion;
       promotion.add_primary(spec.tick_rate, count_seats(*match, seats));
       takeovers.add_demand(promotion, -1);

@@ -48,10 +48,24 @@ class Worker::Implementation final : private PeerReceiver {
     }
   }
 
+  void handle_client_datagrams(std::span<const ReceivedDatagram> datagrams) {
+    const GatewayStats& stats = matches.get_gateway().get_stats();
+    const std::uint64_t previous_count = stats.session_datagram_count;
+    matches.get_gateway().handle_datagrams(datagrams, context.get_now());
+    const std::uint64_t accepted_count = stats.session_datagram_count - previous_count;
+    matches.get_cost_model().record_datagrams(datagrams.size(), datagrams.size() - accepted_count);
+  }
+
   void handle_peer_datagram(const Address& source, std::span<std::byte> datagram) {
     const PeerLinkStats& stats = context.link.get_stats();
     const std::uint64_t forged_count = stats.forged_datagram_count;
+    const auto count_rejections = [&] {
+      return stats.forged_datagram_count + stats.malformed_datagram_count +
+             stats.replayed_datagram_count;
+    };
+    const std::uint64_t rejected_count = count_rejections();
     context.link.handle_datagram(datagram, context.get_now(), *this);
+    matches.get_cost_model().record_datagrams(1, count_rejections() - rejected_count);
     if (stats.forged_datagram_count != forged_count) {
       key_monitor.handle_forged_datagram(source, datagram);
     }
@@ -206,8 +220,7 @@ Worker::Worker(WorkerOptions options, const GameDefinition& game, WorkerIo& io, 
 Worker::~Worker() = default;
 
 void Worker::handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now) {
-  implementation_->run_call(
-      now, [&] { implementation_->matches.get_gateway().handle_datagrams(datagrams, now); });
+  implementation_->run_call(now, [&] { implementation_->handle_client_datagrams(datagrams); });
 }
 
 void Worker::handle_peer_datagram(const Address& source, std::span<std::byte> datagram,
