@@ -87,7 +87,8 @@ void Follower::send_probe(TimePoint now) {
     return;
   }
   const LogOffset offset = acknowledged_offset_.value_or(sent_offset_);
-  const std::size_t size = sent_offset_ - offset;
+  // A sealed standby refuses the slice, which would only occupy a link that may be throttled.
+  const std::size_t size = progress_.seal_time ? 0 : sent_offset_ - offset;
   send_range({offset, size > kMaxSliceBytes ? kBulkSliceBytes : size}, {}, /*is_last=*/true, now);
 }
 
@@ -187,6 +188,9 @@ TimePoint Follower::get_probe_time() const {
     // Probe faster while unanswered: losing a spare to a few dropped datagrams costs another game
     // load.
     return send_time_ + (unanswered_since_ ? interval / 4 : interval);
+  }
+  if (are_probes_reduced_ && progress_.seal_time) {
+    return send_time_ + state_->options.failure_timeout;
   }
   if (is_awaited_ && !progress_.seal_time) {
     const Duration timeout = smoothed_round_trip_ * 3 / 2 + kAckDelayAllowance;

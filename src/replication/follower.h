@@ -53,6 +53,8 @@ class Follower {
   void handle_ack(const AckMessage& ack, Revision revision, TimePoint now);
   void handle_seed_ack(const SeedAckMessage& ack, TimePoint now);
   void handle_seed_status(const SeedStatus& status, TimePoint now);
+  // Spaces the probes by a failure timeout, which leaves a throttled link to other messages.
+  void set_probes_reduced(bool are_reduced) { are_probes_reduced_ = are_reduced; }
   void set_gone() { is_gone_ = true; }
   void set_crashed() { is_gone_ = has_crashed_ = true; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
@@ -158,6 +160,7 @@ class Follower {
   std::optional<TimePoint> backlog_start_time_;
   int unanswered_probe_count_ = 0;
   bool is_awaited_ = false;
+  bool are_probes_reduced_ = false;
   bool is_overdue_ = false;
   bool is_silent_ = false;
   bool is_blocking_ = false;

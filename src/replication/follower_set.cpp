@@ -178,9 +178,13 @@ void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, Ti
   listener_(now);
 }
 
-void FollowerSet::exclude_worker(WorkerId worker, TimePoint now) {
+void FollowerSet::remove_exclusion(WorkerId worker) {
   std::erase_if(exclusions_,
                 [&](const Exclusion& exclusion) { return exclusion.worker == worker; });
+}
+
+void FollowerSet::exclude_worker(WorkerId worker, TimePoint now) {
+  remove_exclusion(worker);
   exclusions_.push_back({.worker = worker, .end_time = now + kExclusionTime});
 }
 

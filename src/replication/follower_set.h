@@ -38,6 +38,7 @@ class FollowerSet {
   void search_unused_zone(TimePoint now);
   // Keeps searches away from `worker` for a short time.
   void exclude_worker(WorkerId worker, TimePoint now);
+  void remove_exclusion(WorkerId worker);
   // Dismisses the followers that match `predicate`, except members of the configuration and of the
   // pending proposal.
   void remove_spares(const std::function<bool(const Follower&)>& predicate, TimePoint now);

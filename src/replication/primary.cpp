@@ -64,6 +64,7 @@ void Primary::update(TimePoint now) {
   const bool is_unreplicated = state_.replicated_tick < state_.log.get_last_tick();
   for (Follower& follower : followers_) {
     const bool is_behind = follower.get_progress().acknowledged_tick < state_.log.get_last_tick();
+    follower.set_probes_reduced(is_yielding());
     follower.update(
         (is_unreplicated && is_behind && !follower.is_lost()) || handover_.is_awaiting(follower),
         now);

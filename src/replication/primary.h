@@ -22,6 +22,9 @@ class Primary {
   void request_abort(std::string reason);
   Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_ready_standby() const;
+  [[nodiscard]] bool is_yielding() const {
+    return is_fenced_by_seal() && reconfiguration_.is_yielding();
+  }
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const {
     const Follower* const follower = followers_.find(standby_id);
     return follower == nullptr ? 0 : follower->get_progress().acknowledged_tick;

@@ -11,6 +11,10 @@ namespace {
 
 // The time that a live primary leaves a candidate to finish its takeover.
 constexpr Duration kReelectionDelay = 200ms;
+// The same for a primary whose frames do not reach the candidate. It covers a failed search for a
+// spare, and a second one whose answers cross this primary's link.
+constexpr Duration kYieldingReelectionDelay = 700ms;
+constexpr Duration kMinYieldBacklog = 200ms;
 constexpr Duration kMaxSpareLag = 250ms;
 constexpr double kMinStaggeredRepairLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
@@ -53,8 +57,9 @@ void Reconfiguration::update(TimePoint now) {
 
   const TimePoint seal_time = get_first_seal_time();
   const bool is_reelection = seal_time != kNever;
+  const Duration reelection_delay = is_yielding() ? kYieldingReelectionDelay : kReelectionDelay;
   if (state_.store.get_proposal() != nullptr ||
-      (is_reelection && (now - seal_time < kReelectionDelay || should_yield_to_candidate()))) {
+      (is_reelection && (now - seal_time < reelection_delay || should_yield_to_candidate(now)))) {
     return;
   }
   std::vector<ReplicaEndpoint> standbys = select_standbys(now);
@@ -113,13 +118,31 @@ void Reconfiguration::repair_shared_zone(TimePoint now) {
                       Duration(state_.options.endpoint.id % zone_search_interval_.count());
 }
 
+// A pause or a short outage leaves a smaller backlog, because unanswered frames stop the ticks. If
+// only the acknowledgements are lost, the candidate has the frames. The backlog of a standby that
+// was sealed from the start of the term says nothing about the link.
+bool Reconfiguration::is_yielding() const {
+  return std::ranges::any_of(followers_, [&](const Follower& follower) {
+    const FollowerProgress& progress = follower.get_progress();
+    return progress.seal_time && !follower.is_gone() &&
+           (progress.held_tick < reelection_tick_ ||
+            (progress.acknowledged_tick > 0 &&
+             progress.held_tick + state_.count_ticks(kMinYieldBacklog) <=
+                 state_.log.get_last_tick()));
+  });
+}
+
 // A re-election restarts the candidate's search for a spare. A primary that is slow, or that has
 // not replicated its log since its previous re-election, would only stall again.
-bool Reconfiguration::should_yield_to_candidate() const {
-  const auto has_spare = [](const Follower& follower) {
-    return !follower.is_lost() && follower.get_progress().health.has_spare;
+bool Reconfiguration::should_yield_to_candidate(TimePoint now) const {
+  const auto has_spare = [&](const Follower& follower) {
+    // A yielding primary's own link loses most probes.
+    const bool is_running =
+        !follower.is_lost() ||
+        (is_yielding() && follower.get_progress().ack_time > now - kYieldingReelectionDelay);
+    return is_running && follower.get_progress().health.has_spare;
   };
-  return (state_.rank.is_slow || state_.replicated_tick < reelection_tick_) &&
+  return (state_.rank.is_slow || state_.replicated_tick < reelection_tick_ || is_yielding()) &&
          std::ranges::any_of(followers_, has_spare);
 }
 

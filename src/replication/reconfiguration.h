@@ -19,6 +19,8 @@ class Reconfiguration {
 
   // The standbys of the pending proposal, or of the one that waits for one of them to catch up.
   [[nodiscard]] std::span<const ReplicaEndpoint> get_next_standbys() const;
+  // See Replica::is_yielding.
+  [[nodiscard]] bool is_yielding() const;
 
  private:
   void repair_shared_zone(TimePoint now);
@@ -28,7 +30,7 @@ class Reconfiguration {
   [[nodiscard]] bool has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
                                 TimePoint now) const;
   [[nodiscard]] TimePoint get_first_seal_time() const;
-  [[nodiscard]] bool should_yield_to_candidate() const;
+  [[nodiscard]] bool should_yield_to_candidate(TimePoint now) const;
   [[nodiscard]] bool is_steady() const;
 
   ReplicaState& state_;

@@ -279,6 +279,11 @@ bool Replica::has_durable_standby(EventSequence first_event) const {
   return primary != nullptr && primary->has_durable_standby(first_event);
 }
 
+bool Replica::is_yielding() const {
+  const Primary* const primary = implementation_->get_primary();
+  return primary != nullptr && primary->is_yielding();
+}
+
 bool Replica::has_promotable_standby() const {
   const Primary* const primary = implementation_->get_primary();
   return primary != nullptr && primary->has_ready_standby();

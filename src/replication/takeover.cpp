@@ -63,6 +63,10 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   if (poll_suspicion(primary, now) && !reason.empty()) {
     state_.propose_finish(MatchPhase::kAborted, std::string(reason), now);
   } else if (has_sealed_all()) {
+    // A stalled primary's worker may be the only one left for a spare: see Replica::is_yielding.
+    if (!spares_.get_search_status().is_ok() && primary.get_message_time() > start_time_) {
+      spares_.remove_exclusion(state_.config.primary.worker.id);
+    }
     propose_if_ready(now);
   }
 }

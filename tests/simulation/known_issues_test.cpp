@@ -78,14 +78,16 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagram
   expect_known_scenario_failure(read_open_fault("sweep_9015182"), kLateResume);
 }
 
-TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
-  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate);
+TEST(SlowMachineKnownIssueTest, FormerPrimaryDoesNotTakeItsMatchBackAfterAHandover) {
+  expect_known_scenario_failure(read_open_fault("takeover_after_handover"), kLateResume);
 }
 
-TEST(SlowMachineKnownIssueTest, PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver) {
-  Scenario scenario = make_small_scenario();
-  scenario.faults = {{.at_s = 1, .action = FaultAction::kCpuOverload, .delay_ms = 30}};
-  expect_known_bound_failure(scenario, {.key = "primary_change_count", .min = 1});
+TEST(SlowMachineKnownIssueTest, LargeFramesCrossALongAndLossyPath) {
+  expect_known_scenario_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume);
+}
+
+TEST(SlowMachineKnownIssueTest, SlowOnlyStandbyIsReplaced) {
+  expect_known_scenario_failure(read_open_fault("sweep_9051595"), kLowRate);
 }
 
 TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {

@@ -19,6 +19,9 @@ constexpr Duration kAcceptCooldown = 10s;
 // For the same reason, balancing does not take a worker beyond the demand that has filled it within
 // this time.
 constexpr Duration kFullWorkerCooldown = 30s;
+// An overloaded sender whose cost of a match exceeds the receiver's by this factor may have a slow
+// CPU.
+constexpr double kMinSuspectedCostFactor = 2;
 
 // Returns the load of `match` as a primary, minus its load as a standby.
 double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
@@ -40,6 +43,10 @@ LoadBalancer::LoadBalancer(WorkerContext& context, const HostedMatches& matches,
           earliest_accept_time_ = context_.get_now() + kMeasurementTime;
           transfer_ = {offer.standby_id, ReplicaRole::kStandby,
                        context_.get_now() + kOfferTimeout + kHandoverTimeout};
+          if (is_sender_cpu_suspected(offer)) {
+            trial_replica_ids_.insert(offer.standby_id);
+            trial_end_time_ = context_.get_now() + kAcceptCooldown;
+          }
         }
         respond(is_accepted);
       });
@@ -55,6 +62,11 @@ void LoadBalancer::update() {
   const std::optional<HandoverReason> reason = plan_.handover_reason;
   if (std::exchange(reason_, reason) != reason) {
     reason_start_time_ = now;
+  }
+  if (reason == HandoverReason::kOverload) {
+    trial_end_time_ = now + kAcceptCooldown;
+  } else if (now >= trial_end_time_) {
+    trial_replica_ids_.clear();
   }
   if (has_open_transfer()) {
     earliest_accept_time_ = std::max(earliest_accept_time_, now + kMeasurementTime);
@@ -92,11 +104,13 @@ std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at
 }
 
 void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate) {
-  const OfferPrimaryRequest offer{.standby_id = candidate.standby.id,
-                                  .is_at_min_rate = reason == HandoverReason::kOverload,
-                                  .moved_load = candidate.moved_load,
-                                  .max_successor_load = plan_.max_successor_load,
-                                  .is_for_high_load = reason == HandoverReason::kHighLoad};
+  const OfferPrimaryRequest offer{
+      .standby_id = candidate.standby.id,
+      .is_at_min_rate = reason == HandoverReason::kOverload,
+      .moved_load = candidate.moved_load,
+      .max_successor_load = plan_.max_successor_load,
+      .is_for_high_load = reason == HandoverReason::kHighLoad,
+      .is_cost_confirmed = trial_replica_ids_.contains(candidate.primary_id)};
   transfer_ = {candidate.primary_id, ReplicaRole::kPrimary,
                context_.get_now() + kOfferTimeout + kHandoverTimeout};
   context_.rpc.call(
@@ -133,8 +147,9 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   }
   // Use the higher estimate: a worker without primaries has not measured their cost, and a slower
   // worker's cost exceeds the sender's.
-  const double load = std::max(
-      get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate), offer.moved_load);
+  const double load =
+      std::max(get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate),
+               is_sender_cpu_suspected(offer) ? 0 : offer.moved_load);
   if (offer.is_for_high_load && now < last_full_time_ + kFullWorkerCooldown &&
       plan_.admitted_load + load >
           costs_.get_recent_costs().project_load(full_demand_, kMaxSnapshotRateLimit)) {
@@ -147,6 +162,15 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
                    load <= plan_.headroom.replacement_standby
              : plan_.load_rate_limit == kMaxSnapshotRateLimit &&
                    plan_.admitted_load + load <= offer.max_successor_load;
+}
+
+// Only a handover can tell a slow CPU from a costly match. Requires that the standby exists.
+bool LoadBalancer::is_sender_cpu_suspected(const OfferPrimaryRequest& offer) const {
+  return offer.is_at_min_rate && !offer.is_cost_confirmed &&
+         plan_.load_rate_limit == kMaxSnapshotRateLimit &&
+         offer.moved_load > kMinSuspectedCostFactor *
+                                get_moved_load(*find_replica(matches_, offer.standby_id),
+                                               costs_.get_recent_costs(), /*is_at_min_rate=*/true);
 }
 
 bool LoadBalancer::has_open_transfer() const {

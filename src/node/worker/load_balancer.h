@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "node/worker/match_demand.h"
 
@@ -21,7 +22,10 @@ struct OfferPrimaryRequest {
   double moved_load = 0;
   double max_successor_load = 0;  // From the sender's plan.
   bool is_for_high_load = false;  // The reason is HandoverReason::kHighLoad.
-  TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load, is_for_high_load)
+  // The match has overloaded its previous worker too, so the sender's CPU is not the cause.
+  bool is_cost_confirmed = false;
+  TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load, is_for_high_load,
+                  is_cost_confirmed)
 };
 
 // A worker takes part in one handover at a time, and the receiver decides by its own current load,
@@ -52,6 +56,7 @@ class LoadBalancer {
   [[nodiscard]] std::optional<Candidate> select_candidate(bool is_at_min_rate) const;
   void send_offer(HandoverReason reason, const Candidate& candidate);
   [[nodiscard]] bool can_accept_offer(const OfferPrimaryRequest& offer) const;
+  [[nodiscard]] bool is_sender_cpu_suspected(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] bool has_open_transfer() const;
 
   WorkerContext& context_;
@@ -66,6 +71,10 @@ class LoadBalancer {
   TimePoint last_full_time_ = TimePoint::min();  // When the plan last admitted no new work.
   Demand full_demand_;                           // At that time.
   std::map<WorkerId, TimePoint> retry_times_;    // Of the workers that have declined.
+  // The replicas that were accepted because the sender's CPU was suspected, since the last
+  // overload.
+  std::set<ReplicaId> trial_replica_ids_;
+  TimePoint trial_end_time_ = TimePoint::min();
 };
 
 }  // namespace tickwire

@@ -68,7 +68,8 @@ bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
   // The creation of a match that is already running has lost a race, and may not know it yet.
   const bool is_free =
       existing == nullptr ||
-      (!replica.is_new_match && existing->get_replica().get_role() == ReplicaRole::kCreating);
+      (!replica.is_new_match && (existing->get_replica().get_role() == ReplicaRole::kCreating ||
+                                 existing->get_replica().is_yielding()));
   // Its standbys can keep a primary on a new node from taking the id of a match whose claim is
   // lost.
   const bool is_suspended = replica.is_new_match && context_.store.are_creations_suspended();

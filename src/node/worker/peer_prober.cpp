@@ -10,25 +10,29 @@ constexpr Duration kRoundInterval = 200ms;
 constexpr Duration kRoundIntervalWhenSuspected = 35ms;
 constexpr Duration kProbeTimeout = 150ms;
 constexpr int kMeanSampleCount = 16;
+// For this long, an answer shows that its sender is running.
+constexpr Duration kAnswerLifetime = 2s;
 
 }  // namespace
 
-struct PeerProber::Probe {
-  struct Response {
-    std::optional<Duration> last_latency;
-    std::optional<Duration> snapshot_cost;
-    TICKWIRE_FIELDS(last_latency, snapshot_cost)
-  };
+struct PeerProber::ProbeResponse {
+  std::optional<Duration> last_latency;
+  std::optional<Duration> snapshot_cost;
+  TICKWIRE_FIELDS(last_latency, snapshot_cost)
+};
 
+struct PeerProber::Probe {
+  using Response = ProbeResponse;
   static constexpr RpcMethod kMethod = RpcMethod::kProbeLatency;
 };
 
 struct PeerProber::Round {
   TimePoint start_time;
   Duration start_simulation_time{};
-  bool has_two_peers = false;
   bool is_first = false;  // Since the worker was last without a match.
   bool is_finished = false;
+  bool has_response = false;
+  int answer_count = 0;
 };
 
 PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches,
@@ -87,32 +91,56 @@ std::vector<WorkerEndpoint> PeerProber::select_peers() {
 }
 
 void PeerProber::start_round() {
-  const std::vector<WorkerEndpoint> peers = select_peers();
   const auto round = std::make_shared<Round>(Round{round_time_, round_simulation_time_,
-                                                   /*has_two_peers=*/peers.size() == 2,
                                                    /*is_first=*/mean_latency_ == Duration()});
-  const auto handle_response = [this, round](const Result<Probe::Response>& response) {
-    if (round->is_first && response.is_ok() && response->snapshot_cost) {
-      costs_.assume_snapshot_cost(to_seconds(*response->snapshot_cost));
-    }
-    // kNotFound comes at once from a worker that has restarted, and is no timeout.
-    if (response.get_status().get_code() == StatusCode::kNotFound ||
-        std::exchange(round->is_finished, true)) {
-      return;
-    }
-    if (response.is_ok()) {
-      record_sample(*round, response->last_latency);
-    } else {
-      context_.peer_delay.add_probe_timeout(kProbeTimeout, context_.get_now());
-    }
-    if (!is_suspected_ && context_.peer_delay.needs_probes(context_.get_now())) {
-      schedule_round();
-    }
-  };
-  for (const WorkerEndpoint& peer : peers) {
-    context_.rpc.call(peer, Probe(), {kProbeTimeout}, handle_response);
+  for (const WorkerEndpoint& peer : select_peers()) {
+    context_.rpc.call(peer, Probe(), {kProbeTimeout},
+                      [this, round](const Result<ProbeResponse>& response) {
+                        handle_response(*round, response);
+                      });
   }
   schedule_round();
+}
+
+void PeerProber::handle_response(Round& round, const Result<ProbeResponse>& response) {
+  const TimePoint now = context_.get_now();
+  if (round.is_first && response.is_ok() && response->snapshot_cost) {
+    costs_.assume_snapshot_cost(to_seconds(*response->snapshot_cost));
+  }
+  if (response.is_ok() && !std::exchange(round.has_response, true) && response->last_latency) {
+    peer_latency_ = response->last_latency;
+    peer_report_time_ = now;
+  }
+  // A worker that has restarted answers kNotFound, which measures the path to its machine as well.
+  const bool is_answered =
+      response.is_ok() || response.get_status().get_code() == StatusCode::kNotFound;
+  if (is_answered && ++round.answer_count == 2) {
+    second_answer_time_ = now;
+  }
+  if (std::exchange(round.is_finished, true)) {
+    return;
+  }
+  if (is_answered) {
+    record_sample(round);
+  } else if (can_attribute_latency()) {
+    context_.peer_delay.add_probe_timeout(kProbeTimeout, now);
+  }
+  if (!is_suspected_ && needs_frequent_rounds()) {
+    schedule_round();
+  }
+}
+
+bool PeerProber::has_two_answering_peers() const {
+  return second_answer_time_ > context_.get_now() - kAnswerLifetime;
+}
+
+// A peer reports its latency only if it has two answering peers.
+bool PeerProber::can_attribute_latency() const {
+  return has_two_answering_peers() || peer_report_time_ > context_.get_now() - kAnswerLifetime;
+}
+
+bool PeerProber::needs_frequent_rounds() const {
+  return can_attribute_latency() && context_.peer_delay.needs_probes(context_.get_now());
 }
 
 void PeerProber::record_simulation(Duration duration) {
@@ -123,14 +151,12 @@ void PeerProber::record_simulation(Duration duration) {
 
 // Peers are sent the whole latency, while PeerDelay gets it minus this worker's simulation time. So
 // a difference in load makes neither side look slow.
-void PeerProber::record_sample(const Round& round, std::optional<Duration> peer_latency) {
+void PeerProber::record_sample(const Round& round) {
   const Duration elapsed = context_.get_now() - round.start_time;
   const Duration latency = std::min(elapsed, kProbeTimeout);
   mean_latency_ += (latency - mean_latency_) / (mean_latency_ > Duration() ? kMeanSampleCount : 1);
-  // With one peer, the latency may be that peer's own slowness.
-  reported_latency_ = round.has_two_peers ? latency : reported_latency_;
-  peer_latency_ = peer_latency ? peer_latency : peer_latency_;
-  if (peer_latency_) {
+  reported_latency_ = has_two_answering_peers() ? std::optional(latency) : std::nullopt;
+  if (peer_latency_ && can_attribute_latency()) {
     context_.peer_delay.add_probe_sample(elapsed - (simulation_time_ - round.start_simulation_time),
                                          std::clamp(*peer_latency_, Duration(), kProbeTimeout),
                                          context_.get_now());
@@ -139,7 +165,7 @@ void PeerProber::record_sample(const Round& round, std::optional<Duration> peer_
 
 void PeerProber::schedule_round() {
   round_simulation_time_ = simulation_time_;
-  is_suspected_ = context_.peer_delay.needs_probes(context_.get_now());
+  is_suspected_ = needs_frequent_rounds();
   const Duration interval = is_suspected_ ? kRoundIntervalWhenSuspected : kRoundInterval;
   round_time_ =
       context_.get_now() + from_seconds(to_seconds(interval) * random_.draw_real(0.5, 1.5));
