@@ -103,22 +103,6 @@ TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
   expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate, 20);
 }
 
-TEST(OverloadKnownIssueTest, RestartedWorkerAdmitsNoMoreOfABurstThanItCanServe) {
-  Scenario scenario = make_small_scenario();
-  scenario.warmup_s = 5;
-  scenario.duration_s = 14;
-  scenario.cluster.node_count = 5;
-  scenario.match.count = 15;
-  scenario.match.start_spread_s = 3;
-  scenario.simulation.extra_snapshot_cost_us = 1800;
-  scenario.faults = {{.at_s = 0.5,
-                      .action = FaultAction::kDrain,
-                      .targets = {FaultTarget::kRandomNode},
-                      .duration_s = 3},
-                     {.at_s = 9, .action = FaultAction::kJoinStorm, .count = 50}};
-  expect_known_scenario_failure(scenario, kLowRate, 20);
-}
-
 TEST(OverloadKnownIssueTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
   expect_known_scenario_failure(read_open_fault("slow_store_handover"), kLowRate);
 }
