@@ -23,6 +23,7 @@ Creation::Creation(ReplicaState& state, FollowerSet& spares, const MatchConfig& 
                 .spec_hash = config.spec_hash,
                 .standby_count = config.standby_count,
                 .incarnation = config.incarnation,
+                .stated_defaults = config.stated_defaults,
                 .term = 1,
                 .primary = state.options.endpoint},
       start_time_(now),

@@ -149,6 +149,7 @@ MatchConfig parse_record(const Json& record) {
   if (record.contains("incarnation")) {
     config.incarnation = parse_id(record, "incarnation");
   }
+  config.stated_defaults = record.value("stated_defaults", "");
   config.term = parse_counter(record, "term");
   config.primary = parse_endpoint(record.at("primary"));
   for (const Json& standby : record.at("standbys").get_ref<const Json::array_t&>()) {
@@ -277,6 +278,9 @@ std::string format_match_config(const MatchConfig& config) {
   }
   if (config.incarnation != 0) {
     record["incarnation"] = format_id(config.incarnation);
+  }
+  if (!config.stated_defaults.empty()) {
+    record["stated_defaults"] = config.stated_defaults;
   }
   if (config.acknowledged_range) {
     record["acknowledged_range"] = format_range(*config.acknowledged_range);

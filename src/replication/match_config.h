@@ -54,6 +54,7 @@ struct MatchConfig {
   int standby_count = 0;
   // 0 if a release before 0.4.0 has created the match, or has rewritten its record.
   Incarnation incarnation = 0;
+  std::string stated_defaults;  // See encode_stated_defaults.
 
   Term term = 0;
   // A finished match keeps its last members.
@@ -87,7 +88,7 @@ struct MatchConfig {
 
   TICKWIRE_FIELDS(build, spec_hash, standby_count, incarnation, term, primary, standbys, min_tick,
                   attempt_id, phase, end_reason, end_time, is_result_acknowledged, archive_copies,
-                  complete_position)
+                  stated_defaults, complete_position)
   bool operator==(const MatchConfig&) const = default;
 };
 

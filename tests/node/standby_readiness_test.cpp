@@ -1,7 +1,6 @@
 // Standbys that are listed but cannot take over yet, or not any more.
 #include "node/cluster_fixture.h"
 #include "node/diverging_game.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -103,29 +102,22 @@ TEST_F(StandbyReadinessTest, FormerPrimaryCanTakeOverRightAfterItsHandover) {
   EXPECT_TRUE(kill_and_wait_for_view(match.standbys[0].worker.node));
 }
 
-using StandbyReadinessKnownIssueTest = StandbyReadinessTest;
-
-TEST_F(StandbyReadinessKnownIssueTest, StatusTellsALoadingStandbyFromAReadyOne) {
+TEST_F(StandbyReadinessTest, StatusTellsALoadingStandbyFromAReadyOne) {
   start_cluster({.cluster = {.node_count = 4}});
   const MatchSummary match = create_match_with_one_standby();
   const int api_node = find_uninvolved_node(match);
-  // Omits the fields that change with time.
-  const auto read_status = [&] {
-    MatchStatus status = call<MatchStatus>(GetMatchRequest{"m"}, api_node);
-    MatchProgress& progress = status.progress.value();
-    progress.replicated_tick = progress.saved_tick = 0;
-    progress.start_time = progress.report_time = {};
-    return serialize(status);
-  };
+  const auto read_status = [&] { return call<MatchStatus>(GetMatchRequest{"m"}, api_node); };
   set_load_time(3s);
   cluster->find_node(match.standbys[0].worker.node).kill();
   cluster->run_for(2s);
   ASSERT_EQ(count_unprotected_matches(match.primary.worker.node), 1U);
-  const Bytes loading_status = read_status();
+  const MatchStatus loading_status = read_status();
+  ASSERT_EQ(loading_status.summary.standbys.size(), 1U);
+  EXPECT_EQ(loading_status.progress.value().ready_standby_nodes, std::vector<std::string>());
   cluster->run_for(2s);
   ASSERT_EQ(count_unprotected_matches(match.primary.worker.node), 0U);
-  const Bytes ready_status = read_status();
-  expect_known_failure([&] { EXPECT_NE(loading_status, ready_status); });
+  EXPECT_EQ(read_status().progress.value().ready_standby_nodes,
+            std::vector{loading_status.summary.standbys[0].worker.node});
 }
 
 }  // namespace

@@ -11,7 +11,6 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kReadTimeout = 500ms;
-constexpr std::size_t kMinRetryPageSize = 64;
 // For this long after the end, a request waits for copies that are about to be listed. The wall
 // clock only bounds a delay here.
 constexpr Duration kCopyWait = 3s;
@@ -141,18 +140,6 @@ void read_copy(WorkerContext& context, const ArchiveCopy& copy, Incarnation inca
               });
 }
 
-// The loss of one datagram loses a whole page, so each further attempt asks for half as many
-// events.
-ControlRequest shrink_page(ControlRequest request, std::size_t attempt_index) {
-  if (auto* const events = std::get_if<ReadEventsRequest>(&request)) {
-    for (std::size_t index = 1; index < attempt_index && events->limit > kMinRetryPageSize;
-         ++index) {
-      events->limit /= 2;
-    }
-  }
-  return request;
-}
-
 // The replicas of an aborted match learned different saved ticks. Passes the result with the
 // highest, or an error if no copy answers.
 void read_aborted_result(WorkerContext& context, const std::vector<ArchiveCopy>& copies,
@@ -188,8 +175,8 @@ void read_selection(WorkerContext& context, const ControlRequest& request,
              std::holds_alternative<GetResultRequest>(request)) {
     read_aborted_result(context, copies, config.incarnation, request, complete);
   } else {
-    read_copy(context, copies[attempt_index % copies.size()], config.incarnation,
-              shrink_page(request, attempt_index), complete);
+    read_copy(context, copies[attempt_index % copies.size()], config.incarnation, request,
+              complete);
   }
 }
 

@@ -41,13 +41,15 @@ class Placement : public std::enable_shared_from_this<Placement> {
  public:
   Placement(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
             StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
-            std::function<bool()> handle_load_progress)
+            std::function<bool()> handle_load_progress,
+            std::function<void()> handle_unknown_outcome)
       : context_(context),
         directory_(directory),
         replica_(std::move(replica)),
         constraints_(std::move(constraints)),
         callback_(std::move(callback)),
-        handle_load_progress_(std::move(handle_load_progress)) {}
+        handle_load_progress_(std::move(handle_load_progress)),
+        handle_unknown_outcome_(std::move(handle_unknown_outcome)) {}
 
   void start() {
     if (constraints_.is_urgent) {
@@ -282,6 +284,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
   void handle_response(Candidate candidate, const Result<HostReplicaResponse>& response) {
     using Outcome = HostReplicaResponse::Outcome;
     if (!response.is_ok() && replica_.is_primary) {
+      if (handle_unknown_outcome_) {
+        handle_unknown_outcome_();
+      }
       callback_(Status(StatusCode::kUnavailable, response.get_status().get_message()));
       return;
     }
@@ -337,6 +342,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
   StandbyRequest constraints_;
   Callback<Result<ReplicaEndpoint>> callback_;
   std::function<bool()> handle_load_progress_;
+  std::function<void()> handle_unknown_outcome_;
   WorkerDirectory::Sample unprobed_workers_;
   std::vector<Candidate> candidates_;
   std::optional<WorkerEndpoint> ineligible_worker_;
@@ -373,9 +379,11 @@ double compute_placement_score(const ReplicaDescription& replica, const MachineT
 
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
                    StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
-                   std::function<bool()> handle_load_progress) {
+                   std::function<bool()> handle_load_progress,
+                   std::function<void()> handle_unknown_outcome) {
   std::make_shared<Placement>(context, directory, std::move(replica), std::move(constraints),
-                              std::move(callback), std::move(handle_load_progress))
+                              std::move(callback), std::move(handle_load_progress),
+                              std::move(handle_unknown_outcome))
       ->start();
 }
 

@@ -100,9 +100,11 @@ struct HostReplicaRequest {
 // Calls `callback` once, after returning. The error is kResourceExhausted if workers refused
 // because of their load, kUnavailable if none was eligible or answered, or that of a failed
 // creation. `handle_load_progress` is called while a primary's creation waits for the game, and
-// returns false to end the placement.
+// returns false to end the placement. `handle_unknown_outcome` is called if a worker may still
+// create the match after the placement has failed.
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
                    StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
-                   std::function<bool()> handle_load_progress = {});
+                   std::function<bool()> handle_load_progress = {},
+                   std::function<void()> handle_unknown_outcome = {});
 
 }  // namespace tickwire

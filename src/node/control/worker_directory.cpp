@@ -14,6 +14,7 @@ constexpr std::size_t kMaxUseCount = 8;
 constexpr double kMaxWorkerCount = 100'000;
 constexpr Duration kSampleLifetime = 10s;
 constexpr Duration kCompleteSampleLifetime = 1s;
+constexpr Duration kOtherBuildsLifetime = 3s;
 constexpr Duration kMaxCurrentAge = 50ms;
 constexpr Duration kSilenceBeforeDeletion = 10min;
 constexpr std::size_t kMaxSilentWorkerCount = 1024;
@@ -79,20 +80,30 @@ void WorkerDirectory::start_refresh(const std::string& build) {
 }
 
 void WorkerDirectory::list_workers(const std::string& build, std::uint64_t position,
-                                   const std::string& end_key, std::vector<SampledWorker> workers) {
+                                   const std::string& end_key, std::vector<SampledWorker> workers,
+                                   bool may_list_all_builds) {
   const auto range = WorkerKeyRange::of_build(build);
-  StoreRequest request{.kind = StoreRequest::Kind::kList,
-                       .key = range.make_key(position),
-                       .range_end = end_key,
-                       .limit = kSampleSize - workers.size(),
-                       .priority = samples_[build].refresh_priority};
+  // In a small cluster, the same request finds the workers of other builds.
+  const bool lists_all_builds = may_list_all_builds && position == 0 &&
+                                build == context_.game.build && !is_sample_partial(build);
+  StoreRequest request{
+      .kind = StoreRequest::Kind::kList,
+      .key = lists_all_builds ? std::string(kWorkerKeyPrefix) : range.make_key(position),
+      .range_end = lists_all_builds ? std::string(kWorkerKeyRangeEnd) : end_key,
+      .limit = lists_all_builds ? kSampleSize : kSampleSize - workers.size(),
+      .priority = samples_[build].refresh_priority};
   context_.store.submit(std::move(request), [=, this](const StoreResponse& response,
                                                       TimePoint now) mutable {
-    for (const StoreEntry& entry : response.entries) {
-      if (Result<WorkerRecord> record = parse_worker_record(entry.value);
-          record.is_ok() && record->build == build) {
-        workers.push_back({std::move(record->endpoint), entry});
-      }
+    if (lists_all_builds && response.is_answered) {
+      other_build_workers_.clear();
+    }
+    const std::size_t earlier_count = workers.size();
+    add_entries(build, response.entries, end_key, workers);
+    if (lists_all_builds && response.entries.size() == kSampleSize &&
+        !other_build_workers_.empty()) {
+      workers.resize(earlier_count);  // The other builds may have displaced workers of this one.
+      list_workers(build, 0, end_key, std::move(workers), /*may_list_all_builds=*/false);
+      return;
     }
     const bool is_partial = workers.size() == kSampleSize;
     if (response.is_answered && !is_partial && position != 0) {
@@ -118,6 +129,19 @@ void WorkerDirectory::list_workers(const std::string& build, std::uint64_t posit
     }
     finish_refresh(build, response.is_answered);
   });
+}
+
+void WorkerDirectory::add_entries(const std::string& build, const std::vector<StoreEntry>& entries,
+                                  const std::string& end_key, std::vector<SampledWorker>& workers) {
+  for (const StoreEntry& entry : entries) {
+    Result<WorkerRecord> record = parse_worker_record(entry.value);
+    if (record.is_ok() && record->build != build && other_build_workers_.size() < kSampleSize) {
+      other_build_workers_.push_back(std::move(record->endpoint));
+    } else if (record.is_ok() && record->build == build && entry.key < end_key &&
+               workers.size() < kSampleSize) {
+      workers.push_back({std::move(record->endpoint), entry});
+    }
+  }
 }
 
 void WorkerDirectory::finish_refresh(const std::string& build, bool is_answered) {
@@ -150,6 +174,12 @@ WorkerDirectory::Sample WorkerDirectory::list_cached_workers(const std::string& 
 
 WorkerDirectory::Sample WorkerDirectory::list_all_workers(const std::string& build) const {
   return is_sample_partial(build) ? Sample() : list_cached_workers(build);
+}
+
+WorkerDirectory::Sample WorkerDirectory::list_workers_of_all_builds() const {
+  Sample workers = list_all_workers(context_.game.build);
+  workers.insert(workers.end(), other_build_workers_.begin(), other_build_workers_.end());
+  return workers;
 }
 
 bool WorkerDirectory::is_sample_partial(const std::string& build) const {

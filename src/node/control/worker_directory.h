@@ -38,6 +38,8 @@ class WorkerDirectory {
   [[nodiscard]] Sample list_cached_workers(const std::string& build) const;
   // The same, but empty if the build has too many workers for one sample.
   [[nodiscard]] Sample list_all_workers(const std::string& build) const;
+  // Returns `list_all_workers` of this worker's build, and the last known workers of other builds.
+  [[nodiscard]] Sample list_workers_of_all_builds() const;
   // True if `build` has too many workers for one sample.
   [[nodiscard]] bool is_sample_partial(const std::string& build) const;
   ZoneSampler& get_zone_sampler() { return zone_sampler_; }
@@ -74,8 +76,10 @@ class WorkerDirectory {
 
   void start_refresh(const std::string& build);
   void list_workers(const std::string& build, std::uint64_t position, const std::string& end_key,
-                    std::vector<SampledWorker> workers);
+                    std::vector<SampledWorker> workers, bool may_list_all_builds = true);
   void finish_refresh(const std::string& build, bool is_answered);
+  void add_entries(const std::string& build, const std::vector<StoreEntry>& entries,
+                   const std::string& end_key, std::vector<SampledWorker>& workers);
   void sample_builds_from(const std::string& first_key, SamplesByBuild samples,
                           Callback<SamplesByBuild> callback);
   static Sample list_endpoints(const BuildSample& sample);
@@ -86,6 +90,7 @@ class WorkerDirectory {
   TimePoint start_time_;
   std::map<std::string, BuildSample> samples_;
   std::map<WorkerId, TimePoint> first_silence_times_;
+  Sample other_build_workers_;
   ZoneSampler zone_sampler_{context_};
   std::vector<std::weak_ptr<WorkerScan>> capacity_scans_;
   TimePoint next_capacity_scan_time_ = TimePoint::min();

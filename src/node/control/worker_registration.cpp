@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "node/control/replica_probe.h"
+
 namespace tickwire {
 namespace {
 
@@ -11,6 +13,7 @@ using Kind = StoreRequest::Kind;
 
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
+constexpr Duration kOwnerProbeTimeout = 300ms;
 
 }  // namespace
 
@@ -90,7 +93,8 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
   }
   revision_ = response.get_revision();
   const bool has_record = revision_ != 0 && response.entries.front().value == record_;
-  has_found_other_record_ |= revision_ != 0 && !has_record;
+  is_key_taken_ = revision_ != 0 && !has_record;
+  has_found_other_record_ |= is_key_taken_;
   if (is_suspended_) {
     if (has_record) {
       submit_request(Kind::kCompareAndDelete);
@@ -103,8 +107,7 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
     if (is_registered_ && revision_ != 0) {
       report_duplicate_name(response.entries.front());
     }
-    revision_ == 0 ? submit_request(Kind::kCompareAndSwap)
-                   : replace_record(response.entries.front());
+    revision_ == 0 ? submit_request(Kind::kCompareAndSwap) : probe_owner(response.entries.front());
     return;
   }
   is_registered_ = true;
@@ -114,6 +117,32 @@ void WorkerRegistration::handle_response(const StoreResponse& response) {
   if (handle_verification_) {
     handle_verification_();
   }
+}
+
+// A starting worker replaces only the record of a process that does not answer. A process that had
+// this worker's address has exited.
+void WorkerRegistration::probe_owner(const StoreEntry& entry) {
+  const Result<WorkerRecord> owner = parse_worker_record(entry.value);
+  if (is_registered_ || !owner.is_ok() ||
+      owner->endpoint.peer_address == context_.options.endpoint.peer_address) {
+    replace_record(entry);
+    return;
+  }
+  context_.rpc.call(owner->endpoint, FindReplicaRequest{},
+                    {has_reported_owner_ ? kMaxRetryDelay : kOwnerProbeTimeout},
+                    [this, entry, count = ++request_count_](const Result<bool>& answer) {
+                      if (count != request_count_) {
+                        return;
+                      }
+                      if (!answer.is_ok()) {
+                        replace_record(entry);
+                        return;
+                      }
+                      if (!std::exchange(has_reported_owner_, true)) {
+                        report_duplicate_name(entry);
+                      }
+                      read_after(kMaxRetryDelay);
+                    });
 }
 
 // If this node has moved to another machine, `entry` is the only reference to its key in the range
@@ -139,11 +168,10 @@ void WorkerRegistration::report_duplicate_name(const StoreEntry& entry) {
     context_.io.report_event(
         {.kind = NodeEventKind::kDuplicateNodeName,
          .time = context_.get_now(),
-         .detail =
-             fmt::format(R"(the node at {} on machine "{}" also has the name "{}", and hides )"
-                         "this one from placement; give each node its own name",
-                         to_string(other->endpoint.peer_address), other->endpoint.machine,
-                         other->endpoint.node)});
+         .detail = fmt::format(R"(the node at {} on machine "{}" also has the name "{}", and only )"
+                               "one of the two gets matches; give each node its own name",
+                               to_string(other->endpoint.peer_address), other->endpoint.machine,
+                               other->endpoint.node)});
   }
 }
 
@@ -154,7 +182,9 @@ void WorkerRegistration::deregister(std::function<void()> callback) {
     return;
   }
   context_.store.submit(
-      {.kind = Kind::kCompareAndDelete, .key = key_, .expected_revision = revision_},
+      {.kind = is_key_taken_ ? Kind::kGet : Kind::kCompareAndDelete,
+       .key = key_,
+       .expected_revision = revision_},
       [callback = std::move(callback)](const StoreResponse&, TimePoint) { callback(); });
 }
 

@@ -37,6 +37,7 @@ class WorkerRegistration {
   void submit_request(StoreRequest::Kind kind);
   void read_after(Duration mean_delay);
   void handle_response(const StoreResponse& response);
+  void probe_owner(const StoreEntry& entry);
   void replace_record(const StoreEntry& entry);
   void report_duplicate_name(const StoreEntry& entry);
 
@@ -52,6 +53,8 @@ class WorkerRegistration {
   bool is_write_pending_ = false;
   bool is_registered_ = false;
   bool has_found_other_record_ = false;
+  bool is_key_taken_ = false;  // At `revision_`, the key has the record of another process.
+  bool has_reported_owner_ = false;
   bool is_suspended_ = false;
   bool is_deregistered_ = false;
 };

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "node/control/crash_report.h"
+#include "node/control/spec_comparison.h"
 #include "node/replica/crash_notice.h"
 
 namespace tickwire {
@@ -69,7 +70,8 @@ void HostedMatch::create_match(std::uint64_t spec_hash,
   replica_.create_match({.build = spec_.build,
                          .spec_hash = spec_hash,
                          .standby_count = spec_.standby_count,
-                         .incarnation = spec_.identity.incarnation},
+                         .incarnation = spec_.identity.incarnation,
+                         .stated_defaults = encode_stated_defaults(spec_, context_.game)},
                         context_.get_now());
   poll_replica();
 }

@@ -124,6 +124,9 @@ struct MatchProgress {
   // this report.
   TimePoint start_time;
   TimePoint report_time;
+  // The nodes of the standbys that could take over now, if known. It is not serialized: see
+  // GetStatusRequest.
+  std::optional<std::vector<std::string>> ready_standby_nodes;
   TICKWIRE_FIELDS(replicated_tick, saved_tick, player_count, spectator_count, snapshot_rate_limit,
                   start_time, report_time)
 };

@@ -56,6 +56,9 @@ enum class RpcMethod : std::uint8_t {
   kReportCrash,
   kReadFinalLog,
   kReadWallTime,
+  kFindMembers,
+  kHashSpec,
+  kGetStatus,
 };
 
 struct RpcRequestMessage {

@@ -120,7 +120,11 @@ void MatchSweeper::schedule_next_page(Duration min_interval) {
                                    [=, this] { schedule_next_page(min_interval); });
     } else {
       verifier_.set_worker_count(worker_count);
-      context_.scheduler.run_after(context_.draw_delay(interval), [this] { read_next_page(); });
+      // A fleet that has just started reads its first pages within kMinPageInterval.
+      const Duration advance =
+          page_count_ == 0 ? std::max(interval / 2 - kMinPageInterval / 2, Duration()) : Duration();
+      context_.scheduler.run_after(context_.draw_delay(interval) - advance,
+                                   [this] { read_next_page(); });
     }
   });
 }

@@ -38,6 +38,7 @@ class MatchTable {
   }
   // Returns the active replica of the match that is its primary or a listed standby, or null.
   [[nodiscard]] HostedMatch* find_match(std::string_view match_id) const;
+  [[nodiscard]] const MachineTraffic& get_machine_traffic() const { return machine_traffic_; }
   ClientGateway& get_gateway() { return gateway_; }
   CostModel& get_cost_model() { return capacity_.get_cost_model(); }
   [[nodiscard]] WorkerStats get_stats() const;

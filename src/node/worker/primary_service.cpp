@@ -6,6 +6,7 @@
 #include "node/archive/archive_calls.h"
 #include "node/control/crash_report.h"
 #include "node/control/event_page.h"
+#include "node/worker/phase_verifier.h"
 #include "transport/connect_token.h"
 
 namespace tickwire {
@@ -126,6 +127,103 @@ void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunne
              request);
 }
 
+// Extends the response to a GetMatchRequest, whose format must stay compatible with 0.3.0.
+struct GetStatusRequest {
+  struct Response {
+    ServeRequest::Response response;
+    std::vector<std::string> ready_standby_nodes;
+    TICKWIRE_FIELDS(response, ready_standby_nodes)
+  };
+
+  static constexpr RpcMethod kMethod = RpcMethod::kGetStatus;
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+class RequestServer {
+ public:
+  RequestServer(WorkerContext& context, const WorkerDirectory& directory, MatchTable& matches)
+      : context_(context),
+        directory_(directory),
+        matches_(matches),
+        verifier_(context, directory, matches) {}
+
+  void serve_call(const ServeRequest& call, const Callback<ServeRequest::Response>& respond) {
+    HostedMatch* const match = matches_.find_match(get_match_id(call.request));
+    MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
+    // After its last frame a match is about to be recorded as ended, and the caller will see that.
+    // After kUnavailable it asks this worker again, and spares the store.
+    const bool is_over = runner != nullptr && runner->get_match().is_over();
+    if (is_over && !is_command(call.request)) {
+      respond(ControlResponse{make_unrecorded_end_error(get_match_id(call.request))});
+    } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
+      respond(ControlResponse{std::move(status)});
+    } else if (const auto* const token = std::get_if<IssueTokenRequest>(&call.request)) {
+      serve_token(*token, respond);
+    } else if (runner == nullptr || is_over) {
+      respond(std::nullopt);
+    } else {
+      serve_request(call.request, *match, *runner, context_, respond);
+    }
+  }
+
+  void serve_status(const GetStatusRequest& request,
+                    const Callback<GetStatusRequest::Response>& respond) {
+    std::vector<std::string> nodes;
+    if (const HostedMatch* const match = matches_.find_match(request.match_id)) {
+      for (const Successor& successor : match->get_replica().list_successors(context_.get_now())) {
+        nodes.push_back(successor.endpoint.worker.node);
+      }
+    }
+    serve_call({GetMatchRequest{request.match_id}},
+               [nodes, respond](ServeRequest::Response response) {
+                 respond({std::move(response), nodes});
+               });
+  }
+
+ private:
+  // A token grants no seat, so it needs no working primary. Its client then waits at the replicas
+  // while the failover completes.
+  [[nodiscard]] const Replica* find_token_issuer(const std::string& match_id) const {
+    const HostedMatch* const match = matches_.find_match(match_id);
+    return match != nullptr &&
+                   match->get_replica().may_resume_match(kMaxStallWithTokens, context_.get_now())
+               ? &match->get_replica()
+               : nullptr;
+  }
+
+  void serve_token(const IssueTokenRequest& request,
+                   const Callback<ServeRequest::Response>& respond) {
+    const Replica* const replica = find_token_issuer(request.match_id);
+    if (replica == nullptr) {
+      respond(std::nullopt);
+      return;
+    }
+    const Duration lag =
+        context_.get_now() - replica->get_tick_time(replica->get_replicated_tick());
+    if (replica->get_role() == ReplicaRole::kPrimary && lag <= context_.options.failure_timeout) {
+      respond(issue_token(request, replica->get_config(), directory_, context_));
+      return;
+    }
+    verifier_.verify_running(
+        request.match_id, replica->get_config(),
+        [this, request, respond, last_tick = replica->get_last_tick()](bool is_running) {
+          // The release of a tick that ran after the request also shows that the match was running.
+          const Replica* const issuer = find_token_issuer(request.match_id);
+          if (issuer != nullptr && (is_running || issuer->get_replicated_tick() > last_tick)) {
+            respond(issue_token(request, issuer->get_config(), directory_, context_));
+          } else {
+            respond(std::nullopt);
+          }
+        });
+  }
+
+  WorkerContext& context_;
+  const WorkerDirectory& directory_;
+  MatchTable& matches_;
+  PhaseVerifier verifier_;
+};
+
 }  // namespace
 
 void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
@@ -151,30 +249,26 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
         }
         respond(match != nullptr && match->get_replica().has_durable_standby(request.first_event));
       });
-  context.rpc.serve<ServeRequest>(
-      [&context, &directory, &matches](const ServeRequest& call,
-                                       const Callback<ServeRequest::Response>& respond) {
-        HostedMatch* const match = matches.find_match(get_match_id(call.request));
-        MatchRunner* const runner = match == nullptr ? nullptr : match->find_leading_runner();
-        // After its last frame a match is about to be recorded as ended, and the caller will see
-        // that. After kUnavailable it asks this worker again, and spares the store.
-        const bool is_over = runner != nullptr && runner->get_match().is_over();
-        if (is_over && !is_command(call.request)) {
-          respond(ControlResponse{make_unrecorded_end_error(get_match_id(call.request))});
-        } else if (Status status = validate_control_request(call.request); !status.is_ok()) {
-          respond(ControlResponse{std::move(status)});
-        } else if (const auto* const token = std::get_if<IssueTokenRequest>(&call.request);
-                   token != nullptr && match != nullptr &&
-                   match->get_replica().may_resume_match(kMaxStallWithTokens, context.get_now())) {
-          // A token grants no seat, so it needs no working primary. Its client then waits at the
-          // replicas while the failover completes.
-          respond(issue_token(*token, match->get_replica().get_config(), directory, context));
-        } else if (runner == nullptr || is_over || token != nullptr) {
-          respond(std::nullopt);
-        } else {
-          serve_request(call.request, *match, *runner, context, respond);
-        }
-      });
+  const auto server = std::make_shared<RequestServer>(context, directory, matches);
+  context.rpc.serve<ServeRequest>(std::bind_front(&RequestServer::serve_call, server));
+  context.rpc.serve<GetStatusRequest>(std::bind_front(&RequestServer::serve_status, server));
+}
+
+void fetch_match_status(Rpc& rpc, const WorkerEndpoint& worker, const std::string& match_id,
+                        Duration timeout, Callback<Result<ServeRequest::Response>> callback) {
+  rpc.call(worker, GetStatusRequest{match_id}, {timeout},
+           [callback = std::move(callback)](Result<GetStatusRequest::Response> answer) {
+             if (!answer.is_ok()) {
+               callback(answer.get_status());
+               return;
+             }
+             auto* const status =
+                 answer->response ? std::get_if<MatchStatus>(&answer->response->body) : nullptr;
+             if (status != nullptr && status->progress) {
+               status->progress->ready_standby_nodes = std::move(answer->ready_standby_nodes);
+             }
+             callback(std::move(answer->response));
+           });
 }
 
 }  // namespace tickwire

@@ -25,4 +25,9 @@ inline bool is_command(const ControlRequest& request) {
 void serve_primary_requests(WorkerContext& context, const WorkerDirectory& directory,
                             MatchTable& matches);
 
+// Like a ServeRequest with a GetMatchRequest, but also sets MatchProgress::ready_standby_nodes.
+// Requires a `worker` of 0.4.0 or later.
+void fetch_match_status(Rpc& rpc, const WorkerEndpoint& worker, const std::string& match_id,
+                        Duration timeout, Callback<Result<ServeRequest::Response>> callback);
+
 }  // namespace tickwire

@@ -1,11 +1,10 @@
 #include "node/worker/request_router.h"
 
-#include <xxhash.h>
-
 #include "node/archive/archive_requests.h"
 #include "node/control/listing.h"
 #include "node/control/match_scan.h"
 #include "node/control/placement.h"
+#include "node/control/spec_comparison.h"
 #include "node/worker/primary_service.h"
 
 namespace tickwire {
@@ -23,6 +22,8 @@ constexpr Duration kProgressTimeout = 500ms;
 // A primary that asks for a repeat may have been replaced without knowing it.
 constexpr std::size_t kAttemptsPerRead = 16;
 constexpr std::size_t kMaxOperationCount = 4096;
+// The loss of one datagram loses a whole page of events. These limits apply after 1 to 4 timeouts.
+constexpr std::array<std::size_t, 4> kRetryPageSizes{500, 16, 4, 1};
 
 // Asks a worker for the primary of a running match of which it hosts a member.
 struct FindPrimaryRequest {
@@ -32,12 +33,13 @@ struct FindPrimaryRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
-// The build is left out, because a request that names none gets that of the node that receives it.
-std::uint64_t hash_spec(MatchSpec spec) {
-  spec.build.clear();
-  const Bytes bytes = serialize(spec);
-  return XXH3_64bits(bytes.data(), bytes.size());
-}
+// Asks a worker for the members of a running match that it hosts or has cached.
+struct FindMembersRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kFindMembers;
+  using Response = std::optional<MatchSummary>;
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
 
 }  // namespace
 
@@ -45,6 +47,13 @@ struct RequestRouter::Operation {
   void request_created_match() {
     creation = std::get<CreateMatchRequest>(std::move(request));
     request = GetMatchRequest{creation->spec.match_id};
+  }
+
+  void shrink_page() {
+    if (auto* const events = std::get_if<ReadEventsRequest>(&request);
+        events != nullptr && page_timeout_count < kRetryPageSizes.size()) {
+      events->limit = std::min(events->limit, kRetryPageSizes.at(page_timeout_count++));
+    }
   }
 
   std::uint64_t request_id = 0;
@@ -57,12 +66,27 @@ struct RequestRouter::Operation {
       busy_primary;  // It has answered the last attempt with kUnavailable.
   std::vector<ReplicaEndpoint> cached_members;  // Of a running match, before its record was read.
   std::optional<CreateMatchRequest> creation;   // The original request, once its match exists.
+  std::size_t page_timeout_count = 0;
+  bool may_take_effect = false;  // An attempt may have been applied, or may still be.
   bool is_finished = false;
 };
 
 RequestRouter::RequestRouter(WorkerContext& context, WorkerDirectory& directory,
                              const MatchTable& matches, MatchSweeper& sweeper)
-    : context_(context), directory_(directory), sweeper_(sweeper), configs_(context, matches) {
+    : context_(context),
+      directory_(directory),
+      sweeper_(sweeper),
+      machine_(matches.get_machine_traffic()),
+      configs_(context, matches) {
+  serve_spec_hashes(context_);
+  context_.rpc.serve<FindMembersRequest>(
+      [this](const FindMembersRequest& request,
+             const Callback<FindMembersRequest::Response>& respond) {
+        const MatchConfig* const cached = configs_.find_config(request.match_id);
+        respond(cached != nullptr && cached->phase == MatchPhase::kRunning
+                    ? std::optional(summarize_match(request.match_id, *cached))
+                    : std::nullopt);
+      });
   context_.rpc.serve<FindPrimaryRequest>(
       [&matches](const FindPrimaryRequest& request,
                  const Callback<FindPrimaryRequest::Response>& respond) {
@@ -173,14 +197,23 @@ void RequestRouter::read_and_route(const OperationPointer& operation, bool has_c
   }
 }
 
-// Finds a match that this worker does not know without the store, if the cluster is small. Any
-// replica issues a token at once. Other requests use the members in their next attempt.
+// Finds a match that this worker does not know without the store, if another worker of its machine
+// knows it or the cluster is small. Any replica issues a token at once. Other requests use the
+// members in their next attempt.
 void RequestRouter::query_all_workers(const OperationPointer& operation) {
   if (operation->is_finished || configs_.find_config(get_match_id(operation->request)) != nullptr) {
     return;
   }
-  for (const WorkerEndpoint& worker : directory_.list_all_workers(context_.game.build)) {
+  for (const WorkerEndpoint& worker : directory_.list_workers_of_all_builds()) {
     query_worker(operation, worker);
+  }
+  for (const WorkerEndpoint& sibling : machine_.list_siblings()) {
+    context_.rpc.call(sibling, FindMembersRequest{get_match_id(operation->request)},
+                      {kQueryTimeout}, [this](const Result<FindMembersRequest::Response>& summary) {
+                        if (summary.is_ok() && summary->has_value()) {
+                          configs_.add_summary(**summary);
+                        }
+                      });
   }
 }
 
@@ -212,6 +245,15 @@ void RequestRouter::retry(const OperationPointer& operation, const Status& error
 }
 
 void RequestRouter::finish(const OperationPointer& operation, ControlResponse response) {
+  // These two codes promise that nothing has changed.
+  if (const StatusCode code = response.status.get_code();
+      operation->may_take_effect &&
+      (code == StatusCode::kResourceExhausted || code == StatusCode::kInvalidArgument)) {
+    response.status =
+        make_error(StatusCode::kUnavailable,
+                   "an earlier attempt may still take effect; the last one was refused: {}",
+                   response.status.get_message());
+  }
   if (!std::exchange(operation->is_finished, true)) {
     --operation_count_;
     context_.io.complete_control_request(operation->request_id, std::move(response));
@@ -233,14 +275,20 @@ void RequestRouter::create_match(const OperationPointer& operation,
     place_primary(operation);
   } else if (!existing.is_ok()) {
     retry(operation, existing.get_status());
-  } else if ((existing->config.spec_hash != hash_spec(spec) &&
-              existing->config.spec_hash != 0) ||  // Restored from a file without a hash.
-             (!spec.build.empty() && spec.build != existing->config.build)) {
-    finish(operation, {make_error(StatusCode::kAlreadyExists,
-                                  R"(match "{}" exists with other settings)", spec.match_id)});
   } else {
-    operation->request_created_match();
-    route_request(operation, existing);
+    compare_spec(context_, directory_, spec, existing->config,
+                 [this, operation, existing](const Result<bool>& is_equal) {
+                   if (!is_equal.is_ok()) {
+                     retry(operation, is_equal.get_status());
+                   } else if (*is_equal) {
+                     operation->request_created_match();
+                     route_request(operation, existing);
+                   } else {
+                     finish(operation, {make_error(StatusCode::kAlreadyExists,
+                                                   R"(match "{}" exists with other settings)",
+                                                   get_match_id(operation->request))});
+                   }
+                 });
   }
 }
 
@@ -274,6 +322,7 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
           add_scan_boundary(context_, get_match_id(operation->request));
           operation->request_created_match();
           operation->start_time = context_.get_now();
+          operation->may_take_effect = true;
           call_replica(operation, replica->worker);
         } else if (code == StatusCode::kUnavailable || code == StatusCode::kAlreadyExists) {
           retry(operation, replica.get_status());
@@ -289,7 +338,8 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
           finish(operation, {operation->last_error});
         }
         return !operation->is_finished;
-      });
+      },
+      [operation] { operation->may_take_effect = true; });
 }
 
 void RequestRouter::route_request(const OperationPointer& operation,
@@ -370,31 +420,49 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
   if (operation->is_finished) {
     return;
   }
+  const auto callback =
+      std::bind_front(&RequestRouter::handle_replica_response, this, operation, worker);
+  const std::string& match_id = get_match_id(operation->request);
+  const MatchConfig* const cached = configs_.find_config(match_id);
+  if (std::holds_alternative<GetMatchRequest>(operation->request) && cached != nullptr &&
+      cached->incarnation != 0) {
+    fetch_match_status(context_.rpc, worker, match_id, kQueryTimeout, callback);
+    return;
+  }
+  // A retransmission of `end` must not be queued while the refusal of its first copy is in transit.
   const bool is_repeatable = !is_command(operation->request);
-  context_.rpc.call(
-      worker, ServeRequest{operation->request},
-      {is_repeatable ? kQueryTimeout : kCommandTimeout, is_repeatable},
-      [this, operation, worker, is_repeatable](Result<ServeRequest::Response> response) {
-        if (response.is_ok() && response->has_value()) {
-          ControlResponse& answer = **response;
-          if (is_repeatable && answer.status.get_code() == StatusCode::kUnavailable) {
-            operation->busy_primary = worker;
-            retry(operation, answer.status);
-          } else {
-            finish(operation, std::move(answer));
-          }
-        } else if (response.is_ok()) {
-          retry(operation,
-                make_error(StatusCode::kUnavailable, R"(match "{}" has no working primary)",
-                           get_match_id(operation->request)));
-        } else if (is_repeatable) {
-          retry(operation, response.get_status());
-        } else {
-          finish(operation, {make_error(StatusCode::kUnavailable,
-                                        "{}; the request may or may not have been applied",
-                                        response.get_status().get_message())});
-        }
-      });
+  context_.rpc.call(worker, ServeRequest{operation->request},
+                    {is_repeatable ? kQueryTimeout : kCommandTimeout,
+                     is_repeatable && !std::holds_alternative<EndMatchRequest>(operation->request)},
+                    callback);
+}
+
+void RequestRouter::handle_replica_response(const OperationPointer& operation,
+                                            const WorkerEndpoint& worker,
+                                            Result<std::optional<ControlResponse>> response) {
+  const bool is_repeatable = !is_command(operation->request);
+  const bool is_end = std::holds_alternative<EndMatchRequest>(operation->request);
+  if (response.is_ok() && response->has_value()) {
+    ControlResponse& answer = **response;
+    if (is_repeatable && answer.status.get_code() == StatusCode::kUnavailable) {
+      operation->may_take_effect |= is_end;
+      operation->busy_primary = worker;
+      retry(operation, answer.status);
+    } else {
+      finish(operation, std::move(answer));
+    }
+  } else if (response.is_ok()) {
+    retry(operation, make_error(StatusCode::kUnavailable, R"(match "{}" has no working primary)",
+                                get_match_id(operation->request)));
+  } else if (is_repeatable) {
+    operation->may_take_effect |= is_end;
+    operation->shrink_page();
+    retry(operation, response.get_status());
+  } else {
+    finish(operation,
+           {make_error(StatusCode::kUnavailable, "{}; the request may or may not have been applied",
+                       response.get_status().get_message())});
+  }
 }
 
 void RequestRouter::serve_finished_match(const OperationPointer& operation,
@@ -406,10 +474,14 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
              stored.config.phase == MatchPhase::kEnded) {
     finish(operation, {.body = AppliedTick{stored.config.min_tick}});
   } else if (is_archive_request(operation->request)) {
-    serve_archive_request(context_, operation->request, stored, operation->attempt_count,
-                          [this, operation](ControlResponse response) {
-                            finish_or_retry(operation, std::move(response));
-                          });
+    serve_archive_request(
+        context_, operation->request, stored, operation->attempt_count,
+        [this, operation, send_time = context_.get_now()](ControlResponse response) {
+          if (context_.get_now() - send_time >= kQueryTimeout) {
+            operation->shrink_page();
+          }
+          finish_or_retry(operation, std::move(response));
+        });
   } else {
     finish(operation, {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is over ({}))",
                                   match_id, to_string(stored.config.phase))});

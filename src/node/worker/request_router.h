@@ -43,11 +43,14 @@ class RequestRouter {
   void route_request(const OperationPointer& operation, const Result<StoredConfig>& stored);
   void search_primary(const OperationPointer& operation, const Status& not_found);
   void call_replica(const OperationPointer& operation, const WorkerEndpoint& worker);
+  void handle_replica_response(const OperationPointer& operation, const WorkerEndpoint& worker,
+                               Result<std::optional<ControlResponse>> response);
   void serve_finished_match(const OperationPointer& operation, const StoredConfig& stored);
 
   WorkerContext& context_;
   WorkerDirectory& directory_;
   MatchSweeper& sweeper_;
+  const MachineTraffic& machine_;
   ConfigCache configs_;
   std::size_t operation_count_ = 0;
   bool waits_for_loads_ = true;

@@ -121,6 +121,7 @@ inline void map_fields(JsonMapper& mapper, MatchProgress& progress) {
   mapper.map("snapshot_rate_limit", progress.snapshot_rate_limit);
   mapper.map_seconds("monotonic_start_time_s", progress.start_time);
   mapper.map_seconds("monotonic_report_time_s", progress.report_time);
+  mapper.map("ready_standby_nodes", progress.ready_standby_nodes);
 }
 
 inline void map_fields(JsonMapper& mapper, MatchStatus& status) {

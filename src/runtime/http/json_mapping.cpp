@@ -145,7 +145,7 @@ void JsonMapper::read_value(const std::string& label, const Json& json, Paramete
       values[name] = value.get<double>();
     } else if (value.is_string()) {
       values[name] = value.get<std::string>();
-    } else {
+    } else if (!value.is_null()) {
       fail(fmt::format("{}[{}]", label, quote_text(name)), "a boolean, number or string", value);
     }
   }

@@ -1,5 +1,4 @@
 #include "node/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -13,10 +12,10 @@ class EchoGame : public TestGame {
   }
 };
 
-using RequestKnownIssueTest = ClusterTest;
+using RequestAnswersTest = ClusterTest;
 
 // The first attempt of `end` times out in the match's queue, and later attempts find it full.
-TEST_F(RequestKnownIssueTest, RefusedEndHasNoEffect) {
+TEST_F(RequestAnswersTest, RefusedEndHasNoEffect) {
   start_cluster();
   MatchSpec spec = make_test_spec("m");
   spec.tick_rate = 20;
@@ -40,22 +39,37 @@ TEST_F(RequestKnownIssueTest, RefusedEndHasNoEffect) {
   ASSERT_TRUE(code.has_value());
   ASSERT_EQ(call<MatchStatus>(GetMatchRequest{"m"}).summary.phase, MatchPhase::kEnded);
 
-  expect_known_failure([&] { EXPECT_NE(code, StatusCode::kResourceExhausted); });
+  EXPECT_NE(code, StatusCode::kResourceExhausted);
 }
 
-TEST_F(RequestKnownIssueTest, RepeatedCreationMayStateADefault) {
+TEST_F(RequestAnswersTest, RepeatedCreationMayStateOrOmitADefault) {
   start_cluster();
-  MatchSpec spec = make_test_spec("m");
   const ParameterSpec& parameter = game.parameters.front();
-  spec.parameters.erase(parameter.name);
-  call<MatchStatus>(CreateMatchRequest{spec});
-  spec.parameters[parameter.name] = parameter.default_value;
-  const Status status = get_error(CreateMatchRequest{spec});
-
-  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+  for (const bool is_stated_first : {false, true}) {
+    MatchSpec omitting = make_test_spec(is_stated_first ? "stated" : "omitted");
+    omitting.parameters.erase(parameter.name);
+    MatchSpec stating = omitting;
+    stating.parameters[parameter.name] = parameter.default_value;
+    MatchSpec conflicting = omitting;
+    conflicting.parameters[parameter.name] = std::get<double>(parameter.default_value) + 1;
+    const MatchSummary match =
+        call<MatchStatus>(CreateMatchRequest{is_stated_first ? stating : omitting}).summary;
+    const int node_index = find_uninvolved_node(match);
+    const auto repeat_creations = [&] {
+      call<MatchStatus>(CreateMatchRequest{stating}, node_index);
+      call<MatchStatus>(CreateMatchRequest{omitting}, node_index);
+      EXPECT_EQ(get_error(CreateMatchRequest{conflicting}, node_index).get_code(),
+                StatusCode::kAlreadyExists);
+    };
+    repeat_creations();
+    cluster->find_node(match.primary.worker.node).kill();
+    cluster->find_node(match.primary.worker.node).restart();
+    call<AppliedTick>(EndMatchRequest{match.match_id}, node_index);
+    repeat_creations();
+  }
 }
 
-TEST_F(RequestKnownIssueTest, EventPagesArriveDespiteLossBetweenNodes) {
+TEST_F(RequestAnswersTest, EventPagesArriveDespiteLossBetweenNodes) {
   game = make_test_game<EchoGame>();
   start_cluster({.cluster = {.link_loss_percent = 10}});
   MatchSpec spec = make_test_spec("m");
@@ -65,16 +79,18 @@ TEST_F(RequestKnownIssueTest, EventPagesArriveDespiteLossBetweenNodes) {
       std::vector<ControlRequest>(120, SendCommandRequest{"m", std::string(500, 'c')}));
   cluster->run_for(1s);
   ASSERT_EQ(call<EventPage>(ReadEventsRequest{"m", 100, 1}).events.size(), 1);
-  int failure_count = 0;
-  for (int index = 0; index < 10; ++index) {
-    failure_count +=
-        get_error(ReadEventsRequest{"m", 1, 1000}, find_uninvolved_node(match)).is_ok() ? 0 : 1;
-  }
-
-  expect_known_failure([&] { EXPECT_EQ(failure_count, 0); });
+  const auto read_pages = [&] {
+    for (int index = 0; index < 10; ++index) {
+      EXPECT_FALSE(call<EventPage>(ReadEventsRequest{"m", 1, 1000}, find_uninvolved_node(match))
+                       .events.empty());
+    }
+  };
+  read_pages();
+  call<AppliedTick>(EndMatchRequest{"m"});
+  read_pages();
 }
 
-TEST_F(RequestKnownIssueTest, NodeWithManyWorkersIssuesTokensWithoutTheStore) {
+TEST_F(RequestAnswersTest, NodeWithManyWorkersIssuesTokensWithoutTheStore) {
   start_cluster({.cluster = {.node_count = 5, .threads_per_node = 8}});
   cluster->run_for(15s);
   create_match("m");
@@ -85,10 +101,10 @@ TEST_F(RequestKnownIssueTest, NodeWithManyWorkersIssuesTokensWithoutTheStore) {
     failure_count += get_error(IssueTokenRequest{"m", "p"}).is_ok() ? 0 : 1;
   }
 
-  expect_known_failure([&] { EXPECT_EQ(failure_count, 0); });
+  EXPECT_EQ(failure_count, 0);
 }
 
-TEST_F(RequestKnownIssueTest, NoTokenIsIssuedAfterTheEnd) {
+TEST_F(RequestAnswersTest, NoTokenIsIssuedAfterTheEnd) {
   start_cluster();
   const MatchSummary match = create_match("m");
   cluster->run_for(1s);
@@ -101,10 +117,29 @@ TEST_F(RequestKnownIssueTest, NoTokenIsIssuedAfterTheEnd) {
   });
   ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 6s));
 
-  expect_known_failure([&] { EXPECT_FALSE(status->is_ok()); });
+  EXPECT_FALSE(status->is_ok());
 }
 
-TEST_F(RequestKnownIssueTest, LargeFleetLooksForLostMatchesSoonAfterItsStart) {
+TEST_F(RequestAnswersTest, DeposedPrimaryIssuesNoTokenAfterTheEnd) {
+  for (const bool has_store : {false, true}) {
+    start_cluster();
+    const MatchSummary match = create_match("m");
+    cluster->run_for(1s);
+    SimulatedNode& primary = cluster->find_node(match.primary.worker.node);
+    NodeConditions conditions;
+    (has_store ? conditions.is_partitioned_from_peers : conditions.is_partitioned) = true;
+    primary.set_conditions(conditions);
+    call<AppliedTick>(EndMatchRequest{"m"}, find_uninvolved_node(match));
+    std::optional<Status> status;
+    primary.submit_control_request(
+        IssueTokenRequest{"m", "p"},
+        [&](const ControlResponse& response) { status = response.status; });
+    ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 6s));
+    EXPECT_FALSE(status->is_ok());
+  }
+}
+
+TEST_F(RequestAnswersTest, LargeFleetLooksForLostMatchesSoonAfterItsStart) {
   start_cluster({.cluster = {.node_count = 50, .threads_per_node = 4}});
   bool has_swept = false;
   cluster->get_store().set_observer(
@@ -117,7 +152,7 @@ TEST_F(RequestKnownIssueTest, LargeFleetLooksForLostMatchesSoonAfterItsStart) {
   const TimePoint start_time = cluster->get_time();
   ASSERT_TRUE(cluster->run_until([&] { return has_swept; }, 60s));
 
-  expect_known_failure([&] { EXPECT_LT(cluster->get_time() - start_time, 3s); });
+  EXPECT_LT(cluster->get_time() - start_time, 3s);
 }
 
 }  // namespace

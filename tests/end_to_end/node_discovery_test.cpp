@@ -1,12 +1,11 @@
 #include "support/cluster_fixture.h"
-#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
 
-using NodeKnownIssueTest = ClusterTest;
+using NodeDiscoveryTest = ClusterTest;
 
-TEST_F(NodeKnownIssueTest, NodeOfAnotherBuildIssuesTokensWithoutEtcd) {
+TEST_F(NodeDiscoveryTest, NodeOfAnotherBuildIssuesTokensWithoutEtcd) {
   start_cluster({.node_count = 2});
   create_match(0, "m");
   ASSERT_TRUE(cluster->add_node(kNextTestServer).is_ok());
@@ -15,10 +14,10 @@ TEST_F(NodeKnownIssueTest, NodeOfAnotherBuildIssuesTokensWithoutEtcd) {
   const Status status = api->call(get_url(2), IssueTokenRequest{"m", "p"}).status;
   cluster->signal_etcd_member(0, SIGCONT);
 
-  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+  EXPECT_TRUE(status.is_ok());
 }
 
-TEST_F(NodeKnownIssueTest, NodeWithAUsedNameReplacesNoRegistration) {
+TEST_F(NodeDiscoveryTest, NodeWithAUsedNameReplacesNoRegistration) {
   start_cluster({.node_count = 1});
   const auto read_worker_id = [&] {
     return call_api<WorkerPage>(0, ListWorkersRequest{}).workers.at(0).endpoint.id;
@@ -33,8 +32,10 @@ TEST_F(NodeKnownIssueTest, NodeWithAUsedNameReplacesNoRegistration) {
   ASSERT_TRUE(wait_until(
       [&] { return read_file(get_path("log"))->find("node_started") != std::string::npos; }));
 
-  expect_known_failure(
-      [&] { EXPECT_FALSE(wait_until([&] { return read_worker_id() != original_id; })); });
+  EXPECT_TRUE(wait_until([&] {
+    return read_file(get_path("log"))->find("duplicate_node_name") != std::string::npos;
+  }));
+  EXPECT_FALSE(wait_until([&] { return read_worker_id() != original_id; }));
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+#include "node/worker/phase_verifier.h"
+
+#include "node/control/replica_probe.h"
+
+namespace tickwire {
+namespace {
+
+// Their sum is below the timeout of the call that asks for the token.
+constexpr Duration kProbeDelay = 30ms;
+constexpr Duration kProbeTimeout = 120ms;
+
+}  // namespace
+
+void PhaseVerifier::verify_running(const std::string& match_id, const MatchConfig& config,
+                                   Callback<bool> callback) {
+  const auto pending = std::make_shared<Callback<bool>>(std::move(callback));
+  const auto finish_once = [pending](bool is_running) {
+    if (*pending) {
+      std::exchange(*pending, nullptr)(is_running);
+    }
+  };
+  configs_.read_config(match_id, [finish_once](const Result<StoredConfig>& stored) {
+    if (stored.is_ok()) {
+      finish_once(stored->config.phase == MatchPhase::kRunning);
+    }
+  });
+  context_.scheduler.run_after(kProbeDelay, [=, this, members = get_members(config)] {
+    if (*pending) {
+      probe_machines(members, finish_once);
+    }
+  });
+}
+
+void PhaseVerifier::probe_machines(const std::vector<ReplicaEndpoint>& members,
+                                   const Callback<bool>& callback) {
+  std::map<std::string, WorkerEndpoint> workers;  // By machine.
+  for (const WorkerEndpoint& worker : directory_.list_cached_workers(context_.game.build)) {
+    workers[worker.machine] = worker;
+  }
+  for (const ReplicaEndpoint& member : members) {
+    workers[member.worker.machine] = member.worker;
+  }
+  struct Counts {
+    std::size_t answer_count = 0;
+    std::size_t timeout_count = 0;
+  };
+  const auto handle_answer = [callback, counts = std::make_shared<Counts>(),
+                              machine_count = workers.size()](const Result<bool>& answer) {
+    if (answer.get_status().get_code() != StatusCode::kUnavailable) {
+      if (++counts->answer_count == machine_count / 2 + 1) {
+        callback(true);
+      }
+    } else if (++counts->timeout_count == (machine_count + 1) / 2) {
+      callback(false);
+    }
+  };
+  for (const auto& [machine, worker] : workers) {
+    context_.rpc.call(worker, FindReplicaRequest{}, {kProbeTimeout}, handle_answer);
+  }
+}
+
+}  // namespace tickwire

@@ -1,0 +1,28 @@
+// A replica that replicates nothing may have been cut off while its match has ended elsewhere. It
+// verifies the phase before it issues a token. journal/bug-token-after-end.md has the alternatives.
+#pragma once
+
+#include "node/worker/config_cache.h"
+
+namespace tickwire {
+
+class PhaseVerifier {
+ public:
+  PhaseVerifier(WorkerContext& context, const WorkerDirectory& directory, const MatchTable& matches)
+      : context_(context), directory_(directory), configs_(context, matches) {}
+
+  // Calls `callback` once, after returning. Passes true if the record says that the match is
+  // running, or if the store is silent and this worker reaches most of the machines that it knows.
+  void verify_running(const std::string& match_id, const MatchConfig& config,
+                      Callback<bool> callback);
+
+ private:
+  // Passes whether most machines answer, counting this one.
+  void probe_machines(const std::vector<ReplicaEndpoint>& members, const Callback<bool>& callback);
+
+  WorkerContext& context_;
+  const WorkerDirectory& directory_;
+  ConfigCache configs_;
+};
+
+}  // namespace tickwire
