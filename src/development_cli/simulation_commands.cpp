@@ -91,20 +91,26 @@ void print_sweep_summary(const SweepSummary& summary, bool prints_json) {
     const Report report{{"passed", summary.failed_seeds.empty()},
                         {"seed_count", summary.seed_count},
                         {"failed_seeds", summary.failed_seeds},
+                        {"known_issues", summary.known_issue_seeds},
                         {"fault_count", summary.fault_count},
                         {"primary_change_count", summary.primary_change_count},
                         {"matches_aborted", summary.aborted_match_count},
                         {"checked",
                          {{"inputs", summary.checked.inputs},
                           {"events", summary.checked.events},
-                          {"snapshots", summary.checked.snapshots}}}};
+                          {"snapshots", summary.checked.snapshots},
+                          {"deletions", summary.checked_deletion_count}}}};
     fmt::print("{}\n", report.dump(2));
     return;
   }
   fmt::print("{} seeds: {} faults, {} primary changes, {} aborted matches\n", summary.seed_count,
              summary.fault_count, summary.primary_change_count, summary.aborted_match_count);
-  fmt::print("checked: {} inputs, {} events, {} snapshots\n", summary.checked.inputs,
-             summary.checked.events, summary.checked.snapshots);
+  fmt::print("checked: {} inputs, {} events, {} snapshots, {} deletions of archive files\n",
+             summary.checked.inputs, summary.checked.events, summary.checked.snapshots,
+             summary.checked_deletion_count);
+  for (const auto& [issue, seeds] : summary.known_issue_seeds) {
+    fmt::print("KNOWN ISSUE {}: {} seeds, the first is {}\n", issue, seeds.size(), *seeds.begin());
+  }
   if (summary.failed_seeds.empty()) {
     fmt::print("PASSED\n");
   } else {

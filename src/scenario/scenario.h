@@ -95,9 +95,11 @@ enum class FaultAction : std::uint8_t {
   kIsolate,
   kIsolateFromCluster,
   kPartition,
+  kPartitionPeers,
   kIsolateOutbound,
   kIsolateInbound,
   kIsolateFromClients,
+  kIsolateFromEtcd,
   kDrain,
   kSlowDisk,
   kDiskFull,
@@ -112,6 +114,11 @@ enum class FaultAction : std::uint8_t {
   kJoinStorm,
   kDeleteRecord,
   kDeleteAllKeys,
+  kRestoreEtcd,
+  kEtcdAlarm,
+  kEndMatch,
+  kReadResult,
+  kAcknowledgeResult,
 };
 
 enum class FaultTarget : std::uint8_t {
@@ -131,6 +138,7 @@ enum class FaultTrigger : std::uint8_t { kNone, kTakeover, kReconfiguration, kHa
 }
 [[nodiscard]] constexpr bool needs_simulator(FaultAction action) {
   return action == FaultAction::kPowerLoss || action == FaultAction::kPartition ||
+         action == FaultAction::kPartitionPeers || action == FaultAction::kIsolateFromEtcd ||
          action >= FaultAction::kDeleteRecord;
 }
 [[nodiscard]] constexpr bool is_store_target(FaultTarget target) {

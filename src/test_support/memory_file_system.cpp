@@ -112,6 +112,9 @@ Result<std::unique_ptr<WritableFile>> MemoryFileSystem::create_file(const std::s
 }
 
 Status MemoryFileSystem::rename_file(const std::string& name, const std::string& new_name) {
+  if (unlink_observer_ && files_.contains(name) && files_.contains(new_name)) {
+    unlink_observer_(new_name, name);
+  }
   const auto entry = files_.extract(name);
   if (entry.empty()) {
     return make_not_found_error(name);
@@ -121,6 +124,9 @@ Status MemoryFileSystem::rename_file(const std::string& name, const std::string&
 }
 
 Status MemoryFileSystem::remove_file(const std::string& name) {
+  if (unlink_observer_ && files_.contains(name)) {
+    unlink_observer_(name, {});
+  }
   return files_.erase(name) == 0 ? make_not_found_error(name) : Status();
 }
 

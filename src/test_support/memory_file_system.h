@@ -1,6 +1,7 @@
 // A simulated disk, for tests and the simulator.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -11,6 +12,10 @@ namespace tickwire {
 
 class MemoryFileSystem final : public FileSystem {
  public:
+  // `replacement_name` is the file that is being renamed to `name`, or empty.
+  using UnlinkObserver =
+      std::function<void(const std::string& name, const std::string& replacement_name)>;
+
   // `directory` appears only in messages.
   explicit MemoryFileSystem(std::string directory = "memory");
 
@@ -36,6 +41,9 @@ class MemoryFileSystem final : public FileSystem {
   }
   // The size of the disk. Appends past it fail.
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
+
+  // `observer` is called just before a file is removed or overwritten.
+  void set_unlink_observer(UnlinkObserver observer) { unlink_observer_ = std::move(observer); }
 
   // Reverts the directory to its last sync. Of each file's unsynced bytes, keeps nothing, a prefix,
   // or a prefix with zeroed sectors. Close all files first.
@@ -78,6 +86,7 @@ class MemoryFileSystem final : public FileSystem {
   bool is_full_ = false;
   bool is_sync_failing_ = false;
   TimePoint now_;
+  UnlinkObserver unlink_observer_;
 };
 
 }  // namespace tickwire

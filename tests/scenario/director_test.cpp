@@ -6,15 +6,18 @@
 #include <deque>
 
 #include "common/overloaded.h"
+#include "scenario/check/known_issue.h"
 #include "scenario/check/rate_check.h"
 
 namespace tickwire {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Pair;
+using testing::StartsWith;
 using Kind = PlayerNotice::Kind;
 
 constexpr TimePoint kStartTime{1h};
@@ -28,7 +31,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
     overrides.insert(overrides.begin(), {"warmup_s=0", "duration_s=10", "match.player_count=4"});
     scenario = *parse_scenario(text, "test.toml", {}, overrides);
     replies_.clear();
-    director.emplace(scenario, *this, kStartTime);
+    director.emplace(scenario, *this, kStartTime, options);
   }
 
   void run_until(Duration time) {
@@ -81,6 +84,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   }
 
   Scenario scenario;
+  DirectorOptions options;
   std::optional<Director> director;
   TimePoint now = kStartTime;
   std::vector<std::string> actions;
@@ -246,7 +250,7 @@ TEST_F(DirectorTest, ExcludesOnlyTheClientsThatAFaultHitsDirectly) {
   };
 
   EXPECT_THAT(get_exclusions({"fault.action=pause"}), ElementsAre(2, 2, 2, 2));
-  EXPECT_THAT(get_exclusions({"fault.action=cpu_overload"}), ElementsAre(5, 5, 5, 5));
+  EXPECT_THAT(get_exclusions({"fault.action=cpu_overload"}), ElementsAre(2, 2, 2, 2));
   EXPECT_THAT(get_exclusions({"fault.action=blackout"}), ElementsAre(5, 5));
   EXPECT_THAT(get_exclusions({"fault.action=rebind"}), ElementsAre(1.5, 1.5));
   EXPECT_THAT(get_exclusions({"fault.action=client_restart"}), ElementsAre(1.5, 1.5));
@@ -308,9 +312,8 @@ TEST_F(DirectorTest, AbortAfterTwoLostReplicasPassesAndExemptsItsClients) {
   EXPECT_THAT(finish_run().failures, IsEmpty());
 }
 
-TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsUnlessThePrimaryWasLostDuringADivergence) {
-  for (const auto& [divergence_time, is_expected_incident] :
-       {std::pair(1000ms, false), {1900ms, true}}) {
+TEST_F(DirectorTest, AbortOfAMisdeclaredGameIsAKnownIssueOnlyDuringADivergence) {
+  for (const auto& [divergence_time, is_known] : {std::pair(1000ms, false), {1900ms, true}}) {
     now = kStartTime;
     commands.clear();
     start_run(kKillPrimary, {"simulation.game_variant=misdeclared"});
@@ -319,7 +322,7 @@ TEST_F(DirectorTest, AbortOfAMisdeclaredGameFailsUnlessThePrimaryWasLostDuringAD
     run_until(3s);
     report_event(1, NodeEventKind::kMatchAborted, "lost");
 
-    EXPECT_EQ(finish_run().failures.empty(), is_expected_incident) << is_expected_incident;
+    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)).ends_with("Divergence"), is_known);
   }
 }
 
@@ -611,6 +614,145 @@ TEST_F(DirectorTest, GameCrashExplainsTheExitOfOneNodeOnly) {
 
   EXPECT_EQ(list_commands<CrashGame>().size(), 1);
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("node-3 exited")));
+}
+
+TEST_F(DirectorTest, LossBetweenNodesExplainsNoSecondExitAfterAGameCrash) {
+  start_run(kKillPrimary, {"fault.action=game_crash", "cluster.link_loss_percent=1"});
+  run_until(3s);
+  director->handle_node_exit(0, now);
+  director->handle_node_exit(1, now);
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("node-1 exited")));
+}
+
+TEST_F(DirectorTest, SecondExitIsAKnownIssueOnlyAfterAFaultAtTheTimeOfTheFirst) {
+  start_run(
+      "fault = [{at_s = 2, action = 'game_crash'}, {at_s = 2, action = 'isolate', duration_s = "
+      "0.2}]");
+  run_until(2100ms);
+  director->handle_node_exit(0, now);
+  run_until(4s);
+  director->handle_node_exit(1, now);
+  director->handle_node_exit(2, now);
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("known issue CrashOfACutOffPrimary"),
+                                                 StartsWith("node-2 exited")));
+}
+
+TEST_F(DirectorTest, GameCrashDoesNotExplainAnAbort) {
+  start_run(kKillPrimary, {"fault.action=game_crash"});
+  run_until(3s);
+  director->handle_node_exit(0, now);
+  report_event(1, NodeEventKind::kMatchAborted, "lost");
+
+  EXPECT_THAT(finish_run().failures, Contains(StartsWith("match-0 aborted")));
+}
+
+TEST_F(DirectorTest, TwoReplicasOnOneMachineFailAndDoNotExplainAnAbort) {
+  start_run(kKillPrimary, {"cluster.nodes_per_machine=2"});
+  run_until(3s);
+  report_event(2, NodeEventKind::kMatchAborted, "lost");
+
+  EXPECT_THAT(finish_run().failures, AllOf(Contains(StartsWith("match-0 aborted")),
+                                           Contains("match-0 had two replicas on one machine")));
+}
+
+TEST_F(DirectorTest, AbortDoesNotExplainEarlierDisconnectsAndRefusals) {
+  start_run(kKillPrimary, {"fault.target=['primary', 'standby']"});
+  run_until(1s);
+  send_notice({.client = 0, .kind = Kind::kDisconnected, .reason = "timed_out"});
+  send_notice({.client = 1, .kind = Kind::kRefused, .reason = "invalid_token"});
+  run_until(4s);
+  report_event(1, NodeEventKind::kMatchAborted, "lost");
+
+  EXPECT_THAT(finish_run().failures,
+              ElementsAre(HasSubstr("invalid_token"), HasSubstr("timed_out")));
+}
+
+TEST_F(DirectorTest, LostOnlyStandbyExemptsALowRateForTwoSecondsOnly) {
+  start_run(kKillPrimary, {"fault.target=standby", "cluster.standby_count=1"});
+  run_until(4100ms);
+  send_notice({.kind = Kind::kRateMissed});
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("1 seconds with fewer than 20")));
+}
+
+TEST_F(DirectorTest, ThrottledOnlyStandbySetsADeadline) {
+  start_run(kKillPrimary, {"fault.target=standby", "cluster.standby_count=1",
+                           "fault.action=slow_network", "fault.egress_kbit_s=10"});
+  run_until(3s);
+
+  EXPECT_EQ(list_commands<ExpectResume>().size(), 4);
+}
+
+TEST_F(DirectorTest, LostStandbyOnTheLastMachineExplainsNoRefusedJoin) {
+  start_run(kKillPrimary, {"fault.target=standby", "cluster.node_count=3"});
+  run_until(3s);
+  send_notice({.kind = Kind::kRefused, .reason = "overloaded"});
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("refusals for overload")));
+}
+
+TEST_F(DirectorTest, SlowDiskOnOneOfTwoMachinesExplainsNoLowRateAndNoRefusedCreation) {
+  start_run(
+      "fault = [{at_s = 2, action = 'slow_disk', delay_ms = 50}, {at_s = 4, action = "
+      "'join_storm'}]",
+      {"cluster.node_count=2", "cluster.standby_count=1"});
+  run_until(3s);
+  send_notice({.kind = Kind::kRateMissed});
+  creation_status = {StatusCode::kResourceExhausted, "overloaded"};
+
+  EXPECT_THAT(finish_run().failures,
+              ElementsAre(HasSubstr("refusals for overload"), HasSubstr("fewer than 20")));
+}
+
+TEST_F(DirectorTest, ExcusedLateResumptionIsFollowedByAnotherDeadline) {
+  start_run(kKillPrimary, {"fault.action=pause", "fault.target=all_nodes", "fault.duration_s=3"});
+  run_until(4s);
+  send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
+  for (const Duration deadline : {6s, 8s, 10s}) {
+    run_until(deadline - 1ms);
+    const TimeInterval window = list_commands<ExpectResume>().back().interval;
+    ASSERT_EQ(window.end, kStartTime + deadline);
+    send_notice({.kind = Kind::kResumeMissed, .interval = window});
+  }
+
+  EXPECT_THAT(finish_run().failures,
+              ElementsAre(HasSubstr("did not resume in time; the first, 8.000 s")));
+}
+
+TEST_F(DirectorTest, WaitForALevelLoadIsAKnownIssueOnlyUntilTheLoadTimeAfterTheSeed) {
+  for (const Duration seed_time : {1000ms, 5000ms}) {
+    now = kStartTime;
+    commands.clear();
+    takeover_count = 0;
+    start_run("[[fault]]\nat_s = 6", {"cluster.standby_count=1", "match.extra_load_cost_ms=3000"});
+    run_until(seed_time);
+    report_event(2, NodeEventKind::kStandbySeeded, {}, {3});
+    run_until(5100ms);
+    takeover_count = 1;
+    report_event(1, NodeEventKind::kPrimaryChanged);
+    run_until(8s);
+    send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
+
+    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)).empty(), seed_time == 1s);
+  }
+}
+
+TEST_F(DirectorTest, RefusalOfAnExternalClusterFailsUnlessAClientMeasuredTheMinimumRate) {
+  options.is_cluster_external = true;
+  for (const bool has_minimum_rate : {false, true}) {
+    now = kStartTime;
+    commands.clear();
+    start_run("");
+    run_until(3s);
+    if (has_minimum_rate) {
+      send_notice({.client = 1, .kind = Kind::kMinimumRate, .interval = {now, kNever}});
+    }
+    send_notice({.kind = Kind::kRefused, .reason = "overloaded"});
+
+    EXPECT_EQ(finish_run().failures.empty(), has_minimum_rate);
+  }
 }
 
 }  // namespace

@@ -4,7 +4,9 @@
 
 #include <array>
 #include <ranges>
+#include <set>
 
+#include "scenario/check/known_issue.h"
 #include "scenario/check/overload_check.h"
 #include "tickwire/connection_status.h"
 
@@ -24,11 +26,31 @@ constexpr Duration kMinExemptLoadTime = 500ms;
 // A primary of a small cluster restores its deleted record within this time.
 constexpr Duration kRecordRestorationTime = 5s;
 
+constexpr std::string_view kRolledBackRecordIssue = "MatchOutlivesTheLossOfTheStoresRevisions";
+constexpr std::string_view kDeletedRecordIssue =
+    "PlayResumesIfThePrimaryFailsWhileTheRecordIsDeleted";
+
 using FaultFilter = bool (*)(const Fault&, const Scenario&);
 using Members = std::span<const PlacedReplica>;  // From the primary on.
 
 bool is_replica_loss(const Fault& fault, const Scenario& /*scenario*/) {
   return takes_replicas(fault.action);
+}
+
+// Such a replica cannot take over or replace another.
+bool prevents_failover(const Fault& fault, const Scenario& scenario) {
+  return disables_replicas(fault, scenario) || fault.action == FaultAction::kIsolateFromEtcd;
+}
+
+// Such a node cannot take a new replica. One with a slow network still can.
+bool prevents_placement(const Fault& fault, const Scenario& scenario) {
+  return (prevents_failover(fault, scenario) && fault.action != FaultAction::kSlowNetwork) ||
+         fault.action == FaultAction::kDrain || fault.action == FaultAction::kDiskFull;
+}
+
+bool is_severe_slowdown(const Fault& fault, const Scenario& scenario) {
+  return disables_replicas(fault, scenario) &&
+         (fault.action == FaultAction::kCpuOverload || fault.action == FaultAction::kSlowNetwork);
 }
 
 bool is_any_fault(const Fault& /*fault*/, const Scenario& /*scenario*/) { return true; }
@@ -54,16 +76,21 @@ std::vector<TimeInterval> list_hits(const RunState& state, const PlacedReplica& 
 
 bool has_two_hits(const RunState& state, Members replicas, const TimeInterval& interval,
                   FaultFilter filter) {
-  std::vector<TimeInterval> earlier_hits;
+  const ClusterSection& cluster = state.scenario.cluster;
+  std::vector<std::pair<int, TimeInterval>> earlier_hits;  // With the index of their machine.
   for (const PlacedReplica& replica : replicas) {
-    const std::vector<TimeInterval> hits = list_hits(state, replica, filter);
-    for (const TimeInterval& hit : hits) {
+    const int machine_index = cluster.get_machine_index(replica.node_index);
+    for (const TimeInterval& hit : list_hits(state, replica, filter)) {
       const TimeInterval part = hit.intersect(interval);
-      if (replicas.size() == 1 ? !part.is_empty() : part.overlaps_any(earlier_hits)) {
+      const auto is_second_hit = [&](const std::pair<int, TimeInterval>& earlier) {
+        return earlier.first != machine_index && part.overlaps(earlier.second);
+      };
+      if (replicas.size() == 1 ? !part.is_empty()
+                               : std::ranges::any_of(earlier_hits, is_second_hit)) {
         return true;
       }
+      earlier_hits.emplace_back(machine_index, hit);
     }
-    earlier_hits.insert(earlier_hits.end(), hits.begin(), hits.end());
   }
   return false;
 }
@@ -104,19 +131,44 @@ TimeInterval extend_start(const TimeInterval& interval, Duration duration) {
   return {interval.start - duration, interval.end};
 }
 
-bool was_cluster_up(const RunState& state, const TimeInterval& interval, int machine_count) {
+int count_usable_machines(const RunState& state, const TimeInterval& interval) {
+  return state.faults.count_healthy_machines(
+      interval, [&](const Fault& fault) { return prevents_placement(fault, state.scenario); });
+}
+
+// Only a creation needs etcd and a machine for each replica. A join does not, but a
+// creation that was delayed until the end of the run leaves no time for the joins.
+bool was_creation_impossible(const RunState& state, const TrackedMatch& match,
+                             const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kRecoveryTime);
-  return state.options.is_cluster_external ||
-         (state.faults.had_store_majority(extended) &&
-          state.faults.count_healthy_machines(extended) >= machine_count);
+  const bool is_being_created =
+      match.player_count == 0 ||
+      (match.start_time > state.measured_interval.end && extended.contains(match.start_time));
+  return !state.options.is_cluster_external && is_being_created &&
+         (!state.faults.had_store_majority(extended) ||
+          count_usable_machines(state, extended) <= state.scenario.cluster.standby_count);
 }
 
 // Nothing is released from one copy, so a match stalls while its only standby is replaced.
 bool had_fault_of_only_standby(const RunState& state, const TrackedMatch& match,
-                               const TimeInterval& interval) {
+                               const TimeInterval& interval,
+                               FaultFilter filter = disables_replicas) {
+  const auto is_hit = [&](Members replicas, const TimeInterval& part) {
+    return replicas.size() == 2 && part.overlaps_any(list_hits(state, replicas.back(), filter));
+  };
+  return holds_in_any_configuration_or_proposal(match, interval, is_hit);
+}
+
+// That replacement has as much time as a failover, from the start of the fault.
+bool was_replacing_only_standby(const RunState& state, const TrackedMatch& match,
+                                const TimeInterval& interval) {
   const auto is_hit = [&](Members replicas, const TimeInterval& part) {
     return replicas.size() == 2 &&
-           part.overlaps_any(list_hits(state, replicas.back(), disables_replicas));
+           std::ranges::any_of(
+               list_hits(state, replicas.back(), disables_replicas), [&](const TimeInterval& hit) {
+                 const TimePoint start = std::max(hit.start, replicas.back().first_seen_time);
+                 return part.overlaps(hit.intersect({hit.start, start + kPrimaryFaultTimeout}));
+               });
   };
   return holds_in_any_configuration_or_proposal(match, interval, is_hit);
 }
@@ -153,22 +205,40 @@ bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatc
   });
 }
 
-// True if faults during `interval` explain the match's abort.
-bool has_abort_cause(const RunState& state, const TrackedMatch& match,
-                     const TimeInterval& interval) {
-  return state.options.allows_aborts || match.has_crashed_game ||
-         has_lost_two_replicas(state, match, interval) ||
-         had_fault_without_record(state, match, interval) ||
-         was_primary_lost_during_divergence(state, match, interval);
+// True if the match was running when etcd was restored.
+bool was_record_rolled_back(const RunState& state, const TrackedMatch& match,
+                            const TimeInterval& interval) {
+  return std::ranges::any_of(state.store_restore_times, [&](TimePoint time) {
+    return match.request_time <= time && time < std::min(interval.end, match.end_time);
+  });
 }
 
-// True if the match aborted, and the cause of the abort may precede `time`.
-bool was_abort_pending(const RunState& state, const TrackedMatch& match, TimePoint time) {
-  if (match.state != TrackedMatch::State::kAborted) {
-    return false;
+// Why a promise was missed. The default value means that nothing explains it.
+struct Explanation {
+  bool is_beyond_failure_model = false;
+  std::string_view known_issue{};  // See mark_known_issue.
+
+  [[nodiscard]] bool is_empty() const { return !is_beyond_failure_model && known_issue.empty(); }
+};
+
+// Explains the match's abort, if it had one, by the faults before `time`.
+Explanation explain_abort(const RunState& state, const TrackedMatch& match, TimePoint time) {
+  if (match.state != TrackedMatch::State::kAborted || time <= match.end_time - kMaxAbortDelay) {
+    return {};
   }
-  const TimeInterval cause_interval{match.end_time - kMaxAbortDelay, time};
-  return !cause_interval.is_empty() && has_abort_cause(state, match, cause_interval);
+  const TimeInterval interval{match.end_time - kMaxAbortDelay, time};
+  if (state.options.allows_aborts || has_lost_two_replicas(state, match, interval)) {
+    return {.is_beyond_failure_model = true};
+  }
+  if (was_record_rolled_back(state, match, interval)) {
+    return {.known_issue = kRolledBackRecordIssue};
+  }
+  if (had_fault_without_record(state, match, interval)) {
+    return {.known_issue = kDeletedRecordIssue};
+  }
+  return {.known_issue = was_primary_lost_during_divergence(state, match, interval)
+                             ? "PlayResumesIfThePrimaryFailsRightAfterADivergence"
+                             : ""};
 }
 
 // A replica may load the game when it becomes a standby, after its seed or after a handover.
@@ -180,7 +250,10 @@ bool has_become_standby(const TrackedMatch& match, ReplicaId id, const TimeInter
     const Members replicas = configuration.replicas;
     const auto member = std::ranges::find(replicas, id, &PlacedReplica::id);
     if (member == replicas.end() || member == replicas.begin()) {
-      return true;
+      // A new standby starts to load at its seed, which may be long before it is listed.
+      const auto seeded = match.seeded_replicas.find(id);
+      return member != replicas.end() || seeded == match.seeded_replicas.end() ||
+             seeded->second.first_seen_time >= interval.start;
     }
     if (configuration.time <= interval.start) {
       break;
@@ -214,10 +287,13 @@ bool was_match_disabled(const RunState& state, const TrackedMatch& match,
                         const TimeInterval& interval) {
   const TimeInterval extended = extend_start(interval, kPrimaryFaultTimeout);
   const int machine_count = state.scenario.cluster.get_machine_count();
-  return was_abort_pending(state, match, interval.end) ||
-         has_two_hits(state, match, extended, disables_replicas) ||
-         had_fault_without_record(state, match, extended) ||
-         state.faults.count_healthy_machines(extended) < std::min(machine_count, 2) ||
+  const bool needs_new_member = had_primary_fault(state, match, extended, disables_replicas) ||
+                                had_fault_of_only_standby(state, match, extended) ||
+                                has_two_hits(state, match, extended, disables_replicas);
+  return explain_abort(state, match, interval.end).is_beyond_failure_model ||
+         (needs_new_member &&
+          (has_two_hits(state, match, extended, prevents_failover) ||
+           count_usable_machines(state, extended) < std::min(machine_count, 2))) ||
          (!state.faults.had_store_majority(extended) &&
           (had_primary_fault(state, match, extended) ||
            had_fault_of_only_standby(state, match, extended)));
@@ -298,38 +374,48 @@ bool has_later_fault(const Incident& incident) {
          has_time_before(incident.match->stall_fault_times, std::min(play_end, interval.end));
 }
 
+// Nodes that someone else runs report no refusals, so only the clients' own measurement is left.
+bool had_external_cluster_lowest_rate(const RunState& state, const Incident& incident) {
+  const TimeInterval interval =
+      extend_start(incident.interval, kSessionTimeout).extend_end(kObservationDelay);
+  auto witnesses = state.clients | std::views::filter([&](const TrackedClient& client) {
+                     return client.play_interval.start <= incident.interval.start &&
+                            client.play_interval.end >= interval.end;
+                   });
+  return witnesses.empty() || std::ranges::any_of(witnesses, [&](const TrackedClient& client) {
+           return interval.overlaps_any(client.minimum_rate_intervals);
+         });
+}
+
+// True if no promise covers the incident.
 bool is_expected_incident(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
-  const int replica_count = state.scenario.cluster.standby_count + 1;
+  const bool was_end_requested = match.end_request_time < interval.end;
   switch (incident.kind) {
     case Incident::Kind::kOverloadRefusal:
-      return state.options.is_cluster_external || had_refusing_nodes_lowest_rate(state, incident) ||
-             !was_cluster_up(state, interval, replica_count);
+      return (state.options.is_cluster_external
+                  ? had_external_cluster_lowest_rate(state, incident)
+                  : had_refusing_nodes_lowest_rate(state, incident)) ||
+             was_creation_impossible(state, match, interval);
     case Incident::Kind::kOtherRefusal:
     case Incident::Kind::kUnanswered:
-      return match.state == TrackedMatch::State::kAborted || match.has_ended_early ||
+      return match.has_ended_early || was_end_requested ||
              was_token_refused_for_clock_jump(state, incident) ||
-             was_waiting_for_game_load(state, match, interval) ||
-             !was_cluster_up(state, interval, replica_count) ||
+             was_creation_impossible(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
-      return match.state == TrackedMatch::State::kAborted ||
-             were_known_members_down(state, match, interval.start) ||
+      return explain_abort(state, match, interval.end).is_beyond_failure_model ||
+             (was_end_requested &&
+              incident.description.ends_with(to_string(DisconnectReason::kConnectTimedOut))) ||
              (was_match_disabled(state, match, TimeInterval::of_instant(interval.start)) &&
               was_match_disabled(state, match,
                                  TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
     case Incident::Kind::kResumeMissed:
-      // The end is requested only once the clients have resumed and their inputs are acknowledged.
-      return match.end_request_time < interval.end || has_later_fault(incident) ||
-             // The client has a second deadline, which is later by the load time.
-             (interval.get_duration() <= kPrimaryFaultTimeout &&
-              was_waiting_for_game_load(state, match, interval)) ||
+      return was_end_requested || has_later_fault(incident) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
-      return had_fault_of_only_standby(state, match, interval) ||
-             had_election_during_handover(state, match, interval) ||
-             was_waiting_for_game_load(state, match, interval) ||
+      return was_end_requested || was_replacing_only_standby(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kStandbyDiverged:
       return state.scenario.simulation.game_variant == GameVariant::kMisdeclared;
@@ -337,6 +423,52 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
       return was_match_disabled(state, match, interval);
   }
   return false;
+}
+
+// Returns the known issue that explains a late resumption or a low rate, or an empty string.
+std::string_view find_known_slowdown(const RunState& state, const Incident& incident) {
+  const TrackedMatch& match = *incident.match;
+  const TimeInterval& interval = incident.interval;
+  if (had_fault_of_only_standby(state, match, interval, is_severe_slowdown)) {
+    return "SlowOnlyStandbyIsReplaced";
+  }
+  if (incident.kind == Incident::Kind::kRateMissed &&
+      had_election_during_handover(state, match, interval)) {
+    return "HandoverThroughASlowStoreKeepsTheMinimumRate";
+  }
+  return {};
+}
+
+// Returns the known issue that explains an unexpected incident, or an empty string.
+std::string_view find_known_issue(const RunState& state, const Incident& incident) {
+  using enum Incident::Kind;
+  const TrackedMatch& match = *incident.match;
+  const TimeInterval& interval = incident.interval;
+  if (incident.kind == kOverloadRefusal || incident.kind == kStandbyDiverged) {
+    return {};
+  }
+  if (const Explanation abort = explain_abort(state, match, interval.end); !abort.is_empty()) {
+    return abort.known_issue;
+  }
+  if (was_record_rolled_back(state, match, interval)) {
+    return kRolledBackRecordIssue;
+  }
+  if (had_fault_without_record(state, match, extend_start(interval, kPrimaryFaultTimeout))) {
+    return kDeletedRecordIssue;
+  }
+  if (incident.kind == kDisconnect) {
+    return were_known_members_down(state, match, interval.start)
+               ? "ClientFindsItsMatchAfterEveryMachineThatItKnowsHasFailed"
+               : "";
+  }
+  // A client has a second deadline, which is later by the load time.
+  if (incident.kind != kNotDrained && interval.get_duration() <= kPrimaryFaultTimeout &&
+      was_waiting_for_game_load(state, match, interval)) {
+    return "PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads";
+  }
+  return incident.kind == kResumeMissed || incident.kind == kRateMissed
+             ? find_known_slowdown(state, incident)
+             : "";
 }
 
 std::string_view describe_check(Incident::Kind kind) {
@@ -350,9 +482,14 @@ std::string_view describe_check(Incident::Kind kind) {
   return kDescriptions.at(static_cast<std::size_t>(kind));
 }
 
-bool is_abort_expected(const RunState& state, const TrackedMatch& match) {
-  return has_abort_cause(state, match,
-                         extend_start(TimeInterval::of_instant(match.end_time), kMaxAbortDelay));
+bool had_members_on_one_machine(const RunState& state, const TrackedMatch& match) {
+  return std::ranges::any_of(match.configurations, [&](const ObservedConfiguration& configuration) {
+    std::set<int> machines;
+    for (const PlacedReplica& replica : configuration.replicas) {
+      machines.insert(state.scenario.cluster.get_machine_index(replica.node_index));
+    }
+    return machines.size() < configuration.replicas.size();
+  });
 }
 
 }  // namespace
@@ -365,23 +502,32 @@ bool has_lost_two_replicas(const RunState& state, const TrackedMatch& match,
 std::vector<std::string> list_run_failures(const RunState& state) {
   std::vector<std::string> failures;
   for (const TrackedMatch& match : state.matches) {
-    if (match.state == TrackedMatch::State::kAborted && !is_abort_expected(state, match)) {
-      failures.push_back(fmt::format(
-          "{} aborted {:.3f} s after the start, though no faults took two of its replicas: {}",
-          match.id, to_seconds(match.end_time - state.start_time), match.abort_reason));
+    const Explanation abort =
+        explain_abort(state, match, TimeInterval{{}, match.end_time}.extend_end(1ns).end);
+    if (match.state == TrackedMatch::State::kAborted && !abort.is_beyond_failure_model) {
+      failures.push_back(mark_known_issue(
+          abort.known_issue,
+          fmt::format(
+              "{} aborted {:.3f} s after the start, though no faults took two of its replicas: {}",
+              match.id, to_seconds(match.end_time - state.start_time), match.abort_reason)));
+    }
+    if (!state.options.is_cluster_external && had_members_on_one_machine(state, match)) {
+      failures.push_back(fmt::format("{} had two replicas on one machine", match.id));
     }
   }
-  std::map<Incident::Kind, std::vector<const Incident*>> incidents_by_kind;
+  std::map<std::pair<Incident::Kind, std::string_view>, std::vector<const Incident*>> groups;
   for (const Incident& incident : state.incidents) {
     if (!is_expected_incident(state, incident)) {
-      incidents_by_kind[incident.kind].push_back(&incident);
+      groups[{incident.kind, find_known_issue(state, incident)}].push_back(&incident);
     }
   }
-  for (const auto& [kind, incidents] : incidents_by_kind) {
+  for (const auto& [key, incidents] : groups) {
     const Incident& first = *incidents.front();
-    failures.push_back(fmt::format(
-        "{} {}; the first, {:.3f} s after the start: {} {}", incidents.size(), describe_check(kind),
-        to_seconds(first.interval.start - state.start_time), first.match->id, first.description));
+    failures.push_back(mark_known_issue(
+        key.second,
+        fmt::format("{} {}; the first, {:.3f} s after the start: {} {}", incidents.size(),
+                    describe_check(key.first), to_seconds(first.interval.start - state.start_time),
+                    first.match->id, first.description)));
   }
   return failures;
 }

@@ -24,9 +24,11 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "isolate",
                                                                            "isolate_from_cluster",
                                                                            "partition",
+                                                                           "partition_peers",
                                                                            "isolate_outbound",
                                                                            "isolate_inbound",
                                                                            "isolate_from_clients",
+                                                                           "isolate_from_etcd",
                                                                            "drain",
                                                                            "slow_disk",
                                                                            "disk_full",
@@ -40,7 +42,12 @@ inline constexpr auto kFaultActionNames = std::to_array<std::string_view>({"kill
                                                                            "event_storm",
                                                                            "join_storm",
                                                                            "delete_record",
-                                                                           "delete_all_keys"});
+                                                                           "delete_all_keys",
+                                                                           "restore_etcd",
+                                                                           "etcd_alarm",
+                                                                           "end_match",
+                                                                           "read_result",
+                                                                           "acknowledge_result"});
 inline constexpr auto kGameVariantNames = std::to_array<std::string_view>(
     {"unchanged", "self_checking", "nondeterministic", "misdeclared"});
 inline constexpr auto kFaultTargetNames = std::to_array<std::string_view>(

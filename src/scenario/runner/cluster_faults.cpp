@@ -16,6 +16,8 @@ void add_effect(const Fault& fault, NodeConditions& conditions) {
   conditions.blocks_client_input |= is_any_of(kIsolate, kIsolateFromClients, kIsolateInbound);
   conditions.blocks_client_output |= is_any_of(kIsolate, kIsolateFromClients, kIsolateOutbound);
   conditions.is_partitioned |= is_any_of(kPartition);
+  conditions.is_partitioned_from_peers |= is_any_of(kPartitionPeers);
+  conditions.blocks_store |= is_any_of(kIsolateFromEtcd);
   conditions.is_disk_full |= is_any_of(kDiskFull);
   if (fault.action == kSlowDisk) {
     conditions.fsync_delay = std::max(conditions.fsync_delay, from_milliseconds(fault.delay_ms));
@@ -124,7 +126,7 @@ bool ClusterFaults::had_store_majority(const TimeInterval& interval) const {
       }
     }
   }
-  return true;
+  return !interval.overlaps_any(store_alarms_);
 }
 
 bool ClusterFaults::had_store_fault(const TimeInterval& interval) const {
@@ -133,10 +135,10 @@ bool ClusterFaults::had_store_fault(const TimeInterval& interval) const {
   });
 }
 
-int ClusterFaults::count_healthy_machines(const TimeInterval& interval) const {
+int ClusterFaults::count_healthy_machines(
+    const TimeInterval& interval, const std::function<bool(const Fault&)>& is_relevant) const {
   const auto is_unhealthy = [&](const AppliedFault& applied) {
-    return applied.fault.action != FaultAction::kClockJump &&
-           applied.fault.action != FaultAction::kSlowNetwork && applied.interval.overlaps(interval);
+    return is_relevant(applied.fault) && applied.interval.overlaps(interval);
   };
   std::set<int> faulty_machines;
   for (int node_index = 0; node_index < cluster_.node_count; ++node_index) {

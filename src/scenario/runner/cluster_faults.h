@@ -1,6 +1,7 @@
 // Applies and undoes the faults of nodes and store members, and remembers them for the checks.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,8 @@ class ClusterFaults {
   bool start_node_fault(int node_index, const Fault& fault, TimePoint end_time);
   // Requires an action that applies to the store.
   void start_store_fault(int member_index, const Fault& fault, TimePoint end_time);
+  // etcd refuses writes during `interval`, which counts as the loss of its majority.
+  void record_store_alarm(const TimeInterval& interval) { store_alarms_.push_back(interval); }
   // Counts as a kill. Returns false if a fault explains the exit.
   bool handle_node_exit(int node_index, TimePoint restart_time);
   void handle_node_restart(int node_index);
@@ -45,9 +48,10 @@ class ClusterFaults {
   [[nodiscard]] bool is_serving(int node_index) const;
   [[nodiscard]] bool had_store_majority(const TimeInterval& interval) const;
   [[nodiscard]] bool had_store_fault(const TimeInterval& interval) const;
-  // Returns the number of machines with no fault during `interval`, other than of their clock or
-  // their network's latency.
-  [[nodiscard]] int count_healthy_machines(const TimeInterval& interval) const;
+  // Returns the number of machines that had neither a drain nor a fault with `is_relevant` during
+  // `interval`.
+  [[nodiscard]] int count_healthy_machines(
+      const TimeInterval& interval, const std::function<bool(const Fault&)>& is_relevant) const;
 
  private:
   struct Node {
@@ -72,6 +76,7 @@ class ClusterFaults {
   Scheduler& timers_;
   std::vector<Node> nodes_;
   std::vector<StoreMember> store_members_;
+  std::vector<TimeInterval> store_alarms_;
 };
 
 }  // namespace tickwire

@@ -124,7 +124,7 @@ class Director::Implementation {
     for (TrackedMatch& match : state_.matches) {
       if (match.state == MatchState::kRunning && match.end_request_time == kNever &&
           have_all_clients_reached(match, ClientState::kDrained)) {
-        request_end(match);
+        matches_.request_end(match);
       }
       is_drained &= is_match_drained(match);
     }
@@ -132,14 +132,6 @@ class Director::Implementation {
     if (!is_finished_) {
       state_.timers.run_after(kDrainPollInterval, [this] { advance_drain(); });
     }
-  }
-
-  void request_end(TrackedMatch& match) {
-    match.end_request_time = state_.get_now();
-    state_.control.call(
-        EndMatchRequest{match.id},
-        [this, &match](const ControlResponse&, TimePoint) { matches_.refresh_match(match); },
-        match.primary_node);
   }
 
   [[nodiscard]] bool is_match_drained(const TrackedMatch& match) const {

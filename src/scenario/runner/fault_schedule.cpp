@@ -4,13 +4,15 @@
 
 #include <numeric>
 
+#include "scenario/check/known_issue.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kClientFaultTimeout = 1500ms;
-constexpr Duration kOverloadRecoveryTime = 2s;
+// A standby that cannot act for this long around a crash may miss the crash notice.
+constexpr Duration kCrashNoticeTime = 500ms;
 constexpr Duration kSpectatorDelay = 1s;
 constexpr std::size_t kMaxNamedNodeCount = 4;
 
@@ -66,7 +68,7 @@ void FaultSchedule::handle_promotion(TrackedMatch& match, int node_index) {
       continue;
     }
     if (fault.action == FaultAction::kCpuOverload) {
-      handle_primary_fault(match, fault, interval.end);
+      handle_primary_fault(match, fault);
     } else if (fault.action == FaultAction::kIsolateFromClients &&
                now < interval.start + kPrimaryFaultTimeout) {
       roster_.exclude_match(match, {now, interval.start + kPrimaryFaultTimeout});
@@ -82,27 +84,29 @@ void FaultSchedule::handle_node_exit(int node_index) {
   if (!state_.faults.handle_node_exit(node_index, restart_time)) {
     return;
   }
-  if (!consume_game_crash()) {
-    state_.record.failures.push_back(fmt::format(
-        "{} exited {:.3f} s after the start, and no fault explains it",
-        state_.host.get_node_name(node_index), to_seconds(state_.get_now() - state_.start_time)));
+  if (pending_game_crash_count_ > 0) {
+    --pending_game_crash_count_;
+  } else {
+    state_.record.failures.push_back(
+        mark_known_issue(may_have_lost_crash_notice() ? "CrashOfACutOffPrimaryCostsOneNode" : "",
+                         fmt::format("{} exited {:.3f} s after the start, and no fault explains it",
+                                     state_.host.get_node_name(node_index),
+                                     to_seconds(state_.get_now() - state_.start_time))));
   }
+  last_exit_time_ = state_.get_now();
   for (TrackedMatch& match : state_.matches) {
     if (is_running(match) && match.primary_node == node_index) {
-      handle_primary_fault(match, {.action = FaultAction::kKill}, restart_time);
+      handle_primary_fault(match, {.action = FaultAction::kKill});
     }
   }
 }
 
-// One crashing input may take one node, because the next primary evicts the player. It takes more
-// only if a fault or a lossy link kept the crash notice from that primary.
-bool FaultSchedule::consume_game_crash() {
-  if (pending_game_crash_count_ > 0) {
-    --pending_game_crash_count_;
-    return true;
-  }
-  return last_game_crash_ != nullptr && (state_.scenario.cluster.link_loss_percent > 0 ||
-                                         last_node_fault_end_time_ > first_game_crash_time_);
+// One crashing input may take one node, because the next primary evicts the player. It takes
+// another if a fault at the time of that exit kept the crash notice from the next primary.
+bool FaultSchedule::may_have_lost_crash_notice() const {
+  return last_game_crash_ != nullptr && last_exit_time_ &&
+         TimeInterval{*last_exit_time_ - kCrashNoticeTime, *last_exit_time_ + kCrashNoticeTime}
+             .overlaps_any(replica_fault_intervals_);
 }
 
 void FaultSchedule::schedule_fault(const Fault& fault, TimePoint time) {
@@ -149,13 +153,16 @@ std::string FaultSchedule::start_cluster_fault(const Fault& fault,
     if (state_.faults.start_node_fault(node, fault, end_time)) {
       names.push_back(state_.host.get_node_name(node));
       hit_nodes.insert(node);
-      last_node_fault_end_time_ = std::max(last_node_fault_end_time_, end_time);
+      if (disables_replicas(fault, state_.scenario)) {
+        replica_fault_intervals_.push_back({state_.get_now(), end_time});
+      }
     }
   }
   for (TrackedMatch& match : state_.matches) {
     if (is_running(match) && match.primary_node && hit_nodes.contains(*match.primary_node)) {
-      handle_primary_fault(match, fault, end_time);
-    } else if (is_running(match) && takes_replicas(fault.action) && !match.configurations.empty()) {
+      handle_primary_fault(match, fault);
+    } else if (is_running(match) && disables_replicas(fault, state_.scenario) &&
+               fault.action != FaultAction::kIsolateFromClients && !match.configurations.empty()) {
       const std::vector<PlacedReplica>& replicas = match.configurations.back().replicas;
       if (replicas.size() == 2 && hit_nodes.contains(replicas.back().node_index)) {
         handle_only_standby_fault(match);
@@ -204,31 +211,54 @@ std::string FaultSchedule::start_match_fault(const Fault& fault) {
     }
     return fmt::format("{} events per match", fault.count);
   }
-  if (fault.action == FaultAction::kDeleteAllKeys) {
-    state_.host.delete_store_keys("", "\xff");
-    for (TrackedMatch& match : state_.matches) {
-      match.record_deletion_times.push_back(state_.get_now());
-    }
-    return "etcd";
+  if (needs_simulator(fault.action)) {
+    return start_simulated_fault(fault);
   }
   TrackedMatch* const match = state_.find_first_match();
-  if (match != nullptr && fault.action == FaultAction::kDeleteRecord) {
-    state_.host.delete_store_keys(get_match_key(match->id), get_match_key(match->id) + '\0');
-    match->record_deletion_times.push_back(state_.get_now());
-    return match->id;
-  }
   const std::optional<ClientIndex> player =
       match == nullptr ? std::nullopt : roster_.draw_player(*match);
   if (!player) {
     return {};
   }
   state_.clients[*player].crashes_game = true;
-  match->has_crashed_game = true;
   last_game_crash_ = &fault;
-  first_game_crash_time_ = std::min(first_game_crash_time_, state_.get_now());
   ++pending_game_crash_count_;
   roster_.send_command(*player, CrashGame{});
   return state_.clients[*player].start.player_id;
+}
+
+std::string FaultSchedule::start_simulated_fault(const Fault& fault) {
+  TrackedMatch* const first_match = state_.find_first_match();
+  // A backend asks only about a match whose creation it has seen.
+  if (first_match == nullptr ||
+      (fault.action >= FaultAction::kEndMatch && first_match->configurations.empty())) {
+    return {};
+  }
+  const TimePoint now = state_.get_now();
+  const TimePoint end_time = get_end_time(fault);
+  state_.host.start_simulated_fault(fault.action, first_match->id, end_time);
+  switch (fault.action) {
+    case FaultAction::kDeleteAllKeys:
+      for (TrackedMatch& match : state_.matches) {
+        match.record_deletion_times.push_back(now);
+      }
+      return "etcd";
+    case FaultAction::kRestoreEtcd:
+      state_.store_restore_times.push_back(end_time);
+      return "etcd";
+    case FaultAction::kEtcdAlarm:
+      state_.faults.record_store_alarm({now, end_time});
+      return "etcd";
+    case FaultAction::kDeleteRecord:
+      first_match->record_deletion_times.push_back(now);
+      break;
+    case FaultAction::kEndMatch:
+      matches_.request_end(*first_match);
+      break;
+    default:
+      break;
+  }
+  return first_match->id;
 }
 
 void FaultSchedule::start_join_storm(const Fault& fault) {
@@ -316,13 +346,10 @@ std::vector<int> FaultSchedule::list_standby_nodes() const {
   return nodes;
 }
 
-void FaultSchedule::handle_primary_fault(TrackedMatch& match, const Fault& fault,
-                                         TimePoint end_time) {
+void FaultSchedule::handle_primary_fault(TrackedMatch& match, const Fault& fault) {
   const FaultAction action = fault.action;
   const TimePoint now = state_.get_now();
-  if (action == FaultAction::kCpuOverload) {
-    roster_.exclude_match(match, TimeInterval{now, end_time}.extend_end(kOverloadRecoveryTime));
-  } else if (action != FaultAction::kSlowDisk && action != FaultAction::kDiskFull) {
+  if (action != FaultAction::kSlowDisk && action != FaultAction::kDiskFull) {
     roster_.exclude_match(match, {now, now + kPrimaryFaultTimeout});
   }
   match.primary_fault_times.push_back(now);

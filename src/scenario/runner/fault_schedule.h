@@ -24,8 +24,7 @@ class FaultSchedule {
     std::set<int> store_members;
   };
 
-  // Returns true if a crash of the game explains the exit of a node.
-  bool consume_game_crash();
+  [[nodiscard]] bool may_have_lost_crash_notice() const;
   void schedule_fault(const Fault& fault, TimePoint time);
   // `trigger_node` reported the event that the fault waited for.
   void start_fault(const Fault& fault, std::optional<int> trigger_node);
@@ -33,6 +32,7 @@ class FaultSchedule {
   std::string start_cluster_fault(const Fault& fault, std::optional<int> trigger_node);
   std::string start_client_fault(const Fault& fault);
   std::string start_match_fault(const Fault& fault);
+  std::string start_simulated_fault(const Fault& fault);
   void start_join_storm(const Fault& fault);
 
   void add_target(FaultTarget target, std::optional<int> trigger_node, Targets& targets);
@@ -43,7 +43,7 @@ class FaultSchedule {
   void expect_resume(const TrackedMatch& match);
   void set_resume_deadlines(ClientIndex client);
   void handle_only_standby_fault(TrackedMatch& match);
-  void handle_primary_fault(TrackedMatch& match, const Fault& fault, TimePoint end_time);
+  void handle_primary_fault(TrackedMatch& match, const Fault& fault);
   [[nodiscard]] TimePoint get_end_time(const Fault& fault) const;
 
   RunState& state_;
@@ -53,8 +53,8 @@ class FaultSchedule {
   std::size_t next_match_number_;
   const Fault* last_game_crash_ = nullptr;
   int pending_game_crash_count_ = 0;
-  TimePoint first_game_crash_time_ = kNever;
-  TimePoint last_node_fault_end_time_;
+  std::optional<TimePoint> last_exit_time_;  // Of a node that exited by itself.
+  std::vector<TimeInterval> replica_fault_intervals_;
 };
 
 }  // namespace tickwire

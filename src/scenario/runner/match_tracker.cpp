@@ -68,7 +68,8 @@ void MatchTracker::create_match(std::size_t number, int generation) {
       TrackedMatch{.id = fmt::format("{}-{}{}", state_.options.match_id_prefix, number,
                                      generation == 0 ? "" : fmt::format(".{}", generation)),
                    .number = number,
-                   .generation = generation});
+                   .generation = generation,
+                   .request_time = state_.get_now()});
   matches_by_id_[match.id] = &match;
   if (!state_.options.is_cluster_external) {
     match.last_proposal_time = state_.get_now();
@@ -111,6 +112,14 @@ void MatchTracker::refresh_match(TrackedMatch& match) {
     }
   };
   state_.control.call(GetMatchRequest{match.id}, handle_response, match.primary_node);
+}
+
+void MatchTracker::request_end(TrackedMatch& match) {
+  match.end_request_time = std::min(match.end_request_time, state_.get_now());
+  state_.control.call(
+      EndMatchRequest{match.id},
+      [this, &match](const ControlResponse&, TimePoint) { refresh_match(match); },
+      match.primary_node);
 }
 
 void MatchTracker::mark_ended(TrackedMatch& match) {

@@ -16,7 +16,8 @@ class MatchTracker {
   void create_match(std::size_t number, int generation = 0);
   // Asks the cluster for the match's configuration and phase.
   void refresh_match(TrackedMatch& match);
-  // A match that its game ends before the drain is replaced by a new one.
+  void request_end(TrackedMatch& match);
+  // A match that ends before the drain is replaced by a new one.
   void mark_ended(TrackedMatch& match);
   void mark_aborted(TrackedMatch& match, const std::string& reason);
   void handle_node_event(int node_index, const NodeEvent& event);

@@ -94,6 +94,12 @@ void PlayerRoster::handle_notice(const PlayerNotice& notice) {
          client.match, notice.interval,
          notice.reason.empty() ? player_id : player_id + " " + notice.reason,
          notice.last_play_time});
+    // Faults may explain this miss, but the client must resume once they are over.
+    if (notice.kind == kResumeMissed && !state_.options.is_cluster_external &&
+        client.renewed_deadline <= notice.interval.end) {
+      client.renewed_deadline = notice.interval.end + kPrimaryFaultTimeout;
+      send_command(notice.client, ExpectResume{{notice.interval.end, client.renewed_deadline}});
+    }
     return;
   }
   if (notice.kind == kMinimumRate) {

@@ -38,6 +38,7 @@ struct TrackedMatch {
   std::size_t number = 0;  // Over all shards of the run.
   int generation = 0;      // How many matches of this number have ended before.
   State state = State::kRequested;
+  TimePoint request_time;  // Of its creation.
   TimePoint start_time;
   TimePoint end_time = kNever;
   std::string abort_reason{};
@@ -50,7 +51,6 @@ struct TrackedMatch {
   bool is_status_stale = false;  // The configuration changed while a request was pending.
   TimePoint end_request_time = kNever;
   std::vector<TimePoint> record_deletion_times;
-  bool has_crashed_game = false;
   bool has_ended_early = false;  // By the rules of the game.
   std::vector<TimePoint> primary_fault_times{};
   std::vector<TimePoint> outage_times{};  // Of the faults that disabled a working primary.
@@ -77,7 +77,8 @@ struct TrackedClient {
   std::vector<TimeInterval> blackouts{};
   TimeInterval play_interval{kNever, kNever};  // From its first view until it disconnects.
   std::vector<TimeInterval> minimum_rate_intervals{};
-  TimePoint resume_deadline = TimePoint::min();  // After a rebind or restart.
+  TimePoint resume_deadline = TimePoint::min();   // After a rebind or restart.
+  TimePoint renewed_deadline = TimePoint::min();  // Follows a deadline that it has missed.
   bool is_leaving = false;
   bool crashes_game = false;
 
@@ -157,6 +158,7 @@ struct RunState {
   std::deque<TrackedClient> clients;  // By ClientIndex.
   std::vector<Incident> incidents;
   std::vector<NodeRefusal> node_refusals;
+  std::vector<TimePoint> store_restore_times;
   DirectorRecord record;
 };
 

@@ -33,10 +33,11 @@ class ScenarioHost {
   // Returns the member that leads the store, or led it last.
   [[nodiscard]] virtual int find_store_leader() = 0;
   virtual void set_store_member_state(int member_index, StoreMemberState state) = 0;
-  // Only the simulator gets this call.
-  virtual void delete_store_keys(const std::string& /*first_key*/,
-                                 const std::string& /*range_end*/) {
-    fail_check("this host cannot delete keys", std::source_location::current());
+  // Only the simulator gets this call, for the actions from kDeleteRecord on. `match_id` is that of
+  // the first match.
+  virtual void start_simulated_fault(FaultAction /*action*/, const std::string& /*match_id*/,
+                                     TimePoint /*end_time*/) {
+    fail_check("this host is not a simulator", std::source_location::current());
   }
 };
 

@@ -52,6 +52,10 @@ class ScenarioGenerator {
     draw_overload();
     draw_slow_machine();
     draw_counter_wrap();
+    // A stream of its own, so that these draws and the ones above do not change each other.
+    random_ = Random(Random(scenario_.seed ^ 0xe7cd'0000'0000).draw_bits());
+    draw_partial_outage();
+    draw_result_faults();
     return std::move(scenario_);
   }
 
@@ -274,6 +278,96 @@ class ScenarioGenerator {
     scenario_.players.churn_per_minute = 0;
     scenario_.warmup_s = round_number(65'536.0 / match.tick_rate + match.extra_load_cost_ms / 1000 +
                                       draw_number(-0.5, 0.3));
+  }
+
+  // Some isolations cut only the peers or only etcd, or etcd refuses writes during a fault.
+  void draw_partial_outage() {
+    if (random_.draw_bool(0.85) || scenario_.simulation.extra_snapshot_cost_us > 0) {
+      return;
+    }
+    for (Fault& fault : scenario_.faults) {
+      if (fault.action >= kIsolate && fault.action <= kIsolateInbound &&
+          std::ranges::none_of(fault.targets, is_store_target)) {
+        fault.action =
+            choose<FaultAction>({{fault.action, 1}, {kPartitionPeers, 2}, {kIsolateFromEtcd, 1}});
+      }
+    }
+    if (random_.draw_bool(0.2)) {
+      const Fault& alarm = add_timed_fault(kEtcdAlarm, draw_number(0, 1), draw_number(0.1, 6));
+      scenario_.duration_s = std::max(scenario_.duration_s, alarm.duration_s);
+    }
+  }
+
+  // The first match ends or aborts amid the other faults. While the backend reads and acknowledges
+  // its result, the holders fail or are partitioned, and etcd may lose data.
+  void draw_result_faults() {
+    const SimulationSection& simulation = scenario_.simulation;
+    if (random_.draw_bool(0.85) || simulation.extra_snapshot_cost_us > 0 ||
+        simulation.private_state_kib > 2 || scenario_.duration_s > 6 ||
+        std::ranges::count(scenario_.faults, kJoinStorm, &Fault::action) > 0) {
+      return;
+    }
+    const double end_s = draw_number(0.1, scenario_.duration_s);
+    // Records are restored, and lost copies replaced, after 5 to 10 s.
+    const auto span_s = choose<double>({{1, 2}, {6, 2}, {14, 1}});
+    const auto draw_time_s = [&] {
+      return draw_number(std::max(0.0, end_s - 0.5), end_s + span_s);
+    };
+    if (random_.draw_bool(0.7)) {
+      add_timed_fault(kEndMatch, end_s, 0);
+    } else {
+      add_timed_fault(kPowerLoss, end_s, draw_number(0.05, 1)).targets = {kAllNodes};
+    }
+    add_timed_fault(kReadResult, end_s, 0);
+    if (random_.draw_bool(0.8)) {
+      const double time_s = draw_time_s();
+      add_timed_fault(kAcknowledgeResult, time_s, draw_or_zero(0.3, span_s));
+    }
+    for (int count = random_.draw_int(0, 4); count > 0; --count) {
+      add_holder_fault(draw_time_s(), span_s);
+    }
+    if (random_.draw_bool(0.5)) {
+      add_store_data_loss(draw_time_s());
+    }
+    scenario_.duration_s = std::max(scenario_.duration_s, round_number(end_s + span_s + 1));
+  }
+
+  void add_holder_fault(double time_s, double max_duration_s) {
+    const auto action = choose<FaultAction>({{kPartitionPeers, 6},
+                                             {kPartition, 2},
+                                             {kIsolateFromEtcd, 2},
+                                             {kKill, 3},
+                                             {kPowerLoss, 2},
+                                             {kKillWipe, 1},
+                                             {kKillStale, 1},
+                                             {kPause, 2},
+                                             {kDrain, 3},
+                                             {kDiskFull, 1}});
+    Fault& fault = add_timed_fault(action, time_s, draw_number(0.05, max_duration_s));
+    fault.targets = choose<std::vector<FaultTarget>>({{{kPrimary}, 3},
+                                                      {{kStandby}, 3},
+                                                      {{kRandomNode}, 1},
+                                                      {{kPrimary, kStandby}, 2},
+                                                      {{kStandby, kRandomNode}, 1}});
+  }
+
+  void add_store_data_loss(double time_s) {
+    const auto action =
+        choose<FaultAction>({{kRestoreEtcd, 4}, {kDeleteRecord, 1}, {kDeleteAllKeys, 1}});
+    if (action != kRestoreEtcd) {
+      add_timed_fault(action, time_s, 0);
+      return;
+    }
+    const double backup_time_s = draw_number(0, time_s);
+    add_timed_fault(kRestoreEtcd, backup_time_s, round_number(time_s - backup_time_s + 0.1));
+    if (random_.draw_bool(0.6)) {  // The runbook stops all nodes for a restore.
+      add_timed_fault(kKill, time_s, 0.2).targets = {kAllNodes};
+    }
+  }
+
+  Fault& add_timed_fault(FaultAction action, double time_s, double duration_s) {
+    return scenario_.faults.emplace_back(
+        Fault{.at_s = time_s, .action = action, .duration_s = duration_s});
   }
 
   // One fault, and further ones that hit while the cluster is reacting to it.

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "replication/store/stored_config.h"
 #include "scenario/check/content_hash.h"
+#include "scenario/check/known_issue.h"
 
 namespace tickwire {
 namespace {
@@ -14,6 +15,7 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kTimeout = 30s;
 
 void undo_faults(SimulatedCluster& cluster, const ClusterSection& section) {
+  cluster.get_store().set_alarm(false);
   for (int index = 0; index < section.etcd_member_count; ++index) {
     cluster.get_store().set_member_state(index, StoreMemberState::kRunning);
   }
@@ -97,8 +99,8 @@ bool claims_complete_result(SimulatedCluster& cluster, int node_index,
 }  // namespace
 
 std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterSection& section,
-                                       const PlayerRecord& players,
-                                       const ResultCheckOptions& options) {
+                                       const PlayerRecord& players, const DataLosses& losses,
+                                       const BackendHistories& backend) {
   undo_faults(cluster, section);
   const Status agreement = poll_until_ok(cluster, [&](int node_index) {
     TICKWIRE_RETURN_IF_ERROR(end_running_matches(cluster, node_index));
@@ -109,20 +111,21 @@ std::vector<std::string> check_results(SimulatedCluster& cluster, const ClusterS
   }
   std::vector<std::string> failures;
   for (const auto& [match_id, match] : players.matches) {
+    if (backend.contains(match_id) && backend.at(match_id).acknowledged_read) {
+      continue;
+    }
     const auto compare = [&, &history = match.history](int node_index) {
       const Status status = compare_events(cluster, node_index, history);
-      if (options.were_all_keys_deleted && status.get_code() == StatusCode::kNotFound &&
-          std::ranges::all_of(history.clients,
-                              [](const ClientHistory& client) { return client.events.empty(); })) {
-        return Status();
-      }
-      return options.allows_data_loss && !status.is_ok() &&
+      return losses.has_lost_two_disks && !status.is_ok() &&
                      !claims_complete_result(cluster, node_index, history.match_id)
                  ? Status()
                  : status;
     };
     if (const Status status = poll_until_ok(cluster, compare); !status.is_ok()) {
-      failures.push_back(fmt::format("the result of {}: {}", match_id, status.get_message()));
+      failures.push_back(mark_known_issue(
+          status.get_code() == StatusCode::kNotFound ? explain_vanished_match(match.history, losses)
+                                                     : "",
+          fmt::format("the result of {}: {}", match_id, status.get_message())));
     }
   }
   return failures;

@@ -8,6 +8,8 @@
 #include "scenario/report/report.h"
 #include "scenario/runner/director.h"
 #include "scenario/runner/run_schedule.h"
+#include "scenario/simulation/backend_check.h"
+#include "scenario/simulation/deletion_check.h"
 #include "scenario/simulation/random_duration.h"
 #include "scenario/simulation/result_check.h"
 #include "scenario/simulation/self_checking_game.h"
@@ -55,6 +57,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
         entropy_(random_.draw_bits()),
         game_(application.game, scenario.simulation),
         cluster_(game_.get_node_definition(), make_cluster_options(scenario)),
+        backend_(cluster_, Random(scenario.seed ^ 0xbac).draw_bits()),
         start_time_(cluster_.get_time()),
         measured_interval_(get_measured_interval(scenario, start_time_)),
         director_timer_(cluster_.get_queue(), [this] { run_director(); }),
@@ -67,6 +70,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
          .handle_restart = [this](int node) { director_.handle_node_restart(node, get_time()); },
          .record_tick_start_delay = [this](Duration delay) { record_tick_start_delay(delay); }});
     director_timer_.schedule(start_time_);
+    if (scenario.cluster.node_count <= kMaxResultCheckNodeCount) {
+      deletion_check_.emplace(cluster_, backend_.get_histories());
+    }
   }
 
   SimulationResult run(const SimulationOptions& options) {
@@ -80,22 +86,18 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
           cluster_.get_node(index).get_empty_baseline_count();
     }
     result.record.servers = std::move(server_statistics_);
-    const bool allows_data_loss = count_machines_with_lost_disks() > 1;
-    if (scenario_.cluster.node_count <= kMaxResultCheckNodeCount) {
-      stop_scenario();
-      std::ranges::move(
-          check_results(
-              cluster_, scenario_.cluster, result.record.players,
-              {allows_data_loss, std::ranges::count(scenario_.faults, FaultAction::kDeleteAllKeys,
-                                                    &Fault::action) > 0}),
-          std::back_inserter(result.record.director.failures));
+    losses_.has_lost_two_disks = count_machines_with_lost_disks() > 1;
+    if (deletion_check_) {
+      std::ranges::move(check_backend(result.record.players),
+                        std::back_inserter(result.record.director.failures));
+      result.checked_deletion_count = deletion_check_->get_deletion_count();
     }
     std::vector<JournalSource> sources = cluster_.shut_down();
     if (options.handle_disks) {
       options.handle_disks(sources);
     }
     const Checker checker(game_.get_replay_definition(), std::move(sources),
-                          {.allows_data_loss = allows_data_loss,
+                          {.allows_data_loss = losses_.has_lost_two_disks,
                            .allows_divergence = is_misdeclared(),
                            .thread_count = options.checker_thread_count});
     result.check_result = check_run(scenario_, checker, result.record);
@@ -111,8 +113,25 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   // The cluster runs on, without the director and the players.
   void stop_scenario() {
     is_stopped_ = true;
+    backend_.stop_polling();
     cluster_.set_observer(
         {.handle_event = std::bind_front(&ScenarioSimulation::trace_event, this)});
+  }
+
+  // Undoes the faults, and checks what the backend gets then and got before.
+  std::vector<std::string> check_backend(const PlayerRecord& players) {
+    stop_scenario();
+    std::vector<std::string> failures =
+        check_results(cluster_, scenario_.cluster, players, losses_, backend_.get_histories());
+    for (const auto& [match_id, match] : players.matches) {
+      backend_.poll_result(match_id);
+    }
+    cluster_.run_until([this] { return backend_.is_idle(); }, kDrainTimeout);
+    std::ranges::move(
+        check_backend_reads(backend_.get_histories(), players, cluster_.shut_down(), losses_),
+        std::back_inserter(failures));
+    std::ranges::move(deletion_check_->list_failures(players), std::back_inserter(failures));
+    return failures;
   }
 
   std::size_t count_machines_with_lost_disks() {
@@ -166,8 +185,13 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
       node.wipe_disk();
     } else if (action == FaultAction::kKillStale) {
       node.restore_stale_disk();
+      losses_.has_stale_disk = true;
     } else {
       node.kill();
+    }
+    if (deletion_check_ &&
+        (action == FaultAction::kKillWipe || action == FaultAction::kKillStale)) {
+      deletion_check_->handle_disk_loss(node_index);
     }
   }
 
@@ -185,8 +209,49 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     cluster_.get_store().set_member_state(member_index, state);
   }
 
-  void delete_store_keys(const std::string& first_key, const std::string& range_end) override {
-    write_trace("etcd", first_key.empty() ? "delete_all_keys" : "delete_record " + first_key);
+  void start_simulated_fault(FaultAction action, const std::string& match_id,
+                             TimePoint end_time) override {
+    write_trace(action < FaultAction::kEndMatch ? "etcd" : "backend", to_string(action));
+    SimulatedStore& store = cluster_.get_store();
+    if (action == FaultAction::kDeleteRecord) {
+      losses_.key_deletion_time = std::min(losses_.key_deletion_time, get_time());
+      delete_store_keys(get_match_key(match_id), get_match_key(match_id) + '\0');
+    } else if (action == FaultAction::kDeleteAllKeys) {
+      losses_.key_deletion_time = std::min(losses_.key_deletion_time, get_time());
+      losses_.has_lost_claims = true;
+      delete_store_keys("", "\xff");
+    } else if (action == FaultAction::kRestoreEtcd) {
+      run_during_scenario(end_time, [this, backup = store.get_data()] { restore_store(backup); });
+    } else if (action == FaultAction::kEtcdAlarm) {
+      store.set_alarm(true);
+      run_during_scenario(end_time, [&store] { store.set_alarm(false); });
+    } else if (action == FaultAction::kReadResult) {
+      backend_.poll_result(match_id);
+    } else if (action == FaultAction::kAcknowledgeResult) {
+      backend_.acknowledge_result(match_id, end_time);
+    }
+  }
+
+  // Drops `task` if the scenario has stopped by `time`.
+  void run_during_scenario(TimePoint time, std::function<void()> task) {
+    cluster_.get_queue().post(time, [this, task = std::move(task)] {
+      if (!is_stopped_) {
+        task();
+      }
+    });
+  }
+
+  void restore_store(const MemoryStore& backup) {
+    write_trace("etcd", "the backup is restored");
+    cluster_.get_store().get_data() = backup;
+    losses_.restore_time = std::min(losses_.restore_time, get_time());
+    losses_.has_lost_claims = true;
+    for (int index = 0; index < cluster_.get_node_count(); ++index) {
+      losses_.had_running_node_at_restore |= cluster_.get_node(index).is_running();
+    }
+  }
+
+  void delete_store_keys(const std::string& first_key, const std::string& range_end) {
     MemoryStore& store = cluster_.get_store().get_data();
     const StoreRequest list{
         .kind = StoreRequest::Kind::kList, .key = first_key, .range_end = range_end};
@@ -279,6 +344,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     add_flag(conditions.blocks_client_input, "blocks_client_input");
     add_flag(conditions.blocks_client_output, "blocks_client_output");
     add_flag(conditions.is_partitioned, "is_partitioned");
+    add_flag(conditions.is_partitioned_from_peers, "is_partitioned_from_peers");
+    add_flag(conditions.blocks_store, "blocks_store");
     add_flag(conditions.is_disk_full, "is_disk_full");
     add_duration(conditions.fsync_delay, "fsync_delay");
     add_duration(conditions.extra_tick_cost, "extra_tick_cost");
@@ -305,6 +372,9 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   SeededEntropy entropy_;
   SelfCheckingGame game_;
   SimulatedCluster cluster_;
+  SimulatedBackend backend_;
+  std::optional<DeletionCheck> deletion_check_;  // Absent above kMaxResultCheckNodeCount.
+  DataLosses losses_;
   TimePoint start_time_;
   TimeInterval measured_interval_;
   TimePoint last_event_time_;

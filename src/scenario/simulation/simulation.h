@@ -21,6 +21,7 @@ struct SimulationOptions {
 struct SimulationResult {
   RunRecord record;
   CheckResult check_result;
+  std::uint64_t checked_deletion_count = 0;  // Of archive files.
 };
 
 // The result depends only on `scenario` and `application`. Several threads may call it at once.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <thread>
 
+#include "scenario/check/known_issue.h"
 #include "scenario/report/report.h"
 #include "scenario/simulation/random_scenario.h"
 #include "scenario/simulation/simulation.h"
@@ -35,7 +36,8 @@ class Sweep {
  private:
   struct Outcome {
     SimulationResult result;
-    std::vector<std::string> failures;
+    std::vector<std::string> failures;  // Those that no known issue explains.
+    std::set<std::string> known_issues;
   };
 
   std::optional<std::uint64_t> take_seed() {
@@ -56,6 +58,9 @@ class Sweep {
     }
     const std::scoped_lock lock(mutex_);
     add_to_totals(outcome.result);
+    for (const std::string& issue : outcome.known_issues) {
+      summary_.known_issue_seeds[issue].insert(seed);
+    }
     if (!failure.messages.empty()) {
       summary_.failed_seeds.push_back(seed);
       if (options_.handle_failure) {
@@ -69,9 +74,15 @@ class Sweep {
       options_.handle_start(scenario);
     }
     Outcome outcome{.result = simulate_scenario(scenario, application_)};
-    build_report(scenario, RunMode::kSimulated, outcome.result.record, outcome.result.check_result)
-        .at("failures")
-        .get_to(outcome.failures);
+    const Report report = build_report(scenario, RunMode::kSimulated, outcome.result.record,
+                                       outcome.result.check_result);
+    for (const std::string& failure : report.at("failures").get<std::vector<std::string>>()) {
+      if (const std::string_view issue = get_known_issue(failure); issue.empty()) {
+        outcome.failures.push_back(failure);
+      } else {
+        outcome.known_issues.emplace(issue);
+      }
+    }
     return outcome;
   }
 
@@ -90,6 +101,7 @@ class Sweep {
     summary_.fault_count += director.faults.size();
     summary_.primary_change_count += director.primary_change_count;
     summary_.aborted_match_count += director.aborted_match_ids.size();
+    summary_.checked_deletion_count += result.checked_deletion_count;
     summary_.checked.inputs += result.check_result.checked.inputs;
     summary_.checked.events += result.check_result.checked.events;
     summary_.checked.snapshots += result.check_result.checked.snapshots;

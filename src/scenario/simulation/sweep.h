@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,11 +33,14 @@ struct SweepOptions {
 struct SweepSummary {
   std::uint64_t seed_count = 0;
   std::vector<std::uint64_t> failed_seeds;  // Ascending.
+  // By the name of a known issue's test: the seeds with a failure that it explains.
+  std::map<std::string, std::set<std::uint64_t>> known_issue_seeds;
   // Totals, which show what the sweep has exercised.
   std::uint64_t fault_count = 0;
   std::uint64_t primary_change_count = 0;
   std::uint64_t aborted_match_count = 0;
   CheckCounts checked;
+  std::uint64_t checked_deletion_count = 0;
 };
 
 [[nodiscard]] SweepSummary run_sweep(const Application& application, const SweepOptions& options);

@@ -1,0 +1,166 @@
+#include "scenario/simulation/backend_check.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "journal/match_export.h"
+#include "scenario/check/known_issue.h"
+
+namespace tickwire {
+namespace {
+
+// Every holder has compared its copies with their records this long after a restore of etcd.
+constexpr Duration kRecordRestorationTime = 12s;
+
+struct WrongAnswer {
+  std::string description;
+  std::string_view known_issue{};
+};
+
+class ReadCheck {
+ public:
+  // `saved_end` is the summary of a log with the match's saved last frame, or null.
+  ReadCheck(const BackendHistory& backend, const MatchHistory& players,
+            const ArchiveSummary* saved_end, const DataLosses& losses)
+      : backend_(backend), players_(players), saved_end_(saved_end), losses_(losses) {}
+
+  [[nodiscard]] std::optional<WrongAnswer> check_read(const ResultRead& read) const {
+    if (read.status.get_code() == StatusCode::kNotFound &&
+        read.interval.end <= backend_.acknowledgement.start) {
+      return WrongAnswer{"is not_found before its acknowledgement", explain_absence(read)};
+    }
+    if (!read.result) {
+      return std::nullopt;
+    }
+    if (read.interval.start > backend_.acknowledgement.end) {
+      return WrongAnswer{"is offered again after its acknowledgement",
+                         has_lost_record(read) ? "AcknowledgementOutlivesTheLossOfItsRecord" : ""};
+    }
+    const std::optional<WrongAnswer> wrong_event = check_events(read);
+    return wrong_event ? wrong_event : check_end(read);
+  }
+
+ private:
+  [[nodiscard]] bool has_lost_record(const ResultRead& read) const {
+    return std::min(losses_.restore_time, losses_.key_deletion_time) < read.interval.end;
+  }
+
+  [[nodiscard]] std::string_view explain_absence(const ResultRead& read) const {
+    if (losses_.had_running_node_at_restore &&
+        read.interval.overlaps(
+            {losses_.restore_time, losses_.restore_time + kRecordRestorationTime})) {
+      return "ResultIsNotDeniedRightAfterARestoreUnderRunningNodes";
+    }
+    if (losses_.has_lost_claims && losses_.has_lost_two_disks) {
+      return "IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown";
+    }
+    return explain_vanished_match(players_, losses_);
+  }
+
+  [[nodiscard]] bool claims_all_events(const MatchResult& result) const {
+    return !result.may_lack_events || (has_all_copies(result) && !losses_.has_lost_two_disks);
+  }
+
+  [[nodiscard]] std::optional<WrongAnswer> check_events(const ResultRead& read) const {
+    const bool is_complete = read.status.is_ok() && claims_all_events(*read.result);
+    for (const ClientHistory& client : players_.clients) {
+      for (const EventRecord& event : client.events) {
+        const bool is_equal = event.sequence <= read.event_hashes.size() &&
+                              read.event_hashes[event.sequence - 1] == event.content_hash;
+        if (!is_equal && (is_complete || event.sequence <= read.saved_event_count)) {
+          return WrongAnswer{
+              fmt::format("has {} events without event {}, which {} received",
+                          read.event_hashes.size(), event.sequence, client.player_id),
+              losses_.has_stale_disk && read.result->may_lack_events &&
+                      event.sequence > read.saved_event_count
+                  ? "MissingNodesNamesDisksThatWereRestoredFromBackups"
+                  : ""};
+        }
+      }
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<WrongAnswer> check_end(const ResultRead& read) const {
+    const MatchResult& result = *read.result;
+    if (result.phase == MatchPhase::kEnded && saved_end_ != nullptr &&
+        (result.last_tick != saved_end_->position.tick || result.result != saved_end_->result)) {
+      return WrongAnswer{fmt::format("ends at tick {}, and differs from the saved end at tick {}",
+                                     result.last_tick, saved_end_->position.tick)};
+    }
+    const auto witness = std::ranges::find(players_.clients, ClientHistory::kAllTicks,
+                                           &ClientHistory::expects_events_through_tick);
+    if (result.phase == MatchPhase::kAborted && claims_all_events(result) &&
+        witness != players_.clients.end()) {
+      return WrongAnswer{
+          fmt::format("is aborted ({}), but {} was told match_ended", result.end_reason,
+                      witness->player_id),
+          has_lost_record(read) && result.may_lack_events ? "EndOutlivesTheLossOfItsRecord" : ""};
+    }
+    return std::nullopt;
+  }
+
+  const BackendHistory& backend_;
+  const MatchHistory& players_;
+  const ArchiveSummary* saved_end_;
+  const DataLosses& losses_;
+};
+
+// By match id.
+std::map<std::string, ArchiveSummary> find_saved_ends(std::span<const JournalSource> disks) {
+  std::map<std::string, ArchiveSummary> ends;
+  for (const JournalSource& disk : disks) {
+    for (const ReplicaLog& log : scan_journal(*disk.files).logs) {
+      const std::string& match_id = log.seed.spec.match_id;
+      if (!log.is_over || log.get_confirmed_tick() != log.last_tick || ends.contains(match_id)) {
+        continue;
+      }
+      if (const Result<MatchExport> copy = export_log(log); copy.is_ok()) {
+        ends[match_id] = copy->summary;
+      }
+    }
+  }
+  return ends;
+}
+
+}  // namespace
+
+// If its nodes have failed before they wrote a tick, nothing tells a match from a failed creation.
+std::string_view explain_vanished_match(const MatchHistory& match, const DataLosses& losses) {
+  const bool has_no_saved_event = std::ranges::all_of(
+      match.clients, [](const ClientHistory& client) { return client.events.empty(); });
+  return losses.has_lost_claims && has_no_saved_event
+             ? "ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower"
+             : "";
+}
+
+std::vector<std::string> check_backend_reads(const BackendHistories& backend,
+                                             const PlayerRecord& players,
+                                             std::span<const JournalSource> disks,
+                                             const DataLosses& losses) {
+  const std::map<std::string, ArchiveSummary> ends = find_saved_ends(disks);
+  std::vector<std::string> failures;
+  for (const auto& [match_id, match] : players.matches) {
+    const auto history = backend.find(match_id);
+    if (history == backend.end()) {
+      continue;
+    }
+    const ReadCheck read_check(history->second, match.history,
+                               ends.contains(match_id) ? &ends.at(match_id) : nullptr, losses);
+    std::set<std::string_view> reported_issues;
+    for (const ResultRead& read : history->second.reads) {
+      if (const std::optional<WrongAnswer> answer = read_check.check_read(read);
+          answer && reported_issues.insert(answer->known_issue).second) {
+        failures.push_back(mark_known_issue(
+            answer->known_issue,
+            fmt::format("{:.3f} s after the warm-up, the result of {} {}",
+                        to_seconds(read.interval.end - match.measured_interval.start), match_id,
+                        answer->description)));
+      }
+    }
+  }
+  return failures;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,111 @@
+#include "scenario/simulation/simulated_backend.h"
+
+#include "scenario/check/content_hash.h"
+#include "scenario/simulation/random_duration.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kMaxPollInterval = 400ms;
+constexpr Duration kRequestTimeout = 4s;
+
+}  // namespace
+
+void SimulatedBackend::poll_result(const std::string& match_id) {
+  if (const auto [entry, is_new] = polls_.try_emplace(match_id); is_new) {
+    entry->second.match_id = match_id;
+    start_read(entry->second);
+  }
+}
+
+void SimulatedBackend::acknowledge_result(const std::string& match_id, TimePoint deadline) {
+  poll_result(match_id);
+  polls_.at(match_id).acknowledgement_deadline = deadline;
+}
+
+void SimulatedBackend::send_request(Poll& poll, ControlRequest request, Handler handler) {
+  const auto respond = [this, &poll, handler,
+                        is_answered = std::make_shared<bool>()](const ControlResponse& response) {
+    if (!std::exchange(*is_answered, true)) {
+      (this->*handler)(poll, response);
+    }
+  };
+  cluster_.submit_request(random_.draw_int(0, cluster_.get_node_count() - 1), std::move(request),
+                          respond);
+  cluster_.get_queue().post(cluster_.get_time() + kRequestTimeout, [respond] {
+    respond({.status = {StatusCode::kUnavailable, "the request has timed out"}});
+  });
+}
+
+void SimulatedBackend::start_read(Poll& poll) {
+  poll.read = {};
+  poll.read.interval.start = cluster_.get_time();
+  send_request(poll, GetResultRequest{poll.match_id}, &SimulatedBackend::handle_result);
+}
+
+void SimulatedBackend::handle_result(Poll& poll, const ControlResponse& response) {
+  if (!response.status.is_ok()) {
+    finish_read(poll, response.status);
+    return;
+  }
+  poll.read.result = std::get<MatchResult>(response.body);
+  send_request(poll, ReadEventsRequest{poll.match_id, 1}, &SimulatedBackend::handle_page);
+}
+
+void SimulatedBackend::handle_page(Poll& poll, const ControlResponse& response) {
+  if (!response.status.is_ok()) {
+    finish_read(poll, response.status);
+    return;
+  }
+  ResultRead& read = poll.read;
+  const auto& page = std::get<EventPage>(response.body);
+  for (const SavedEvent& saved : page.events) {
+    read.event_hashes.push_back(
+        hash_event(saved.event.tick, saved.event.type, saved.event.payload));
+    read.saved_event_count += saved.event.tick <= read.result->saved_tick ? 1 : 0;
+  }
+  if (page.is_last_page) {
+    finish_read(poll, {});
+  } else if (page.events.empty()) {
+    finish_read(poll, {StatusCode::kUnavailable, "the events have no last page"});
+  } else {
+    send_request(poll, ReadEventsRequest{poll.match_id, read.event_hashes.size() + 1},
+                 &SimulatedBackend::handle_page);
+  }
+}
+
+void SimulatedBackend::finish_read(Poll& poll, const Status& status) {
+  const TimePoint now = cluster_.get_time();
+  poll.read.status = status;
+  poll.read.interval.end = now;
+  BackendHistory& history = histories_[poll.match_id];
+  history.reads.push_back(poll.read);
+  if (is_stopped_ || !status.is_ok() || !poll.acknowledgement_deadline ||
+      (now < *poll.acknowledgement_deadline && !has_all_copies(*poll.read.result))) {
+    schedule_read(poll);
+    return;
+  }
+  history.acknowledgement.start = std::min(history.acknowledgement.start, now);
+  history.acknowledged_read = poll.read;
+  send_request(poll, AcknowledgeResultRequest{poll.match_id},
+               &SimulatedBackend::handle_acknowledgement);
+}
+
+void SimulatedBackend::handle_acknowledgement(Poll& poll, const ControlResponse& response) {
+  if (response.status.is_ok()) {
+    TimePoint& confirmation_time = histories_[poll.match_id].acknowledgement.end;
+    confirmation_time = std::min(confirmation_time, cluster_.get_time());
+  }
+  schedule_read(poll);
+}
+
+void SimulatedBackend::schedule_read(Poll& poll) {
+  if (is_stopped_) {
+    polls_.erase(polls_.find(poll.match_id));
+    return;
+  }
+  cluster_.get_queue().post(cluster_.get_time() + draw_duration(random_, {}, kMaxPollInterval),
+                            [this, &poll] { start_read(poll); });
+}
+
+}  // namespace tickwire
