@@ -14,7 +14,6 @@ constexpr std::size_t kMaxUseCount = 8;
 constexpr double kMaxWorkerCount = 100'000;
 constexpr Duration kSampleLifetime = 10s;
 constexpr Duration kCompleteSampleLifetime = 1s;
-constexpr Duration kOtherBuildsLifetime = 3s;
 constexpr Duration kMaxCurrentAge = 50ms;
 constexpr Duration kSilenceBeforeDeletion = 10min;
 constexpr std::size_t kMaxSilentWorkerCount = 1024;
