@@ -334,5 +334,24 @@ TEST_F(UpgradeTest, ContinuityOfNodesWithOtherKeysIsNoProof) {
   EXPECT_THAT(get_store_data().execute({.key = std::string(kIdentityKey)}).entries, IsEmpty());
 }
 
+using BackupWithoutIdentityTest = ArchiveTest;
+
+// Release 0.2.0 wrote the continuity, but no identity.
+TEST_F(BackupWithoutIdentityTest, LaterResultIsRestored) {
+  start_cluster({.cluster = {.node_count = 3}});
+  cluster->run_for(12s);
+  const MemoryStore backup = get_store_data();
+  play_match_on_cluster();
+  end_match();
+  stop_cluster();
+  get_store_data() = backup;
+  delete_key(std::string(kIdentityKey));
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).restart();
+  }
+  cluster->run_for(10s);
+  expect_complete_archive();
+}
+
 }  // namespace
 }  // namespace tickwire::test

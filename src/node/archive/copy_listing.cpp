@@ -359,8 +359,9 @@ class Listing : public std::enable_shared_from_this<Listing> {
       const Duration margin = get_clock_margin(context_);
       return continuity.covers(time - margin, time + margin);
     }
-    return !continuity.periods.empty() &&
-           continuity.periods.front().start_time <= time + kMaxContinuityStartDelay;
+    return continuity.covers(time, time) ||
+           (!continuity.periods.empty() &&
+            continuity.periods.front().start_time <= time + kMaxContinuityStartDelay);
   }
 
   // Another store that was in use at the match's creation is no replacement for the copy's store.

@@ -9,7 +9,7 @@ constexpr std::uint8_t kFormatVersion = 1;
 constexpr Duration kWriteInterval = 5s;
 constexpr Duration kMaxWriteGap = 15s;
 constexpr Duration kMaxClockLead = 5min;
-// The oldest are dropped.
+// The oldest are dropped, except for the first, which dates the identity.
 constexpr std::size_t kMaxPeriodCount = 256;
 
 struct StoredContinuity {
@@ -53,8 +53,9 @@ void read_continuity(WorkerContext& context, Callback<Result<ContinuityRecord>> 
                        });
 }
 
-std::string format_first_period(WallTime time) {
-  return format_record({.periods = {{.start_time = time}}});
+std::string format_first_period(WallTime time, ContinuityRecord existing) {
+  existing.periods.insert(existing.periods.begin(), {.start_time = time});
+  return format_record(std::move(existing));
 }
 
 void ContinuityRecorder::record_progress() {
@@ -91,7 +92,7 @@ void ContinuityRecorder::update_record(const StoreResponse& response, WallTime n
     return;
   }
   if (record.periods.size() > kMaxPeriodCount) {
-    record.periods.erase(record.periods.begin());
+    record.periods.erase(record.periods.begin() + 1);
   }
   StoreRequest write = make_read_request();
   write.kind = StoreRequest::Kind::kCompareAndSwap;

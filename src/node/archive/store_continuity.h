@@ -29,9 +29,9 @@ struct ContinuityRecord {
 // A missing or unreadable record is empty. The error is kUnavailable.
 void read_continuity(WorkerContext& context, Callback<Result<ContinuityRecord>> callback);
 
-// Returns the value of kContinuityKey for a store that comes into use at `time`. Its period has
-// no end, so it covers no time.
-[[nodiscard]] std::string format_first_period(WallTime time);
+// Returns the value of kContinuityKey for a store that gets its identity at `time`. That period has
+// no end, so it covers no time. It precedes the periods of `existing`, even if those are older.
+[[nodiscard]] std::string format_first_period(WallTime time, ContinuityRecord existing = {});
 
 // Extends the newest period, or starts another after an outage or a restart of all nodes.
 class ContinuityRecorder {

@@ -130,13 +130,28 @@ class Identification : public std::enable_shared_from_this<Identification> {
   }
 
   void write_new_identity() {
+    if (!has_continuity_) {
+      write_identity(format_first_period(context_.io.get_wall_time()));
+    } else if (known_id_ != 0) {
+      write_identity(std::nullopt);
+    } else {
+      // The store may be a backup from release 0.2.0, which replaces the store of later matches.
+      read_continuity(
+          context_, [this, self = shared_from_this()](const Result<ContinuityRecord>& continuity) {
+            continuity.is_ok()
+                ? write_identity(format_first_period(context_.io.get_wall_time(), *continuity))
+                : read_after_delay();
+          });
+    }
+  }
+
+  void write_identity(const std::optional<std::string>& continuity) {
     const IdentityRecord record{
         .id = known_id_ != 0 ? known_id_ : context_.io.get_entropy().draw_id(),
         .key_fingerprints = list_key_fingerprints(*context_.options.keyring)};
     StoreRequest request = make_write_request(record, 0);
-    if (!has_continuity_) {
-      request.companion = {std::string(kContinuityKey),
-                           format_first_period(context_.io.get_wall_time())};
+    if (continuity) {
+      request.companion = {std::string(kContinuityKey), *continuity};
     }
     submit_request(std::move(request));
   }
