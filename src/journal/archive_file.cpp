@@ -115,6 +115,31 @@ Result<ArchiveSummary> ArchiveReader::read_summary(const FileSystem& files, std:
   return reader.get_summary();
 }
 
+Result<ArchiveReader> ArchiveReader::open_damaged_file(const FileSystem& files, std::string name) {
+  ArchiveReader reader(files, std::move(name));
+  TICKWIRE_RETURN_IF_ERROR(reader.read_leading_blocks());
+  std::ignore = reader.read_trailer();
+  return reader;
+}
+
+Result<EventSequence> ArchiveReader::find_intact_tail() const {
+  Bytes buffer;
+  std::uint64_t offset = first_page_offset_;
+  EventSequence end_sequence = header_.summary.first_event;
+  EventSequence tail_sequence = end_sequence;
+  for (const ArchivePage& page : header_.pages) {
+    const Status status = read_block(offset, page.size, buffer).get_status();
+    offset += page.size;
+    end_sequence += page.event_count;
+    if (status.get_code() == StatusCode::kDataLoss) {
+      tail_sequence = end_sequence;
+    } else if (!status.is_ok()) {
+      return status;
+    }
+  }
+  return tail_sequence;
+}
+
 Status ArchiveReader::read_leading_blocks() {
   Bytes buffer;
   TICKWIRE_RETURN_IF_ERROR(files_->read_file(name_, 0, kHeaderOffset, buffer));

@@ -91,6 +91,9 @@ class ArchiveReader {
   static Result<ArchiveReader> open(const FileSystem& files, std::string name);
   // Also works for a file whose later blocks are damaged. The result lacks the creation time.
   static Result<ArchiveSummary> read_summary(const FileSystem& files, std::string name);
+  // Like `open`, but accepts a truncated file or a corrupt trailer, and then lacks the creation
+  // time.
+  static Result<ArchiveReader> open_damaged_file(const FileSystem& files, std::string name);
 
   [[nodiscard]] const ArchiveSummary& get_summary() const { return header_.summary; }
   // Includes the events before ArchiveSummary::first_event.
@@ -101,6 +104,8 @@ class ArchiveReader {
                      const std::function<bool(const EventView&)>& visit) const;
   // Reads every page.
   Status verify_events() const;
+  // Returns the sequence that follows the last corrupt page, or `first_event` if there is none.
+  [[nodiscard]] Result<EventSequence> find_intact_tail() const;
 
  private:
   struct Header {

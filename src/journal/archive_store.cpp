@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "journal/archive_builder.h"
+#include "journal/corrupt_copy_export.h"
 #include "journal/match_export.h"
 #include "journal/recovered_logs.h"
 
@@ -103,6 +104,17 @@ std::vector<ArchiveReader> open_orphans(const FileSystem& files, std::string_vie
   return orphans;
 }
 
+// Returns `match_ids` and those of all archive files, also the corrupt ones.
+Result<std::vector<std::string>> add_archive_ids(const FileSystem& files,
+                                                 std::set<std::string> match_ids) {
+  for (const char* suffix : {"", kCorruptSuffix}) {
+    const Result<std::vector<std::string>> archive_ids = list_archives(files, suffix);
+    TICKWIRE_RETURN_IF_ERROR(archive_ids);
+    match_ids.insert(archive_ids->begin(), archive_ids->end());
+  }
+  return std::vector(match_ids.begin(), match_ids.end());
+}
+
 }  // namespace
 
 Result<ArchiveRecovery> ArchiveStore::recover_copies(bool skips_unreadable_files) {
@@ -116,9 +128,12 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies(bool skips_unreadable_files
                            .is_complete = !index.has_read_error};
   const std::vector<RecoveredLog> previous_logs = read_recovered_logs(files_);
   std::vector<RecoveredLog> recovered_logs = previous_logs;
+  std::erase_if(index.logs, [](const ReplicaLog& log) { return log.close.has_value(); });
+  std::ranges::transform(index.logs, std::inserter(open_log_match_ids_, open_log_match_ids_.end()),
+                         [](const ReplicaLog& log) { return log.seed.spec.match_id; });
   for (const ReplicaLog& log : index.logs) {
     const RecoveredLog entry{log.replica_id, log.get_position(), log.get_first_event()};
-    if (log.close || std::ranges::count(previous_logs, entry) > 0) {
+    if (std::ranges::count(previous_logs, entry) > 0) {
       continue;
     }
     const Result<bool> is_recovered = recover_log(log, recovery.corruptions);
@@ -136,13 +151,19 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies(bool skips_unreadable_files
   }
   TICKWIRE_RETURN_IF_ERROR(restore_displaced_copies());
   verify_origins_files(files_, recovery.corruptions);
-  auto match_ids = list_archives(files_);
+  auto match_ids = add_archive_ids(files_, {});
   TICKWIRE_RETURN_IF_ERROR(match_ids);
   recovery.match_ids = *std::move(match_ids);
   auto corrupt_match_ids = list_archives(files_, kCorruptSuffix);
   TICKWIRE_RETURN_IF_ERROR(corrupt_match_ids);
   recovery.corrupt_match_ids = *std::move(corrupt_match_ids);
   return recovery;
+}
+
+Result<PartialRecovery> ArchiveStore::get_partial_recovery() const {
+  auto match_ids = add_archive_ids(files_, open_log_match_ids_);
+  TICKWIRE_RETURN_IF_ERROR(match_ids);
+  return PartialRecovery{*std::move(match_ids), open_log_match_ids_};
 }
 
 Result<bool> ArchiveStore::recover_log(const ReplicaLog& log,
@@ -342,6 +363,18 @@ Result<ArchiveSummary> ArchiveStore::verify_copy(const std::string& match_id) {
     std::ignore = files_.rename_file(name, name + kCorruptSuffix);
   }
   return summary;
+}
+
+Status ArchiveStore::rebuild_copy(const std::string& match_id) {
+  Result<CorruptCopyExport> rebuilt = export_corrupt_copy(files_, match_id);
+  TICKWIRE_RETURN_IF_ERROR(rebuilt);
+  const ArchiveSummary summary = rebuilt->output.summary;
+  TICKWIRE_RETURN_IF_ERROR(build_copy(*this, std::move(rebuilt->output),
+                                      std::make_shared<EventSpool>(match_id, summary.replica_id)));
+  // A file that kept this name would bring the copy back after its acknowledgement.
+  const std::string name = make_archive_name(match_id) + kCorruptSuffix;
+  return rebuilt->is_complete ? files_.remove_file(name)
+                              : move_aside(files_, name, summary, kOrphanedSuffix).get_status();
 }
 
 Status ArchiveStore::read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,

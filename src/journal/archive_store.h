@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "journal/archive_file.h"
 #include "journal/archive_origins.h"
@@ -11,10 +12,16 @@
 namespace tickwire {
 
 struct ArchiveRecovery {
-  std::vector<std::string> match_ids;  // Of all archive files.
+  std::vector<std::string> match_ids;  // Of all archive files, also the corrupt ones.
   std::vector<std::string> corruptions;
   std::vector<std::string> corrupt_match_ids;  // Of the files with kCorruptSuffix.
   bool is_complete = true;  // Otherwise the segments must be kept for the next run.
+};
+
+struct PartialRecovery {
+  std::vector<std::string> match_ids;  // Of all archive files and open logs.
+  std::set<std::string>
+      open_log_match_ids;  // The recovery may still write or replace their copies.
 };
 
 // Blocks in the file system. Not thread-safe, but may run beside the JournalWriter.
@@ -27,6 +34,8 @@ class ArchiveStore {
   // Writes a copy of every replica that earlier runs did not close. Repeat it after an error.
   // With `skips_unreadable_files`, a read error counts as corruption, and leaves it incomplete.
   Result<ArchiveRecovery> recover_copies(bool skips_unreadable_files = false);
+  // Returns what is known after `recover_copies` has failed with `skips_unreadable_files`.
+  [[nodiscard]] Result<PartialRecovery> get_partial_recovery() const;
   // Durably records that new copies belong to the store of `attachment`, and returns the stores of
   // the existing copies. Repeat the call after an error.
   Result<ArchiveOrigins> attach_to_store(const StoreAttachment& attachment);
@@ -61,6 +70,9 @@ class ArchiveStore {
   [[nodiscard]] Result<ArchiveReader> open_copy(const std::string& match_id) const;
   // Reads the whole copy. A corrupt one is renamed to *.corrupt, and kDataLoss is returned.
   Result<ArchiveSummary> verify_copy(const std::string& match_id);
+  // Replaces the match's *.corrupt file with a copy from export_corrupt_copy, or returns its error.
+  // The corrupt file becomes an orphaned file unless the new copy is known to have all its events.
+  Status rebuild_copy(const std::string& match_id);
   Status read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
                     Bytes& output) const;
   // Does nothing, and returns false, if the copy has been replaced since `summary` was read.
@@ -81,6 +93,7 @@ class ArchiveStore {
 
   FileSystem& files_;
   SegmentRange recovery_range_;
+  std::set<std::string> open_log_match_ids_;                        // Of earlier runs.
   std::map<std::string, std::vector<std::string>> unmerged_paths_;  // By match id.
 };
 

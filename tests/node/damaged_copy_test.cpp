@@ -161,29 +161,123 @@ TEST_F(DamagedCopyTest, LogIsClosedAlthoughItAndItsScratchFileAreDamaged) {
   expect_complete_archive();
 }
 
-using DamagedCopyKnownIssueTest = DamagedCopyTest;
-
-TEST_F(DamagedCopyKnownIssueTest, CorruptOnlyCopyIsRebuiltOrReportedAsDataLoss) {
-  SimulatedNode& node = crash_both_nodes();
-  node.get_disk().corrupt_byte(archive_name, 100000);
-  node.restart();
-  cluster->run_for(1s);
-  ASSERT_EQ(list_files(node, archive_name + ".corrupt").size(), 1U);
-  expect_known_failure([&] {
-    EXPECT_THAT(get_error(GetResultRequest{"m"}).get_code(),
-                testing::AnyOf(StatusCode::kOk, StatusCode::kDataLoss));
-  });
-}
-
-TEST_F(DamagedCopyKnownIssueTest, NodeThatRestartsOnAFullDiskServesItsArchiveFiles) {
+TEST_F(DamagedCopyTest, NodeThatRestartsOnAFullDiskServesItsArchiveFiles) {
   SimulatedNode& node = crash_both_nodes();
   node.set_conditions({.is_disk_full = true});
   node.restart();
   cluster->run_for(15s);
-  ASSERT_EQ(list_files(node, archive_name).size(), 1U);
-  const Status status = get_error(GetResultRequest{"m"});
-  ASSERT_NE(status.get_code(), StatusCode::kNotFound);
-  expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
+  expect_complete_archive();
+  EXPECT_THAT(*list_archives(node.get_disk()), testing::ElementsAre("m"));
+
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  node.set_conditions({});
+  cluster->run_for(15s);
+  EXPECT_THAT(*list_archives(node.get_disk()), testing::ElementsAre("running"));
+}
+
+// The other holder stays down.
+class CorruptOnlyCopyTest : public DamagedCopyTest {
+ protected:
+  static constexpr std::uint64_t kHeaderOffset = 10;
+  static constexpr std::uint64_t kPageOffset = 100000;
+
+  void restart_with_corruption(std::uint64_t offset) {
+    holder.get_disk().corrupt_byte(archive_name, offset);
+    holder.restart();
+    cluster->run_for(1s);
+  }
+
+  // As at the restart of a standalone node.
+  void delete_record() {
+    delete_key(get_match_key("m"));
+    delete_key(get_claim_key("m"));
+  }
+
+  void remove_segments() {
+    for (const FileInfo& file : list_files(holder, "journal-")) {
+      ASSERT_TRUE(holder.get_disk().remove_file(file.name).is_ok());
+    }
+  }
+
+  void expect_final_acknowledgement() {
+    call<std::monostate>(AcknowledgeResultRequest{"m"});
+    cluster->run_for(100ms);
+    holder.kill();
+    delete_key(get_match_key("m"));
+    holder.restart();
+    cluster->run_for(10s);
+    EXPECT_FALSE(has_record());
+  }
+
+  SimulatedNode& holder = crash_both_nodes();
+};
+
+TEST_F(CorruptOnlyCopyTest, IsRebuiltFromItsLog) {
+  restart_with_corruption(kPageOffset);
+  EXPECT_FALSE(expect_complete_archive().may_lack_events);
+  expect_final_acknowledgement();
+  EXPECT_THAT(list_files(holder, archive_name), IsEmpty());
+}
+
+TEST_F(CorruptOnlyCopyTest, IsRebuiltWhenAReadFindsTheCorruption) {
+  holder.restart();
+  cluster->run_for(1s);
+  holder.get_disk().corrupt_byte(archive_name, kPageOffset);
+  expect_complete_archive();
+}
+
+TEST_F(CorruptOnlyCopyTest, IsRebuiltWithoutItsHeaderAndRecord) {
+  delete_record();
+  restart_with_corruption(kHeaderOffset);
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+  expect_final_acknowledgement();
+}
+
+TEST_F(CorruptOnlyCopyTest, IsRebuiltByALaterStartIfTheDiskIsFull) {
+  holder.set_conditions({.is_disk_full = true});
+  restart_with_corruption(kPageOffset);
+  cluster->run_for(5s);
+  ASSERT_EQ(list_files(holder, archive_name + kCorruptSuffix).size(), 1U);
+  holder.kill();
+  holder.set_conditions({});
+  holder.restart();
+  cluster->run_for(1s);
+  expect_complete_archive();
+}
+
+TEST_F(CorruptOnlyCopyTest, KeepsItsResultAndLaterEventsWithoutALog) {
+  remove_segments();
+  delete_record();
+  restart_with_corruption(kPageOffset);
+  const auto result = call<MatchResult>(GetResultRequest{"m"});
+  EXPECT_TRUE(result.may_lack_events);
+  ASSERT_GT(result.missing_event_count, 0U);
+  EXPECT_TRUE(read_page(result.missing_event_count + 1, 0).events.at(0).event ==
+              live_events.at(result.missing_event_count));
+
+  cluster->get_node(1).restart();
+  cluster->run_for(15s);
+  cluster->get_node(1).kill();
+  expect_complete_archive();
+}
+
+TEST_F(CorruptOnlyCopyTest, KeepsItsResultIfTheLastPageIsCorrupt) {
+  remove_segments();
+  delete_record();
+  restart_with_corruption(list_files(holder, archive_name).at(0).size - 30);
+  EXPECT_GE(call<MatchResult>(GetResultRequest{"m"}).missing_event_count, live_events.size());
+  expect_final_acknowledgement();
+}
+
+using DamagedCopyKnownIssueTest = CorruptOnlyCopyTest;
+
+TEST_F(DamagedCopyKnownIssueTest, OnlyCopyWithoutHeaderAndLogIsReportedAsDataLoss) {
+  remove_segments();
+  delete_record();
+  restart_with_corruption(kHeaderOffset);
+  ASSERT_EQ(list_files(holder, archive_name + kCorruptSuffix).size(), 1U);
+  expect_known_failure(
+      [&] { EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kDataLoss); });
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "journal/match_export.h"
+#include "node/archive/copy_rebuild.h"
 #include "node/archive/record_update.h"
 
 namespace tickwire {
@@ -31,6 +32,8 @@ constexpr Duration kStrictRecoveryInterval = 1s;
 // A removed replica waits this long for the other members' fsyncs before it writes a copy.
 constexpr Duration kReplacementQueryInterval = 100ms;
 constexpr int kMaxReplacementQueryCount = 5;
+// Each attempt to rebuild a copy can scan the whole journal.
+constexpr Duration kMaxRebuildRetryDelay = 5min;
 constexpr Duration kEvacuationRetryDelay = 1s;
 // The match of an unfinished copy may still be running on other nodes, and restoring its record
 // from the copy would abort it. This delay lets its primary, or the holder of a complete copy,
@@ -76,8 +79,12 @@ void ArchiveManager::recover_copies(int attempt_number) {
           report_error({}, recovery.get_status().get_message());
           context_.scheduler.run_after(is_strict ? kStrictRecoveryInterval : kMinProbeInterval,
                                        [=, this] { recover_copies(attempt_number + 1); });
+          if (!is_strict && !open_log_match_ids_) {
+            adopt_closed_copies();
+          }
           return;
         }
+        open_log_match_ids_.reset();
         for (const std::string& corruption : recovery->corruptions) {
           report_error({}, corruption);
         }
@@ -104,6 +111,21 @@ void ArchiveManager::recover_copies(int attempt_number) {
       });
 }
 
+void ArchiveManager::adopt_closed_copies() {
+  context_.archive.submit(
+      [](ArchiveStore& store) { return store.get_partial_recovery(); },
+      [this](const Result<PartialRecovery>& recovery) {
+        if (!recovery.is_ok()) {
+          return;
+        }
+        open_log_match_ids_ = recovery->open_log_match_ids;
+        identify_store(context_, directory_, keys_, /*known_id=*/0,
+                       [this, match_ids = recovery->match_ids](const StoreIdentity& identity) {
+                         attach_to_store({identity.id, identity.has_own_keys, match_ids});
+                       });
+      });
+}
+
 void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
   context_.archive.submit(
       [attachment](ArchiveStore& store) { return store.attach_to_store(attachment); },
@@ -120,6 +142,9 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
         const Duration spacing = context_.options.is_standalone ? 0s : kCheckSpacing;
         Duration delay{};
         for (const std::string& match_id : attachment.match_ids) {
+          if (open_log_match_ids_ && open_log_match_ids_->contains(match_id)) {
+            continue;
+          }
           if (origins->other_store_ids.contains(match_id)) {
             copies_[match_id].origin =
                 attachment.has_own_keys ? CopyOrigin::kOtherStore : CopyOrigin::kOtherCluster;
@@ -436,15 +461,14 @@ void ArchiveManager::verify_file(const Check& check,
         }
         const StatusCode code = summary.get_status().get_code();
         handle_verification(check.match_id, code);
-        if (code != StatusCode::kOk) {
-          mark_checked(check.match_id);
-        }
         if (code != StatusCode::kOk && code != StatusCode::kNotFound) {
           report_error(check.match_id, summary.get_status().get_message());
         }
         if (code == StatusCode::kNotFound || code == StatusCode::kDataLoss) {
-          stop_tracking_copy(check);  // The partner notices, and replaces it.
+          rebuild_only_copy(context_, check.match_id,
+                            std::bind_front(&ArchiveManager::handle_rebuild, this, check));
         } else if (code != StatusCode::kOk) {
+          mark_checked(check.match_id);
           finish_check(check, /*has_enough_copies=*/false);
         } else if (Copy* const copy = find_copy(check)) {
           copy->partner.reset();
@@ -457,6 +481,30 @@ void ArchiveManager::verify_file(const Check& check,
                     std::bind_front(&ArchiveManager::handle_listing, this, check, *summary));
         }
       });
+}
+
+void ArchiveManager::handle_rebuild(const Check& check, const Result<bool>& is_rebuilt) {
+  if (is_rebuilt.is_ok() && *is_rebuilt) {
+    repeat_check(check, {});
+    return;
+  }
+  if (!is_rebuilt.is_ok()) {
+    report_error(check.match_id, "cannot rebuild the corrupt archive file: " +
+                                     is_rebuilt.get_status().get_message());
+  }
+  if (is_rebuilt.is_ok() || is_rebuilt.get_status().get_code() == StatusCode::kDataLoss) {
+    mark_checked(check.match_id);
+    stop_tracking_copy(check);  // A partner notices, and replaces it.
+  } else if (Copy* const copy = find_copy(check)) {
+    // A read error may be permanent, and must not keep the node from completing its recovery.
+    if (is_rebuilt.get_status().get_code() == StatusCode::kInternal) {
+      mark_checked(check.match_id);
+    }
+    copy->rebuild_retry_delay =
+        std::clamp(2 * copy->rebuild_retry_delay, kMinProbeInterval, kMaxRebuildRetryDelay);
+    const bool is_store_down = is_rebuilt.get_status().get_code() == StatusCode::kUnavailable;
+    repeat_check(check, is_store_down ? kMinProbeInterval : copy->rebuild_retry_delay);
+  }
 }
 
 // No match of a standalone node or of another store is still running.

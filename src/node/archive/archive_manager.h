@@ -93,6 +93,7 @@ class ArchiveManager {
     std::optional<ArchiveCopy> merged_source;
     TimePoint next_audit_time;
     Duration audit_interval{};
+    Duration rebuild_retry_delay{};
     // Of the copy, when the last record that this worker read listed it.
     std::optional<std::pair<ReplicaId, CopyRange>> listed_version;
     std::optional<TimePoint> record_loss_time;  // Since then, every check has found no record.
@@ -117,6 +118,8 @@ class ArchiveManager {
   };
 
   void recover_copies(int attempt_number = 1);
+  // While the recovery fails, as on a full disk: manages the copies that it cannot change.
+  void adopt_closed_copies();
   void attach_to_store(const StoreAttachment& attachment);
   // Returns the number of the journal record.
   std::uint64_t close_log(ReplicaId replica_id, const ReplicaCloseRecord& close);
@@ -133,6 +136,7 @@ class ArchiveManager {
                       std::optional<StoredConfig> record = {});
   void probe_other_holder(const Check& check, const std::optional<StoredConfig>& known_record);
   void verify_file(const Check& check, const std::optional<StoredConfig>& known_record);
+  void handle_rebuild(const Check& check, const Result<bool>& is_rebuilt);
   [[nodiscard]] bool may_restore_unfinished(const Copy& copy) const;
   void handle_listing(const Check& check, const ArchiveSummary& summary,
                       const ListingOutcome& outcome);
@@ -159,6 +163,8 @@ class ArchiveManager {
   std::map<std::string, Copy> copies_;
   // Of earlier runs. Absent until the disk has been read.
   std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
+  // The matches that wait for a failing recovery. Absent before and after that.
+  std::optional<std::set<std::string>> open_log_match_ids_;
   // The store's id, and the ids of the copies from other stores. Absent until both are known.
   std::optional<StoreAttachment> attachment_;
   std::string last_expected_match_id_;  // Of the last key from `append_expected_keys`.

@@ -1,0 +1,90 @@
+#include "node/archive/copy_rebuild.h"
+
+#include <algorithm>
+
+#include "journal/archive_store.h"
+#include "node/archive/archive_calls.h"
+#include "replication/store/stored_config.h"
+
+namespace tickwire {
+namespace {
+
+// Returns the copies on other nodes that have all events of those that `config` lists on `node`.
+std::vector<ArchiveCopy> list_replacements(const MatchConfig& config, const std::string& node) {
+  std::vector<ArchiveCopy> copies = config.archive_copies;
+  std::erase_if(copies, [&](const ArchiveCopy& copy) {
+    return copy.worker.node == node ||
+           std::ranges::any_of(config.archive_copies, [&](const ArchiveCopy& own) {
+             return own.worker.node == node && !copy.get_range().contains(own.get_range());
+           });
+  });
+  return copies;
+}
+
+// The scan of the journal blocks the archive thread, so a transfer is preferred.
+void rebuild_unless_held(WorkerContext& context, const std::string& match_id,
+                         Incarnation incarnation, std::vector<ArchiveCopy> replacements,
+                         const Callback<Result<bool>>& callback) {
+  if (replacements.empty()) {
+    context.archive.submit([match_id](ArchiveStore& store) { return store.rebuild_copy(match_id); },
+                           [callback](const Status& status) {
+                             // With kNotFound, a concurrent call has replaced the corrupt file.
+                             status.is_ok() || status.get_code() == StatusCode::kNotFound
+                                 ? callback(true)
+                                 : callback(status);
+                           });
+    return;
+  }
+  const ArchiveCopy copy = replacements.back();
+  replacements.pop_back();
+  request_copy_state(
+      context.rpc, copy.worker, match_id, incarnation,
+      [=, &context](const Result<CopyState>& state) {
+        if (holds_copy(state, copy.position) && state->first_event <= copy.first_event) {
+          callback(false);
+        } else {
+          rebuild_unless_held(context, match_id, incarnation, replacements, callback);
+        }
+      });
+}
+
+void read_record(WorkerContext& context, const std::string& match_id,
+                 const Callback<Result<bool>>& callback) {
+  context.store.submit(
+      {.key = get_match_key(match_id), .priority = StorePriority::kBackground},
+      [=, &context](const StoreResponse& response, TimePoint) {
+        const Result<StoredConfig> record = parse_stored_config(match_id, response);
+        if (!response.is_answered) {
+          callback(response.get_status());
+        } else if (!record.is_ok()) {
+          rebuild_unless_held(context, match_id, 0, {}, callback);
+        } else if (const MatchConfig& config = record->config;
+                   config.is_result_acknowledged || config.phase == MatchPhase::kRunning) {
+          callback(false);
+        } else {
+          rebuild_unless_held(context, match_id, config.incarnation,
+                              list_replacements(config, context.options.endpoint.node), callback);
+        }
+      });
+}
+
+}  // namespace
+
+void rebuild_only_copy(WorkerContext& context, const std::string& match_id,
+                       const Callback<Result<bool>>& callback) {
+  context.archive.submit(
+      [match_id](ArchiveStore& store) {
+        const bool has_copy = store.verify_copy(match_id).is_ok();
+        const Result<ArchiveSummary> header = ArchiveReader::read_summary(
+            store.get_files(), make_archive_name(match_id) + kCorruptSuffix);
+        return std::pair(has_copy, header.get_status().get_code() != StatusCode::kNotFound);
+      },
+      [=, &context](const std::pair<bool, bool>& files) {
+        // A transfer or an earlier call may have written a copy meanwhile.
+        const auto [has_copy, has_corrupt_file] = files;
+        has_copy || !has_corrupt_file ? callback(has_copy)
+                                      : read_record(context, match_id, callback);
+      });
+}
+
+}  // namespace tickwire

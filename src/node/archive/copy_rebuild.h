@@ -1,0 +1,13 @@
+// Rebuilds a corrupt archive file that no other machine can replace.
+#pragma once
+
+#include "node/services/worker_context.h"
+
+namespace tickwire {
+
+// Passes true if the match has a copy on this node again. Passes false if it has no corrupt file,
+// or if the file is not needed. After an error other than kDataLoss, repeat the call.
+void rebuild_only_copy(WorkerContext& context, const std::string& match_id,
+                       const Callback<Result<bool>>& callback);
+
+}  // namespace tickwire
