@@ -1,0 +1,58 @@
+// Open bugs of the journal's quota, and of results after a restore of the store.
+#include "node/archive_fixture.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+using StorageKnownIssueTest = ArchiveTest;
+
+std::uint64_t sum_segment_bytes(SimulatedNode& node) {
+  const std::vector<SegmentFile> segments = *list_segments(node.get_disk());
+  std::uint64_t total_bytes = 0;
+  for (const SegmentFile& segment : segments) {
+    total_bytes += segment.size;
+  }
+  return total_bytes;
+}
+
+// A trim writes all events again before the old segments can be deleted.
+TEST_F(StorageKnownIssueTest, JournalKeepsAQuotaThatItsEventsFit) {
+  constexpr std::uint64_t kQuotaBytes = 1 << 20;
+  start_cluster({.cluster = {.node_count = 3},
+                 .journal = {.segment_bytes = kQuotaBytes / 8, .quota_bytes = kQuotaBytes}});
+  MatchSpec spec = make_test_spec("m");
+  spec.allows_fault_injection = true;
+  call<MatchStatus>(CreateMatchRequest{spec});
+  SimulatedNode& node = cluster->get_node(0);
+  while (sum_segment_bytes(node) < kQuotaBytes * 3 / 4 && !HasFailure()) {
+    call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1000)});
+  }
+  std::uint64_t peak_bytes = 0;
+  for (int step = 0; step < 40000; ++step) {
+    cluster->run_for(5ms);
+    peak_bytes = std::max(peak_bytes, sum_segment_bytes(node));
+  }
+  ASSERT_GT(list_segments(node.get_disk())->front().index, 1U);
+  expect_known_failure([&] { EXPECT_LE(peak_bytes, kQuotaBytes + kQuotaBytes / 8); });
+}
+
+TEST_F(StorageKnownIssueTest, MissingNodesNamesNoRunningNodeAfterARestore) {
+  play_match();
+  const MemoryStore backup = get_store_data();
+  SimulatedNode& standby = cluster->find_node(match.standbys.at(0).worker.node);
+  standby.kill();
+  cluster->run_for(10s);
+  standby.restart();
+  cluster->run_for(10s);
+  ASSERT_THAT(find_holders(), testing::IsEmpty());
+  stop_cluster();
+  get_store_data() = backup;
+  restart_cluster_after_power_loss();
+  cluster->run_for(60s);
+  const MatchResult result = expect_complete_archive();
+  expect_known_failure([&] { EXPECT_THAT(result.missing_nodes, testing::IsEmpty()); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
