@@ -209,3 +209,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Two fixes slowed the failovers of a lost zone](bug-zone-loss-store-load.md)
 - [A scenario could state one bound twice](bug-duplicate-scenario-bound.md)
 - [One wrong clock freed the ids of acknowledged matches](bug-clock-frees-match-ids.md)
+- [A backup of etcd from 0.2.0 hid every later result](bug-backup-without-identity.md)
+- [A corrupt only copy was denied, and a full disk hid intact results](bug-corrupt-only-copy.md)
+- [The upgrade steps made matches and results unreachable](bug-upgrade-steps.md)
+- [Open: the quota is exceeded, and `missing_nodes` names running nodes](bug-open-storage.md)
