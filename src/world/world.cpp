@@ -185,6 +185,11 @@ PlayerIndex World::get_owner(ObjectId id) const {
 void World::set_owner(ObjectId id, PlayerIndex owner) {
   const IntField field =
       get_required_field(*this, id, &TypeInfo::owner_field, "set_owner", "has_owner");
+  // A spawn key is unique only among the inputs of one player.
+  const auto& key_field = get_type_info(*this, id).spawn_key_field;
+  if (key_field && get_owner(id) != owner) {
+    set(id, *key_field, 0);
+  }
   set(id, field, owner == kNoPlayer ? 0 : owner + 1);
 }
 

@@ -112,6 +112,17 @@ TEST_F(WorldTest, CanonicalizeZeroesFreeSlotsAndWrapsFields) {
   EXPECT_EQ(world.get_column(x)[69], 0);
 }
 
+TEST_F(WorldTest, NewOwnerDoesNotInheritTheSpawnKey) {
+  const Input input;
+  InputContext context{world, 2, input, 7, InputMode::kServer, 60};
+  const IntField key = *schema->get_type(unit).spawn_key_field;
+  const ObjectId id = context.spawn(unit);
+  world.set_owner(id, 2);
+  EXPECT_EQ(world.get(id, key), make_spawn_key(7, 0));
+  world.set_owner(id, 1);
+  EXPECT_EQ(world.get(id, key), 0);
+}
+
 TEST_F(WorldTest, PredictedSpawnsOfOneInputGetTheOwnerAndDistinctKeys) {
   const Input input;
   InputContext context{world, 2, input, 65'536, InputMode::kServer, 60};
