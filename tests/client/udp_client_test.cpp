@@ -8,6 +8,7 @@
 #include <set>
 
 #include "runtime/network/udp_socket.h"
+#include "support/known_failure.h"
 #include "support/player_network.h"
 
 namespace tickwire {
@@ -237,6 +238,26 @@ TEST_P(UdpClientTest, AnInvalidLinkIsRefused) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Ipv4AndIpv6, UdpClientTest, testing::Values("127.0.0.1:1", "[::1]:1"));
+
+class UdpClientKnownIssueTest : public UdpClientTest {};
+
+TEST_P(UdpClientKnownIssueTest, ReleasesItsSeatIfItIsDestroyedDuringAnOutage) {
+  std::optional<UdpClient> client = *UdpClient::connect(options, token);
+  ASSERT_TRUE(play_ten_inputs(*client));
+  serve();
+  client.reset();
+  std::size_t lost_count = 0;
+  while (const std::size_t count = received.receive(socket).size()) {
+    lost_count += count;
+  }
+  ASSERT_GT(lost_count, 0U);
+  const TimePoint end_time = read_monotonic_clock() + 200ms;
+  ASSERT_TRUE(serve_until([&] { return read_monotonic_clock() > end_time; }));
+  test::expect_known_failure(
+      [&] { EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 0U); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Ipv4, UdpClientKnownIssueTest, testing::Values("127.0.0.1:1"));
 
 }  // namespace
 }  // namespace tickwire
