@@ -164,6 +164,18 @@ TEST_F(GameLoadTest, BurstOnAFreshClusterWaitsForTheFirstLoads) {
   }
 }
 
+TEST_F(GameLoadTest, BurstOfTheLongestLoadsSucceeds) {
+  start_cluster({.cluster = {.node_count = 3}});
+  set_all_conditions({.extra_load_cost = kMaxGameLoadTime - 1s});
+  for (int index = 0; index < 12; ++index) {
+    submit_creation(fmt::format("m{}", index), index % 3);
+  }
+  ASSERT_TRUE(wait_for_responses(4 * kMaxGameLoadTime));
+  for (const ControlResponse& response : responses) {
+    EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+  }
+}
+
 TEST_F(GameLoadTest, BurstOfAKnownLevelTakesFourLoadTimes) {
   start_cluster({.cluster = {.node_count = 3}});
   load_level_on_every_node();

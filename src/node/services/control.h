@@ -18,8 +18,8 @@ namespace tickwire {
 
 // The limit for create_match and Game::start on one replica.
 inline constexpr Duration kMaxGameLoadTime = 60s;
-// A creation waits this long for games that load, which may be on one node after another.
-inline constexpr Duration kMaxCreationTime = 3 * kMaxGameLoadTime;
+// A creation waits this long for games that load. In a burst, four loads can run in sequence.
+inline constexpr Duration kMaxCreationTime = 5 * kMaxGameLoadTime;
 
 // Idempotent: the same spec again returns the existing match. Returns MatchStatus.
 struct CreateMatchRequest {
