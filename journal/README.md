@@ -213,3 +213,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A corrupt only copy was denied, and a full disk hid intact results](bug-corrupt-only-copy.md)
 - [The upgrade steps made matches and results unreachable](bug-upgrade-steps.md)
 - [Open: the quota is exceeded, and `missing_nodes` names running nodes](bug-open-storage.md)
+- [A predicted spawn was confirmed with another player's object](bug-spawn-key-after-owner-change.md)

@@ -38,7 +38,8 @@ primary waits for the answer, which adds a round trip to every tick and still le
 the game would close it.
 
 **Cost.** Every creation takes two load times, where known settings took one. A burst on nodes that have not measured the
-game yet takes four, where it took two or three, so it can outlast the 3 minutes of a request if a load takes over 45 s.
+game yet takes four, where it took two or three. That outlasted the 3 minutes of a request if a load took over 45 s, so a
+request now waits 5 minutes (`GameLoadTest.BurstOfTheLongestLoadsSucceeds`).
 One byte in each `StreamMessage`.
 
 **Tests.** `GameCrashTest`, and the first two of `SpareTest`.
