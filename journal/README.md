@@ -145,6 +145,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Rewind differed from what the client drew](bug-rewind-mismatch.md)
 - [Assigning a World made the standbys diverge](bug-world-assignment.md)
 - [The API hung with 128 connections, and senders without a credential could occupy it](bug-api-event-loop.md)
+- [Refused requests took effect, and nodes failed to answer for a match](bug-request-answers.md)
+- [A replica that was cut off issued tokens after the end](bug-token-after-end.md)
 - [`%2F` in a match id selected another operation](bug-encoded-slash.md)
 - [Alerts missed the events of a node's first seconds](bug-alerts-after-outage.md)
 - [One silent connection to etcd blocked failovers for good](bug-silent-etcd-connection.md)
