@@ -80,6 +80,31 @@ TEST_F(CertainAbsenceTest, RepeatedCreationAfterARestoreReturnsTheFirstMatch) {
   expect_complete_archive();
 }
 
+TEST_F(CertainAbsenceTest, ResultIsNotDeniedRightAfterARestoreUnderRunningNodes) {
+  start_cluster({.cluster = {.node_count = 4}});
+  cluster->run_for(1s);
+  const MemoryStore backup = get_store_data();
+  play_match_on_cluster();
+  end_match();
+  get_store_data() = backup;
+  EXPECT_NE(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+  expect_no_denial(10s);
+  expect_complete_archive();
+  EXPECT_EQ(get_error(GetMatchRequest{"other"}).get_code(), StatusCode::kNotFound);
+}
+
+TEST_F(CertainAbsenceTest, RepeatedCreationRightAfterARestoreUnderRunningNodesTakesNoId) {
+  start_cluster({.cluster = {.node_count = 8}});
+  cluster->run_for(1s);
+  const MemoryStore backup = get_store_data();
+  play_match_on_cluster();
+  end_match();
+  cluster->run_for(40s);
+  get_store_data() = backup;
+  EXPECT_EQ(repeat_creation(find_uninvolved_node(match)), MatchPhase::kEnded);
+  expect_complete_archive();
+}
+
 TEST_F(CertainAbsenceTest, RestoredRecordRefusesOtherSettings) {
   restore_backup_without_match();
   cluster->run_for(15s);

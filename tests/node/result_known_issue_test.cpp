@@ -25,16 +25,6 @@ TEST_F(ResultKnownIssueTest, IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown)
   expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
 }
 
-TEST_F(ResultKnownIssueTest, ResultIsNotDeniedRightAfterARestoreUnderRunningNodes) {
-  start_cluster({.cluster = {.node_count = 4}});
-  const MemoryStore backup = get_store_data();
-  play_match_on_cluster();
-  end_match();
-  get_store_data() = backup;
-  const Status status = get_error(GetResultRequest{"m"});
-  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
-}
-
 TEST_F(ResultKnownIssueTest, NodeWithAnEmptyDiskDoesNotDenyAResultThatIsAboutToBeRestored) {
   play_match();
   end_match();

@@ -151,7 +151,7 @@ void StoreDispatcher::send_attempt(const CallPointer& call, std::size_t member_i
   activity_time_ = now;
   silence_start_ = silence_start_.value_or(now);
   ++call->attempt_count;
-  attempts_.emplace(++last_attempt_id_, Attempt{call, member_index, now});
+  attempts_.emplace(++last_attempt_id_, Attempt{call, member_index, now, store_revision_});
   io_.submit_store_attempt(
       last_attempt_id_, {call->request, member_index,
                          call->attempt_count == 1 ? kFirstAttemptTimeout : call->deadline - now});
@@ -238,6 +238,7 @@ void StoreDispatcher::handle_response(std::uint64_t attempt_id, const StoreRespo
   if (response.is_answered) {
     has_alarm_ = response.has_alarm;
     record_answer(entry.mapped());
+    detect_rollback(entry.mapped(), response);
     finish_call(entry.mapped().call, response);
     for (const auto& [call, resend_id] : std::exchange(deferred_calls_, {})) {
       if (can_resend(*call, resend_id)) {
@@ -264,6 +265,25 @@ void StoreDispatcher::record_answer(const Attempt& attempt) {
     latency_ = std::min(scheduler_.get_now() - attempt.send_time, kMaxLatency);
     min_latency_ = std::min(min_latency_, *latency_);
     preferred_member_index_ = attempt.member_index;
+  }
+}
+
+// Every request is linearizable, so even a lagging member answers with at least the revision of all
+// responses that preceded the attempt.
+void StoreDispatcher::detect_rollback(const Attempt& attempt, const StoreResponse& response) {
+  const bool is_other_cluster = cluster_id_ != 0 && cluster_id_ != response.cluster_id;
+  cluster_id_ = response.cluster_id;
+  if (!is_other_cluster && response.store_revision >= attempt.min_store_revision) {
+    store_revision_ = std::max(store_revision_, response.store_revision);
+    return;
+  }
+  store_revision_ = response.store_revision;
+  for (auto& [id, pending] : attempts_) {
+    pending.min_store_revision = 0;
+  }
+  is_recovering_from_rollback_ = true;
+  if (rollback_handler_) {
+    rollback_handler_();
   }
 }
 

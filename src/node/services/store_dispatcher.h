@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <functional>
 #include <limits>
 #include <map>
 #include <memory>
@@ -39,12 +40,22 @@ class StoreDispatcher final : public StoreClient {
   [[nodiscard]] std::optional<KeyRevision> get_creation_guard() const override {
     return creation_guard_;
   }
-  void set_creation_guard(KeyRevision guard) { creation_guard_ = std::move(guard); }
+  void set_creation_guard(KeyRevision guard) {
+    creation_guard_ = std::move(guard);
+    is_recovering_from_rollback_ = false;
+  }
   // Sets a guard that holds in no store.
   void suspend_creations() { creation_guard_.revision = kUnreachableRevision; }
   [[nodiscard]] bool are_creations_suspended() const {
     return creation_guard_.revision == kUnreachableRevision;
   }
+  // `handler` is called when a response shows that the store was restored from a backup or
+  // replaced, before that response's callback.
+  void set_rollback_handler(std::function<void()> handler) {
+    rollback_handler_ = std::move(handler);
+  }
+  // True from such a response until the next `set_creation_guard`.
+  [[nodiscard]] bool is_recovering_from_rollback() const { return is_recovering_from_rollback_; }
   void handle_response(std::uint64_t attempt_id, const StoreResponse& response);
 
  private:
@@ -66,6 +77,7 @@ class StoreDispatcher final : public StoreClient {
     CallPointer call;
     std::size_t member_index = 0;
     TimePoint send_time;
+    Revision min_store_revision = 0;  // `store_revision_` at `send_time`.
   };
   struct Queue {
     std::deque<CallPointer> waiting_calls;
@@ -81,6 +93,7 @@ class StoreDispatcher final : public StoreClient {
   void handle_error(const Attempt& attempt);
   void resend_failover_writes(std::size_t member_index);
   void record_answer(const Attempt& attempt);
+  void detect_rollback(const Attempt& attempt, const StoreResponse& response);
   void finish_call(const CallPointer& call, const StoreResponse& response);
   void fail_call_at(const CallPointer& call, TimePoint time);
   [[nodiscard]] bool can_resend(const Call& call, std::size_t resend_id) const;
@@ -96,6 +109,10 @@ class StoreDispatcher final : public StoreClient {
   Scheduler& scheduler_;
   StoreOptions options_;
   KeyRevision creation_guard_{"availability", kUnreachableRevision};
+  std::function<void()> rollback_handler_;
+  Revision store_revision_ = 0;   // The highest in any response since the last rollback.
+  std::uint64_t cluster_id_ = 0;  // Of the last response.
+  bool is_recovering_from_rollback_ = false;
   std::array<Queue, kStorePriorityCount> queues_;
   std::map<std::uint64_t, Attempt> attempts_;
   std::uint64_t last_attempt_id_ = 0;

@@ -32,7 +32,14 @@ void ConfigCache::start_read(const std::string& match_id) {
       {.key = get_match_key(match_id)},
       [this, match_id, callbacks = std::exchange(waiting_callbacks_[match_id], {})](
           const StoreResponse& response, TimePoint) {
-        const Result<StoredConfig> stored = parse_stored_config(match_id, response);
+        Result<StoredConfig> stored = parse_stored_config(match_id, response);
+        // A creation could otherwise be placed on workers that have not noticed the rollback.
+        if (stored.get_status().get_code() == StatusCode::kNotFound &&
+            context_.store.is_recovering_from_rollback()) {
+          stored = make_error(
+              StatusCode::kUnavailable,
+              R"(match "{}" has no record, but etcd has just been restored or replaced)", match_id);
+        }
         if (stored.is_ok()) {
           store_config(match_id, *stored);
         } else if (response.is_answered) {

@@ -51,6 +51,13 @@ RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches
         handle_changed_keys(request.keys);
         respond({});
       });
+  context_.store.set_rollback_handler([this] {
+    // The barrier ends with a guard on the registration, so it needs one.
+    if (registration_revision_ != 0) {
+      registration_.verify();
+      start_recovery();
+    }
+  });
 }
 
 void RecordVerifier::handle_registration() {
@@ -68,6 +75,8 @@ void RecordVerifier::handle_registration() {
   schedule_round(context_.draw_delay(get_interval()));
   if (context_.options.is_standalone) {
     barrier_.wait_for_standalone_recovery();
+  } else if (context_.store.is_recovering_from_rollback()) {
+    start_recovery();
   } else if (context_.options.has_earlier_run) {
     // A backup has the registration of the earlier run too, so finding it is not enough.
     suspend_creations();
@@ -82,10 +91,14 @@ void RecordVerifier::handle_registration() {
 // A store that has lost the registration may have lost records, claims and its identity too.
 void RecordVerifier::handle_lost_registration(Revision lost_revision) {
   if (std::exchange(lost_revision_, lost_revision) != lost_revision) {
-    archives_.check_all_copies();
-    archives_.refresh_store_identity();
-    suspend_creations();
+    start_recovery();
   }
+}
+
+void RecordVerifier::start_recovery() {
+  archives_.check_all_copies();
+  archives_.refresh_store_identity();
+  suspend_creations();
 }
 
 // Another machine's estimate of the fleet's size can be twice this one's.

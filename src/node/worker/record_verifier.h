@@ -30,6 +30,7 @@ class RecordVerifier {
   using Round = std::shared_ptr<std::vector<WorkerKeys>>;
 
   void handle_lost_registration(Revision lost_revision);
+  void start_recovery();
   void suspend_creations();
   // Replaces the planned round.
   void schedule_round(Duration delay);

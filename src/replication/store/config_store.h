@@ -99,6 +99,9 @@ struct StoreResponse {
   // The companion and the guards that exist after the request. Only the companion has its value.
   std::vector<StoreEntry> other_entries;
   bool has_alarm = false;  // The store is known to refuse writes, as etcd does during an alarm.
+  // The revision of the whole store after the request, and etcd's cluster id.
+  Revision store_revision = 0;
+  std::uint64_t cluster_id = 0;
 
   // Returns kUnavailable unless `is_answered`.
   [[nodiscard]] Status get_status() const {

@@ -18,7 +18,9 @@ StoreResponse MemoryStore::execute(const StoreRequest& request) {
           {read.key, read.has_value ? entry->second.value : "", entry->second.revision});
     }
   }
-  return make_response(request, std::move(entries));
+  StoreResponse response = make_response(request, std::move(entries));
+  response.store_revision = revision_;
+  return response;
 }
 
 // As in etcd, all changes of a transaction have one revision.
@@ -42,7 +44,7 @@ void MemoryStore::apply_writes(const StoreTransaction& transaction) {
 }
 
 StoreResponse MemoryStore::list_entries(const StoreRequest& request) const {
-  StoreResponse response{.is_answered = true};
+  StoreResponse response{.is_answered = true, .store_revision = revision_};
   for (auto entry = entries_.lower_bound(request.key);
        entry != entries_.end() && entry->first < request.range_end; ++entry) {
     response.entries.push_back(entry->second);

@@ -88,6 +88,8 @@ void EtcdClient::send_attempt(const StoreAttempt& attempt, TimePoint deadline,
       return;
     }
     StoreResponse response = make_response(attempt.request, std::move(reply->entries));
+    response.store_revision = reply->store_revision;
+    response.cluster_id = reply->cluster_id;
     response.has_alarm = !get_health().alarm.is_ok();
     finish(std::move(response));
   });

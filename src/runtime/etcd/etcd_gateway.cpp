@@ -102,7 +102,8 @@ class GatewayProtocol final : public EtcdProtocol {
   [[nodiscard]] Result<EtcdReply> decode_reply(const HttpReply& reply, const StoreRequest& request,
                                                const std::string& key_prefix) const override {
     return decode_body(reply, [&](const json& body) {
-      EtcdReply result{.cluster_id = read_integer(body.at("header"), "cluster_id")};
+      EtcdReply result{.cluster_id = read_integer(body.at("header"), "cluster_id"),
+                       .store_revision = read_integer(body.at("header"), "revision")};
       const auto read_range = [&](const json& range) {
         for (const json& entry : range.value("kvs", json::array())) {
           result.entries.push_back({read_bytes(entry, "key").substr(key_prefix.size()),

@@ -192,8 +192,9 @@ class GrpcProtocol final : public EtcdProtocol {
   [[nodiscard]] Result<EtcdReply> decode_reply(const HttpReply& reply, const StoreRequest& request,
                                                const std::string& key_prefix) const override {
     return decode_message(reply, [&](std::string_view message) {
-      EtcdReply result{.cluster_id = read_integer(read_last_message(message, kResponseHeader),
-                                                  kHeaderClusterId)};
+      const auto header = read_last_message(message, kResponseHeader);
+      EtcdReply result{.cluster_id = read_integer(header, kHeaderClusterId),
+                       .store_revision = read_integer(header, kHeaderRevision)};
       const auto read_range = [&](std::string_view range) {
         for (const std::string_view entry : read_repeated_bytes(range, kRangeEntries)) {
           result.entries.push_back(

@@ -20,6 +20,7 @@ struct EtcdMemberStatus {
 
 struct EtcdReply {
   std::uint64_t cluster_id = 0;
+  Revision store_revision = 0;
   std::vector<StoreEntry> entries;
 };
 
