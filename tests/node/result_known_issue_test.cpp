@@ -60,25 +60,6 @@ TEST_F(ResultKnownIssueTest, ResultThatWasAcknowledgedAfterTheBackupGetsAFinalAn
   expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kUnavailable); });
 }
 
-TEST_F(ResultKnownIssueTest, CopyThatReturnsBetweenTheReadAndTheAcknowledgementIsKept) {
-  play_match();
-  SimulatedNode& stale_node = stop_first_standby();
-  const MatchConfig config = read_record();
-  for (const ReplicaEndpoint& member : get_members(config)) {
-    get_node(member).lose_power();
-  }
-  stale_node.restart();
-  cluster->run_for(40s);
-  const int node_index = get_node_index(match.standbys.at(0));
-  ASSERT_LT(call<MatchResult>(GetResultRequest{"m"}, node_index).last_tick,
-            live_events.back().tick);
-  get_node(config.primary).restart();
-  cluster->run_for(1s);
-  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
-  cluster->run_for(10s);
-  expect_known_failure([&] { EXPECT_GT(count_files(".orphaned"), 0); });
-}
-
 TEST_F(ResultKnownIssueTest, ReplicasThatAreCutOffFromEverythingAgreeOnTheAbort) {
   play_match();
   set_member_conditions({.is_partitioned = true});

@@ -6,6 +6,8 @@
 
 #include "node/archive/archive_calls.h"
 #include "node/archive/copy_selection.h"
+#include "node/archive/served_range.h"
+#include "replication/record_recovery.h"
 
 namespace tickwire {
 namespace {
@@ -51,14 +53,20 @@ void confirm_acknowledgement(WorkerContext& context, const std::string& match_id
       respond);
 }
 
+CopyRange get_selected_range(const CopySelection& selection) {
+  return selection.copies.empty() ? CopyRange() : selection.copies.front().get_range();
+}
+
 void acknowledge_result(WorkerContext& context, const std::string& match_id,
                         const StoredConfig& stored, const CopySelection& selection,
                         const Callback<ControlResponse>& respond) {
   MatchConfig config = stored.config;
   config.is_result_acknowledged = true;
   config.acknowledgement_time = context.io.get_wall_time();
-  config.acknowledged_range =
-      selection.copies.empty() ? CopyRange() : selection.copies.front().get_range();
+  if (const CopyRange range = get_selected_range(selection);
+      config.acknowledged_range.value_or(range).contains(range)) {
+    config.acknowledged_range = range;
+  }
   config.archive_copies.clear();
   const std::string record = format_match_config(config);
   context.store.submit(
@@ -85,6 +93,13 @@ std::vector<std::string> list_missing_nodes(const MatchConfig& config,
   std::vector<std::string> nodes = list_unreported_nodes(config);
   std::ranges::copy(selection.unreachable_nodes, std::back_inserter(nodes));
   return nodes;
+}
+
+// True if a more complete copy than those in `selection` may become readable later.
+bool may_miss_copy(const MatchConfig& config, const CopySelection& selection) {
+  return selection.copies.empty() || selection.copies.front().first_event > 1 ||
+         (config.phase == MatchPhase::kAborted && (replication::is_of_lost_record(config) ||
+                                                   !list_missing_nodes(config, selection).empty()));
 }
 
 // Every saved event is on two disks. So a copy that stands in for a more complete one has them all
@@ -206,6 +221,13 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
     select_copies(context, match_id, config, [=, &context](const CopySelection& selection) {
       if (is_acknowledgement) {
         acknowledge_result(context, get_match_id(request), stored, selection, respond);
+      } else if (stored.config.acknowledged_range || may_miss_copy(stored.config, selection)) {
+        read_selection(context, request, stored.config, selection, attempt_index,
+                       [=, &context](ControlResponse response) {
+                         record_served_range(context, get_match_id(request), stored,
+                                             get_selected_range(selection), std::move(response),
+                                             respond);
+                       });
       } else {
         read_selection(context, request, stored.config, selection, attempt_index, respond);
       }

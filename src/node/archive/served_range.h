@@ -1,0 +1,18 @@
+// Limits an acknowledgement to the copy that the backend was served. A more complete copy that is
+// listed between its read and its acknowledgement is then not deleted.
+#pragma once
+
+#include "node/services/control.h"
+#include "node/services/worker_context.h"
+#include "replication/store/stored_config.h"
+
+namespace tickwire {
+
+// `response` was read from a copy with `range`, which is empty if no copy is listed. Passes it to
+// `respond` once `acknowledged_range` in the record accounts for it, or passes kUnavailable if the
+// store does not confirm that.
+void record_served_range(WorkerContext& context, const std::string& match_id,
+                         const StoredConfig& stored, const CopyRange& range,
+                         ControlResponse response, const Callback<ControlResponse>& respond);
+
+}  // namespace tickwire
