@@ -25,6 +25,21 @@ TEST_F(ResultKnownIssueTest, IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown)
   expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
 }
 
+TEST_F(ResultKnownIssueTest, NodeThatSawNoRevisionAfterTheBackupDoesNotDenyAResult) {
+  constexpr int kNodeIndex = 4;
+  start_cluster({.cluster = {.node_count = 5}});
+  cluster->run_for(1s);
+  cluster->get_node(kNodeIndex).set_conditions({.is_partitioned = true});
+  cluster->run_for(100ms);
+  const MemoryStore backup = get_store_data();
+  play_match_on_cluster();
+  end_match();
+  get_store_data() = backup;
+  cluster->get_node(kNodeIndex).set_conditions({});
+  const Status status = get_error(GetResultRequest{"m"}, kNodeIndex);
+  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
+}
+
 TEST_F(ResultKnownIssueTest, NodeWithAnEmptyDiskDoesNotDenyAResultThatIsAboutToBeRestored) {
   play_match();
   end_match();

@@ -50,7 +50,7 @@ class ReadCheck {
     if (losses_.had_running_node_at_restore &&
         read.interval.overlaps(
             {losses_.restore_time, losses_.restore_time + kRecordRestorationTime})) {
-      return "ResultIsNotDeniedRightAfterARestoreUnderRunningNodes";
+      return "NodeThatSawNoRevisionAfterTheBackupDoesNotDenyAResult";
     }
     if (losses_.has_lost_claims && losses_.has_lost_two_disks) {
       return "IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown";
