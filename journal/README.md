@@ -180,6 +180,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [What the fixes cost on the tick path and in a failover](cost-of-fixes-0.4.md)
 - [A primary that received nothing replaced its healthy standbys](bug-deaf-primary-replaces-standbys.md)
 - [A primary that could neither serve nor hand over kept its match](bug-useless-primary-with-heartbeats.md)
+- [A slow or throttled primary kept its match](bug-slow-primary.md)
 - [A standby without the last frames left its clients to time out](bug-end-at-lagging-standby.md)
 - [A client with a large world capacity discarded views that it needed](bug-too-few-retained-views.md)
 - [A pause between `receive` and `send` timed out a client](bug-timeout-after-pause.md)
