@@ -163,6 +163,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A sender without a token delayed every join of a worker](bug-connect-limit-without-token.md)
 - [One crashed or quiet client made every seed large](bug-idle-client-in-seed.md)
 - [An idle cluster refused every match](bug-idle-refusal.md)
+- [Workers admitted too many matches after restarts](bug-admission-after-restart.md)
+- [Empty seats lowered the snapshot rate](bug-empty-seats.md)
 - [Snapshots revealed that a hidden player was near](bug-hidden-avatar-anchor.md)
 - [A wrapped field left its range between two inputs](bug-wrap-between-inputs.md)
 - [A predicted spawn stood still](bug-replaced-predicted-spawn.md)

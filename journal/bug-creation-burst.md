@@ -14,4 +14,7 @@ cores would have kept up. The likely fix is to admit a burst more slowly than it
 In the simulator, the same burst delays ticks by 6 ms at the calibrated costs, by 15 ms if reading a datagram takes
 20 us, and by 478 ms at 50 us.
 
+A trace of the last case showed too many admissions. A worker admitted 47 matches within 0.2 s, while it priced a replica's other work
+at 26 us per tick. It then measured 40 to 50 us. Six of eight seeds delay a tick by over 100 ms.
+
 **Test.** `FloodKnownIssueTest.BurstOfCreationsDelaysNoTick`, which is expected to fail.

@@ -7,7 +7,17 @@
 
 **Cause.** A node must read a datagram, or a connection's first request, before it can tell who sent it.
 
-**Why it is open.** No fix was attempted. Datagrams would have to be filtered by their source in the kernel. For
+**Partial fix.** While over a quarter of the datagrams are unauthenticated, the costs of input and of other work cannot
+rise. The excess time can lower the snapshot rate, but causes no refusal and no handover for load
+(`FloodTest.JunkDatagramsCauseNoRefusal`, `CostModelTest.FloodRaisesNoUnitCost`).
+
+**Failed attempt.** The simulator's worker reads its sockets without a limit, and the real one limits only the number of
+batches. A time limit for the client socket, in both, cut the simulated tick delay from 311 to 498 ms to at most 15 ms.
+The worker still handed over as a slow machine in 12 of 12 seeds. The limit was not validated on real processes, and was
+not kept.
+
+**Why it is open.**
+Datagrams would have to be filtered by their source in the kernel. For
 connections, some limit must apply, and refusing new ones instead would let idle connections block the API.
 
 **Tests.** `FloodKnownIssueTest.JunkDatagramsMoveNoMatch` and

@@ -13,6 +13,6 @@ Discarding every expired cost was the first idea. A worker that hosts only stand
 costs, and reserve too little for takeovers. Admitting the match without discarding the costs was the second. The old
 costs would then refuse its players' joins until three new samples had arrived.
 
-**Open.** While junk arrives, its time still counts as the cost of the worker's players.
+[Floods](bug-floods.md) describes how the time for junk is counted while it arrives.
 
 **Test.** `ExpiredCostTest`.
