@@ -143,8 +143,7 @@ TEST_F(ApiTest, BadBodyGetsASpecificError) {
       {R"({"match_id":"m","tick_rate":-1})", "tick_rate must be an integer"},
       {R"({"match_id":"m","tick_rate":4294967356})", "tick_rate must be an integer"},
       {R"({"match_id":"m","seed":1e999})", "a number is out of range"},
-      {R"({"match_id":"m","parameters":{"a":[]}})",
-       "parameters[\"a\"] must be a boolean, number"},
+      {R"({"match_id":"m","parameters":{"a":[]}})", "parameters[\"a\"] must be a boolean, number"},
       {"{\"match_id\":\"\xff\"}", "syntax error"},
       {std::string(60000, '['), "nesting is deeper than 16"},
   };

@@ -151,7 +151,7 @@ class Identification : public std::enable_shared_from_this<Identification> {
         .key_fingerprints = list_key_fingerprints(*context_.options.keyring)};
     StoreRequest request = make_write_request(record, 0);
     if (continuity) {
-      request.companion = {std::string(kContinuityKey), *continuity};
+      request.companion = {std::string(kContinuityKey), continuity};
     }
     submit_request(std::move(request));
   }
