@@ -3,11 +3,13 @@
 When a fault test fails, the system is fixed, and the test keeps its limits, timing, workload and seed. A test that was
 itself wrong is replaced by one as strict. This page records an independent, model-run review of the tests, which applied
 that rule to every change of an existing test, fixture or checker since 5491534. The review only read the code and ran
-nothing. No file in `scenarios/` and no scenario check changed.
+nothing. A second such review found the last three rows of the table, whose original forms were then run. No file in
+`scenarios/` changed. The checks of scenarios did: they cover results and deletions now, and they
+[waive less](../docs/scenarios.md#checks-of-every-run).
 
 | Test or fixture | Change | Verdict |
 | --- | --- | --- |
-| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). `kMaxCreationTime` is three loads of 60 s, so by calculation such a burst times out if a load takes over 45 s. The README lists that as a known issue. |
+| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads`, `BurstOfAKnownLevelTakesFourLoadTimes` | The limits rose from three and two load times to four. | **Weakened.** The old limits were right. The rise is a cost of [loading on the primary first](bug-load-crash-spreads.md). It is not repaired, so `CreationTimeKnownIssueTest` has both old limits as expected failures. `kMaxCreationTime` is 5 minutes, and such a burst succeeds with loads of 59 s (`BurstOfTheLongestLoadsSucceeds`). |
 | `ExpiredRecordTest.HolderThatReturnsAfterTheRetentionDeletesItsCopy` | It lost the assertion that the expiry leaves no tombstone. | Weakened at first, and as strict again: the assertion is restored. |
 | `SeatTest.ClientThatMissedItsEndLearnsTheReasonAfterItsSeatIsReused` | Its `kKicked` case runs without events. | Rightly replaced for `kKicked`, which a client that lacks events must not get; `SessionEndTest` has that case. The `kReplaced` case was weakened in the same way at first, and has its events again. |
 | `GameLoadTest.CreationSurvivesTheLossOfEachLoadingNode` | The limit rose from one load time to two, and the kill no longer meets a loading standby. | A looser limit in a fault test, accepted as the recorded cost of that fix. The old limit required parallel loads, which let one creation crash three nodes. The unchanged `CreationOfANewLevelSurvivesTheLossOfEachLoadingNode` kills in both phases, with this limit. |
@@ -28,3 +30,6 @@ nothing. No file in `scenarios/` and no scenario check changed.
 | The simulator | It has new faults, gives no request to a stopping worker, and keeps one `ArchiveStore` per process. | As strict. The runtime routes requests and keeps its store in the same way. |
 | The sweep's generator | At most one seed in 500 first plays 65,536 ticks, without churn. | As strict. The draw is the last one, so all other seeds keep their scenarios. |
 | The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `NodeKnownIssueTest`, which use real sockets and processes in a fixed order. One test expected the record of an unacknowledged result to expire, which would have hidden that result; `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull` rightly replaces it. The README marks the known issues that have no test. |
+| `CreationBurstTest.RestartedWorkerAdmitsNoMoreThanItCanServe` | It ran 20 seeds as a known issue, and 3 after the fix. | Weakened at first, and as strict again: both tests of the suite run seeds 1 to 20, and pass. |
+| `SlowMachineScenarioTest.PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver` | It ran for 8 s as a known issue, and 6 s after the fix. | Weakened at first, and as strict again: it passes with 8 s. |
+| `CertainAbsenceTest.ResultIsNotDeniedRightAfterARestoreUnderRunningNodes` | The fix delayed its backup by 1 s. | Its timing is restored, and it passes. `ResultIsNotDeniedRightAfterARestoreOfALaterBackup` keeps the delay. |

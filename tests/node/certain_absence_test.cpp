@@ -30,6 +30,18 @@ class CertainAbsenceTest : public ResultTest {
     return call<MatchStatus>(CreateMatchRequest{spec}, node_index).summary.phase;
   }
 
+  // Takes the backup now, and restores it under running nodes after a match has ended.
+  void expect_no_denial_after_restore() {
+    const MemoryStore backup = get_store_data();
+    play_match_on_cluster();
+    end_match();
+    get_store_data() = backup;
+    EXPECT_NE(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+    expect_no_denial(10s);
+    expect_complete_archive();
+    EXPECT_EQ(get_error(GetMatchRequest{"other"}).get_code(), StatusCode::kNotFound);
+  }
+
   // Restores a backup from before the match, which was running when all nodes stopped.
   void restore_backup_without_match() {
     start_cluster({.cluster = {.node_count = 5}});
@@ -82,15 +94,13 @@ TEST_F(CertainAbsenceTest, RepeatedCreationAfterARestoreReturnsTheFirstMatch) {
 
 TEST_F(CertainAbsenceTest, ResultIsNotDeniedRightAfterARestoreUnderRunningNodes) {
   start_cluster({.cluster = {.node_count = 4}});
+  expect_no_denial_after_restore();
+}
+
+TEST_F(CertainAbsenceTest, ResultIsNotDeniedRightAfterARestoreOfALaterBackup) {
+  start_cluster({.cluster = {.node_count = 4}});
   cluster->run_for(1s);
-  const MemoryStore backup = get_store_data();
-  play_match_on_cluster();
-  end_match();
-  get_store_data() = backup;
-  EXPECT_NE(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
-  expect_no_denial(10s);
-  expect_complete_archive();
-  EXPECT_EQ(get_error(GetMatchRequest{"other"}).get_code(), StatusCode::kNotFound);
+  expect_no_denial_after_restore();
 }
 
 TEST_F(CertainAbsenceTest, RepeatedCreationRightAfterARestoreUnderRunningNodesTakesNoId) {

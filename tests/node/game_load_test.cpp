@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -187,6 +188,32 @@ TEST_F(GameLoadTest, BurstOfAKnownLevelTakesFourLoadTimes) {
   for (const ControlResponse& response : responses) {
     EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
   }
+}
+
+class CreationTimeKnownIssueTest : public GameLoadTest {
+ protected:
+  void expect_known_late_burst(int load_time_count) {
+    set_all_conditions({.extra_load_cost = kLoadTime});
+    for (int index = 0; index < 12; ++index) {
+      submit_creation(fmt::format("m{}", index), index % 3);
+    }
+    const bool is_answered = wait_for_responses(load_time_count * kLoadTime + 2s);
+    for (const ControlResponse& response : responses) {
+      EXPECT_TRUE(response.status.is_ok()) << response.status.get_message();
+    }
+    expect_known_failure([&] { EXPECT_TRUE(is_answered); });
+  }
+};
+
+TEST_F(CreationTimeKnownIssueTest, BurstOnAFreshClusterTakesThreeLoadTimes) {
+  start_cluster({.cluster = {.node_count = 3}});
+  expect_known_late_burst(3);
+}
+
+TEST_F(CreationTimeKnownIssueTest, BurstOfAKnownLevelTakesTwoLoadTimes) {
+  start_cluster({.cluster = {.node_count = 3}});
+  load_level_on_every_node();
+  expect_known_late_burst(2);
 }
 
 TEST_F(GameLoadTest, CreationSurvivesTheLossOfEachLoadingNode) {

@@ -55,7 +55,7 @@ TEST_P(CreationBurstTest, EarlierHandoversDoNotReduceTheReserve) {
   expect_no_failure();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CreationBurstTest, testing::Range<std::uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, CreationBurstTest, testing::Range<std::uint64_t>(1, 21));
 
 }  // namespace
 }  // namespace tickwire

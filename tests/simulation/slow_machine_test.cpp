@@ -37,7 +37,7 @@ class SlowMachineScenarioTest : public testing::Test {
   const Application application{arena::make_game_definition(), arena::create_bot};
   Scenario scenario{
       .warmup_s = 2,
-      .duration_s = 6,
+      .duration_s = 8,
       .match = {.player_count = 2},
       .parameters = generate_scenario(1, application.game.parameters).parameters,
       .players = {.frame_rate = 30},
