@@ -182,12 +182,13 @@ bool Primary::has_ready_standby() const {
   });
 }
 
-// An earlier primary may have saved the events up to min_tick.
+// An earlier primary may have saved the events up to min_tick. A lost standby stays listed until it
+// is replaced, but its disk may be gone.
 bool Primary::has_durable_standby(EventSequence first_event) const {
   const Tick last_saved_event_tick =
       std::min(std::max(state_.saved_tick, state_.config.min_tick), state_.get_last_event_tick());
   return state_.config.standby_count == 0 ||
-         get_twice_durable_tick(state_, followers_, first_event) >=
+         get_twice_durable_tick(state_, followers_, first_event, /*counts_lost_standbys=*/false) >=
              std::max<Tick>(last_saved_event_tick, 1);
 }
 

@@ -445,6 +445,10 @@ void RoleMachine::finish_without_record(std::string reason, TimePoint now) {
   MatchConfig& config = state_.config;
   state_.committed_config = config;
   config.phase = is_end_saved(state_) ? MatchPhase::kEnded : MatchPhase::kAborted;
+  if (config.phase == MatchPhase::kEnded) {
+    // A holder can write this value once etcd reuses its revision, so it must name the last tick.
+    config.min_tick = state_.saved_tick;
+  }
   config.end_reason = std::move(reason);
   config.end_time = state_.host.get_wall_time();
   finish(/*is_own_proposal=*/false, now);

@@ -56,12 +56,12 @@ Tick get_trim_tick(const ReplicaState& state, const FollowerSet& followers) {
 }  // namespace
 
 Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers,
-                            EventSequence first_event) {
+                            EventSequence first_event, bool counts_lost_standbys) {
   Tick highest_tick = state.first_event <= first_event ? state.durable_tick : 0;
   const ReplicaEndpoint* highest_member = &state.options.endpoint;
   Tick second_highest_tick = 0;  // On another machine than `highest_member`.
   for (const Follower& follower : followers) {
-    if (followers.is_listed(follower) &&
+    if (followers.is_listed(follower) && (counts_lost_standbys || !follower.is_lost()) &&
         follower.get_progress().health.first_event <= first_event) {
       const Tick tick = follower.get_progress().durable_tick;
       if (!is_on_same_machine(follower.get_endpoint(), *highest_member)) {

@@ -16,9 +16,10 @@ void advance_watermarks(ReplicaState& state, const FollowerSet& followers,
 // Returns the newest tick that members on two machines have fsynced. It is below `saved_tick`
 // for a while after the removal of a standby whose fsync has saved an event. Only the members that
 // have the events from `first_event` on count. By default all do, because a seed omits only events
-// that were saved before.
+// that were saved before. Lost standbys count only if `counts_lost_standbys` is set.
 [[nodiscard]] Tick get_twice_durable_tick(const ReplicaState& state, const FollowerSet& followers,
-                                          EventSequence first_event = ~EventSequence{0});
+                                          EventSequence first_event = ~EventSequence{0},
+                                          bool counts_lost_standbys = true);
 
 // True if the primary must stop ticking until more of its log is replicated.
 [[nodiscard]] bool is_replication_window_full(const ReplicaState& state);

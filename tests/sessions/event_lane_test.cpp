@@ -1,6 +1,7 @@
 #include "client/event_lane.h"
 
 #include "sessions/session_checks.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -56,7 +57,8 @@ TEST(EventLaneTest, HighlyLoadedWorkerSendsAnEventWithTheNextTick) {
   EXPECT_LE(busy_delay, idle_delay + get_tick_offset(1, 60));
 }
 
-TEST(EventLaneTest, EventLostInAnOutageArrivesWithTheFirstTickAfterIt) {
+// Returns the delay of an event whose tick starts an outage of 55 ms.
+Duration measure_event_delay_in_outage() {
   SessionCluster cluster(make_spec(20, 0));
   SessionClient& client = cluster.join_client("alice");
   client.submits_inputs = false;
@@ -67,7 +69,16 @@ TEST(EventLaneTest, EventLostInAnOutageArrivesWithTheFirstTickAfterIt) {
   client.link.add_blackout(tick_time, tick_time + 55ms);
   cluster.backend_commands = {"emit"};
   cluster.run_for(200ms);
-  EXPECT_LE(measure_max_event_delay(cluster, client, 0), 20ms + get_tick_offset(4, 60) + 2ms);
+  return measure_max_event_delay(cluster, client, 0);
+}
+
+TEST(EventLaneTest, EventLostInAnOutageArrivesWithTheFirstTickAfterIt) {
+  EXPECT_LE(measure_event_delay_in_outage(), 20ms + get_tick_offset(4, 60) + 2ms);
+}
+
+TEST(EventLaneKnownIssueTest, EventLostInAnOutageArrivesWithin80Milliseconds) {
+  const Duration delay = measure_event_delay_in_outage();
+  test::expect_known_failure([&] { EXPECT_LE(delay, 80ms); });
 }
 
 TEST(EventLaneTest, EventsAreReadableFromTheFirstShardAlone) {

@@ -1,0 +1,76 @@
+// Scenarios that the sweep's checks of results have found.
+#include <gmock/gmock.h>
+
+#include "arena/bot.h"
+#include "arena/game.h"
+#include "scenario/report/report.h"
+#include "scenario/simulation/simulation.h"
+#include "support/known_failure.h"
+
+namespace tickwire {
+namespace {
+
+using testing::IsEmpty;
+
+Scenario read_scenario(const std::string& path, const std::vector<std::string>& overrides = {}) {
+  return *read_scenario_file(TICKWIRE_SOURCE_DIRECTORY "/" + path + ".toml",
+                             arena::make_game_definition().parameters, overrides);
+}
+
+// Returns the failures with `symptom` of the first of `seed_count` seeds that has any.
+std::vector<std::string> find_failures(Scenario scenario, std::string_view symptom,
+                                       int seed_count) {
+  const Application application{arena::make_game_definition(), arena::create_bot};
+  std::vector<std::string> failures;
+  for (int index = 0; index < seed_count && failures.empty(); ++index, ++scenario.seed) {
+    const SimulationResult result = simulate_scenario(scenario, application);
+    build_report(scenario, RunMode::kSimulated, result.record, result.check_result)
+        .at("failures")
+        .get_to(failures);
+    std::erase_if(failures, [&](const std::string& failure) {
+      return failure.find(symptom) == std::string::npos;
+    });
+  }
+  return failures;
+}
+
+void expect_known_symptom(Scenario scenario, std::string_view symptom) {
+  const std::vector<std::string> failures = find_failures(std::move(scenario), symptom, 200);
+  test::expect_known_failure([&] { EXPECT_THAT(failures, IsEmpty()); });
+}
+
+TEST(ResultFaultsTest, StandbyThatIsLostDoesNotJustifyADeletion) {
+  EXPECT_THAT(find_failures(read_scenario("journal/open-faults/dead_standby_confirms_deletion"),
+                            "was deleted", 10),
+              IsEmpty());
+}
+
+TEST(ResultFaultsTest, MatchThatEndsAfterARestoreHasAReadableResult) {
+  Scenario scenario = read_scenario("journal/open-faults/end_after_restore");
+  scenario.seed = 14397;  // About 3% of the seeds reuse the record's revision.
+  EXPECT_THAT(find_failures(scenario, "has reported a complete copy", 50), IsEmpty());
+}
+
+TEST(LostRecordKnownIssueTest, DeposedPrimaryDoesNotResumeAfterARestore) {
+  expect_known_symptom(read_scenario("journal/open-faults/fork_after_restore"), "history_forked");
+}
+
+TEST(LostRecordKnownIssueTest, EndOutlivesTheLossOfItsRecord) {
+  expect_known_symptom(read_scenario("journal/open-faults/end_lost_with_record"),
+                       "was told match_ended");
+}
+
+TEST(LostRecordKnownIssueTest, AcknowledgementOutlivesTheLossOfItsRecord) {
+  using enum FaultAction;
+  expect_known_symptom({.warmup_s = 1,
+                        .duration_s = 4,
+                        .match = {.player_count = 1},
+                        .faults = {{.at_s = 0, .action = kEndMatch},
+                                   {.at_s = 0.5, .action = kKill, .duration_s = 3},
+                                   {.at_s = 1, .action = kAcknowledgeResult},
+                                   {.at_s = 3, .action = kDeleteAllKeys}}},
+                       "is offered again");
+}
+
+}  // namespace
+}  // namespace tickwire
