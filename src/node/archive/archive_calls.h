@@ -69,6 +69,20 @@ struct DescribeCopyRequest {
 void request_copy_state(Rpc& rpc, const WorkerEndpoint& holder, const std::string& match_id,
                         Incarnation incarnation, const Callback<Result<CopyState>>& callback);
 
+// Answered with true after the holder has read its whole copy and found no damage.
+struct VerifyCopyRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kVerifyCopy;
+  using Response = bool;
+  std::string match_id;
+  TICKWIRE_FIELDS(match_id)
+};
+
+// Like request_copy_state, which checks only a file's header and trailer, but a copy that its
+// holder does not verify counts as absent. A holder of a release before 0.4.0 verifies none.
+void request_verified_copy_state(Rpc& rpc, const WorkerEndpoint& holder,
+                                 const std::string& match_id, Incarnation incarnation,
+                                 const Callback<Result<CopyState>>& callback);
+
 // Tells a holder the record that the caller has written, which spares it a read of the store.
 struct CheckCopyRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kCheckCopyWithText;

@@ -59,6 +59,18 @@ MatchExport export_match_tail(const ArchiveSummary& summary, const Match& match,
   return output;
 }
 
+// True if the match's copy lacks older events, which an orphaned file on this node may have.
+bool has_orphaned_events(const ArchiveStore& store, const std::string& match_id) {
+  const Result<ArchiveReader> reader = store.open_copy(match_id);
+  if (!reader.is_ok() || reader->get_summary().first_event == 1) {
+    return false;
+  }
+  const Result<std::vector<SideFile>> files = list_side_files(store.get_files());
+  return !files.is_ok() || std::ranges::any_of(*files, [&](const SideFile& file) {
+    return file.match_id == match_id && file.name.ends_with(kOrphanedSuffix);
+  });
+}
+
 }  // namespace
 
 ArchiveManager::ArchiveManager(WorkerContext& context, WorkerDirectory& directory, KeyMonitor& keys)
@@ -492,17 +504,18 @@ void ArchiveManager::handle_rebuild(const Check& check, const Result<bool>& is_r
     report_error(check.match_id, "cannot rebuild the corrupt archive file: " +
                                      is_rebuilt.get_status().get_message());
   }
-  if (is_rebuilt.is_ok() || is_rebuilt.get_status().get_code() == StatusCode::kDataLoss) {
+  if (is_rebuilt.is_ok()) {
     mark_checked(check.match_id);
     stop_tracking_copy(check);  // A partner notices, and replaces it.
   } else if (Copy* const copy = find_copy(check)) {
-    // A read error may be permanent, and must not keep the node from completing its recovery.
-    if (is_rebuilt.get_status().get_code() == StatusCode::kInternal) {
+    // These errors may be permanent, and must not keep the node from completing its recovery.
+    const StatusCode code = is_rebuilt.get_status().get_code();
+    if (code == StatusCode::kInternal || code == StatusCode::kDataLoss) {
       mark_checked(check.match_id);
     }
     copy->rebuild_retry_delay =
         std::clamp(2 * copy->rebuild_retry_delay, kMinProbeInterval, kMaxRebuildRetryDelay);
-    const bool is_store_down = is_rebuilt.get_status().get_code() == StatusCode::kUnavailable;
+    const bool is_store_down = code == StatusCode::kUnavailable;
     repeat_check(check, is_store_down ? kMinProbeInterval : copy->rebuild_retry_delay);
   }
 }
@@ -537,7 +550,8 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
           is_superseded(outcome.record.config, summary.get_range()) ? 0 : 1;
       const std::size_t required_count = is_evacuating() ? 2 : steady_count;
       const auto survey = std::make_shared<CopySurvey>(
-          context_, summary, context_.options.is_standalone ? 0 : required_count);
+          context_, summary, context_.options.is_standalone ? 0 : required_count,
+          /*verifies_copies=*/is_evacuating());
       survey->probe_holders(outcome.record.config,
                             [=, this] { repair_copies(check, summary, outcome.record, survey); });
       break;
@@ -714,7 +728,12 @@ void ArchiveManager::finish_check(const Check& check, bool has_enough_copies) {
     repeat_check(check, std::max(kEvacuationRetryDelay, kCheckSpacing * std::ssize(copies_)));
   } else if (find_copy(check) != nullptr) {
     extend_evacuation();
-    stop_tracking_copy(check);
+    context_.archive.submit(
+        [check](ArchiveStore& store) { return has_orphaned_events(store, check.match_id); },
+        [=, this](bool has_events) {
+          unevacuated_count_ += has_events && find_copy(check) != nullptr ? 1 : 0;
+          stop_tracking_copy(check);
+        });
   }
 }
 

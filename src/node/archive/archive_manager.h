@@ -171,7 +171,8 @@ class ArchiveManager {
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
   std::uint64_t earlier_runs_close_number_ = 0;  // Of the journal record that closed their logs.
-  // Counts the copies that belong to another store, and an incomplete recovery.
+  // Counts the copies that belong to another store or have orphaned events, and an incomplete
+  // recovery.
   std::size_t unevacuated_count_ = 0;
   bool is_accepting_ = true;
   DamagedCopyCollector damaged_copies_{context_};

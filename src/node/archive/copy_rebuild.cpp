@@ -37,7 +37,7 @@ void rebuild_unless_held(WorkerContext& context, const std::string& match_id,
   }
   const ArchiveCopy copy = replacements.back();
   replacements.pop_back();
-  request_copy_state(
+  request_verified_copy_state(
       context.rpc, copy.worker, match_id, incarnation,
       [=, &context](const Result<CopyState>& state) {
         if (holds_copy(state, copy.position) && state->first_event <= copy.first_event) {

@@ -6,7 +6,8 @@
 namespace tickwire {
 
 // Passes true if the match has a copy on this node again. Passes false if it has no corrupt file,
-// or if the file is not needed. After an error other than kDataLoss, repeat the call.
+// or if the file is not needed. After an error, repeat the call: even after kDataLoss, another
+// holder may return.
 void rebuild_only_copy(WorkerContext& context, const std::string& match_id,
                        const Callback<Result<bool>>& callback);
 

@@ -93,11 +93,12 @@ void CopySender::handle_target_state(const TransferPointer& transfer,
   transfer->has_answered = true;
   if (!state.is_ok() || !state->accepts_copies || transfer->job->is_cancelled()) {
     finish_transfer(transfer, /*is_copied=*/false);
-  } else if (transfer->may_be_delivered && transfer->job->survey->is_covered_by(*state)) {
+  } else if ((transfer->has_lacked_copy || transfer->has_fetch_timed_out) &&
+             transfer->job->survey->is_covered_by(*state)) {
     confirm_incarnation(transfer);
   } else {
     // An older file may have lost its place in the record. Only a transfer has it listed again.
-    transfer->may_be_delivered |= !transfer->job->survey->is_covered_by(*state);
+    transfer->has_lacked_copy |= !transfer->job->survey->is_covered_by(*state);
     continue_transfer(transfer);
   }
 }
@@ -105,15 +106,15 @@ void CopySender::handle_target_state(const TransferPointer& transfer,
 // The target may have a copy of another match with the same id, which a transfer displaces. The
 // poll does not name the incarnation, because a target of an earlier release would not answer.
 void CopySender::confirm_incarnation(const TransferPointer& transfer) {
-  const CopySurvey& survey = *transfer->job->survey;
-  request_copy_state(context_.rpc, transfer->target, survey.get_match_id(),
-                     survey.get_incarnation(), [this, transfer](const Result<CopyState>& state) {
-                       if (state.is_ok() && transfer->job->survey->is_covered_by(*state)) {
-                         finish_transfer(transfer, /*is_copied=*/true);
-                         return;
-                       }
-                       continue_transfer(transfer);
-                     });
+  transfer->job->survey->probe_holder(
+      transfer->target, /*may_be_damaged=*/!transfer->has_lacked_copy,
+      [this, transfer](const Result<CopyState>& state) {
+        if (state.is_ok() && transfer->job->survey->is_covered_by(*state)) {
+          finish_transfer(transfer, /*is_copied=*/true);
+          return;
+        }
+        continue_transfer(transfer);
+      });
 }
 
 void CopySender::continue_transfer(const TransferPointer& transfer) {
@@ -134,7 +135,7 @@ void CopySender::request_fetch(const TransferPointer& transfer) {
       [this, transfer, request_time = context_.get_now()](const Result<bool>& is_copied) {
         transfer->is_fetch_pending = false;
         if (!is_copied.is_ok()) {
-          transfer->may_be_delivered = true;
+          transfer->has_fetch_timed_out = true;
           return;
         }
         if (*is_copied || transfer->last_chunk_time >= request_time) {

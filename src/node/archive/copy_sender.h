@@ -35,9 +35,8 @@ class CopySender {
     TimePoint last_chunk_time = TimePoint::min();
     bool has_answered = false;
     bool is_fetch_pending = false;
-    // The target has lacked the copy, which another holder may be sending, or the transfer has
-    // outlasted kCopyFetchTimeout.
-    bool may_be_delivered = false;
+    bool has_lacked_copy = false;  // Another holder may be sending it.
+    bool has_fetch_timed_out = false;
     bool is_finished = false;
   };
   using TransferPointer = std::shared_ptr<Transfer>;

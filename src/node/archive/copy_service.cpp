@@ -92,6 +92,7 @@ CopyService::CopyService(WorkerContext& context, ArchiveManager& archives)
   Rpc& rpc = context_.rpc;
   serve_as_holder<DescribeCopyRequest>(rpc, std::bind_front(&CopyService::describe_copy, this));
   serve_as_holder<ReadCopyRequest>(rpc, std::bind_front(&CopyService::read_copy, this));
+  rpc.serve<VerifyCopyRequest>(std::bind_front(&CopyService::verify_copy, this));
   rpc.serve<ReadArchivedHistoryRequest>(std::bind_front(&CopyService::read_history, this));
   rpc.serve<FetchCopyRequest>(std::bind_front(&CopyService::start_transfer, this));
   rpc.serve<ReadCopyChunkRequest>(
@@ -131,6 +132,20 @@ void CopyService::describe_copy(const DescribeCopyRequest& request, Incarnation 
         state.is_leaving = archives_.is_evacuating();
         state.accepts_copies = archives_.is_accepting();
         respond(state);
+      });
+}
+
+void CopyService::verify_copy(const VerifyCopyRequest& request, const Callback<bool>& respond) {
+  context_.archive.submit(
+      [request](ArchiveStore& store) {
+        const Result<ArchiveReader> reader = open_copy(store, request.match_id, {});
+        return reader.is_ok() && reader->verify_events().is_ok();
+      },
+      [this, respond, match_id = request.match_id](bool is_intact) {
+        if (!is_intact) {
+          archives_.request_check(match_id);
+        }
+        respond(is_intact);
       });
 }
 

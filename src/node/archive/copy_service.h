@@ -25,6 +25,7 @@ class CopyService {
 
   void describe_copy(const DescribeCopyRequest& request, Incarnation incarnation,
                      const Callback<CopyState>& respond);
+  void verify_copy(const VerifyCopyRequest& request, const Callback<bool>& respond);
   void read_copy(const ReadCopyRequest& request, Incarnation incarnation,
                  const Callback<ControlResponse>& respond);
   void read_history(const ReadArchivedHistoryRequest& request,

@@ -5,12 +5,13 @@
 namespace tickwire {
 
 CopySurvey::CopySurvey(WorkerContext& context, const ArchiveSummary& summary,
-                       std::size_t required_count)
+                       std::size_t required_count, bool verifies_copies)
     : context_(context),
       match_id_(summary.match_id),
       position_(summary.position),
       first_event_(summary.first_event),
-      required_count_(required_count) {}
+      required_count_(required_count),
+      verifies_copies_(verifies_copies) {}
 
 void CopySurvey::probe_holders(const MatchConfig& record, const Continuation& finish) {
   incarnation_ = record.incarnation;
@@ -19,17 +20,24 @@ void CopySurvey::probe_holders(const MatchConfig& record, const Continuation& fi
       continue;
     }
     ++pending_call_count_;
-    request_copy_state(context_.rpc, listed.worker, match_id_, incarnation_,
-                       [=, this, self = shared_from_this()](const Result<CopyState>& state) {
-                         record_state(listed, state);
-                         if (--pending_call_count_ == 0) {
-                           finish();
-                         }
-                       });
+    probe_holder(listed.worker, /*may_be_damaged=*/true,
+                 [=, this, self = shared_from_this()](const Result<CopyState>& state) {
+                   record_state(listed, state);
+                   if (--pending_call_count_ == 0) {
+                     finish();
+                   }
+                 });
   }
   if (pending_call_count_ == 0) {
     finish();
   }
+}
+
+void CopySurvey::probe_holder(const WorkerEndpoint& holder, bool may_be_damaged,
+                              const Callback<Result<CopyState>>& callback) const {
+  const auto request_state =
+      verifies_copies_ && may_be_damaged ? request_verified_copy_state : request_copy_state;
+  request_state(context_.rpc, holder, match_id_, incarnation_, callback);
 }
 
 void CopySurvey::record_state(const ArchiveCopy& listed, const Result<CopyState>& state) {

@@ -15,17 +15,20 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
   using Continuation = std::function<void()>;
 
   // `summary` is that of this node's copy, which `required_count` other machines should have.
-  CopySurvey(WorkerContext& context, const ArchiveSummary& summary, std::size_t required_count);
+  // With `verifies_copies`, the copy of another machine counts only after it has been read whole.
+  CopySurvey(WorkerContext& context, const ArchiveSummary& summary, std::size_t required_count,
+             bool verifies_copies);
 
   void probe_holders(const MatchConfig& record, const Continuation& finish);
+  // `may_be_damaged` is false for a copy that `holder` has just received, and so has verified.
+  void probe_holder(const WorkerEndpoint& holder, bool may_be_damaged,
+                    const Callback<Result<CopyState>>& callback) const;
   // `worker` has received this node's copy.
   void add_confirmed_copy(const WorkerEndpoint& worker) {
     confirmed_copies_.push_back({worker, position_});
   }
 
   [[nodiscard]] const std::string& get_match_id() const { return match_id_; }
-  // Of the record. It is 0 while a holder may be of a release before 0.4.0.
-  [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }
   [[nodiscard]] LogPosition get_position() const { return position_; }
   // True if the copy of `state` has all that this node's copy has, and its node is not stopping.
   [[nodiscard]] bool is_covered_by(const CopyState& state) const;
@@ -48,10 +51,12 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
 
   WorkerContext& context_;
   std::string match_id_;
+  // Of the record. It is 0 while a holder may be of a release before 0.4.0.
   Incarnation incarnation_ = 0;
   LogPosition position_;
   EventSequence first_event_;
   std::size_t required_count_;
+  bool verifies_copies_;
   std::vector<ArchiveCopy> confirmed_copies_;
   std::optional<ArchiveCopy> older_events_source_;
   std::vector<std::string> failed_nodes_;

@@ -59,6 +59,7 @@ enum class RpcMethod : std::uint8_t {
   kFindMembers,
   kHashSpec,
   kGetStatus,
+  kVerifyCopy,
 };
 
 struct RpcRequestMessage {
