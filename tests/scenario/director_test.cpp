@@ -92,6 +92,7 @@ class DirectorTest : public testing::Test, public ScenarioHost {
   Status creation_status;
   bool answers_status_requests = true;
   bool acknowledges_inputs = true;
+  bool ends_matches = true;
   int takeover_count = 0;  // Each moves all replicas of a match to the next node.
   std::map<int, NodeConditions> conditions;
 
@@ -140,7 +141,11 @@ class DirectorTest : public testing::Test, public ScenarioHost {
                             }
                           },
                           [&](const IssueTokenRequest&) { response.body = IssuedToken{"token"}; },
-                          [&](const EndMatchRequest& end) { end_match(end.match_id); },
+                          [&](const EndMatchRequest& end) {
+                            if (ends_matches) {
+                              end_match(end.match_id);
+                            }
+                          },
                           [](const auto&) {}},
                request);
     replies_.emplace_back(
@@ -171,6 +176,8 @@ class DirectorTest : public testing::Test, public ScenarioHost {
     record_action("restart", node_index);
   }
   int find_store_leader() override { return 0; }
+  void start_simulated_fault(FaultAction /*action*/, const std::string& /*match_id*/,
+                             TimePoint /*end_time*/) override {}
   void set_store_member_state(int member_index, StoreMemberState state) override {
     record_action(state == StoreMemberState::kRunning ? "start_etcd" : "stop_etcd", member_index);
   }
@@ -683,6 +690,79 @@ TEST_F(DirectorTest, ThrottledOnlyStandbySetsADeadline) {
   run_until(3s);
 
   EXPECT_EQ(list_commands<ExpectResume>().size(), 4);
+}
+
+TEST_F(DirectorTest, ThrottledOnlyStandbyExplainsALowRateButNoLateResumption) {
+  start_run(kKillPrimary, {"fault.target=standby", "cluster.standby_count=1",
+                           "fault.action=slow_network", "fault.egress_kbit_s=10"});
+  run_until(5s);
+  send_notice({.kind = Kind::kResumeMissed, .interval = {now - 3s, now - 1s}});
+  send_notice({.kind = Kind::kRateMissed});
+
+  EXPECT_THAT(finish_run().failures,
+              ElementsAre(StartsWith("1 clients with a working link did not resume"),
+                          StartsWith("known issue SlowOnlyStandbyIsReplaced: 1 seconds")));
+}
+
+TEST_F(DirectorTest, RestoreOfEtcdExplainsFailuresForFifteenSecondsOnly) {
+  for (const Duration time : {17s, 19s}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(kKillPrimary, {"duration_s=30", "fault.action=restore_etcd", "fault.duration_s=1"});
+    run_until(time);
+    report_event(1, NodeEventKind::kMatchAborted, "lost");
+    send_notice({.kind = Kind::kDisconnected, .reason = "match_aborted"});
+    const DirectorRecord record = finish_run();
+
+    ASSERT_THAT(record.failures, Contains(HasSubstr("disconnected")));
+    for (const std::string& failure : record.failures) {
+      EXPECT_EQ(get_known_issue(failure).empty(), time == 19s) << failure;
+    }
+  }
+}
+
+TEST_F(DirectorTest, UnfulfilledEndRequestExemptsAStallForTwoSecondsOnly) {
+  for (const Duration time : {3900ms, 4100ms}) {
+    now = kStartTime;
+    commands.clear();
+    ends_matches = false;
+    start_run(kKillPrimary, {"fault.action=end_match"});
+    run_until(time);
+    send_notice({.kind = Kind::kResumeMissed, .interval = {now - 2s, now}});
+    send_notice({.kind = Kind::kRateMissed});
+    send_notice({.kind = Kind::kRefused, .reason = "invalid_token"});
+
+    EXPECT_THAT(finish_run().failures,
+                Contains(testing::Not(HasSubstr("did not drain"))).Times(time < 4s ? 0 : 3));
+  }
+}
+
+TEST_F(DirectorTest, EndExemptsOnlyAConnectTimeoutThatBeganAboutThen) {
+  for (const Duration time : {3s, 11s}) {
+    now = kStartTime;
+    commands.clear();
+    ends_matches = false;
+    start_run(kKillPrimary, {"duration_s=20", "fault.action=end_match"});
+    run_until(2100ms);
+    send_notice({.client = 1, .kind = Kind::kMatchEnded});
+    run_until(time);
+    send_notice({.kind = Kind::kDisconnected, .reason = "connect_timed_out"});
+
+    EXPECT_THAT(finish_run().failures,
+                Contains(HasSubstr("connect_timed_out")).Times(time == 3s ? 1 : 0));
+  }
+}
+
+TEST_F(DirectorTest, EndByTheGameExemptsNoEarlierRefusal) {
+  start_run("");
+  run_until(1s);
+  send_notice({.client = 0, .kind = Kind::kRefused, .reason = "invalid_token"});
+  run_until(5s);
+  for (ClientIndex client = 1; client < 4; ++client) {
+    send_notice({.client = client, .kind = Kind::kMatchEnded});
+  }
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("invalid_token")));
 }
 
 TEST_F(DirectorTest, LostStandbyOnTheLastMachineExplainsNoRefusedJoin) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "replication/store/stored_config.h"
+#include "scenario/check/known_issue.h"
 #include "scenario/simulation/deletion_check.h"
 #include "scenario/simulation/simulation.h"
 #include "support/test_game.h"
@@ -89,6 +91,37 @@ TEST_F(FinishedMatchCheckTest, DeletionsAfterTheAcknowledgementPass) {
   cluster.run_for(1s);
   EXPECT_EQ(deletions.get_deletion_count(), 3U);
   EXPECT_THAT(deletions.list_failures(players), IsEmpty());
+}
+
+// The backend has sent its acknowledgement, but the record only has the range that it was served.
+TEST_F(FinishedMatchCheckTest, ServedRangeIsNoAcknowledgement) {
+  backend.poll_result("m");
+  cluster.run_for(1s);
+  BackendHistories histories = backend.get_histories();
+  histories.at("m").acknowledged_read = histories.at("m").reads.at(0);
+  DeletionCheck deletions(cluster, histories);
+  const StoreResponse record = cluster.get_store().get_data().execute({.key = get_match_key("m")});
+  MatchConfig config = *parse_match_config(record.entries.at(0).value);
+  config.acknowledged_range = CopyRange();
+  cluster.get_store().submit_attempt({.request = {.kind = StoreRequest::Kind::kCompareAndSwap,
+                                                  .key = get_match_key("m"),
+                                                  .value = format_match_config(config),
+                                                  .expected_revision = record.get_revision()}},
+                                     cluster.get_time(), [](auto&&...) {});
+  remove_copy(0);
+  remove_copy(1);
+  EXPECT_THAT(deletions.list_failures(players), ElementsAre(HasSubstr("remains on 1 machines")));
+}
+
+TEST_F(FinishedMatchCheckTest, DeletionOfAnUnreadEventIsNoKnownIssue) {
+  backend.acknowledge_result("m", kNever);
+  BackendHistories histories;
+  const ResultRead read{.result = MatchResult{.missing_nodes = {"node-0"}}};
+  histories["m"] = {.reads = {read}, .acknowledged_read = read};
+  DeletionCheck deletions(cluster, histories);
+  cluster.run_for(1s);
+  EXPECT_THAT(deletions.list_failures(players),
+              AllOf(testing::Not(IsEmpty()), Each(testing::Not(HasSubstr(kKnownIssuePrefix)))));
 }
 
 TEST_F(FinishedMatchCheckTest, EachKindOfWrongAnswerFails) {

@@ -205,11 +205,12 @@ bool was_primary_lost_during_divergence(const RunState& state, const TrackedMatc
   });
 }
 
-// True if the match was running when etcd was restored.
+// True if the match was running when etcd was restored, at most kMaxAbortDelay before `interval`.
 bool was_record_rolled_back(const RunState& state, const TrackedMatch& match,
                             const TimeInterval& interval) {
   return std::ranges::any_of(state.store_restore_times, [&](TimePoint time) {
-    return match.request_time <= time && time < std::min(interval.end, match.end_time);
+    return match.request_time <= time && time < match.end_time &&
+           extend_start(interval, kMaxAbortDelay).contains(time);
   });
 }
 
@@ -230,7 +231,7 @@ Explanation explain_abort(const RunState& state, const TrackedMatch& match, Time
   if (state.options.allows_aborts || has_lost_two_replicas(state, match, interval)) {
     return {.is_beyond_failure_model = true};
   }
-  if (was_record_rolled_back(state, match, interval)) {
+  if (was_record_rolled_back(state, match, {match.end_time, time})) {
     return {.known_issue = kRolledBackRecordIssue};
   }
   if (had_fault_without_record(state, match, interval)) {
@@ -387,11 +388,23 @@ bool had_external_cluster_lowest_rate(const RunState& state, const Incident& inc
          });
 }
 
+// True if the match may have run its last tick by `time`. An end has as much time as a failover to
+// reach the clients.
+bool may_have_ended(const TrackedMatch& match, TimePoint time) {
+  if (match.has_ended_early) {
+    return match.end_time <= time + kPrimaryFaultTimeout;
+  }
+  return match.end_request_time < time && (time <= match.end_request_time + kPrimaryFaultTimeout ||
+                                           (match.state == TrackedMatch::State::kEnded &&
+                                            match.end_time <= time + kObservationDelay));
+}
+
 // True if no promise covers the incident.
 bool is_expected_incident(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
-  const bool was_end_requested = match.end_request_time < interval.end;
+  const bool has_ended = may_have_ended(match, interval.end);
+  const bool has_ended_on_request = has_ended && !match.has_ended_early;
   switch (incident.kind) {
     case Incident::Kind::kOverloadRefusal:
       return (state.options.is_cluster_external
@@ -399,23 +412,24 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
                   : had_refusing_nodes_lowest_rate(state, incident)) ||
              was_creation_impossible(state, match, interval);
     case Incident::Kind::kOtherRefusal:
-    case Incident::Kind::kUnanswered:
-      return match.has_ended_early || was_end_requested ||
-             was_token_refused_for_clock_jump(state, incident) ||
+      return has_ended || was_token_refused_for_clock_jump(state, incident) ||
              was_creation_impossible(state, match, interval) ||
+             was_match_disabled(state, match, interval);
+    case Incident::Kind::kUnanswered:
+      return was_creation_impossible(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kDisconnect:
       return explain_abort(state, match, interval.end).is_beyond_failure_model ||
-             (was_end_requested &&
+             (may_have_ended(match, interval.start - kSessionTimeout + kPrimaryFaultTimeout) &&
               incident.description.ends_with(to_string(DisconnectReason::kConnectTimedOut))) ||
              (was_match_disabled(state, match, TimeInterval::of_instant(interval.start)) &&
               was_match_disabled(state, match,
                                  TimeInterval::of_instant(interval.start - kSessionTimeout / 2)));
     case Incident::Kind::kResumeMissed:
-      return was_end_requested || has_later_fault(incident) ||
+      return has_ended_on_request || has_later_fault(incident) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kRateMissed:
-      return was_end_requested || was_replacing_only_standby(state, match, interval) ||
+      return has_ended_on_request || was_replacing_only_standby(state, match, interval) ||
              was_match_disabled(state, match, interval);
     case Incident::Kind::kStandbyDiverged:
       return state.scenario.simulation.game_variant == GameVariant::kMisdeclared;
@@ -425,15 +439,14 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
   return false;
 }
 
-// Returns the known issue that explains a late resumption or a low rate, or an empty string.
+// Returns the known issue that explains a low rate, or an empty string.
 std::string_view find_known_slowdown(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
   if (had_fault_of_only_standby(state, match, interval, is_severe_slowdown)) {
     return "SlowOnlyStandbyIsReplaced";
   }
-  if (incident.kind == Incident::Kind::kRateMissed &&
-      had_election_during_handover(state, match, interval)) {
+  if (had_election_during_handover(state, match, interval)) {
     return "HandoverThroughASlowStoreKeepsTheMinimumRate";
   }
   return {};
@@ -466,9 +479,7 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
       was_waiting_for_game_load(state, match, interval)) {
     return "PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads";
   }
-  return incident.kind == kResumeMissed || incident.kind == kRateMissed
-             ? find_known_slowdown(state, incident)
-             : "";
+  return incident.kind == kRateMissed ? find_known_slowdown(state, incident) : "";
 }
 
 std::string_view describe_check(Incident::Kind kind) {

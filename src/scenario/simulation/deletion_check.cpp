@@ -4,7 +4,6 @@
 
 #include "replication/store/stored_config.h"
 #include "scenario/check/content_hash.h"
-#include "scenario/check/known_issue.h"
 
 namespace tickwire {
 namespace {
@@ -56,8 +55,8 @@ DeletionCheck::DeletionCheck(SimulatedCluster& cluster, const BackendHistories& 
       return;
     }
     if (const Result<MatchConfig> config = parse_match_config(request.value);
-        config.is_ok() && config->acknowledged_range) {
-      acknowledged_ranges_[config->incarnation] = *config->acknowledged_range;
+        config.is_ok() && config->is_result_acknowledged) {
+      acknowledged_incarnations_.insert(config->incarnation);
     }
   });
 }
@@ -79,13 +78,10 @@ std::vector<std::string> DeletionCheck::list_failures(const PlayerRecord& player
              delivered.contains({entry.first, entry.second.hash});
     });
     if (saved != deletion.events.end()) {
-      failures.push_back(mark_known_issue(
-          deletion.is_acknowledged_with_missing_nodes
-              ? "CopyThatReturnsBetweenTheReadAndTheAcknowledgementIsKept"
-              : "",
+      failures.push_back(
           fmt::format("{} was deleted, but its saved event {} is unacknowledged and remains on {} "
                       "machines",
-                      deletion.path, saved->first, saved->second.machines.size())));
+                      deletion.path, saved->first, saved->second.machines.size()));
     }
   }
   return failures;
@@ -124,10 +120,9 @@ void DeletionCheck::handle_unlink(const FileSystem& disk, const std::string& nam
 }
 
 void DeletionCheck::remove_acknowledged_events(Deletion& deletion) const {
-  const auto range = acknowledged_ranges_.find(deletion.summary.identity.incarnation);
   const auto history = backend_.find(deletion.summary.match_id);
-  if (range == acknowledged_ranges_.end() || history == backend_.end() ||
-      !history->second.acknowledged_read) {
+  if (!acknowledged_incarnations_.contains(deletion.summary.identity.incarnation) ||
+      history == backend_.end() || !history->second.acknowledged_read) {
     return;
   }
   for (const ResultRead& read : history->second.reads) {
@@ -136,9 +131,6 @@ void DeletionCheck::remove_acknowledged_events(Deletion& deletion) const {
              read.event_hashes[entry.first - 1] == entry.second.hash;
     });
   }
-  deletion.is_acknowledged_with_missing_nodes =
-      !has_all_copies(*history->second.acknowledged_read->result) &&
-      range->second.contains(deletion.summary.get_range());
 }
 
 void DeletionCheck::remove_replicated_events(Deletion& deletion) const {

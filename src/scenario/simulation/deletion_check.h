@@ -35,7 +35,6 @@ class DeletionCheck {
     std::string path;
     ArchiveSummary summary;
     std::map<EventSequence, DeletedEvent> events{};  // Those whose deletion nothing justifies.
-    bool is_acknowledged_with_missing_nodes = false;
   };
 
   void observe_disk(int node_index);
@@ -51,7 +50,7 @@ class DeletionCheck {
   const BackendHistories& backend_;
   std::vector<const FileSystem*> disks_;  // By node.
   std::map<const FileSystem*, TimePoint> disk_loss_times_;
-  std::map<Incarnation, CopyRange> acknowledged_ranges_;
+  std::set<Incarnation> acknowledged_incarnations_;
   // Their logs stay open in the journal, but no node reads them again.
   std::set<std::pair<const FileSystem*, ReplicaId>> deleted_replicas_;
   std::vector<Deletion> deletions_;

@@ -1,0 +1,18 @@
+# The scenario checks waived too much
+
+**Found by** an independent, model-run review of the checks. No run showed it, because a wide waiver only lets runs pass.
+
+| Waiver | What it covered | What it covers now |
+| --- | --- | --- |
+| The deletion of a better copy that the backend had not read | It was a known issue after that bug was fixed. | Nothing. |
+| An acknowledgement, in the check of deletions | Any record with a served range | Only a record with `is_result_acknowledged` |
+| A slow only standby | A low rate and a late resumption | A low rate, as its test shows |
+| A restore of etcd | Every later failure of each match that was running | Those of the next 15 s |
+| A request to end the match | Every later stall, refusal, connect timeout and unanswered join | Stalls and refusals in the next 2 s or after the end, and the timeout of a connection that began at most 2 s before |
+| An end by the game's rules | Every refusal and unanswered join, also an earlier one | Refusals from 2 s before the end was seen |
+
+**Result.** Seeds 1 to 6,000 of the sweep have one failure, 4934, which the wider checks report too.
+
+**Tests.** Five of `DirectorTest`, from `ThrottledOnlyStandbyExplainsALowRateButNoLateResumption` on, and
+`FinishedMatchCheckTest.ServedRangeIsNoAcknowledgement` and `DeletionOfAnUnreadEventIsNoKnownIssue`. Each fails with the
+wider checks.
