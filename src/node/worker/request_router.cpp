@@ -67,7 +67,8 @@ struct RequestRouter::Operation {
   std::vector<ReplicaEndpoint> cached_members;  // Of a running match, before its record was read.
   std::optional<CreateMatchRequest> creation;   // The original request, once its match exists.
   std::size_t page_timeout_count = 0;
-  bool may_take_effect = false;  // An attempt may have been applied, or may still be.
+  bool may_take_effect = false;      // An attempt may have been applied, or may still be.
+  bool is_of_older_release = false;  // The match has another build, and no incarnation.
   bool is_finished = false;
 };
 
@@ -256,6 +257,12 @@ void RequestRouter::finish(const OperationPointer& operation, ControlResponse re
   }
   if (!std::exchange(operation->is_finished, true)) {
     --operation_count_;
+    if (operation->is_of_older_release && response.status.get_code() == StatusCode::kUnavailable) {
+      response.status = make_error(StatusCode::kUnavailable,
+                                   "{}; the match is from a Tickwire version before 0.4.0, and a "
+                                   "node of 0.2.0 answers only its own version",
+                                   response.status.get_message());
+    }
     context_.io.complete_control_request(operation->request_id, std::move(response));
   }
 }
@@ -345,6 +352,8 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
 void RequestRouter::route_request(const OperationPointer& operation,
                                   const Result<StoredConfig>& stored) {
   const std::string match_id = get_match_id(operation->request);
+  operation->is_of_older_release = stored.is_ok() && stored->config.incarnation == 0 &&
+                                   stored->config.build != context_.game.build;
   if (stored.get_status().get_code() == StatusCode::kUnavailable) {
     // Healthy matches play through a store outage. One of the last known members probably leads.
     const MatchConfig* const cached = configs_.find_config(match_id);
