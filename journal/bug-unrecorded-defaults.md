@@ -1,0 +1,21 @@
+# A restored record refused a repeated creation that omitted a default
+
+**Found by** a model-run review of the comparison of repeated creations.
+
+**Symptom.** A creation stated a parameter's default. After the record had been restored from an archive file, or if
+0.3.0 had written it, the same creation without that parameter got `already_exists`.
+
+**Cause.** A record has the hash of the first request, and `stated_defaults` says which defaults that request stated.
+Archive files and 0.3.0 keep only the hash, and the missing field was read as "none".
+
+**Fix.** For such a record, `search_stated_defaults` hashes the request with other sets of stated defaults, the nearest
+first. That is exact for up to 10 parameters. With more, it finds the full set, the empty set and the 1,024 nearest. If no
+worker of the match's build can answer, it only adds the receiving build's defaults, and only to a request without a
+build: removing one could hide a default that has changed.
+
+**Still open.** The search doubles with each parameter and runs on the worker's thread, so it is bounded. For 0.3.0 the
+hash is all that was stored, and no complete fix exists. For archive files, the field would change the formats of
+checkpoints and archive files. A hash without defaults in the file was rejected, because a running primary recognises
+its restored record by the original hash.
+
+**Tests.** `UnrecordedDefaultsTest`, and `UnrecordedDefaultsKnownIssueTest` for the open case.
