@@ -51,6 +51,12 @@ TEST(ResultFaultsTest, MatchThatEndsAfterARestoreHasAReadableResult) {
   EXPECT_THAT(find_failures(scenario, "has reported a complete copy", 50), IsEmpty());
 }
 
+TEST(ResultFaultsTest, MatchThatEndsDuringARestoreIsNotReportedAsAborted) {
+  EXPECT_THAT(find_failures(read_scenario("journal/open-faults/end_after_restore"),
+                            "was told match_ended", 60),
+              IsEmpty());
+}
+
 TEST(LostRecordKnownIssueTest, DeposedPrimaryDoesNotResumeAfterARestore) {
   expect_known_symptom(read_scenario("journal/open-faults/fork_after_restore"), "history_forked");
 }

@@ -19,12 +19,16 @@ constexpr Duration kCopyWait = 3s;
 
 // The replicas of an aborted match end at different ticks, so all their copies count.
 bool is_awaiting_copies(WorkerContext& context, const MatchConfig& config) {
-  // A restored record does not name the other holders.
-  const bool may_lack_copies =
-      config.phase == MatchPhase::kEnded
-          ? list_readable_copies(config).empty()
-          : !list_unreported_nodes(config).empty() ||
-                (config.end_reason == kRestoredEndReason && !context.options.is_standalone);
+  // A record that was lost, or that comes from a backup, may not name the other holders.
+  const bool may_omit_holders =
+      replication::is_of_lost_record(config) ||
+      std::ranges::any_of(config.archive_copies, [&](const ArchiveCopy& copy) {
+        return copy.position.term > config.term;
+      });
+  const bool may_lack_copies = config.phase == MatchPhase::kEnded
+                                   ? list_readable_copies(config).empty()
+                                   : !list_unreported_nodes(config).empty() ||
+                                         (may_omit_holders && !context.options.is_standalone);
   return may_lack_copies &&
          std::chrono::abs(context.io.get_wall_time() - config.end_time) < kCopyWait;
 }

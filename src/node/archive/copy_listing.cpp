@@ -7,6 +7,7 @@
 #include "node/archive/record_update.h"
 #include "node/archive/store_continuity.h"
 #include "node/control/replica_probe.h"
+#include "replication/record_recovery.h"
 
 namespace tickwire {
 namespace {
@@ -195,6 +196,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
       handle_acknowledgement();
     } else if (config.phase != MatchPhase::kRunning) {
       add_copies();
+    } else if (summary_.position.term > config.term && relation_ == Relation::kSameMatch) {
+      finish_outdated_record();
     } else if (summary_.has_saved_end() && relation_ == Relation::kSameMatch) {
       end_match_without_replicas(get_members(config));
     } else if (config.has_member(summary_.replica_id) || summary_.position.term > config.term) {
@@ -218,14 +221,33 @@ class Listing : public std::enable_shared_from_this<Listing> {
         "the backend has acknowledged the result"));
   }
 
+  // The record is from a backup, and its primary has been replaced. That primary may still be
+  // running, and could continue the match until the record changes.
+  void finish_outdated_record() {
+    MatchConfig config = record_.config;
+    config.phase = MatchPhase::kAborted;
+    config.end_reason = replication::kLostRecordEndReason;
+    if (summary_.has_saved_end()) {
+      set_saved_end(config, summary_.position);
+      // A member of an ended match takes its whole log for saved.
+      config.primary = {summary_.replica_id, context_.options.endpoint};
+      config.standbys.clear();
+    }
+    write_finished_record(std::move(config));
+  }
+
+  void write_finished_record(MatchConfig config) {
+    config.end_time = context_.io.get_wall_time();
+    config.attempt_id = context_.io.get_entropy().draw_id();
+    write_record(context_, summary_.match_id, record_, config, callback_);
+  }
+
   // The record is from before the end, and would be aborted if none of `members` is left.
   void end_match_without_replicas(std::vector<ReplicaEndpoint> members) {
     if (members.empty()) {
       MatchConfig config = record_.config;
       set_saved_end(config, summary_.position);
-      config.end_time = context_.io.get_wall_time();
-      config.attempt_id = context_.io.get_entropy().draw_id();
-      write_record(context_, summary_.match_id, record_, config, callback_);
+      write_finished_record(std::move(config));
       return;
     }
     const ReplicaEndpoint member = members.back();

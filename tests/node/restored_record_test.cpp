@@ -1,0 +1,65 @@
+// A restore of the store that brings back the record of a primary that has been replaced.
+#include "node/result_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class RestoredRecordTest : public ResultTest {
+ protected:
+  // Cuts the primary off, so that it does not learn of the takeover that follows the backup.
+  void depose_primary(int node_count = 6) {
+    play_match({.cluster = {.node_count = node_count}});
+    backup = get_store_data();
+    get_node(match.primary).set_conditions({.is_partitioned = true});
+    cluster->run_for(2s);
+    successor = read_record();
+    ASSERT_GT(successor.term, match.term);
+  }
+
+  Tick end_match_at_successor() {
+    const Tick tick =
+        call<AppliedTick>(EndMatchRequest{"m"}, get_node_index(successor.primary)).tick;
+    cluster->run_for(1s);
+    return tick;
+  }
+
+  // Returns true if the deposed primary then replaces its standbys, and so can release ticks.
+  bool does_primary_resume_after_restore() {
+    get_store_data() = backup;
+    events.clear();
+    get_node(match.primary).set_conditions({});
+    cluster->run_for(8s);
+    return count_events(NodeEventKind::kStandbyRemoved) > 0;
+  }
+
+  MemoryStore backup;
+  MatchConfig successor;
+};
+
+TEST_F(RestoredRecordTest, HolderOfALaterTermEndsTheMatchOfAnOlderRecord) {
+  depose_primary();
+  const Tick last_tick = end_match_at_successor();
+  get_store_data() = backup;
+  ASSERT_TRUE(cluster->run_until([&] { return read_record().phase == MatchPhase::kEnded; }, 10s));
+  // A listed replica would take its own frames for saved, and release them.
+  EXPECT_FALSE(read_record().has_member(match.primary.id));
+  EXPECT_EQ(read_record().min_tick, last_tick);
+}
+
+TEST_F(RestoredRecordTest, RestartedHolderOfALaterTermAbortsTheMatchOfAnOlderRecord) {
+  depose_primary();
+  for (const ReplicaEndpoint& member : get_members(successor)) {
+    get_node(member).kill();
+  }
+  get_store_data() = backup;
+  for (const ReplicaEndpoint& member : get_members(successor)) {
+    get_node(member).restart();
+  }
+  cluster->run_for(1s);
+  backup = get_store_data();
+  EXPECT_FALSE(does_primary_resume_after_restore());
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kAborted);
+}
+
+}  // namespace
+}  // namespace tickwire::test
