@@ -382,6 +382,21 @@ TEST_F(DirectorTest, LateResumptionFailsOnlyWhileEtcdHasAMajority) {
   }
 }
 
+TEST_F(DirectorTest, StallInAnEtcdOutageIsAKnownIssueOnlyIfTheOutageMetAFaultOfThePrimary) {
+  for (const double outage_start_s : {1.1, 4.0}) {
+    now = kStartTime;
+    commands.clear();
+    start_run(
+        fmt::format("[[fault]]\nat_s = 1\naction = 'pause'\nduration_s = 0.5\n"
+                    "[[fault]]\nat_s = {}\ntarget = 'etcd_all'",
+                    outage_start_s));
+    run_until(8s);
+    send_notice({.kind = Kind::kRateMissed});
+
+    EXPECT_EQ(get_known_issue(finish_run().failures.at(0)).empty(), outage_start_s > 3);
+  }
+}
+
 TEST_F(DirectorTest, LowSnapshotRateFails) {
   start_run("");
   run_until(4s);

@@ -99,6 +99,17 @@ TEST(SlowMachineKnownIssueTest, SlowNetworkOfAPrimaryAddsNoLag) {
   expect_known_bound_failure(scenario, {.key = "view_lag_without_exclusions_ms.p999", .max = 100});
 }
 
+TEST(StoreOutageKnownIssueTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage) {
+  Scenario scenario = make_small_scenario();
+  scenario.cluster.link_loss_percent = 10;
+  scenario.faults = {{.at_s = 0.3, .action = FaultAction::kIsolateFromCluster, .duration_s = 0.8},
+                     {.at_s = 0.4,
+                      .action = FaultAction::kPause,
+                      .targets = {FaultTarget::kEtcdAll},
+                      .duration_s = 8}};
+  expect_known_scenario_failure(scenario, kLateResume);
+}
+
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
   expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate, 20);
 }

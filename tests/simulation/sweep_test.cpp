@@ -126,6 +126,23 @@ TEST(SweepTest, GeneratedScenariosAreValidAndCoverEveryFault) {
   EXPECT_THAT(standby_counts, testing::ElementsAre(1, 2));
 }
 
+TEST(SweepTest, GeneratesSevereFaultsAmidTheOthers) {
+  std::set<FaultAction> actions;
+  for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
+    const Scenario scenario = generate_scenario(seed, make_arena().game.parameters);
+    const Fault& fault = scenario.faults.empty() ? Fault() : scenario.faults.back();
+    const bool is_long_outage =
+        fault.targets == std::vector{FaultTarget::kEtcdAll} && fault.duration_s > 2;
+    const bool exceeds_tick = fault.action == FaultAction::kCpuOverload &&
+                              fault.delay_ms * scenario.match.tick_rate > 1000;
+    if (fault.at_s <= 1 && (fault.egress_kbit_s > 0 || exceeds_tick || is_long_outage)) {
+      actions.insert(fault.action);
+    }
+  }
+  EXPECT_THAT(actions, testing::ElementsAre(FaultAction::kPause, FaultAction::kCpuOverload,
+                                            FaultAction::kSlowNetwork));
+}
+
 // Each replica starts from other parameters, so the standbys diverge.
 TEST(SweepTest, NondeterministicGameFailsWithAScenarioThatReproducesIt) {
   Application application = make_arena();

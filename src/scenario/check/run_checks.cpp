@@ -439,6 +439,18 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
   return false;
 }
 
+// Standbys that have begun a takeover wait for etcd, even if the primary returns before etcd does.
+bool was_takeover_waiting_for_store(const RunState& state, const TrackedMatch& match,
+                                    const TimeInterval& interval) {
+  const auto is_store_down = [&](TimePoint time) {
+    return !state.faults.had_store_majority(TimeInterval::of_instant(time));
+  };
+  return !state.faults.had_store_majority(extend_start(interval, kPrimaryFaultTimeout)) &&
+         std::ranges::any_of(match.outage_times, [&](TimePoint time) {
+           return time < interval.start && is_store_down(time + kPrimaryFaultTimeout);
+         });
+}
+
 // Returns the known issue that explains a low rate, or an empty string.
 std::string_view find_known_slowdown(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
@@ -478,6 +490,10 @@ std::string_view find_known_issue(const RunState& state, const Incident& inciden
   if (incident.kind != kNotDrained && interval.get_duration() <= kPrimaryFaultTimeout &&
       was_waiting_for_game_load(state, match, interval)) {
     return "PlayResumesIfThePrimaryFailsWhileItsNewStandbyLoads";
+  }
+  if ((incident.kind == kResumeMissed || incident.kind == kRateMissed) &&
+      was_takeover_waiting_for_store(state, match, interval)) {
+    return "PlayResumesIfThePrimaryReturnsDuringAStoreOutage";
   }
   return incident.kind == kRateMissed ? find_known_slowdown(state, incident) : "";
 }

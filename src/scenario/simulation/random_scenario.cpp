@@ -56,6 +56,7 @@ class ScenarioGenerator {
     random_ = Random(Random(scenario_.seed ^ 0xe7cd'0000'0000).draw_bits());
     draw_partial_outage();
     draw_result_faults();
+    draw_severe_fault();
     return std::move(scenario_);
   }
 
@@ -258,8 +259,7 @@ class ScenarioGenerator {
         scenario_.simulation.game_variant == GameVariant::kMisdeclared) {
       fault.delay_ms = draw_number(5, 60);
     } else {
-      fault.egress_kbit_s = std::round(0.32 * std::pow(100, draw_number(0, 1)) *
-                                       scenario_.match.tick_rate * scenario_.match.count);
+      fault.egress_kbit_s = draw_egress_kbit_s();
     }
     scenario_.duration_s = round_number(fault.at_s + kSlowFaultDurationS);
     scenario_.faults.push_back(fault);
@@ -293,7 +293,8 @@ class ScenarioGenerator {
       }
     }
     if (random_.draw_bool(0.2)) {
-      const Fault& alarm = add_timed_fault(kEtcdAlarm, draw_number(0, 1), draw_number(0.1, 6));
+      const double duration_s = draw_number(0.1, 6);
+      const Fault& alarm = add_timed_fault(kEtcdAlarm, draw_number(0, 1), duration_s);
       scenario_.duration_s = std::max(scenario_.duration_s, alarm.duration_s);
     }
   }
@@ -330,6 +331,31 @@ class ScenarioGenerator {
       add_store_data_loss(draw_time_s());
     }
     scenario_.duration_s = std::max(scenario_.duration_s, round_number(end_s + span_s + 1));
+  }
+
+  // Amid the other faults and in any cluster: a throttled link, a CPU that needs up to two ticks
+  // for one, or a long outage of etcd.
+  void draw_severe_fault() {
+    if (random_.draw_bool(0.97) || scenario_.simulation.extra_snapshot_cost_us > 0 ||
+        scenario_.match.extra_tick_cost_us > 0) {
+      return;
+    }
+    const auto action = choose<FaultAction>({{kSlowNetwork, 1}, {kCpuOverload, 1}, {kPause, 1}});
+    const double time_s = draw_number(0, 1);
+    Fault& fault = add_timed_fault(action, time_s, draw_number(1, 12));
+    if (action == kSlowNetwork) {
+      fault.egress_kbit_s = draw_egress_kbit_s();
+    } else if (action == kCpuOverload) {
+      fault.delay_ms = std::round(draw_number(600, 2000) / scenario_.match.tick_rate);
+    } else {
+      fault.targets = {kEtcdAll};
+    }
+    scenario_.duration_s = std::max(scenario_.duration_s, fault.duration_s);
+  }
+
+  double draw_egress_kbit_s() {
+    return std::round(0.32 * std::pow(100, draw_number(0, 1)) * scenario_.match.tick_rate *
+                      scenario_.match.count);
   }
 
   void add_holder_fault(double time_s, double max_duration_s) {
