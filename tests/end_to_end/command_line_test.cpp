@@ -134,6 +134,41 @@ TEST_F(CommandLineTest, KilledStandaloneNodeDoesNotOfferAnAcknowledgedResultAgai
   EXPECT_EQ(call_node(started, GetResultRequest{"m"}).status.get_code(), StatusCode::kNotFound);
 }
 
+TEST_F(CommandLineTest, StandaloneNodeThatRestartsOnAFullDiskServesItsResults) {
+  const std::unique_ptr<FaultFile> faults = *FaultFile::open(get_path("faults"));
+  std::vector<std::string> arguments = get_standalone_arguments();
+  arguments.insert(arguments.end(),
+                   {"--enable-fault-injection", "--fault-file", get_path("faults")});
+  const auto start_node = [&] {
+    start_in_background(arguments);
+    Json started;
+    std::ignore = wait_until([&] {
+      for (const std::string& line : split_text(*read_file(get_path("output")), '\n')) {
+        if (line.find("node_started") != std::string::npos && Json::accept(line)) {
+          started = Json::parse(line);
+        }
+      }
+      return !started.is_null();
+    });
+    return started;
+  };
+  Json started = start_node();
+  for (const char* const match_id : {"running", "m"}) {
+    ASSERT_TRUE(call_node(started, CreateMatchRequest{{.match_id = match_id, .player_capacity = 1}})
+                    .status.is_ok());
+  }
+  ASSERT_TRUE(call_node(started, EndMatchRequest{"m"}).status.is_ok());
+  ASSERT_TRUE(call_node(started, GetResultRequest{"m"}).status.is_ok());
+  process->send_signal(SIGTERM);
+  ASSERT_EQ(process->wait_for_exit(kTestTimeout), 0);
+
+  faults->store({.is_disk_full = true});
+  started = start_node();
+
+  ASSERT_FALSE(started.is_null());
+  EXPECT_TRUE(wait_until([&] { return call_node(started, GetResultRequest{"m"}).status.is_ok(); }));
+}
+
 TEST_F(CommandLineTest, SecondNodeIsRefusedTheDataDirectoryAndThePortOfTheFirst) {
   const std::string api_address = start_in_background(get_standalone_arguments())["api_address"];
   std::vector<std::string> arguments = get_standalone_arguments();

@@ -146,18 +146,22 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
           report_error({}, origins.get_status().get_message());
           context_.scheduler.run_after(kMinProbeInterval,
                                        [this, attachment] { attach_to_store(attachment); });
-          return;
+          // The store of a standalone node is new, so no file of an earlier run belongs to it.
+          if (!context_.options.is_standalone) {
+            return;
+          }
+        } else {
+          attachment_ = {attachment.store_id, attachment.has_own_keys};
+          std::ranges::copy(std::views::keys(origins->other_store_ids),
+                            std::back_inserter(attachment_->match_ids));
         }
-        attachment_ = {attachment.store_id, attachment.has_own_keys};
-        std::ranges::copy(std::views::keys(origins->other_store_ids),
-                          std::back_inserter(attachment_->match_ids));
         const Duration spacing = context_.options.is_standalone ? 0s : kCheckSpacing;
         Duration delay{};
         for (const std::string& match_id : attachment.match_ids) {
           if (open_log_match_ids_ && open_log_match_ids_->contains(match_id)) {
             continue;
           }
-          if (origins->other_store_ids.contains(match_id)) {
+          if (!origins.is_ok() || origins->other_store_ids.contains(match_id)) {
             copies_[match_id].origin =
                 attachment.has_own_keys ? CopyOrigin::kOtherStore : CopyOrigin::kOtherCluster;
           }

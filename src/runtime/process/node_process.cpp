@@ -20,6 +20,8 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kMaxRecoveryWait = 60s;
+// On a full disk the recovery does not finish, but the node serves its archive files after 3 s.
+constexpr Duration kMaxUnhealthyRecoveryWait = 5s;
 constexpr std::chrono::seconds kShutdownTimeout = 10s;
 constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
 constexpr std::chrono::seconds kLogFlushTimeout = 3s;
@@ -308,8 +310,14 @@ Status NodeProcess::start_workers() {
 // new match with the same id would replace a result. Connections wait in the listen queue
 // meanwhile.
 void NodeProcess::wait_for_workers() {
-  const TimePoint deadline = read_monotonic_clock() + kMaxRecoveryWait;
-  while (!are_all_workers_in_state(WorkerState::kReady) && wakeup_.wait_until(deadline)) {
+  const TimePoint start_time = read_monotonic_clock();
+  for (TimePoint now = start_time; !are_all_workers_in_state(WorkerState::kReady);
+       now = read_monotonic_clock()) {
+    const bool is_healthy = monitor_.check_journal_health(now).is_ok();
+    if (now - start_time >= (is_healthy ? kMaxRecoveryWait : kMaxUnhealthyRecoveryWait)) {
+      return;
+    }
+    std::ignore = wakeup_.wait_until(now + kWorkerReportInterval);
     collect_output();
   }
 }

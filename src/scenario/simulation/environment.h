@@ -30,6 +30,8 @@ struct SimulatedClusterOptions {
   std::size_t batch_thread_count = 0;
   Duration record_retention = WorkerOptions().record_retention;
   JournalOptions journal{};
+  // For a cluster of one node. Unlike a standalone process, it keeps its store through a restart.
+  bool is_standalone = false;
 };
 
 // Callbacks run from the event queue, never from within a worker, so they may call the cluster.

@@ -189,6 +189,7 @@ void SimulatedNode::start_process() {
     WorkerOptions options{.endpoint = endpoint_,
                           .worker_index = index,
                           .keyring = environment_.keyring,
+                          .is_standalone = environment_.options.is_standalone,
                           .has_earlier_run = has_earlier_run,
                           .record_retention = environment_.options.record_retention,
                           .allows_fault_injection = true};
