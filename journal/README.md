@@ -225,3 +225,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The upgrade steps made matches and results unreachable](bug-upgrade-steps.md)
 - [Open: the quota is exceeded, and `missing_nodes` names running nodes](bug-open-storage.md)
 - [A predicted spawn was confirmed with another player's object](bug-spawn-key-after-owner-change.md)
+- [A predicted spawn was confirmed with an object of the seat's previous holder](bug-spawn-key-of-previous-seat-holder.md)

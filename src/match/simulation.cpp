@@ -118,6 +118,7 @@ bool Simulation::change_seat(const SeatChange& change) {
     case SeatChange::Kind::kJoin:
       // A kick of the seat's previous holder must not hit the new one.
       std::erase(kicked_players_, player);
+      expire_spawn_keys(state_.world, player, /*sequence=*/0);
       set_executing_player(player);
       game.handle_join(
           *this, {player, change.player_id, change.player_data, state_.seats.is_spectator(player)});

@@ -39,7 +39,7 @@ std::int32_t make_spawn_key(InputSequence sequence, int ordinal) {
 }
 
 void expire_spawn_keys(World& world, PlayerIndex player, InputSequence sequence) {
-  if (sequence % kExpiryInterval != 0 || sequence + 2 * kExpiryInterval < kKeyPeriod) {
+  if (sequence % kExpiryInterval != 0) {
     return;
   }
   TypeId type;

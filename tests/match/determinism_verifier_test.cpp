@@ -82,7 +82,7 @@ TEST(DeterminismVerifierTest, TenThousandTicksGiveTheSameHashWithEveryCompiler) 
   const GameDefinition game = make_test_game<FloatGame>();
   const DeterminismVerifier verifier = verify_game(game, 10000);
   EXPECT_FALSE(verifier.get_divergence());
-  EXPECT_EQ(verifier.get_match().get_state_hash(), 17495171165633084555U);
+  EXPECT_EQ(verifier.get_match().get_state_hash(), 17934097015140552048U);
 }
 
 }  // namespace

@@ -71,6 +71,40 @@ TEST(GameContextTest, NoTwoObjectsOfAPlayerShareASpawnKey) {
   EXPECT_THAT(run_inputs_until(65'537), ElementsAre(0, make_spawn_key(65'537, 0)));
 }
 
+TEST(GameContextTest, NextHolderOfASeatMeetsNoSpawnKeyOfThePreviousOne) {
+  const test::TestSchema& schema = test::get_test_schema();
+  const IntField key_field = *schema.schema->get_type(schema.bullet).spawn_key_field;
+  test::ScriptedMatch primary(make_game([](TickContext&) {}));
+  Input shot;
+  shot.set(schema.fire, 1);
+  const auto run_input = [&](InputSequence sequence, const Input& input) {
+    primary.get_next_frame().inputs = {{0, sequence, input}};
+    primary.run_tick();
+  };
+  const auto list_keys = [&] {
+    std::vector<std::int32_t> keys;
+    const World& world = primary.get_match().get_world();
+    world.for_each(schema.bullet, [&](ObjectId id) { keys.push_back(world.get(id, key_field)); });
+    return keys;
+  };
+  primary.add_players(1);
+  primary.run_tick();
+  for (InputSequence sequence = 1; sequence <= 5000; ++sequence) {
+    run_input(sequence, sequence == 1 || sequence == 5000 ? shot : Input());
+  }
+  primary.get_next_frame().seat_changes = {{.kind = SeatChange::Kind::kLeave, .player = 0}};
+  primary.run_tick();
+  ASSERT_THAT(list_keys(), ElementsAre(make_spawn_key(1, 0), make_spawn_key(5000, 0)));
+
+  primary.get_next_frame().seat_changes = {test::make_join(0, "successor")};
+  primary.run_tick();
+  EXPECT_THAT(list_keys(), ElementsAre(0, testing::_));
+  for (InputSequence sequence = 1; sequence <= 4000; ++sequence) {
+    run_input(sequence, sequence == 1 ? shot : Input());
+  }
+  EXPECT_THAT(list_keys(), ElementsAre(0, 0, make_spawn_key(1, 0)));
+}
+
 TEST(GameContextTest, EveryReplicaGetsTheMatchId) {
   std::vector<std::string> match_ids;
   GameDefinition game = make_test_game();
