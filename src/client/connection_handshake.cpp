@@ -233,6 +233,11 @@ void ConnectionHandshake::send_request(Candidate& candidate, DatagramSink& sink)
   request_.cookie = candidate.cookie.value_or(Cookie());
   request_.sealed_token = token_.sealed;
   send_connect_request(request_, cipher_, candidate.server.address, sink);
+  // No reply would show that the current IP family has failed.
+  if (request_.is_cancellation && candidate.server.alternate_address) {
+    ++request_.attempt;
+    send_connect_request(request_, cipher_, *candidate.server.alternate_address, sink);
+  }
   candidate.has_sent_request = true;
 }
 

@@ -111,8 +111,10 @@ void ReplicaPath::send(ClientMessage message, DatagramSink& sink, TimePoint now)
   body_.clear();
   write_client_message(message, body_);
   cipher_.send(PacketType::kClientData, body_, replica_.address, sink);
-  if (message.requests_reply && replica_.alternate_address) {
-    alternate_time_ = std::min(alternate_time_, now + kAlternateAddressDelay);
+  if ((message.requests_reply || message.is_closing) && replica_.alternate_address) {
+    // No reply to a closing message would show that the current IP family has failed.
+    alternate_time_ =
+        std::min(alternate_time_, message.is_closing ? now : now + kAlternateAddressDelay);
     if (now >= alternate_time_) {
       cipher_.send(PacketType::kClientData, body_, *replica_.alternate_address, sink);
     }

@@ -78,6 +78,16 @@ class ConnectionTest : public testing::Test {
     return cluster.get_match().get_seat_table().count_players();
   }
 
+  // Returns when the player has a seat, and the admission has been lost on the IPv4 downlink.
+  void connect_without_admission() {
+    connect();
+    play(30ms);
+    ipv4.is_downlink_up = false;
+    play(100ms);
+    ASSERT_EQ(count_players(), 1U);
+    ASSERT_EQ(player.get_state().connection_state, TW_CONNECTING);
+  }
+
   void deliver_uplink() {
     while (const auto datagram = link.poll_uplink(cluster.now)) {
       if (const Route& route = datagram->address.is_ipv4() ? ipv4 : ipv6; route.is_uplink_up) {
@@ -169,12 +179,7 @@ TEST_F(ConnectionTest, ClientWhoseAddressIsNeverValidatedTimesOut) {
 }
 
 TEST_F(ConnectionTest, DisconnectBeforeTheAdmissionFreesTheSeat) {
-  connect();
-  play(30ms);
-  ipv4.is_downlink_up = false;
-  play(100ms);
-  ASSERT_EQ(count_players(), 1U);
-  ASSERT_EQ(player.get_state().connection_state, TW_CONNECTING);
+  connect_without_admission();
   player.require(tw_client_disconnect(player.client));
   ipv4.is_uplink_up = false;  // The first rounds are lost.
   play(100ms);
@@ -183,6 +188,32 @@ TEST_F(ConnectionTest, DisconnectBeforeTheAdmissionFreesTheSeat) {
   EXPECT_EQ(count_players(), 0U);
   EXPECT_STREQ(player.get_state().disconnect_reason, "closed_by_client");
   EXPECT_EQ(player.get_state().idle_time_ns, INT64_MAX);
+}
+
+TEST_F(ConnectionTest, CancellationFromANewPortFreesTheSeat) {
+  connect_without_admission();
+  ++ipv4.client_address.port;
+  player.require(tw_client_disconnect(player.client));
+  play(300ms);
+  EXPECT_EQ(count_players(), 0U);
+}
+
+TEST_F(ConnectionTest, CancellationFreesTheSeatThroughTheOtherFamily) {
+  connect_without_admission();
+  ipv4.is_uplink_up = false;
+  player.require(tw_client_disconnect(player.client));
+  play(300ms);
+  EXPECT_EQ(count_players(), 0U);
+}
+
+TEST_F(ConnectionTest, DisconnectFreesTheSeatThroughTheOtherFamily) {
+  connect();
+  play(1s);
+  ASSERT_EQ(count_players(), 1U);
+  ipv4.is_uplink_up = false;
+  player.require(tw_client_disconnect(player.client));
+  play(300ms);
+  EXPECT_EQ(count_players(), 0U);
 }
 
 TEST_F(ConnectionTest, CancellationThatOvertakesItsRequestPreventsTheJoin) {

@@ -26,6 +26,28 @@ TEST(JoinRefusalTest, RefusedPlayerGetsNoSeatAfterAFailover) {
   EXPECT_EQ(cluster.get_match().get_seat_table().count_players(), 0U);
 }
 
+// Without a cookie, their source may be spoofed.
+TEST(JoinRefusalTest, CancellationsWithoutACookieGetNoReplyAndDelayNoJoin) {
+  SessionCluster cluster;
+  const ConnectToken token = cluster.issue_token(cluster.make_claims("bob"));
+  Aead valid_cipher(derive_handshake_key(token.session_secret, 1));
+  Aead invalid_cipher(Secret{});
+  const SessionClient& client = cluster.add_client("alice");
+  for (std::uint32_t attempt = 1; attempt <= 1000; ++attempt) {
+    RecordingSink sink;
+    send_connect_request({.nonce = 1,
+                          .attempt = attempt,
+                          .sealed_token = token.sealed,
+                          .is_search = attempt % 3 == 0,
+                          .is_cancellation = true},
+                         attempt % 2 == 0 ? valid_cipher : invalid_cipher, client.address, sink);
+    ASSERT_TRUE(
+        cluster.inject_datagram(client.address, sink.take_datagrams().front().bytes).empty());
+  }
+  EXPECT_EQ(cluster.get_primary().gateway.get_stats().rate_limited_datagram_count, 1000U - 256);
+  EXPECT_TRUE(cluster.run_until([&] { return client.is_connected(); }, 120ms));
+}
+
 // Each of 2,000 ports of one IP address has a cookie, and sends 50 requests per second.
 TEST(JoinRefusalTest, RequestsWithoutAValidTokenDelayNoOtherAddress) {
   for (const bool names_known_key : {false, true}) {

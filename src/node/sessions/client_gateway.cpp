@@ -1,5 +1,6 @@
 #include "node/sessions/client_gateway.h"
 
+#include "common/error.h"
 #include "node/sessions/gateway_state.h"
 #include "node/sessions/session_table.h"
 
@@ -34,9 +35,49 @@ void route_join_request(GatewayState& state, JoinRequest request, TimePoint now)
     const auto get_progress = [](const auto& entry) { return entry.second->get_progress(); };
     std::ranges::max_element(first, last, {}, get_progress)
         ->second->handle_join_request(std::move(request), now);
-  } else {
+  } else if (!request.is_cancellation) {
     state.referrals.handle_request(std::move(request), now);
   }
+}
+
+// The error is kUnauthenticated if it took cryptography to refuse `request`. A token that is
+// malformed or names an unknown key is refused without any.
+Result<JoinRequest> authenticate_request(const GatewayState& state, const Address& source,
+                                         const ConnectRequest& request, ByteSpan datagram) {
+  Result<OpenedToken> token = open_connect_token(*state.keyring, request.sealed_token);
+  TICKWIRE_RETURN_IF_ERROR(token);
+  Aead cipher(derive_handshake_key(token->session_secret, request.nonce));
+  if (!verify_connect_request(request, datagram, cipher)) {
+    return Status(StatusCode::kUnauthenticated, "the tag of the Connect is invalid");
+  }
+  const SessionIdentity identity{token->key_id, token->token_id, token->claims.expiry_time,
+                                 request.nonce};
+  return JoinRequest{source,
+                     identity,
+                     std::move(token->claims),
+                     request.schema_hash,
+                     request.build_hash,
+                     request.is_search && !request.is_cancellation,
+                     std::move(cipher),
+                     state.arrival_ip,
+                     request.is_cancellation};
+}
+
+// A client that cancels does not wait for a challenge. A cancellation gets no reply, so it does not
+// matter whether `source` is spoofed.
+DatagramFault handle_cancellation_without_cookie(GatewayState& state, const Address& source,
+                                                 const ConnectRequest& request, ByteSpan datagram,
+                                                 TimePoint now) {
+  if (!state.connect_limiter.try_acquire_cancellation(now)) {
+    ++state.stats.rate_limited_datagram_count;
+    return DatagramFault::kNone;
+  }
+  Result<JoinRequest> cancellation = authenticate_request(state, source, request, datagram);
+  if (!cancellation.is_ok()) {
+    return DatagramFault::kForged;
+  }
+  route_join_request(state, std::move(*cancellation), now);
+  return DatagramFault::kNone;
 }
 
 DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpan datagram,
@@ -47,6 +88,9 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
   }
   if (!state.cookie_signer.verify_cookie(request->cookie, source, request->nonce, now)) {
     // An honest client gets here if its address changes, or this worker restarts.
+    if (request->is_cancellation) {
+      return handle_cancellation_without_cookie(state, source, *request, datagram, now);
+    }
     send_new_challenge(state, source, request->nonce, now);
     return DatagramFault::kForged;
   }
@@ -54,31 +98,20 @@ DatagramFault handle_connect(GatewayState& state, const Address& source, ByteSpa
     ++state.stats.rate_limited_datagram_count;
     return DatagramFault::kNone;
   }
-  Result<OpenedToken> token = open_connect_token(*state.keyring, request->sealed_token);
-  std::optional<Aead> cipher;
-  if (token.is_ok()) {
-    cipher.emplace(derive_handshake_key(token->session_secret, request->nonce));
-  }
-  if (!cipher || !verify_connect_request(*request, datagram, *cipher)) {
-    // A token that is malformed or names an unknown key is refused without any cryptography.
-    if (cipher || token.get_status().get_code() == StatusCode::kUnauthenticated) {
+  Result<JoinRequest> join = authenticate_request(state, source, *request, datagram);
+  if (!join.is_ok()) {
+    if (join.get_status().get_code() == StatusCode::kUnauthenticated) {
       state.connect_limiter.record_invalid_request(source, now);
     }
     send_rejection({request->nonce, DisconnectReason::kInvalidToken}, source,
                    state.io.get_client_sink().select_source(state.arrival_ip));
     return DatagramFault::kForged;
   }
-  if (!state.connect_limiter.try_acquire(token->token_id, source, now)) {
+  if (!state.connect_limiter.try_acquire(join->identity.token_id, source, now)) {
     ++state.stats.rate_limited_datagram_count;
     return DatagramFault::kNone;
   }
-  const SessionIdentity identity{token->key_id, token->token_id, token->claims.expiry_time,
-                                 request->nonce};
-  route_join_request(
-      state,
-      {source, identity, std::move(token->claims), request->schema_hash, request->build_hash,
-       request->is_search, std::move(*cipher), state.arrival_ip, request->is_cancellation},
-      now);
+  route_join_request(state, std::move(*join), now);
   return DatagramFault::kNone;
 }
 

@@ -17,6 +17,9 @@ class ConnectLimiter {
   void record_invalid_request(const Address& source, TimePoint now);
   // Returns false if an authentic request exceeds the limit of its token or of the worker.
   bool try_acquire(const TokenId& token_id, const Address& source, TimePoint now);
+  // Returns false if a cancellation without a valid cookie exceeds the worker's limit for those.
+  // Its source may be spoofed, so it counts against no other limit.
+  bool try_acquire_cancellation(TimePoint now) { return cancellation_limiter_.try_acquire(now); }
 
  private:
   static constexpr std::size_t kBucketCount = 1024;
@@ -26,6 +29,7 @@ class ConnectLimiter {
   std::array<RateLimiter<500, 256>, kBucketCount> prefix_limiters_;
   std::array<RateLimiter<50, 16>, kBucketCount> token_limiters_;
   RateLimiter<5000, 256> worker_limiter_;
+  RateLimiter<1000, 256> cancellation_limiter_;
 };
 
 }  // namespace tickwire
