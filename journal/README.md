@@ -211,6 +211,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The error for a match of 0.2.0 did not name the cause](bug-unexplained-old-match.md)
 - [A restored record refused a repeated creation that omitted a default](bug-unrecorded-defaults.md)
 - [A standalone node served no result after a restart on a full disk](bug-standalone-full-disk.md)
+- [After a restore of etcd, an acknowledgement deleted a more complete copy unread](bug-unread-copy-after-restore.md)
 - [A cordoned node refused requests and took new matches, and a drain waited for a level load](bug-cordon-and-drain.md)
 - [Large fleets found no standby or no room beside idle machines](bug-stale-worker-sample.md)
 - [Replicas shared a zone although another was available](bug-shared-zone.md)

@@ -99,11 +99,17 @@ std::vector<std::string> list_missing_nodes(const MatchConfig& config,
   return nodes;
 }
 
-// True if a more complete copy than those in `selection` may become readable later.
+// For an aborted match. `selection` must have a copy.
+bool may_end_early(const MatchConfig& config, const CopySelection& selection) {
+  return !config.complete_position || selection.copies.front().position < *config.complete_position;
+}
+
+// True if a more complete copy than those in `selection` may become readable later. A record from
+// a backup does not name the later members, so their copies are missing from `missing_nodes`.
 bool may_miss_copy(const MatchConfig& config, const CopySelection& selection) {
   return selection.copies.empty() || selection.copies.front().first_event > 1 ||
-         (config.phase == MatchPhase::kAborted && (replication::is_of_lost_record(config) ||
-                                                   !list_missing_nodes(config, selection).empty()));
+         (config.phase == MatchPhase::kAborted &&
+          (may_end_early(config, selection) || !list_missing_nodes(config, selection).empty()));
 }
 
 // Every saved event is on two disks. So a copy that stands in for a more complete one has them all
@@ -133,8 +139,7 @@ void complete_response(const MatchConfig& config, const CopySelection& selection
       result->saved_tick = result->last_tick;
     } else {
       result->missing_nodes = list_missing_nodes(config, selection);
-      result->may_lack_events = !config.complete_position ||
-                                selection.copies.front().position < *config.complete_position;
+      result->may_lack_events = may_end_early(config, selection);
     }
     result->may_lack_events |= result->missing_event_count > 0;
   } else if (!has_ended) {
