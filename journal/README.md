@@ -228,3 +228,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A predicted spawn was confirmed with another player's object](bug-spawn-key-after-owner-change.md)
 - [A predicted spawn was confirmed with an object of the seat's previous holder](bug-spawn-key-of-previous-seat-holder.md)
 - [`disconnect` left the seat taken after a change of the client's address](bug-lost-disconnect.md)
+- [A game that called `exit` ended every node in turn](bug-exit-in-game-code.md)

@@ -1,3 +1,4 @@
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -83,6 +84,28 @@ TEST(CrashHandlerDeathTest, RunsBeforeTheProcessEndsEvenWithoutStack) {
   EXPECT_DEATH(crash_with_handler([] { overflow_stack(0); }), "crash notice");
   EXPECT_EXIT(crash_with_handler([] { std::abort(); }), testing::KilledBySignal(SIGABRT),
               "crash notice");
+}
+
+TEST(CrashHandlerDeathTest, RunsIfItsThreadCallsExit) {
+  EXPECT_EXIT(crash_with_handler([] { std::exit(0); }), testing::KilledBySignal(SIGABRT),
+              "crash notice");
+  EXPECT_EXIT(crash_with_handler([] { std::quick_exit(0); }), testing::KilledBySignal(SIGABRT),
+              "crash notice");
+}
+
+void fork_child_that_exits() {
+  const pid_t pid = fork();
+  if (pid == 0) {
+    std::quick_exit(7);
+  }
+  int status = 0;
+  waitpid(pid, &status, 0);
+  _exit(WIFEXITED(status) ? WEXITSTATUS(status) : 1);
+}
+
+TEST(CrashHandlerDeathTest, IgnoresAnExitAfterItsDestructionOrInAForkedChild) {
+  EXPECT_EXIT((crash_with_handler([] {}), std::exit(7)), testing::ExitedWithCode(7), "");
+  EXPECT_EXIT(crash_with_handler(fork_child_that_exits), testing::ExitedWithCode(7), "");
 }
 
 TEST_F(ProcessTest, RaisedFatalSignalEndsTheFirstProcessOfAContainer) {

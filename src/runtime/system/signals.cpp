@@ -8,6 +8,8 @@
 #include <atomic>
 #include <bit>
 #include <cerrno>
+#include <cstdio>
+#include <cstdlib>
 #include <mutex>
 
 namespace tickwire {
@@ -42,7 +44,23 @@ void handle_fatal_signal(int signal_number, siginfo_t* info, void* /*context*/) 
   }
 }
 
-void install_fatal_signal_handlers() {
+thread_local pid_t crash_handler_pid = 0;  // A child that the game has forked inherits the handler.
+
+// Otherwise no notice would be sent, and static objects would be destroyed under running workers.
+void abort_if_exiting_under_handler() {
+  if (thread_crash_handler != nullptr && getpid() == crash_handler_pid) {
+    std::fputs("error: the game called exit, which counts as a crash\n", stderr);
+    std::abort();
+  }
+}
+
+// `exit` destroys the thread_local objects of its thread before it runs any atexit function.
+struct ExitGuard {
+  ~ExitGuard() { abort_if_exiting_under_handler(); }
+};
+
+void install_crash_handlers() {
+  std::at_quick_exit(abort_if_exiting_under_handler);
   struct sigaction action{};
   action.sa_sigaction = handle_fatal_signal;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;
@@ -137,9 +155,11 @@ ThreadCrashHandler::ThreadCrashHandler(std::function<void()> handler)
     : handler_(std::move(handler)),
       stack_(std::make_unique_for_overwrite<std::byte[]>(kCrashStackBytes)) {
   static std::once_flag installation;
-  std::call_once(installation, install_fatal_signal_handlers);
+  std::call_once(installation, install_crash_handlers);
+  thread_local const ExitGuard exit_guard;
   const stack_t stack{.ss_sp = stack_.get(), .ss_size = kCrashStackBytes};
   sigaltstack(&stack, &previous_stack_);
+  crash_handler_pid = getpid();
   thread_crash_handler = &handler_;
 }
 

@@ -39,6 +39,7 @@ class ExitTimer {
 // While it exists, a fatal signal (SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT) on the constructing
 // thread runs `handler` on an alternate stack, and then ends the process as it would have. If
 // `handler` hangs, as it can on a lock that the crashed code holds, the process ends after 1 s.
+// A call of `exit` or `quick_exit` on that thread becomes a SIGABRT.
 class ThreadCrashHandler {
  public:
   explicit ThreadCrashHandler(std::function<void()> handler);
