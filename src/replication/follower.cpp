@@ -340,11 +340,6 @@ bool Follower::is_lost() const {
   return is_gone_ || is_silent_ || !load_status_.is_ok() || is_behind_log();
 }
 
-bool Follower::is_fit() const {
-  return is_promotable() && !progress_.health.is_leaving && !progress_.health.is_lagging &&
-         !is_blocking_;
-}
-
 bool Follower::is_responsive(TimePoint now) const {
   return !is_lost() && progress_.ack_time &&
          now - *progress_.ack_time <= state_->options.failure_timeout / 2 + smoothed_round_trip_;

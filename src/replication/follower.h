@@ -99,8 +99,12 @@ class Follower {
   [[nodiscard]] bool is_background_spare() const;
   // True if it is the only standby, and receives frames too slowly for the match to continue.
   [[nodiscard]] bool is_blocking() const { return is_blocking_; }
+  // True if there is no reason to replace it, except that it may be leaving.
+  [[nodiscard]] bool is_working() const {
+    return is_promotable() && !progress_.health.is_lagging && !is_blocking_;
+  }
   // True if there is no reason to replace it.
-  [[nodiscard]] bool is_fit() const;
+  [[nodiscard]] bool is_fit() const { return is_working() && !progress_.health.is_leaving; }
   // True if it has acknowledged its seed, and is answering now.
   [[nodiscard]] bool is_responsive(TimePoint now) const;
   // Says why it is not fit.

@@ -38,6 +38,17 @@ bool Reconfiguration::is_steady() const {
          std::ranges::all_of(followers_, is_steady_standby);
 }
 
+bool Reconfiguration::are_all_standbys_lost() const {
+  return std::ranges::none_of(followers_, [&](const Follower& follower) {
+    return followers_.is_listed(follower) && !follower.is_lost();
+  });
+}
+
+// A stalled match resumes even with a spare that is leaving, and replaces it later.
+bool Reconfiguration::is_usable_spare(const Follower& spare) const {
+  return are_all_standbys_lost() ? spare.is_working() : spare.is_fit();
+}
+
 void Reconfiguration::update(TimePoint now) {
   intended_standbys_.clear();
   if (is_steady()) {
@@ -48,10 +59,7 @@ void Reconfiguration::update(TimePoint now) {
   }
   update_spares(now);
   // A stalled match must not wait for a read of the store once its spare is ready.
-  if (followers_.size() > state_.config.standbys.size() &&
-      std::ranges::none_of(followers_, [&](const Follower& follower) {
-        return followers_.is_listed(follower) && !follower.is_lost();
-      })) {
+  if (followers_.size() > state_.config.standbys.size() && are_all_standbys_lost()) {
     state_.store.poll_availability(state_.options.failure_timeout / 2);
   }
 
@@ -154,7 +162,7 @@ void Reconfiguration::update_spares(TimePoint now) {
     }
   }
   const auto is_unusable = [&](const Follower& spare) {
-    return !spare.is_fit() ||
+    return !is_usable_spare(spare) ||
            (std::ssize(fit_standbys) == state_.config.standby_count &&
             !adds_zone(state_.config, spare.get_endpoint())) ||
            std::ranges::any_of(fit_standbys, [&](const ReplicaEndpoint& standby) {
@@ -194,7 +202,8 @@ bool Reconfiguration::is_ready_spare(const Follower& follower, TimePoint now) co
     return followers_.is_listed(other) && other.is_fit() &&
            other.get_progress().held_tick < follower.get_seed_tick();
   };
-  return !followers_.is_listed(follower) && follower.is_fit() && follower.is_responsive(now) &&
+  return !followers_.is_listed(follower) && is_usable_spare(follower) &&
+         follower.is_responsive(now) &&
          follower.get_progress().held_tick + state_.count_ticks(kMaxSpareLag) >=
              state_.replicated_tick &&
          std::ranges::none_of(followers_, precedes_seed);

@@ -26,6 +26,8 @@ class Reconfiguration {
   void repair_shared_zone(TimePoint now);
   void update_spares(TimePoint now);
   [[nodiscard]] std::vector<ReplicaEndpoint> select_standbys(TimePoint now) const;
+  [[nodiscard]] bool are_all_standbys_lost() const;
+  [[nodiscard]] bool is_usable_spare(const Follower& spare) const;
   [[nodiscard]] bool is_ready_spare(const Follower& follower, TimePoint now) const;
   [[nodiscard]] bool has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
                                 TimePoint now) const;

@@ -258,7 +258,7 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
   // A spare that was placed while the peer was dropped can be on the peer's machine.
   spares_.remove_spares(
       [&](const Follower& spare) {
-        return !spare.is_fit() ||
+        return !spare.is_working() ||
                (peer_ && is_on_same_machine(peer_->endpoint, spare.get_endpoint()));
       },
       now);

@@ -142,18 +142,5 @@ TEST_F(FailoverKnownIssueTest, PlayResumesIfThePrimaryFailsWhileTheStoreIsFull) 
   expect_known_late_resume();
 }
 
-TEST_F(FailoverKnownIssueTest, PlayResumesIfOnlyADrainingNodeCanTakeAStandby) {
-  start_playing(/*standby_count=*/1, {.cluster = {.node_count = 3}});
-  // The node stays in its drain, because it has the only standbys of the other matches.
-  SimulatedNode& free_node = cluster->get_node(find_uninvolved_node(match));
-  for (int index = 0; index < 6; ++index) {
-    create_match("other-" + std::to_string(index));
-  }
-  free_node.start_drain();
-  get_node(match.standbys[0]).kill();
-  expect_known_late_resume();
-  EXPECT_TRUE(free_node.is_running());
-}
-
 }  // namespace
 }  // namespace tickwire::test

@@ -83,6 +83,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
     return std::ranges::count(constraints_.excluded_nodes, worker.node) > 0;
   }
 
+  [[nodiscard]] bool accepts_score(double score) const {
+    return constraints_.is_urgent || score < kLeavingScore;
+  }
+
   void request_sample(SampleAge age) {
     sample_age_ = age;
     directory_.get_sample(
@@ -219,7 +223,8 @@ class Placement : public std::enable_shared_from_this<Placement> {
     const bool requires_capacity = capacity_scan_ || constraints_.requires_unused_zone;
     const bool is_candidate =
         report.is_ok() && report->is_eligible && (report->has_capacity || !requires_capacity) &&
-        (constraints_.accepts_last_resort || report->score < kLastResortScore);
+        (constraints_.accepts_last_resort || report->score < kLastResortScore) &&
+        accepts_score(report->score);
     if (is_candidate) {
       candidates_.push_back({worker, !report->has_capacity, shares_zone, report->score});
     }
@@ -307,7 +312,9 @@ class Placement : public std::enable_shared_from_this<Placement> {
       case Outcome::kScoreChanged:
         ++score_change_count_;
         candidate.score = response->score;
-        candidates_.push_back(std::move(candidate));
+        if (accepts_score(candidate.score)) {
+          candidates_.push_back(std::move(candidate));
+        }
         break;
       case Outcome::kDeclined:
         break;

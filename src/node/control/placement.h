@@ -15,6 +15,8 @@ inline constexpr Duration kLoadProgressInterval = 500ms;
 inline constexpr double kCreatorScore = -1;
 // A cordoned worker, or one whose game fails to load, gets a replica only if all others are full.
 inline constexpr double kLastResortScore = 1e6;
+// A draining worker gets only a standby for which a match waits. It also reports no capacity.
+inline constexpr double kLeavingScore = 1e9;
 
 struct ReplicaDescription {
   MatchSpec spec;
@@ -43,7 +45,7 @@ struct Serializer<ReplicaDescription> {
 };
 
 struct LoadReport {
-  bool is_eligible = false;  // False if the worker is draining or short of disk, for example.
+  bool is_eligible = false;  // False if the worker is short of disk, for example.
   bool has_capacity = false;
   double score = 0;
   TICKWIRE_FIELDS(is_eligible, has_capacity, score)

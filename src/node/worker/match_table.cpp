@@ -28,6 +28,8 @@ bool is_simulation(const MatchTask& task) {
   return task.kind == MatchTask::Kind::kTick || task.kind == MatchTask::Kind::kSimulate;
 }
 
+bool is_leaving(HostingPolicy policy) { return policy >= HostingPolicy::kStalledMatchesOnly; }
+
 }  // namespace
 
 MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveManager& archives,
@@ -56,14 +58,14 @@ void MatchTable::set_hosting_policy(HostingPolicy policy) {
   if (std::exchange(policy_, policy) != policy) {
     capacity_.get_balancer().set_accepting(policy == HostingPolicy::kAll);
     for (const auto& match : matches_) {
-      match->set_leaving(policy == HostingPolicy::kNone);
+      match->set_leaving(is_leaving(policy));
     }
   }
 }
 
 bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
-  const bool is_allowed = policy_ == HostingPolicy::kAll ||
-                          (policy_ == HostingPolicy::kRunningMatchesOnly && !replica.is_new_match);
+  const bool is_allowed =
+      policy_ == HostingPolicy::kAll || (policy_ != HostingPolicy::kNone && !replica.is_new_match);
   const HostedMatch* const existing = find_match(replica.spec.match_id);
   // The creation of a match that is already running has lost a race, and may not know it yet.
   const bool is_free =
@@ -98,7 +100,7 @@ double MatchTable::get_placement_score(const ReplicaDescription& replica) const 
       policy_ != HostingPolicy::kAll || now < context_.load_failure_end_time;
   return compute_placement_score(replica, machine_traffic_, correlated_traffic, load) +
          (context_.peer_delay.was_slow_recently(now) ? kSlowMachineScore : 0) +
-         (is_last_resort ? kLastResortScore : 0);
+         (is_last_resort ? kLastResortScore : 0) + (is_leaving(policy_) ? kLeavingScore : 0);
 }
 
 LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
@@ -108,7 +110,7 @@ LoadReport MatchTable::report_load(const ReplicaDescription& replica) const {
     return {.is_eligible = true, .has_capacity = true, .score = kCreatorScore};
   }
   return {.is_eligible = is_eligible(replica),
-          .has_capacity = capacity_.has_capacity(replica),
+          .has_capacity = !is_leaving(policy_) && capacity_.has_capacity(replica),
           .score = get_placement_score(replica)};
 }
 
@@ -171,6 +173,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
                                     [this] { return capacity_.get_takeover_rank(); }));
   match.set_snapshot_rate_limit(capacity_.get_plan().snapshot_rate_limit);
   match.set_seeder_machine(replica.primary_machine);
+  match.set_leaving(is_leaving(policy_));
   has_all_clients_ = false;
   next_load_update_time_ =
       std::min(next_load_update_time_, context_.get_now() + CostModel::kUpdateInterval);

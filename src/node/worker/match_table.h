@@ -9,7 +9,8 @@ namespace tickwire {
 enum class HostingPolicy : std::uint8_t {
   kAll,
   kRunningMatchesOnly,  // Cordoned: still replaces standbys of running matches.
-  kNone,                // Draining or short of disk: moves its replicas elsewhere.
+  kStalledMatchesOnly,  // Draining: like kNone, but takes a standby that a match needs to play.
+  kNone,                // About to exit, or short of disk: moves its replicas elsewhere.
 };
 
 class MatchTable {

@@ -100,8 +100,10 @@ class Worker::Implementation final : private PeerReceiver {
 
   void update_hosting_policy() {
     archives.set_accepting(is_disk_healthy && !is_draining && !is_cordoned);
-    if (is_draining || !is_disk_healthy) {
+    if (is_exiting || !is_disk_healthy) {
       matches.set_hosting_policy(HostingPolicy::kNone);
+    } else if (is_draining) {
+      matches.set_hosting_policy(HostingPolicy::kStalledMatchesOnly);
     } else {
       matches.set_hosting_policy(is_cordoned ? HostingPolicy::kRunningMatchesOnly
                                              : HostingPolicy::kAll);
@@ -128,7 +130,8 @@ class Worker::Implementation final : private PeerReceiver {
       router.stop_waiting_for_loads();
     }
     if (is_stopping && router.is_idle() && copy_service.is_idle()) {
-      start_stopping(is_draining);  // No further replica may arrive.
+      is_exiting = true;  // No further replica may arrive.
+      start_stopping(is_draining);
       archives.report_remaining_copies();
       machine_traffic.deregister(
           [this] { registration.deregister([this] { is_stopped = true; }); });
@@ -151,6 +154,7 @@ class Worker::Implementation final : private PeerReceiver {
   bool is_cordoned = false;
   bool is_draining = false;
   bool is_stopping = false;
+  bool is_exiting = false;
   bool is_stopped = false;
   bool is_disk_healthy = true;
   std::uint64_t malformed_message_count = 0;
