@@ -17,6 +17,9 @@ constexpr Duration kProbeGraceAfterPromotion = 500ms;
 constexpr Duration kMaxStoreAnswerAge = 50ms;
 // After this long without an answer, the standbys may have a better path to the store.
 constexpr Duration kMaxStoreSilence = 400ms;
+// The same for a drain, during which the match plays. It outlasts an election of the store.
+constexpr Duration kMaxStoreSilenceInDrain = 2s;
+constexpr Duration kDrainPollInterval = 1s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr std::uint64_t kLoadSpreadPermille = 200;
 // A handover that can wait does so until it would cost no client a snapshot: a leaving primary for
@@ -47,12 +50,34 @@ bool Handover::is_active() const {
 }
 
 bool Handover::is_blocked_by_store(TimePoint now) const {
+  if (drain_silence_start_ <= now - kMaxStoreSilenceInDrain) {
+    return std::ranges::any_of(followers_, [&](const Follower& follower) {
+      return followers_.is_listed(follower) && follower.can_lead() &&
+             !follower.get_progress().health.is_catching_up;
+    });
+  }
   return probed_since_ &&
          now - *probed_since_ >= state_.probe_backoff.scale(kMinProbingTime) + kMaxStoreSilence &&
          !state_.store.has_answered_since(now - kMaxStoreSilence) && !list_successors(now).empty();
 }
 
+// Without a replacement, a takeover by a leaving standby would only return the match to this
+// worker.
+bool Handover::has_pending_drain() const {
+  const bool has_replacement = std::ranges::count_if(followers_, &Follower::is_promotable) > 1;
+  const auto awaits_removal = [&](const Follower& follower) {
+    const FollowerProgress& progress = follower.get_progress();
+    return followers_.is_listed(follower) && progress.health.is_leaving &&
+           (has_replacement || progress.seal_time);
+  };
+  return !state_.log.get_last_position().is_final &&
+         (state_.is_leaving || std::ranges::any_of(followers_, awaits_removal));
+}
+
 void Handover::update(TimePoint now) {
+  drain_silence_start_ = has_pending_drain() && !state_.store.poll_availability(kDrainPollInterval)
+                             ? std::min(drain_silence_start_, now)
+                             : kNever;
   const std::optional<HandoverReason> reason = update_reason(now);
   reason_since_ = !reason && !state_.is_leaving ? kNever : std::min(reason_since_, now);
   if (state_.store.get_proposal() == nullptr) {

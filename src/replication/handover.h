@@ -19,8 +19,8 @@ class Handover {
 
   // True while this primary must not tick: it waits for its successor, or for the proposal.
   [[nodiscard]] bool is_active() const;
-  // True if the clients do not reach this primary, and only the store's silence prevents a
-  // handover.
+  // True if the clients do not reach this primary or a member is leaving, and only the store's
+  // silence prevents a change of the record.
   [[nodiscard]] bool is_blocked_by_store(TimePoint now) const;
   [[nodiscard]] bool is_awaiting(const Follower& follower) const {
     return follower.get_id() == successor_id_;
@@ -29,6 +29,7 @@ class Handover {
  private:
   // Returns why this primary should hand over, if it should.
   std::optional<HandoverReason> update_reason(TimePoint now);
+  [[nodiscard]] bool has_pending_drain() const;
   [[nodiscard]] bool is_eligible(const Follower& follower, TimePoint now) const;
   Follower* select_successor(TimePoint now);
   [[nodiscard]] bool is_optional() const {
@@ -47,7 +48,8 @@ class Handover {
   TimePoint first_tick_time_;  // Of this primary.
   std::optional<TimePoint> probed_since_;
   TimePoint reason_since_ = kNever;
-  bool is_deferrable_ = false;  // Both as of the start of the handover.
+  TimePoint drain_silence_start_ = kNever;  // Of the store, while a member is leaving.
+  bool is_deferrable_ = false;              // Both as of the start of the handover.
   bool is_urgent_ = false;
   TimePoint next_measurement_time_ = TimePoint::min();  // Of the store's latency.
   Tick updated_tick_ = 0;                               // The last tick at the previous update.

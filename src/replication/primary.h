@@ -23,7 +23,7 @@ class Primary {
   Handover& get_handover() { return handover_; }
   [[nodiscard]] bool has_ready_standby() const;
   [[nodiscard]] bool is_yielding() const {
-    return is_fenced_by_seal() && reconfiguration_.is_yielding();
+    return is_fenced_by_seal() && (state_.requests_takeover || reconfiguration_.is_yielding());
   }
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const {
     const Follower* const follower = followers_.find(standby_id);

@@ -216,8 +216,8 @@ class Replica {
   // True on a primary with a listed standby that could take over now: it answers, has not
   // diverged, and has its game.
   [[nodiscard]] bool has_promotable_standby() const;
-  // True for a primary whose standbys are sealed because its frames do not reach them. Its worker
-  // may then host the candidate's spare, whose frames cross the link in the other direction.
+  // True for a primary whose standbys are sealed at its request, or because its frames do not reach
+  // them. Its worker may then host the candidate's spare, whose frames go in the other direction.
   [[nodiscard]] bool is_yielding() const;
   // True on a primary if two members' disks have every saved event from `first_event` on.
   [[nodiscard]] bool has_durable_standby(EventSequence first_event) const;

@@ -64,14 +64,17 @@ void MatchTable::set_hosting_policy(HostingPolicy policy) {
 }
 
 bool MatchTable::is_eligible(const ReplicaDescription& replica) const {
-  const bool is_allowed =
-      policy_ == HostingPolicy::kAll || (policy_ != HostingPolicy::kNone && !replica.is_new_match);
   const HostedMatch* const existing = find_match(replica.spec.match_id);
+  // The takeover from a yielding primary may have no other worker for its spare.
+  const bool is_yielding = existing != nullptr && existing->get_replica().is_yielding();
+  const bool is_allowed =
+      policy_ == HostingPolicy::kAll ||
+      (!replica.is_new_match && (policy_ != HostingPolicy::kNone || is_yielding));
   // The creation of a match that is already running has lost a race, and may not know it yet.
   const bool is_free =
       existing == nullptr ||
-      (!replica.is_new_match && (existing->get_replica().get_role() == ReplicaRole::kCreating ||
-                                 existing->get_replica().is_yielding()));
+      (!replica.is_new_match &&
+       (existing->get_replica().get_role() == ReplicaRole::kCreating || is_yielding));
   // Its standbys can keep a primary on a new node from taking the id of a match whose claim is
   // lost.
   const bool is_suspended = replica.is_new_match && context_.store.are_creations_suspended();

@@ -1,0 +1,108 @@
+// Drains of a match's nodes while its primary has lost only its link to the store.
+#include "node/cluster_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class PrimaryWithoutStoreTest : public ClusterTest {
+ protected:
+  void start_playing(int node_count, int standby_count) {
+    start_cluster({.cluster = {.node_count = node_count}});
+    MatchSpec spec = make_test_spec("m");
+    spec.standby_count = standby_count;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    join_match({"m", "alice"});
+    cluster->run_for(2s);
+    get_node(match.primary).set_conditions({.blocks_store = true});
+  }
+
+  SimulatedNode& get_node(const ReplicaEndpoint& replica) {
+    return cluster->find_node(replica.worker.node);
+  }
+
+  // Runs for `duration`, and fails the test if the player's view stops for 2 s.
+  void expect_play(Duration duration) {
+    const Client& client = players.back().get_client();
+    for (const TimePoint end_time = cluster->get_time() + duration;
+         cluster->get_time() < end_time;) {
+      const Tick tick = client.get_view().get_tick();
+      ASSERT_TRUE(cluster->run_until([&] { return client.get_view().get_tick() > tick; }, 2s));
+    }
+  }
+
+  void expect_drains_to_finish(const std::vector<ReplicaEndpoint>& replicas) {
+    for (const ReplicaEndpoint& replica : replicas) {
+      get_node(replica).start_drain();
+    }
+    expect_play(25s);
+    for (const ReplicaEndpoint& replica : replicas) {
+      EXPECT_FALSE(get_node(replica).is_running()) << replica.worker.node;
+    }
+  }
+
+  MatchSummary match;
+};
+
+TEST_F(PrimaryWithoutStoreTest, DrainOfThePrimaryFinishes) {
+  start_playing(/*node_count=*/4, /*standby_count=*/2);
+  expect_drains_to_finish({match.primary});
+}
+
+TEST_F(PrimaryWithoutStoreTest, DrainOfOneStandbyFinishes) {
+  start_playing(/*node_count=*/3, /*standby_count=*/2);
+  expect_drains_to_finish({match.standbys[0]});
+}
+
+TEST_F(PrimaryWithoutStoreTest, DrainsOfBothStandbysFinish) {
+  start_playing(/*node_count=*/4, /*standby_count=*/2);
+  expect_drains_to_finish(match.standbys);
+}
+
+TEST_F(PrimaryWithoutStoreTest, DrainOfTheOnlyStandbyFinishes) {
+  start_playing(/*node_count=*/3, /*standby_count=*/1);
+  expect_drains_to_finish(match.standbys);
+}
+
+TEST_F(PrimaryWithoutStoreTest, DrainOfAPrimaryWithOneStandbyFinishes) {
+  start_playing(/*node_count=*/3, /*standby_count=*/1);
+  expect_drains_to_finish({match.primary});
+}
+
+// The candidate's spare can only be on the worker of the primary.
+TEST_F(PrimaryWithoutStoreTest, PlayContinuesIfThePrimaryOfTwoMachinesIsLeaving) {
+  for (const bool is_disk_full : {false, true}) {
+    players.clear();
+    start_playing(/*node_count=*/2, /*standby_count=*/1);
+    if (is_disk_full) {
+      get_node(match.primary).set_conditions({.blocks_store = true, .is_disk_full = true});
+    } else {
+      get_node(match.primary).start_drain();
+    }
+    expect_play(15s);
+  }
+}
+
+TEST_F(PrimaryWithoutStoreTest, StandbyWithoutAReplacementDoesNotTakeOver) {
+  start_playing(/*node_count=*/2, /*standby_count=*/1);
+  get_node(match.standbys[0]).start_drain();
+  expect_play(15s);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+}
+
+TEST_F(PrimaryWithoutStoreTest, DrainDuringAnOutageOfTheStoreStopsNoPlay) {
+  start_playing(/*node_count=*/4, /*standby_count=*/2);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({.blocks_store = true});
+  }
+  get_node(match.primary).start_drain();
+  expect_play(15s);
+  EXPECT_EQ(count_events(NodeEventKind::kTakeoverStarted), 0);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    cluster->get_node(index).set_conditions({});
+  }
+  expect_play(10s);
+  EXPECT_FALSE(get_node(match.primary).is_running());
+}
+
+}  // namespace
+}  // namespace tickwire::test
