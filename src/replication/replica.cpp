@@ -252,6 +252,8 @@ Tick Replica::get_replicated_tick() const { return implementation_->get_state().
 
 Tick Replica::get_saved_tick() const { return implementation_->get_state().saved_tick; }
 
+TimePoint Replica::get_release_time() const { return implementation_->get_state().release_time; }
+
 ReplicaRole Replica::get_role() const { return implementation_->get_role(); }
 
 bool Replica::is_candidate() const {

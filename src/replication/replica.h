@@ -193,6 +193,8 @@ class Replica {
   // phase kEnded, both are the last tick of the log.
   [[nodiscard]] Tick get_replicated_tick() const;
   [[nodiscard]] Tick get_saved_tick() const;
+  // When get_replicated_tick last advanced, or else when this replica was constructed.
+  [[nodiscard]] TimePoint get_release_time() const;
   // The last tick that a standby has acknowledged to this primary in its term, or 0.
   [[nodiscard]] Tick get_acknowledged_tick(ReplicaId standby_id) const;
 

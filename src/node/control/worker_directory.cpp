@@ -16,6 +16,8 @@ constexpr Duration kSampleLifetime = 10s;
 constexpr Duration kCompleteSampleLifetime = 1s;
 constexpr Duration kMaxCurrentAge = 50ms;
 constexpr Duration kSilenceBeforeDeletion = 10min;
+constexpr Duration kSuspicionPollInterval = 250ms;
+constexpr Duration kMaxSuspicionTime = 1min;
 constexpr std::size_t kMaxSilentWorkerCount = 1024;
 // These two bound the traffic that refused creations cause in a full fleet.
 constexpr std::size_t kMaxCapacityScanCount = 4;
@@ -319,9 +321,26 @@ void WorkerDirectory::record_call_outcome(const std::string& build, WorkerId wor
   first_silence_times_.erase(worker);
   expire_sample(build);
   for (const SampledWorker& sampled : sample->second.workers) {
-    if (sampled.endpoint.id == worker) {
+    if (sampled.endpoint.id == worker && outcome == StatusCode::kNotFound) {
       delete_records(sampled);
+    } else if (sampled.endpoint.id == worker) {
+      delete_unless_vetoed(sampled, std::make_shared<WorkerSuspicion>(context_.store),
+                           now + kMaxSuspicionTime);
     }
+  }
+}
+
+// The cause of the silence may be this worker's own link.
+void WorkerDirectory::delete_unless_vetoed(const SampledWorker& worker,
+                                           const std::shared_ptr<WorkerSuspicion>& suspicion,
+                                           TimePoint deadline) {
+  const WorkerSuspicion::Verdict verdict =
+      suspicion->poll_verdict({&worker.endpoint.id, 1}, context_.get_now());
+  if (verdict == WorkerSuspicion::Verdict::kConfirmed) {
+    delete_records(worker);
+  } else if (verdict == WorkerSuspicion::Verdict::kPending && context_.get_now() < deadline) {
+    context_.scheduler.run_after(kSuspicionPollInterval,
+                                 [=, this] { delete_unless_vetoed(worker, suspicion, deadline); });
   }
 }
 

@@ -10,6 +10,7 @@
 #include "node/control/worker_record.h"
 #include "node/control/zone_sampler.h"
 #include "node/services/worker_context.h"
+#include "replication/store/worker_suspicion.h"
 
 namespace tickwire {
 
@@ -56,7 +57,7 @@ class WorkerDirectory {
   // Extrapolates from a sample of this worker's build.
   void estimate_worker_count(Callback<std::size_t> callback);
   // Reports the outcome of a call to `worker`. The records of one that has restarted, or stays
-  // silent, are deleted.
+  // silent and does not veto, are deleted.
   void record_call_outcome(const std::string& build, WorkerId worker, StatusCode outcome);
 
  private:
@@ -84,6 +85,8 @@ class WorkerDirectory {
                           Callback<SamplesByBuild> callback);
   static Sample list_endpoints(const BuildSample& sample);
   void deliver_sample(BuildSample& sample, Callback<Sample> callback);
+  void delete_unless_vetoed(const SampledWorker& worker,
+                            const std::shared_ptr<WorkerSuspicion>& suspicion, TimePoint deadline);
   void delete_records(const SampledWorker& worker);
 
   WorkerContext& context_;

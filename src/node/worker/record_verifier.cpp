@@ -14,6 +14,8 @@ static_assert(kMaxRoundInterval + 2s <= kVetoTimeout);
 // The fleet as a whole makes about one request in this time.
 constexpr Duration kFleetRequestInterval = 10ms;
 constexpr Duration kSiblingTimeout = 200ms;
+// By then, the clients of a stalled match have timed out and their seats have expired.
+constexpr Duration kMaxStallWithVeto = 1min;
 
 // The caller is about to read these keys, so the receiver postpones its own round.
 struct ListExpectedKeysRequest {
@@ -212,7 +214,7 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
       }
       archives_.handle_record_revision(match_id, revision);
     }
-    if (key == get_suspicion_key(context_.options.endpoint.id)) {
+    if (key == get_suspicion_key(context_.options.endpoint.id) && !are_all_replicas_stalled()) {
       context_.store.submit({.kind = StoreRequest::Kind::kCompareAndDelete,
                              .key = key,
                              .expected_revision = revision,
@@ -225,6 +227,18 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
       }
     }
   }
+}
+
+// The veto of such a worker protects no match that plays, and only withholds results. A worker
+// without replicas vetoes for its registration.
+bool RecordVerifier::are_all_replicas_stalled() const {
+  TimePoint release_time = TimePoint::min();
+  for (const auto& match : matches_.get_matches()) {
+    if (match->is_active()) {
+      release_time = std::max(release_time, match->get_replica().get_release_time());
+    }
+  }
+  return release_time != TimePoint::min() && context_.get_now() - release_time >= kMaxStallWithVeto;
 }
 
 std::vector<KeyRevision> RecordVerifier::list_expected_keys() {

@@ -29,6 +29,7 @@ class RecordVerifier {
   };
   using Round = std::shared_ptr<std::vector<WorkerKeys>>;
 
+  [[nodiscard]] bool are_all_replicas_stalled() const;
   void handle_lost_registration(Revision lost_revision);
   void start_recovery();
   void suspend_creations();
