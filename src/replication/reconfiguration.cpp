@@ -120,8 +120,10 @@ void Reconfiguration::repair_shared_zone(TimePoint now) {
   if (zone_search_time_ != kNever && !state_.is_leaving && !state_.is_diverged) {
     followers_.search_unused_zone(now);
   }
+  const Duration max_interval = std::clamp(state_.host.get_zone_search_interval(),
+                                           kMinZoneSearchInterval, kMaxZoneSearchInterval);
   zone_search_interval_ =
-      std::clamp(2 * zone_search_interval_, kMinZoneSearchInterval, kMaxZoneSearchInterval);
+      std::clamp(2 * zone_search_interval_, kMinZoneSearchInterval, max_interval);
   zone_search_time_ = now + zone_search_interval_ +
                       Duration(state_.options.endpoint.id % zone_search_interval_.count());
 }

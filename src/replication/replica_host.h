@@ -83,6 +83,8 @@ class ReplicaHost {
   virtual StandbyRank get_takeover_rank() = 0;
   // True while this machine's own network has a queue, which may be why a standby is silent.
   virtual bool has_local_queue() { return false; }
+  // The interval at which all matches of the cluster can afford to search for an unused zone.
+  virtual Duration get_zone_search_interval() { return Duration::max(); }
 
   virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;
   // A kReconfigurationStarted event for a proposal, as opposed to a seeding.

@@ -3,6 +3,7 @@
 
 #include "node/cluster_fixture.h"
 #include "node/control/worker_record.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -163,6 +164,49 @@ TEST_F(FleetPlacementTest, NodeThatMovesToAnotherMachineDeletesItsPreviousKey) {
   EXPECT_TRUE(node.is_ready());
   EXPECT_THAT(list_keys("machines"),
               testing::Each(testing::Field(&StoreEntry::value, testing::Ne(record))));
+}
+
+class ZoneReturnTest : public FleetPlacementTest {
+ protected:
+  static constexpr int kMatchCount = 4;
+
+  // Stops the third zone for `outage`, and returns the time from its restart until every match uses
+  // it.
+  Duration measure_repair_time(int node_count, void (SimulatedNode::*stop_node)(),
+                               Duration outage) {
+    start_cluster({.cluster = {.node_count = node_count, .zone_count = 3}});
+    for (int index = 2; index < node_count; index += 3) {
+      (cluster->get_node(index).*stop_node)();
+    }
+    cluster->run_for(3s);
+    create_matches(kMatchCount);
+    cluster->run_for(outage);
+    for (int index = 2; index < node_count; index += 3) {
+      cluster->get_node(index).restart();
+    }
+    const TimePoint start_time = cluster->get_time();
+    while (count_matches_in_three_zones() < kMatchCount &&
+           cluster->get_time() - start_time < 5min) {
+      cluster->run_for(250ms);
+    }
+    return cluster->get_time() - start_time;
+  }
+};
+
+TEST_F(ZoneReturnTest, MatchesUseAZoneSoonAfterALongOutage) {
+  for (const int node_count : {6, 60}) {
+    EXPECT_LT(to_seconds(measure_repair_time(node_count, &SimulatedNode::kill, 1min)), 5)
+        << node_count;
+  }
+}
+
+using ZoneReturnKnownIssueTest = ZoneReturnTest;
+
+// Drained nodes have no registration to probe, so only the next sample of workers shows the zone.
+TEST_F(ZoneReturnKnownIssueTest, MatchesUseADrainedZoneSoonAfterItsReturn) {
+  const Duration repair_time = measure_repair_time(60, &SimulatedNode::start_drain, 1min);
+  ASSERT_LT(repair_time, 5min);
+  expect_known_failure([&] { EXPECT_LT(to_seconds(repair_time), 5); });
 }
 
 }  // namespace

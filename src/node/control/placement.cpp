@@ -158,7 +158,10 @@ class Placement : public std::enable_shared_from_this<Placement> {
   }
 
   void handle_exhausted_sample() {
-    if (constraints_.requires_unused_zone) {
+    if (constraints_.requires_unused_zone && has_found_restart_ &&
+        sample_age_ != SampleAge::kUsable) {
+      request_sample(SampleAge::kUsable);  // The zone has returned, with new workers.
+    } else if (constraints_.requires_unused_zone) {
       needs_zone_sample() ? request_zone_sample() : report_no_candidate();
     } else if (!failure_.is_ok()) {
       scan_for_capacity();
@@ -231,6 +234,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
     if (!shares_zone && report.get_status().get_code() == StatusCode::kUnavailable) {
       ++silent_zone_probe_count_;
     }
+    has_found_restart_ |= report.get_status().get_code() == StatusCode::kNotFound;
     if (report.is_ok() && !report->is_eligible) {
       ineligible_worker_ = worker;
     }
@@ -359,6 +363,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
   bool has_probed_unused_zone_ = false;  // In the current round.
   int silent_zone_probe_count_ = 0;      // Of workers in unused zones.
   bool has_zone_sample_ = false;
+  bool has_found_restart_ = false;  // Of a probed worker.
   std::shared_ptr<WorkerScan> capacity_scan_;
   TimePoint scan_deadline_;
   std::size_t pending_probe_count_ = 0;

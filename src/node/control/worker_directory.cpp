@@ -284,22 +284,28 @@ void WorkerDirectory::list_other_builds(Callback<Sample> callback) {
 }
 
 void WorkerDirectory::estimate_worker_count(Callback<std::size_t> callback) {
-  const std::string& build = context_.game.build;
   get_sample(
-      build, SampleAge::kRecent,
-      [=, this, callback = std::move(callback)](const Sample&) {
-        const std::vector<SampledWorker>& workers = samples_[build].workers;
-        if (workers.size() < kSampleSize) {
-          callback(workers.size());
-          return;
-        }
-        // The keys are uniformly distributed, and the sample is consecutive, modulo 2^64.
-        const std::uint64_t span = parse_worker_position(workers.back().entry.key) -
-                                   parse_worker_position(workers.front().entry.key);
-        callback(static_cast<std::size_t>(
-            std::min(kSampleSize * 0x1p64 / (static_cast<double>(span) + 1), kMaxWorkerCount)));
+      context_.game.build, SampleAge::kRecent,
+      [this, callback = std::move(callback)](const Sample&) {
+        callback(estimate_cached_worker_count());
       },
       StorePriority::kBackground);
+}
+
+std::size_t WorkerDirectory::estimate_cached_worker_count() const {
+  const auto sample = samples_.find(context_.game.build);
+  if (sample == samples_.end()) {
+    return 0;
+  }
+  const std::vector<SampledWorker>& workers = sample->second.workers;
+  if (workers.size() < kSampleSize) {
+    return workers.size();
+  }
+  // The keys are uniformly distributed, and the sample is consecutive, modulo 2^64.
+  const std::uint64_t span = parse_worker_position(workers.back().entry.key) -
+                             parse_worker_position(workers.front().entry.key);
+  return static_cast<std::size_t>(
+      std::min(kSampleSize * 0x1p64 / (static_cast<double>(span) + 1), kMaxWorkerCount));
 }
 
 void WorkerDirectory::record_call_outcome(const std::string& build, WorkerId worker,

@@ -56,6 +56,8 @@ class WorkerDirectory {
   void list_other_builds(Callback<Sample> callback);
   // Extrapolates from a sample of this worker's build.
   void estimate_worker_count(Callback<std::size_t> callback);
+  // The same from the last sample, or 0 if there is none.
+  [[nodiscard]] std::size_t estimate_cached_worker_count() const;
   // Reports the outcome of a call to `worker`. The records of one that has restarted, or stays
   // silent and does not veto, are deleted.
   void record_call_outcome(const std::string& build, WorkerId worker, StatusCode outcome);

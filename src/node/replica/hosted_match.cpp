@@ -230,6 +230,11 @@ void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback ca
           const Result<ReplicaEndpoint>& standby) { callback(standby, context.get_now()); });
 }
 
+Duration HostedMatch::get_zone_search_interval() {
+  constexpr Duration kIntervalPerWorker = 10ms;
+  return kIntervalPerWorker * static_cast<int>(directory_.estimate_cached_worker_count());
+}
+
 // An empty seed is refused by the standby, and reported there.
 void HostedMatch::create_seed(ReplicaId spare_id) {
   if (runner_->get_match().has_failed()) {

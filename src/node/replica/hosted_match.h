@@ -128,6 +128,7 @@ class HostedMatch final : private ReplicaHost {
   EntropySource& get_entropy() override { return context_.io.get_entropy(); }
   StandbyRank get_takeover_rank() override { return get_worker_rank_(); }
   bool has_local_queue() override { return context_.peer_delay.has_queue(context_.get_now()); }
+  Duration get_zone_search_interval() override;
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
   Duration measure_send_delay() override { return context_.io.read_clock() - context_.get_now(); }
 
