@@ -11,7 +11,6 @@ the release of a new tick, or, if etcd is silent for 30 ms, answers from most of
 
 **What remains.** A majority without etcd cannot tell an outage of etcd from a partition behind which the match ends. Two
 fixes were considered and not built. Requiring etcd would stop tokens while a failover waits for an election of etcd. Treating
-the 3 s as a lease would delay every end that follows the loss of a replica. By reading, a primary that is cut off also reports
-`running` for 500 ms; it should wait for the release of a new tick first.
+the 3 s as a lease would delay every end that follows the loss of a replica.
 
 **Tests.** `RequestAnswersTest.NoTokenIsIssuedAfterTheEnd` and `DeposedPrimaryIssuesNoTokenAfterTheEnd`.

@@ -1,5 +1,6 @@
 // A replica that replicates nothing may have been cut off while its match has ended elsewhere. It
-// verifies the phase before it issues a token. journal/bug-token-after-end.md has the alternatives.
+// verifies the phase before it issues a token or reports it. journal/bug-token-after-end.md has the
+// alternatives.
 #pragma once
 
 #include "node/worker/config_cache.h"

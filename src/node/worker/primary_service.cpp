@@ -104,16 +104,12 @@ void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick sav
 }
 
 void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
-                   WorkerContext& context, const Callback<ServeRequest::Response>& respond) {
+                   const Callback<ServeRequest::Response>& respond) {
   const Replica& replica = match.get_replica();
   const auto enqueue = [&](const auto& queued) {
     runner.get_backend_queue().add_request(queued, respond);
   };
-  std::visit(Overloaded{[&](const GetMatchRequest&) {
-                          respond(ControlResponse{
-                              .body = get_match_status(match, runner, context.get_now())});
-                        },
-                        [&](const ReadEventsRequest& events) {
+  std::visit(Overloaded{[&](const ReadEventsRequest& events) {
                           read_events(events, runner, replica.get_saved_tick(), respond);
                         },
                         [&](const SendCommandRequest& command) { enqueue(command); },
@@ -162,8 +158,10 @@ class RequestServer {
       serve_token(*token, respond);
     } else if (runner == nullptr || is_over) {
       respond(std::nullopt);
+    } else if (std::holds_alternative<GetMatchRequest>(call.request)) {
+      serve_running_status(*match, respond);
     } else {
-      serve_request(call.request, *match, *runner, context_, respond);
+      serve_request(call.request, *match, *runner, respond);
     }
   }
 
@@ -182,6 +180,20 @@ class RequestServer {
   }
 
  private:
+  void serve_running_status(const HostedMatch& match,
+                            const Callback<ServeRequest::Response>& respond) {
+    verify_running(match, [this, respond, id = match.get_id()](bool is_running) {
+      HostedMatch* const primary = matches_.find_replica(id);
+      const MatchRunner* const runner =
+          primary == nullptr ? nullptr : primary->find_leading_runner();
+      if (runner != nullptr && is_running) {
+        respond(ControlResponse{.body = get_match_status(*primary, *runner, context_.get_now())});
+      } else {
+        respond(std::nullopt);
+      }
+    });
+  }
+
   // A token grants no seat, so it needs no working primary. Its client then waits at the replicas
   // while the failover completes.
   [[nodiscard]] const Replica* find_token_issuer(const std::string& match_id) const {
@@ -194,27 +206,41 @@ class RequestServer {
 
   void serve_token(const IssueTokenRequest& request,
                    const Callback<ServeRequest::Response>& respond) {
-    const Replica* const replica = find_token_issuer(request.match_id);
-    if (replica == nullptr) {
+    if (find_token_issuer(request.match_id) == nullptr) {
       respond(std::nullopt);
       return;
     }
+    verify_running(*matches_.find_match(request.match_id),
+                   [this, request, respond](bool is_running) {
+                     if (const Replica* const issuer = find_token_issuer(request.match_id);
+                         issuer != nullptr && is_running) {
+                       respond(issue_token(request, issuer->get_config(), directory_, context_));
+                     } else {
+                       respond(std::nullopt);
+                     }
+                   });
+  }
+
+  // Calls `callback` at once for a primary that replicates on time.
+  void verify_running(const HostedMatch& match, const Callback<bool>& callback) {
+    const Replica& replica = match.get_replica();
+    // After a long pause, the time of a tick is that of a shifted schedule.
+    const Tick tick = replica.get_replicated_tick();
     const Duration lag =
-        context_.get_now() - replica->get_tick_time(replica->get_replicated_tick());
-    if (replica->get_role() == ReplicaRole::kPrimary && lag <= context_.options.failure_timeout) {
-      respond(issue_token(request, replica->get_config(), directory_, context_));
+        context_.get_now() -
+        std::min(replica.get_tick_time(tick), tick == 0 ? kNever : replica.get_release_time());
+    if (replica.get_role() == ReplicaRole::kPrimary && lag <= context_.options.failure_timeout) {
+      callback(true);
       return;
     }
     verifier_.verify_running(
-        request.match_id, replica->get_config(),
-        [this, request, respond, last_tick = replica->get_last_tick()](bool is_running) {
+        match.get_spec().match_id, replica.get_config(),
+        [this, callback, id = match.get_id(),
+         last_tick = replica.get_last_tick()](bool is_running) {
           // The release of a tick that ran after the request also shows that the match was running.
-          const Replica* const issuer = find_token_issuer(request.match_id);
-          if (issuer != nullptr && (is_running || issuer->get_replicated_tick() > last_tick)) {
-            respond(issue_token(request, issuer->get_config(), directory_, context_));
-          } else {
-            respond(std::nullopt);
-          }
+          const HostedMatch* const verified = matches_.find_replica(id);
+          callback(is_running || (verified != nullptr &&
+                                  verified->get_replica().get_replicated_tick() > last_tick));
         });
   }
 
