@@ -1,10 +1,15 @@
 #include "runtime/system/heap_maintainer.h"
 
 #include <gmock/gmock.h>
+#include <malloc.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <span>
+
+#include "runtime/system/process_usage.h"
 
 namespace tickwire {
 namespace {
@@ -61,6 +66,29 @@ TEST_F(HugePageCollapserTest, KeepsTheContentAndFindsARangeAgainOnlyAfterItIsSpl
   madvise(mapping, kMappingBytes, MADV_NOHUGEPAGE);
   madvise(range.data(), kHugePageBytes / 2, MADV_DONTNEED);
   EXPECT_THAT(collapser.find_ranges(0.25), Contains(get_start(0)));
+}
+
+TEST(HeapMaintainerTest, TopOfTheHeapOfAThreadThatHasExitedIsReturned) {
+#ifndef NDEBUG  // The sanitizer presets.
+  GTEST_SKIP() << "the sanitizer replaces the allocator";
+#endif
+  constexpr std::size_t kBlockBytes = 32 << 10;
+  constexpr std::size_t kBlockCount = 256;
+  // By default, this raises glibc's trim threshold above the sum of the blocks.
+  void* volatile large_block = std::malloc(kBlockCount * kBlockBytes);
+  std::free(large_block);
+  const HeapMaintainer maintainer;
+
+  std::vector<std::vector<char>> blocks(kBlockCount);
+  std::thread([&] {
+    std::ranges::for_each(blocks, [](std::vector<char>& block) { block.assign(kBlockBytes, 1); });
+  }).join();
+  const std::uint64_t peak_bytes = read_process_usage(getpid()).resident_bytes;
+  blocks.clear();
+  malloc_trim(0);
+
+  EXPECT_LT(read_process_usage(getpid()).resident_bytes,
+            peak_bytes - kBlockCount * kBlockBytes / 2);
 }
 
 }  // namespace

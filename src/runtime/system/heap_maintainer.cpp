@@ -28,6 +28,9 @@ constexpr int kPauseFactor = 16;
 // locks each heap for about a millisecond (journal/soak.md), and splits the huge pages.
 constexpr Duration kTrimInterval = 10s;
 constexpr std::size_t kMaxFreeHeapPercent = 25;
+constexpr int kMaxFreeHeapTopBytes = 128 << 10;
+// A fixed M_TRIM_THRESHOLD would otherwise hold this limit at its initial value of 128 KiB.
+constexpr int kMinMappedBlockBytes = 512 << 10;
 
 void* to_pointer(std::uintptr_t address) {
   return reinterpret_cast<void*>(address);  // NOLINT(performance-no-int-to-ptr)
@@ -49,6 +52,15 @@ std::int64_t count_page_faults() {
 bool is_heap_sparse() {
   const struct mallinfo2 heap = mallinfo2();
   return 100 * heap.fordblks > kMaxFreeHeapPercent * (heap.arena + heap.hblkhd);
+}
+
+// `malloc_trim` skips the top of a thread's heap. Only `free` returns it, and by default only above
+// twice the largest block that has been freed. A block in a fast bin would join the top later,
+// without that check.
+void enable_heap_top_trim() {
+  mallopt(M_TRIM_THRESHOLD, kMaxFreeHeapTopBytes);
+  mallopt(M_MMAP_THRESHOLD, kMinMappedBlockBytes);
+  mallopt(M_MXFAST, 0);
 }
 
 }  // namespace
@@ -91,7 +103,7 @@ bool HugePageCollapser::collapse_range(std::uintptr_t start) {
   return true;
 }
 
-HeapMaintainer::HeapMaintainer() : thread_([this] { run_loop(); }) {}
+HeapMaintainer::HeapMaintainer() : thread_([this] { run_loop(); }) { enable_heap_top_trim(); }
 
 void HeapMaintainer::run_loop() {
   set_thread_name("heap");
