@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "common/overloaded.h"
+#include "tickwire/random.h"
 
 namespace tickwire {
 namespace {
@@ -14,6 +15,13 @@ struct AddRequest {
   using Response = int;
   int amount = 0;
   TICKWIRE_FIELDS(amount)
+};
+
+struct ReadRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadCopyChunk;
+  using Response = Bytes;
+  std::size_t size = 0;
+  TICKWIRE_FIELDS(size)
 };
 
 class Endpoint final : private DatagramSink, private PeerReceiver {
@@ -28,7 +36,7 @@ class Endpoint final : private DatagramSink, private PeerReceiver {
   void deliver_to(Endpoint& receiver, bool is_lost, TimePoint now) {
     link.flush(*this);
     for (Bytes& datagram : std::exchange(datagrams_, {})) {
-      if (!is_lost) {
+      if (!is_lost && !random_.draw_bool(loss_probability)) {
         receiver.link.handle_datagram(datagram, now, receiver);
       }
     }
@@ -38,6 +46,8 @@ class Endpoint final : private DatagramSink, private PeerReceiver {
   PeerLink link;
   PeerSender sender;
   Rpc rpc;
+  double loss_probability = 0;       // Of each datagram that it sends.
+  std::size_t max_message_size = 0;  // Of those that it has received.
 
  private:
   std::span<std::byte> add_datagram(const Address& /*destination*/, std::size_t size) override {
@@ -46,6 +56,7 @@ class Endpoint final : private DatagramSink, private PeerReceiver {
   void handle_peer_message(const Peer& source, ByteSpan bytes) override {
     PeerMessage message;
     ASSERT_TRUE(deserialize(bytes, message));
+    max_message_size = std::max(max_message_size, bytes.size());
     std::visit(
         Overloaded{
             [&](const RpcRequestMessage& request) { rpc.handle_request(source, request); },
@@ -56,6 +67,7 @@ class Endpoint final : private DatagramSink, private PeerReceiver {
   void handle_peer_gone(const Peer& peer) override { rpc.handle_peer_gone(peer); }
 
   std::deque<Bytes> datagrams_;
+  Random random_{1};
 };
 
 class RpcTest : public testing::Test {
@@ -100,6 +112,34 @@ TEST_F(RpcTest, ExecutesOnceDespiteLostRequestsAndResponses) {
   ASSERT_EQ(outcomes.size(), 1U);
   EXPECT_EQ(*outcomes[0], 5);
   EXPECT_EQ(total, 5);
+}
+
+// The first three executions give other bytes than the later ones.
+TEST_F(RpcTest, LargeResponseArrivesUnmixedDespiteLoss) {
+  constexpr std::size_t kSize = 200'000;
+  server.loss_probability = 0.3;
+  server.rpc.serve<ReadRequest>([&](const ReadRequest& request, const Callback<Bytes>& respond) {
+    respond(Bytes(request.size, static_cast<std::byte>(std::min(++total, 4))));
+  });
+  Result<Bytes> response = Bytes();
+  client.rpc.call(server.worker, ReadRequest{kSize}, {.timeout = 2s},
+                  [&](const Result<Bytes>& outcome) { response = outcome; });
+  run_for(3s, false, false);
+  ASSERT_TRUE(response.is_ok()) << response.get_status().get_message();
+  EXPECT_TRUE(*response == Bytes(kSize, std::byte{4}));
+  EXPECT_LE(client.max_message_size, kMaxUnfragmentedPeerMessageBytes);
+}
+
+TEST_F(RpcTest, CallOfAnEarlierReleaseGetsOneResponseMessage) {
+  server.rpc.serve<ReadRequest>([](const ReadRequest& request, const Callback<Bytes>& respond) {
+    respond(Bytes(request.size));
+  });
+  const Bytes body = serialize(ReadRequest{5000});
+  client.sender.send(to_peer(server.worker),
+                     RpcRequestMessage{1, ReadRequest::kMethod, true, body});
+  run_for(1ms, false, false);
+  EXPECT_EQ(client.max_message_size,
+            serialize(PeerMessage(RpcResponseMessage{1, serialize(Bytes(5000))})).size());
 }
 
 TEST_F(RpcTest, SilentServerGivesUnavailableAtTheTimeout) {

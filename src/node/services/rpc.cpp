@@ -45,9 +45,17 @@ void Rpc::finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome) {
 }
 
 void Rpc::handle_response(const Peer& server, const RpcResponseMessage& response) {
-  const auto entry = calls_.find(response.call_id);
-  if (entry != calls_.end() && entry->second.server.id == server.id) {
-    finish_call(response.call_id, response.body);
+  const auto entry = calls_.find(response.call_id & ~kShardFlag);
+  if (entry == calls_.end() || entry->second.server.id != server.id) {
+    return;
+  }
+  std::optional<ByteSpan> body = response.body;
+  if ((response.call_id & kShardFlag) != 0) {
+    std::optional<ResponseAssembler>& assembler = entry->second.assembler;
+    body = (assembler ? *assembler : assembler.emplace()).add_shard(response.body);
+  }
+  if (body) {
+    finish_call(entry->first, *body);
   }
 }
 
@@ -72,7 +80,7 @@ bool Rpc::handle_request(const Peer& client, const RpcRequestMessage& request) {
   const ExecutionKey key{client.id, request.call_id};
   if (const auto [execution, is_new] = executions_.try_emplace(key); !is_new) {
     if (execution->second) {
-      sender_.send(client, RpcResponseMessage{request.call_id, *execution->second});
+      send_response(client, request.call_id, *execution->second);
     }
     return true;
   }
@@ -89,7 +97,7 @@ bool Rpc::handle_request(const Peer& client, const RpcRequestMessage& request) {
 
 void Rpc::finish_execution(const Peer& client, std::uint64_t call_id, bool is_idempotent,
                            Bytes response) {
-  sender_.send(client, RpcResponseMessage{call_id, response});
+  send_response(client, call_id, response);
   const ExecutionKey key{client.id, call_id};
   if (is_idempotent) {
     executions_.erase(key);
@@ -97,6 +105,16 @@ void Rpc::finish_execution(const Peer& client, std::uint64_t call_id, bool is_id
   }
   executions_[key] = std::move(response);
   scheduler_.run_after(kResponseRetention, [this, key] { executions_.erase(key); });
+}
+
+void Rpc::send_response(const Peer& client, std::uint64_t call_id, ByteSpan response) {
+  if ((call_id & kAcceptsShardsFlag) == 0 || response.size() <= kMaxResponseShardBytes) {
+    sender_.send(client, RpcResponseMessage{call_id, response});
+    return;
+  }
+  for (const Bytes& shard : split_response(response)) {
+    sender_.send(client, RpcResponseMessage{call_id | kShardFlag, shard});
+  }
 }
 
 }  // namespace tickwire

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "node/services/peer_messages.h"
+#include "node/services/rpc_shards.h"
 
 namespace tickwire {
 
@@ -71,6 +72,7 @@ class Rpc {
     bool is_idempotent = false;
     TimePoint deadline;
     Callback<const Result<ByteSpan>&> callback;
+    std::optional<ResponseAssembler> assembler{};
   };
   using ExecutionKey = std::pair<WorkerId, std::uint64_t>;
 
@@ -80,10 +82,17 @@ class Rpc {
   void finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome);
   void finish_execution(const Peer& client, std::uint64_t call_id, bool is_idempotent,
                         Bytes response);
+  void send_response(const Peer& client, std::uint64_t call_id, ByteSpan response);
+
+  // Set in the id of each call since 0.4.0. Earlier releases count their calls from 1, accept no
+  // shards, and return the id of a call unchanged.
+  static constexpr std::uint64_t kAcceptsShardsFlag = std::uint64_t{1} << 47;
+  // Added to the call id of a response whose body is one shard.
+  static constexpr std::uint64_t kShardFlag = std::uint64_t{1} << 48;
 
   PeerSender& sender_;
   Scheduler& scheduler_;
-  std::uint64_t last_call_id_ = 0;
+  std::uint64_t last_call_id_ = kAcceptsShardsFlag;
   std::map<std::uint64_t, Call> calls_;
   std::map<RpcMethod, std::function<bool(ByteSpan, Callback<Bytes>)>> handlers_;
   // Requests in progress, and the retained responses of those that are not idempotent.

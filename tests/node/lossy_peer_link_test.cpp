@@ -1,0 +1,37 @@
+// A result that takes many datagrams crosses a network between the nodes that loses 15% of them.
+#include "node/result_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class LossyPeerLinkTest : public ResultTest {
+ protected:
+  static constexpr std::size_t kStormCount = 10;
+  static constexpr std::size_t kStormEventCount = 1000;
+
+  void SetUp() override {
+    start_cluster({.cluster = {.node_count = 5, .link_loss_percent = 15},
+                   .simulation = {.failure_timeout_ms = 500}});
+    MatchSpec spec = make_test_spec("m");
+    spec.allows_fault_injection = true;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    for (std::size_t index = 0; index < kStormCount; ++index) {
+      call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(kStormEventCount)});
+      cluster->run_for(500ms);
+    }
+    call<AppliedTick>(EndMatchRequest{"m"});
+    ASSERT_TRUE(cluster->run_until([&] { return count_files(".twa") == 3; }, 10s));
+    cluster->run_for(2s);
+  }
+};
+
+TEST_F(LossyPeerLinkTest, LastCopyIsDuplicated) {
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).wipe_disk();
+  }
+  ASSERT_EQ(count_files(".twa"), 1);
+  EXPECT_TRUE(cluster->run_until([&] { return count_files(".twa") == 2; }, 30s));
+}
+
+}  // namespace
+}  // namespace tickwire::test
