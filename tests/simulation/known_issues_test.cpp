@@ -122,6 +122,24 @@ TEST(OverloadKnownIssueTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
   expect_known_scenario_failure(read_open_fault("heavy_game_with_node_loss"), kLowRate);
 }
 
+TEST(OverloadKnownIssueTest, NoJoinIsRefusedAboveTheMinimumRate) {
+  expect_known_scenario_failure(
+      read_scenario("journal/open-faults/sweep_9080033", {"duration_s=0.1"}),
+      "had not lowered its snapshot rate");
+}
+
+// A small model of a fleet, whose store has as few requests per match and second.
+TEST(ZoneLossKnownIssueTest, PlayResumesIfTheStoreIsNearItsLimit) {
+  Scenario scenario =
+      read_scenario("scenarios/fleet",
+                    {"cluster.node_count=12", "cluster.nodes_per_machine=2", "cluster.zone_count=3",
+                     "match.count=40", "simulation.etcd_request_rate=31"});
+  std::erase_if(scenario.faults, [](const Fault& fault) {
+    return fault.targets.front() != FaultTarget::kRandomZone;
+  });
+  expect_known_scenario_failure(scenario, kLateResume, 10);
+}
+
 TEST(LatencyKnownIssueTest, ViewAgeIsWithin100MillisecondsOnALongPath) {
   expect_known_bound_failure(read_peak({"link.rtt_ms=200", "link.loss_percent=2"}),
                              {.key = "view_age_ms.p999", .max = 100});
