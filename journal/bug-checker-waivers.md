@@ -11,6 +11,9 @@
 | A request to end the match | Every later stall, refusal, connect timeout and unanswered join | Stalls and refusals in the next 2 s or after the end, and the timeout of a connection that began at most 2 s before |
 | An end by the game's rules | Every refusal and unanswered join, also an earlier one | Refusals from 2 s before the end was seen |
 
+The first version took the wait for etcd after a requested end for a low rate (seeds 103274 and 105776). The match has
+run its last tick by then, so that wait is waived until 3 s after etcd is back.
+
 **Result.** Seeds 1 to 6,000 of the sweep have one failure, 4934, which the wider checks report too.
 
 **Tests.** Five of `DirectorTest`, from `ThrottledOnlyStandbyExplainsALowRateButNoLateResumption` on, and

@@ -752,6 +752,24 @@ TEST_F(DirectorTest, UnfulfilledEndRequestExemptsAStallForTwoSecondsOnly) {
   }
 }
 
+TEST_F(DirectorTest, EndThatWaitsForEtcdExemptsALowRateUntilEtcdIsBack) {
+  for (const Duration time : {5s, 9s}) {
+    now = kStartTime;
+    commands.clear();
+    ends_matches = false;
+    start_run(
+        "fault = [{at_s = 1, target = 'etcd_all', duration_s = 4}, "
+        "{at_s = 2, action = 'end_match'}]");
+    run_until(time);
+    send_notice({.kind = Kind::kRateMissed});
+    run_until(9900ms);
+    send_notice({.kind = Kind::kMatchEnded});
+
+    EXPECT_THAT(finish_run().failures,
+                Contains(HasSubstr("fewer than 20")).Times(time == 9s ? 1 : 0));
+  }
+}
+
 TEST_F(DirectorTest, EndExemptsOnlyAConnectTimeoutThatBeganAboutThen) {
   for (const Duration time : {3s, 11s}) {
     now = kStartTime;

@@ -404,7 +404,11 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
   const TrackedMatch& match = *incident.match;
   const TimeInterval& interval = incident.interval;
   const bool has_ended = may_have_ended(match, interval.end);
-  const bool has_ended_on_request = has_ended && !match.has_ended_early;
+  // After its last tick a match sends no snapshot, and its clients wait until etcd has the end.
+  const bool has_ended_on_request =
+      (has_ended && !match.has_ended_early) ||
+      (match.end_request_time < interval.end && match.state == TrackedMatch::State::kEnded &&
+       !state.faults.had_store_majority(extend_start(interval, kRecoveryTime)));
   switch (incident.kind) {
     case Incident::Kind::kOverloadRefusal:
       return (state.options.is_cluster_external
