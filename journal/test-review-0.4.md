@@ -33,3 +33,17 @@ nothing. A second such review found the last three rows of the table, whose orig
 | `CreationBurstTest.RestartedWorkerAdmitsNoMoreThanItCanServe` | It ran 20 seeds as a known issue, and 3 after the fix. | Weakened at first, and as strict again: both tests of the suite run seeds 1 to 20, and pass. |
 | `SlowMachineScenarioTest.PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver` | It ran for 8 s as a known issue, and 6 s after the fix. | Weakened at first, and as strict again: it passes with 8 s. |
 | `CertainAbsenceTest.ResultIsNotDeniedRightAfterARestoreUnderRunningNodes` | The fix delayed its backup by 1 s. | Its timing is restored, and it passes. `ResultIsNotDeniedRightAfterARestoreOfALaterBackup` keeps the delay. |
+
+## Tests that were loosened for 0.3, or pass by their seed
+
+The [review for 0.3](test-review-0.3.md) kept these. Each broken limit now has an expected-to-fail test. None of their
+causes is fixed. All counts are simulated.
+
+| Test | State | Expected-to-fail test |
+| --- | --- | --- |
+| `LowRateLinkScenarioTest.NewPrimaryDoesNotFloodTheLink` | A client resumes late with 2 of seeds 1 to 66. | `LatencyKnownIssueTest.PlayResumesOnAThinLinkAfterAFailoverWithAnEventStorm`, at 300 kbit/s, where most seeds fail |
+| `FullClusterTest` | 4 of 640 runs fail, with seeds 1 to 160 for each shape. In the three that were inspected, one survivor had a load of 0.99, and the others 0.76 to 0.81. | `FullClusterKnownIssueTest`, with six matches on three nodes, where 6 of 18 seeds fail |
+| `SimulationTest.HandoversThroughASlowStoreSkipNoSnapshotAtTheLowestRate` | Its old form asserted 20 snapshots in every second for one seed. | `OverloadKnownIssueTest.HandoverThroughASlowStoreKeepsTheMinimumRate` asserts that for up to 100 seeds |
+| `JunkDatagramsTest` | It allows a handover, and has a failure timeout of 1 s. | `FloodKnownIssueTest.JunkDatagramsMoveNoMatch`, with the default timeout |
+| `EventLaneTest.EventLostInAnOutageArrivesWithTheFirstTickAfterIt` | The event takes 88 ms, and the old limit was 80. | `EventLaneKnownIssueTest` |
+| `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads` | Its first limit was two load times. | `CreationTimeKnownIssueTest`, which already fails with three |

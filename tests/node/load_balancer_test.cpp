@@ -2,6 +2,7 @@
 
 #include "node/capacity/capacity_policy.h"
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -11,8 +12,10 @@ class LoadBalancerTest : public ClusterTest {
  protected:
   void start_matches(const ClusterSection& layout, int match_count, std::size_t player_capacity,
                      Duration extra_tick_cost = {}) {
-    start_cluster(
-        {.cluster = layout, .extra_tick_cost = extra_tick_cost, .costs = {.snapshot_encode = 1ms}});
+    start_cluster({.seed = seed,
+                   .cluster = layout,
+                   .extra_tick_cost = extra_tick_cost,
+                   .costs = {.snapshot_encode = 1ms}});
     for (int index = 0; index < match_count; ++index) {
       MatchSpec spec = make_test_spec("match-" + std::to_string(index));
       spec.player_capacity = player_capacity;
@@ -71,6 +74,7 @@ class LoadBalancerTest : public ClusterTest {
     }
   }
 
+  std::uint64_t seed = 1;
   std::vector<MatchSummary> matches;
 };
 
@@ -315,31 +319,41 @@ struct FullCluster {
   Duration extra_tick_cost{};
 };
 
-class FullClusterTest : public LoadBalancerTest, public testing::WithParamInterface<FullCluster> {};
+class FullClusterTest : public LoadBalancerTest, public testing::WithParamInterface<FullCluster> {
+ protected:
+  static constexpr std::uint64_t kMinSnapshotCount = 2 * 20U - 1;
+
+  // Fills the cluster with players, kills a node, and sets `counts`.
+  void lose_machine(const FullCluster& shape) {
+    const auto& [layout, match_count, extra_tick_cost] = shape;
+    const int player_capacity = 50 * layout.node_count / match_count;
+    start_matches(layout, match_count, player_capacity, extra_tick_cost);
+    std::vector<int> node_indexes(layout.node_count);
+    std::iota(node_indexes.begin(), node_indexes.end(), 0);
+    for (int round = 0; round < player_capacity; ++round) {
+      add_players(node_indexes, 1);
+      cluster->run_for(Duration(5s) / player_capacity);
+    }
+    cluster->run_for(1s);
+    ASSERT_GT(count_events(NodeEventKind::kJoinRefused), 0);
+    std::erase_if(players, [](SimulatedClient& player) { return !player.get_client().has_view(); });
+
+    cluster->get_node(0).kill();
+    cluster->run_for(2s);
+    const std::vector<std::uint64_t> start_counts = count_snapshots();
+    cluster->run_for(2s);
+    counts = count_snapshots();
+    std::ranges::transform(counts, start_counts, counts.begin(), std::minus());
+  }
+
+  std::vector<std::uint64_t> counts;  // Of each player's snapshots from 2 to 4 s after the kill.
+};
 
 TEST_P(FullClusterTest, KeepsTheMinimumRateAfterTheLossOfAMachine) {
-  const auto& [layout, match_count, extra_tick_cost] = GetParam();
-  const int player_capacity = 50 * layout.node_count / match_count;
-  start_matches(layout, match_count, player_capacity, extra_tick_cost);
-  std::vector<int> node_indexes(layout.node_count);
-  std::iota(node_indexes.begin(), node_indexes.end(), 0);
-  for (int round = 0; round < player_capacity; ++round) {
-    add_players(node_indexes, 1);
-    cluster->run_for(Duration(5s) / player_capacity);
-  }
-  cluster->run_for(1s);
-  ASSERT_GT(count_events(NodeEventKind::kJoinRefused), 0);
-  std::erase_if(players, [](SimulatedClient& player) { return !player.get_client().has_view(); });
-
-  cluster->get_node(0).kill();
-  cluster->run_for(2s);
-  const std::vector<std::uint64_t> start_counts = count_snapshots();
-  cluster->run_for(2s);
-  std::vector<std::uint64_t> counts = count_snapshots();
-  std::ranges::transform(counts, start_counts, counts.begin(), std::minus());
-  EXPECT_THAT(counts, testing::Each(testing::Ge(2 * 20U - 1)));
+  ASSERT_NO_FATAL_FAILURE(lose_machine(GetParam()));
+  EXPECT_THAT(counts, testing::Each(testing::Ge(kMinSnapshotCount)));
   double max_load = 0;
-  for (int index = 1; index < layout.node_count; ++index) {
+  for (int index = 1; index < cluster->get_node_count(); ++index) {
     max_load = std::max(max_load, get_stats(index).load);
   }
   EXPECT_GT(max_load, 0.8) << "more joins were refused than the takeovers required";
@@ -350,6 +364,21 @@ INSTANTIATE_TEST_SUITE_P(Shapes, FullClusterTest,
                                          FullCluster{{.node_count = 3}, 12},
                                          FullCluster{{.node_count = 4, .standby_count = 1}, 12},
                                          FullCluster{{.node_count = 4}, 12, 1ms}));
+
+using FullClusterKnownIssueTest = FullClusterTest;
+
+// The shapes above fail with about 1% of the seeds, and this one with a third.
+TEST_F(FullClusterKnownIssueTest, LargeMatchesKeepTheMinimumRateAfterTheLossOfAMachine) {
+  std::uint64_t min_count = kMinSnapshotCount;
+  for (; seed <= 30 && min_count >= kMinSnapshotCount; ++seed) {
+    players.clear();
+    matches.clear();
+    events.clear();
+    ASSERT_NO_FATAL_FAILURE(lose_machine({{.node_count = 3}, 6}));
+    min_count = std::ranges::min(counts);
+  }
+  expect_known_failure([&] { EXPECT_GE(min_count, kMinSnapshotCount); });
+}
 
 }  // namespace
 }  // namespace tickwire::test

@@ -170,6 +170,15 @@ TEST(LatencyKnownIssueTest, ViewLagIsWithin100MillisecondsInAnEventBacklog) {
       read_scenario("scenarios/event_backlog", {"match.count=1", "match.player_count=4"}));
 }
 
+// The first failover of LowRateLinkScenarioTest.NewPrimaryDoesNotFloodTheLink. With that test's 400
+// kbit/s, too few seeds fail for a search.
+TEST(LatencyKnownIssueTest, PlayResumesOnAThinLinkAfterAFailoverWithAnEventStorm) {
+  expect_known_scenario_failure(
+      read_scenario("scenarios/failover",
+                    {"match.count=1", "duration_s=6.5", "link.downlink_kbit_s=300"}),
+      kLateResume, 10);
+}
+
 TEST(LatencyKnownIssueTest, ThinLinkWithAShortQueueGetsTheMinimumRate) {
   expect_known_bound_failure(read_peak({"link.downlink_kbit_s=300", "link.queue_ms=30"}),
                              {.key = "snapshot_rate_hz.p50", .min = 20});
