@@ -13,6 +13,8 @@ constexpr Duration kProbeDelay = 80ms;
 constexpr Duration kAcknowledgementProbeDelay = 200ms;
 // From the start of probing until the client reports itself as stalled.
 constexpr Duration kStallDelay = 200ms;
+// A primary that has sent no link status for this long has stopped delivering its last events.
+constexpr Duration kFinalDeliveryTimeout = 1s;
 // Probes carry inputs for this long, so that a new primary has them without waiting a round trip.
 constexpr Duration kFastProbeDuration = 600ms;
 constexpr Duration kFastProbeInterval = 30ms;
@@ -128,7 +130,16 @@ void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessag
   if (!message.event_block.empty()) {
     path.request_send();
   }
-  end(message.disconnect_reason);
+  handle_indirect_reason(message.disconnect_reason, now);
+}
+
+// The primary of an aborted match may know of more saved events than the sender of `reason`, which
+// repeats it.
+void ClientSession::handle_indirect_reason(DisconnectReason reason, TimePoint now) {
+  if (reason != DisconnectReason::kMatchAborted ||
+      any_link_status_time_ < now - kFinalDeliveryTimeout) {
+    end(reason);
+  }
 }
 
 void ClientSession::handle_primary_message(const ServerMessage& message, TimePoint now) {
@@ -154,7 +165,7 @@ void ClientSession::handle_primary_message(const ServerMessage& message, TimePoi
 void ClientSession::handle_referral(const ConnectReply& referral, TimePoint now) {
   replicas_.extend_list(referral.replicas, now);
   if (referral.term >= replicas_.get_term()) {
-    end(referral.refusal);
+    handle_indirect_reason(referral.refusal, now);
   }
 }
 

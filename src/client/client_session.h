@@ -45,6 +45,7 @@ class ClientSession {
 
  private:
   void handle_standby_message(ReplicaPath& path, const ServerMessage& message, TimePoint now);
+  void handle_indirect_reason(DisconnectReason reason, TimePoint now);
   void handle_primary_message(const ServerMessage& message, TimePoint now);
   void record_snapshot(Tick tick, TimePoint now);
 

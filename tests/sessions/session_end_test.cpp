@@ -107,6 +107,20 @@ TEST_F(SessionEndTest, AbortReplacesAKickWhoseEventsAreNeverSaved) {
   EXPECT_EQ(wait_for_disconnect(cluster, client), Reason::kMatchAborted);
 }
 
+TEST_F(SessionEndTest, StandbyReportsNoAbortWhileThePrimaryDeliversSavedEvents) {
+  SessionClient& client = cluster.join_client("alice", {.downlink_kbit_s = 100});
+  cluster.backend_commands = {make_event_storm_command(2000)};
+  cluster.run_for(40ms);
+  // Only the primary knows that these events are saved.
+  cluster.is_closed = true;
+  for (SessionReplica& replica : cluster.replicas) {
+    replica.sessions.close(Reason::kMatchAborted, cluster.now);
+  }
+  ASSERT_GE(cluster.list_expected_events(client).size(), 2000U);
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 20s), Reason::kMatchAborted);
+  EXPECT_EQ(client.events.size(), cluster.list_expected_events(client).size());
+}
+
 TEST_F(SessionEndTest, ReplicaThatIsSeededAfterAKickSendsTheLastEvents) {
   SessionClient& client = cluster.join_client("alice");
   client.link.add_blackout(cluster.now, cluster.now + 500ms);
