@@ -126,6 +126,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Running nodes did not notice a restore of etcd](bug-unnoticed-restore.md)
 - [An acknowledgement deleted a copy that the backend had not read](bug-unread-copy-deleted.md)
 - [The free top of a thread's heap stayed resident](bug-heap-top-not-returned.md)
+- [A costly match was handed to healthy workers](bug-costly-match-spreads.md)
 - [A standby reported an abort while the primary was still delivering saved events](bug-abort-cuts-off-events.md)
 - [`match export` and `replay` mixed two matches with one id](bug-export-of-reused-id.md)
 - [Bugs in results that stay open](open-result-limits.md)

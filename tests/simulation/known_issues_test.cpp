@@ -79,7 +79,7 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagram
 }
 
 TEST(SlowMachineKnownIssueTest, FormerPrimaryDoesNotTakeItsMatchBackAfterAHandover) {
-  expect_known_scenario_failure(read_open_fault("takeover_after_handover"), kLateResume);
+  expect_known_scenario_failure(read_open_fault("takeover_after_handover"), kLateResume, 500);
 }
 
 TEST(SlowMachineKnownIssueTest, LargeFramesCrossALongAndLossyPath) {

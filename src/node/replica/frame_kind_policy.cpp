@@ -7,7 +7,8 @@ namespace {
 // primary's encode time, to receive, apply and journal the deltas, and about one more datagram.
 constexpr double kStandbyCostFactor = 0.75;
 constexpr Duration kDatagramCost = 35us;
-// Each state frame moves the break-even time by this fraction of it.
+// Each state frame moves the break-even time by this fraction of it, and each tick has this weight
+// in the mean step time.
 constexpr int kStepDivisor = 16;
 // A change to state frames makes each standby load the level again, so it needs a clear gain.
 constexpr double kStateFrameMargin = 1.5;
@@ -31,6 +32,7 @@ void FrameKindPolicy::select_kind(Frame& frame) {
 }
 
 void FrameKindPolicy::record_frame(const Frame& frame, const TickCost& cost) {
+  step_time_ += (cost.step_time - step_time_) / kStepDivisor;
   const int standby_count = match_.get_spec().standby_count;
   if (standby_count == 0) {
     return;

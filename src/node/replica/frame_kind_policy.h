@@ -24,6 +24,8 @@ class FrameKindPolicy {
   void select_kind(Frame& frame);
   // Call after Match::produce_frame.
   void record_frame(const Frame& frame, const TickCost& cost);
+  // The recent mean of TickCost::step_time.
+  [[nodiscard]] Duration get_step_time() const { return step_time_; }
   // True if `frame`, which has been produced, lacks the full state that `select_kind` requested.
   [[nodiscard]] bool lacks_full_state(const Frame& frame) const {
     return frame.tick == full_state_tick_ && frame.kind != FrameKind::kFullState;
@@ -33,6 +35,7 @@ class FrameKindPolicy {
 
  private:
   const Match& match_;
+  Duration step_time_{};
   // The step time at which both kinds cost the same. A primary that has produced no state frame
   // keeps the initial value, which is high so that a failover does not make a light game change.
   Duration break_even_time_ = 200us;

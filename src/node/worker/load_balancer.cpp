@@ -22,6 +22,31 @@ constexpr Duration kFullWorkerCooldown = 30s;
 // An overloaded sender whose cost of a match exceeds the receiver's by this factor may have a slow
 // CPU.
 constexpr double kMinSuspectedCostFactor = 2;
+// Offers price a match by its worker's mean cost. That is far too low for one whose steps take this
+// share of the worker's time, unless the other matches are as costly.
+constexpr double kCostlyStepLoad = 0.5;
+
+bool is_occupied_primary(const std::unique_ptr<HostedMatch>& match) {
+  return match->get_replica().get_role() == ReplicaRole::kPrimary &&
+         count_seats(*match, SeatCounting::kOccupied) > 0;
+}
+
+// Returns the share of the worker's time that the steps of `match` take, or 0 if it is unknown.
+double get_step_load(HostedMatch& match) {
+  MatchRunner* const runner = match.find_leading_runner();
+  return runner == nullptr ? 0
+                           : to_seconds(runner->get_frame_kind_policy().get_step_time()) *
+                                 match.get_spec().tick_rate;
+}
+
+// True if `match` would overload its next worker too, so that the other `matches` should move.
+bool is_costly(HostedMatch& match, const HostedMatches& matches) {
+  const double load = get_step_load(match);
+  return load > kCostlyStepLoad && std::ranges::any_of(matches, [&](const auto& other) {
+           const double other_load = get_step_load(*other);
+           return other_load > 0 && kMinSuspectedCostFactor * other_load < load;
+         });
+}
 
 // Returns the load of `match` as a primary, minus its load as a standby.
 double get_moved_load(const HostedMatch& match, const UnitCosts& costs, bool is_at_min_rate) {
@@ -85,8 +110,8 @@ std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at
   std::optional<Candidate> best;
   std::pair<double, double> best_rank;
   for (const auto& match : matches_) {
-    if (match->get_replica().get_role() != ReplicaRole::kPrimary ||
-        count_seats(*match, SeatCounting::kOccupied) == 0) {
+    if (!is_occupied_primary(match) ||
+        (reason_ != HandoverReason::kSlowMachine && is_costly(*match, matches_))) {
       continue;
     }
     const double moved_load = get_moved_load(*match, costs, /*is_at_min_rate=*/false);
@@ -110,7 +135,8 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
       .moved_load = candidate.moved_load,
       .max_successor_load = plan_.max_successor_load,
       .is_for_high_load = reason == HandoverReason::kHighLoad,
-      .is_cost_confirmed = trial_replica_ids_.contains(candidate.primary_id)};
+      .is_cost_confirmed = trial_replica_ids_.contains(candidate.primary_id),
+      .is_only_match = std::ranges::count_if(matches_, is_occupied_primary) == 1};
   transfer_ = {candidate.primary_id, ReplicaRole::kPrimary,
                context_.get_now() + kOfferTimeout + kHandoverTimeout};
   context_.rpc.call(
@@ -147,9 +173,8 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
   }
   // Use the higher estimate: a worker without primaries has not measured their cost, and a slower
   // worker's cost exceeds the sender's.
-  const double load =
-      std::max(get_moved_load(*match, costs_.get_recent_costs(), offer.is_at_min_rate),
-               is_sender_cpu_suspected(offer) ? 0 : offer.moved_load);
+  const double load = std::max(estimate_moved_load(*match, offer.is_at_min_rate),
+                               is_sender_cpu_suspected(offer) ? 0 : offer.moved_load);
   if (offer.is_for_high_load && now < last_full_time_ + kFullWorkerCooldown &&
       plan_.admitted_load + load >
           costs_.get_recent_costs().project_load(full_demand_, kMaxSnapshotRateLimit)) {
@@ -164,13 +189,26 @@ bool LoadBalancer::can_accept_offer(const OfferPrimaryRequest& offer) const {
                    plan_.admitted_load + load <= offer.max_successor_load;
 }
 
-// Only a handover can tell a slow CPU from a costly match. Requires that the standby exists.
+// Only a handover can tell a slow CPU from a costly match. A sender's only match is therefore
+// tried only where it can harm no player. Requires that the standby exists.
 bool LoadBalancer::is_sender_cpu_suspected(const OfferPrimaryRequest& offer) const {
   return offer.is_at_min_rate && !offer.is_cost_confirmed &&
+         (!offer.is_only_match || std::ranges::none_of(matches_, is_occupied_primary)) &&
          plan_.load_rate_limit == kMaxSnapshotRateLimit &&
          offer.moved_load > kMinSuspectedCostFactor *
-                                get_moved_load(*find_replica(matches_, offer.standby_id),
-                                               costs_.get_recent_costs(), /*is_at_min_rate=*/true);
+                                estimate_moved_load(*find_replica(matches_, offer.standby_id),
+                                                    /*is_at_min_rate=*/true);
+}
+
+// Only a primary corrects the cost of a former one, so that cost must not refuse an overloaded
+// sender for ever.
+double LoadBalancer::estimate_moved_load(const HostedMatch& match, bool is_at_min_rate) const {
+  UnitCosts costs = costs_.get_recent_costs();
+  if (is_at_min_rate && std::ranges::none_of(matches_, is_occupied_primary)) {
+    costs.primary_tick =
+        std::min(costs.primary_tick, costs_.get_unexpired_costs(context_.get_now()).primary_tick);
+  }
+  return get_moved_load(match, costs, is_at_min_rate);
 }
 
 bool LoadBalancer::has_open_transfer() const {

@@ -24,8 +24,9 @@ struct OfferPrimaryRequest {
   bool is_for_high_load = false;  // The reason is HandoverReason::kHighLoad.
   // The match has overloaded its previous worker too, so the sender's CPU is not the cause.
   bool is_cost_confirmed = false;
+  bool is_only_match = false;  // No other primary of the sender has players.
   TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load, is_for_high_load,
-                  is_cost_confirmed)
+                  is_cost_confirmed, is_only_match)
 };
 
 // A worker takes part in one handover at a time, and the receiver decides by its own current load,
@@ -57,6 +58,7 @@ class LoadBalancer {
   void send_offer(HandoverReason reason, const Candidate& candidate);
   [[nodiscard]] bool can_accept_offer(const OfferPrimaryRequest& offer) const;
   [[nodiscard]] bool is_sender_cpu_suspected(const OfferPrimaryRequest& offer) const;
+  [[nodiscard]] double estimate_moved_load(const HostedMatch& match, bool is_at_min_rate) const;
   [[nodiscard]] bool has_open_transfer() const;
 
   WorkerContext& context_;
