@@ -237,3 +237,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A predicted spawn was confirmed with an object of the seat's previous holder](bug-spawn-key-of-previous-seat-holder.md)
 - [`disconnect` left the seat taken after a change of the client's address](bug-lost-disconnect.md)
 - [A game that called `exit` ended every node in turn](bug-exit-in-game-code.md)
+- [Two creations of one match id blocked each other for minutes](bug-creation-livelock.md)

@@ -77,8 +77,8 @@ struct HostReplicaResponse {
 };
 
 // For a primary, the response comes when the match exists or its creation has failed, or after
-// kLoadProgressInterval while a game loads. A request for a match that the worker is already
-// creating joins that creation.
+// kLoadProgressInterval while a game loads. A request for a match id that the worker is already
+// creating waits for that creation. If their spec hashes differ, it then fails with kUnavailable.
 struct HostReplicaRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kHostReplica;
   using Response = HostReplicaResponse;

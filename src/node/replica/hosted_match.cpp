@@ -64,7 +64,6 @@ void HostedMatch::load_game() {
 
 void HostedMatch::create_match(std::uint64_t spec_hash,
                                std::function<TimePoint()> choose_start_time) {
-  created_spec_hash_ = spec_hash;
   spec_.identity = {.incarnation = id_, .spec_hash = spec_hash};
   choose_start_time_ = std::move(choose_start_time);
   replica_.create_match({.build = spec_.build,

@@ -51,9 +51,9 @@ class HostedMatch final : private ReplicaHost {
   void load_match();
   // Calls `callback` with the outcome of the creation. Requires `is_primary`.
   void await_creation(Callback<HostReplicaResponse> callback);
-  // True if this replica has created the match that has `spec_hash`, or is creating it.
-  [[nodiscard]] bool is_creator(std::uint64_t spec_hash) const {
-    return is_primary() && created_spec_hash_ == spec_hash;
+  // True if this primary has created the match, or is creating it.
+  [[nodiscard]] bool is_creator() const {
+    return is_primary() && spec_.identity.incarnation == id_;
   }
 
   [[nodiscard]] const MatchTask& get_next_task() const { return next_task_; }
@@ -172,7 +172,6 @@ class HostedMatch final : private ReplicaHost {
   std::optional<LogTrimmer> trimmer_;              // From the seed until the close.
   std::optional<HistoryFetcher> history_fetcher_;  // Until the older events are durable.
   std::optional<FinalFrameFetcher> final_frame_fetcher_;
-  std::optional<std::uint64_t> created_spec_hash_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;
   bool has_load_failed_ = false;

@@ -30,6 +30,19 @@ bool is_simulation(const MatchTask& task) {
 
 bool is_leaving(HostingPolicy policy) { return policy >= HostingPolicy::kStalledMatchesOnly; }
 
+// Answers a request that has waited for a creation with another spec hash, whose `outcome` is not
+// its own. The router then reads the record, and compares the settings if the match exists.
+void request_retry(const Callback<HostReplicaResponse>& respond,
+                   const HostReplicaResponse& outcome) {
+  using Outcome = HostReplicaResponse::Outcome;
+  if (outcome.outcome == Outcome::kLoading) {
+    respond(outcome);
+  } else {
+    respond({.outcome = Outcome::kFailed,
+             .status = {StatusCode::kUnavailable, "another request was creating this match_id"}});
+  }
+}
+
 }  // namespace
 
 MatchTable::MatchTable(WorkerContext& context, WorkerDirectory& directory, ArchiveManager& archives,
@@ -127,7 +140,8 @@ void MatchTable::host_after_calibration(const HostReplicaRequest& request,
       !capacity_.get_cost_model().is_calibrated() &&
       std::ranges::count_if(matches_, &HostedMatch::is_primary) >= kMaxUncalibratedPrimaryCount;
   if (HostedMatch* const creator = find_creator(replica)) {
-    await_creation(*creator, respond);
+    const bool is_same_request = creator->get_spec().identity.spec_hash == replica.spec_hash;
+    await_creation(*creator, is_same_request ? respond : std::bind_front(request_retry, respond));
   } else if (!replica.is_primary || !lacks_calibration) {
     host_replica(request, respond);
   } else if (context_.get_now() >= deadline) {
@@ -202,7 +216,7 @@ void MatchTable::host_replica(const HostReplicaRequest& request,
 
 HostedMatch* MatchTable::find_creator(const ReplicaDescription& replica) const {
   HostedMatch* const match = replica.is_primary ? find_match(replica.spec.match_id) : nullptr;
-  return match != nullptr && match->is_creator(replica.spec_hash) ? match : nullptr;
+  return match != nullptr && match->is_creator() ? match : nullptr;
 }
 
 void MatchTable::await_creation(HostedMatch& match, const Callback<HostReplicaResponse>& respond) {
