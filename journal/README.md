@@ -238,3 +238,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [`disconnect` left the seat taken after a change of the client's address](bug-lost-disconnect.md)
 - [A game that called `exit` ended every node in turn](bug-exit-in-game-code.md)
 - [Two creations of one match id blocked each other for minutes](bug-creation-livelock.md)
+- [Several players whose inputs crashed the game ended most nodes](bug-crashing-players.md)

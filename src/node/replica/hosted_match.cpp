@@ -5,7 +5,6 @@
 
 #include "node/control/crash_report.h"
 #include "node/control/spec_comparison.h"
-#include "node/replica/crash_notice.h"
 
 namespace tickwire {
 namespace {
@@ -189,7 +188,9 @@ void HostedMatch::set_snapshot_rate_limit(int snapshots_per_second) {
 
 void HostedMatch::send_crash_notice() {
   if (runner_) {
-    replica_.send_crash_notice(make_crash_notice(runner_->get_match(), has_restore_crashed_));
+    const Match& match = runner_->get_match();
+    replica_.send_crash_notice(crash_history_.make_notice(
+        make_crash_notice(match, has_restore_crashed_), match, replica_.get_replicated_tick()));
   }
 }
 
@@ -203,11 +204,20 @@ void HostedMatch::send_stall_notice() {
 // that never became part of the match, so the match goes on.
 void HostedMatch::handle_crash_notice(ByteSpan notice, bool is_late) {
   const SeatTable& seats = runner_->get_match().get_seat_table();
-  const auto [kind, player] = find_crash_cause(notice, seats);
-  if (kind == CrashCause::Kind::kPlayer) {
+  const CrashHistory::Verdict verdict = crash_history_.handle_notice(notice, runner_->get_match());
+  for (const PlayerIndex player : verdict.evicted_players) {
+    runner_->evict_player(player);
+  }
+  const auto [kind, player] = verdict.cause;
+  if (verdict.is_budget_exhausted && !is_late) {
+    const std::string reason =
+        fmt::format("the game crashed {} primaries in a row in players' inputs",
+                    CrashHistory::kMaxEvictionCount + 1);
+    report_node_event(NodeEventKind::kGameCrashed, reason);
+    replica_.abort_match(reason, context_.get_now());
+  } else if (kind == CrashCause::Kind::kPlayer) {
     report_node_event(NodeEventKind::kGameCrashed,
                       fmt::format(R"(evicting player "{}")", seats.get_seat(player).player_id));
-    runner_->evict_player(player);
   } else if (kind == CrashCause::Kind::kUnknown && !is_late) {
     report_node_event(NodeEventKind::kGameCrashed, "no seated player was executing");
     replica_.abort_match("the game crashed its primary", context_.get_now());

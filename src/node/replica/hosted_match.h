@@ -6,6 +6,7 @@
 #include "node/archive/archive_manager.h"
 #include "node/capacity/cost_model.h"
 #include "node/control/placement.h"
+#include "node/replica/crash_history.h"
 #include "node/replica/final_frame_fetcher.h"
 #include "node/replica/frame_follower.h"
 #include "node/replica/game_loader.h"
@@ -176,6 +177,7 @@ class HostedMatch final : private ReplicaHost {
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;
   bool has_load_failed_ = false;
   bool has_restore_crashed_ = false;
+  CrashHistory crash_history_;
   std::string seeder_machine_;
   int snapshot_rate_limit_ = kMaxTickRate;
 

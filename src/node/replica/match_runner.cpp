@@ -23,11 +23,12 @@ Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
   frame.is_catching_up = is_catching_up;
   frame_kind_policy_.select_kind(frame);
   // Removals come first, so that they cannot hit a player who takes the seat in the same frame.
-  if (evicted_player_ != kNoPlayer) {
+  for (const PlayerIndex player : evicted_players_) {
     frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
-                                  .player = std::exchange(evicted_player_, kNoPlayer),
+                                  .player = player,
                                   .leave_reason = LeaveReason::kCrashedGame});
   }
+  evicted_players_.clear();
   backend_queue_.fill_frame(match_->get_seat_table(), frame);
   sessions_.fill_frame(frame, context_.get_now());
   sessions_.prepare_tick();

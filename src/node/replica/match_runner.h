@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "match/match.h"
 #include "node/replica/backend_queue.h"
@@ -39,7 +40,7 @@ class MatchRunner {
   [[nodiscard]] bool is_simulating() const;
 
   // Removes `player` in the next frame, before the game sees another of its inputs.
-  void evict_player(PlayerIndex player) { evicted_player_ = player; }
+  void evict_player(PlayerIndex player) { evicted_players_.insert(player); }
 
   // The last tick that was simulated without an error.
   [[nodiscard]] Tick get_tick() const { return tick_; }
@@ -65,7 +66,7 @@ class MatchRunner {
   ReplicaJournal journal_;
   BackendQueue backend_queue_;
   Tick tick_;
-  PlayerIndex evicted_player_ = kNoPlayer;
+  std::set<PlayerIndex> evicted_players_;
 };
 
 }  // namespace tickwire

@@ -24,6 +24,8 @@ struct NodeConditions {
   // Only a simulated node reads these two: create_match, or Game::restore, crashes the process.
   bool crashes_game_load = false;
   bool crashes_game_restore = false;
+  // Only a simulated node reads it: a crash of the game acts as a SIGKILL, and sends no notice.
+  bool omits_crash_notices = false;
   Duration fsync_delay{};      // Added to each fsync of the journal.
   Duration extra_tick_cost{};  // CPU time added to each match tick of each replica.
   Duration extra_load_cost{};  // CPU time added to each call of create_match.

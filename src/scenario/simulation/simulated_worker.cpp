@@ -200,9 +200,11 @@ bool SimulatedWorker::enter_egress_queue(std::size_t payload_size) {
 // remaining output is discarded.
 void SimulatedWorker::handle_game_crash() {
   if (!has_crashed()) {
-    worker_->send_crash_notice();
-    worker_->send_exit_notice();
-    send_datagrams();
+    if (!process_.conditions.omits_crash_notices) {
+      worker_->send_crash_notice();
+      worker_->send_exit_notice();
+      send_datagrams();
+    }
     has_game_crashed_ = true;
     apply_effect([this] {
       process_.has_crashed = true;
@@ -212,7 +214,7 @@ void SimulatedWorker::handle_game_crash() {
 }
 
 void SimulatedWorker::handle_process_crash() {
-  if (!has_game_crashed_) {
+  if (!has_game_crashed_ && !process_.conditions.omits_crash_notices) {
     cpu_time_ = std::max(cpu_time_, environment_.queue.get_time());
     worker_->send_exit_notice();
     send_datagrams();
@@ -314,14 +316,16 @@ void SimulatedWorker::submit_background_task(std::uint64_t task_id, BackgroundWo
 
 // As in the runtime, the workers run on for kLoadCrashReportTime.
 void SimulatedWorker::crash_background_task(std::uint64_t task_id) {
-  post_callback(cpu_time_, [self = std::weak_ptr(self_), task_id] {
-    if (const auto driver = self.lock()) {
+  const TimePoint crash_time = cpu_time_ + process_.conditions.extra_load_cost;
+  post_callback(crash_time, [self = std::weak_ptr(self_), task_id] {
+    if (const auto driver = self.lock();
+        driver && !(*driver)->process_.conditions.omits_crash_notices) {
       (*driver)->post_message([task_id](Worker& worker, TimePoint /*now*/) {
         worker.handle_background_crash(task_id);
       });
     }
   });
-  post_callback(cpu_time_ + kLoadCrashReportTime, [self = std::weak_ptr(self_)] {
+  post_callback(crash_time + kLoadCrashReportTime, [self = std::weak_ptr(self_)] {
     if (const auto driver = self.lock()) {
       (*driver)->process_.has_crashed = true;
       (*driver)->process_.request_exit();
