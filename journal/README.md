@@ -239,3 +239,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A game that called `exit` ended every node in turn](bug-exit-in-game-code.md)
 - [Two creations of one match id blocked each other for minutes](bug-creation-livelock.md)
 - [Several players whose inputs crashed the game ended most nodes](bug-crashing-players.md)
+- [A level load that got its process killed ended every node](bug-killed-level-load.md)

@@ -1,5 +1,6 @@
 // A game that crashes its process in create_match or restore.
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -20,6 +21,18 @@ class GameCrashTest : public ClusterTest {
       count += cluster->get_node(index).is_running() ? 0 : 1;
     }
     return count;
+  }
+
+  // A process that is killed, for example for its memory use, reports nothing.
+  Status create_match_with_killed_loads() {
+    set_all_conditions(
+        {.crashes_game_load = true, .omits_crash_notices = true, .extra_load_cost = 2s});
+    cluster->get_node(0).set_conditions({.fails_game_load = true});  // It survives to respond.
+    Status status;
+    cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
+                            [&](const ControlResponse& response) { status = response.status; });
+    cluster->run_for(60s);
+    return status;
   }
 
   MatchSummary get_summary() {
@@ -119,6 +132,19 @@ TEST_F(GameCrashTest, CreationWithSettingsThatLoadedBeforeCostsOneNode) {
               is_error(StatusCode::kInternal, "the game crashed node"));
   cluster->run_for(5s);
   EXPECT_EQ(count_stopped_nodes(), 1);
+}
+
+TEST_F(GameCrashTest, CreationWhoseLoadsAreKilledCostsTwoNodes) {
+  EXPECT_THAT(create_match_with_killed_loads(),
+              is_error(StatusCode::kInternal, "stopped while loading"));
+  EXPECT_EQ(count_stopped_nodes(), 2);
+}
+
+using KilledLoadKnownIssueTest = GameCrashTest;
+
+TEST_F(KilledLoadKnownIssueTest, CreationWhoseLoadIsKilledCostsOneNode) {
+  ASSERT_FALSE(create_match_with_killed_loads().is_ok());
+  expect_known_failure([&] { EXPECT_EQ(count_stopped_nodes(), 1); });
 }
 
 TEST_F(GameCrashTest, CrashOfACreationIsReportedByANodeThatKeepsRunning) {

@@ -42,7 +42,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
   Placement(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
             StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
             std::function<bool()> handle_load_progress,
-            std::function<void()> handle_unknown_outcome)
+            Callback<const WorkerEndpoint&> handle_unknown_outcome)
       : context_(context),
         directory_(directory),
         replica_(std::move(replica)),
@@ -294,7 +294,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
     using Outcome = HostReplicaResponse::Outcome;
     if (!response.is_ok() && replica_.is_primary) {
       if (handle_unknown_outcome_) {
-        handle_unknown_outcome_();
+        handle_unknown_outcome_(candidate.worker);
       }
       callback_(Status(StatusCode::kUnavailable, response.get_status().get_message()));
       return;
@@ -353,7 +353,7 @@ class Placement : public std::enable_shared_from_this<Placement> {
   StandbyRequest constraints_;
   Callback<Result<ReplicaEndpoint>> callback_;
   std::function<bool()> handle_load_progress_;
-  std::function<void()> handle_unknown_outcome_;
+  Callback<const WorkerEndpoint&> handle_unknown_outcome_;
   WorkerDirectory::Sample unprobed_workers_;
   std::vector<Candidate> candidates_;
   std::optional<WorkerEndpoint> ineligible_worker_;
@@ -392,7 +392,7 @@ double compute_placement_score(const ReplicaDescription& replica, const MachineT
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
                    StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
                    std::function<bool()> handle_load_progress,
-                   std::function<void()> handle_unknown_outcome) {
+                   Callback<const WorkerEndpoint&> handle_unknown_outcome) {
   std::make_shared<Placement>(context, directory, std::move(replica), std::move(constraints),
                               std::move(callback), std::move(handle_load_progress),
                               std::move(handle_unknown_outcome))

@@ -107,6 +107,6 @@ struct HostReplicaRequest {
 void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
                    StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
                    std::function<bool()> handle_load_progress = {},
-                   std::function<void()> handle_unknown_outcome = {});
+                   Callback<const WorkerEndpoint&> handle_unknown_outcome = {});
 
 }  // namespace tickwire

@@ -21,6 +21,8 @@ constexpr Duration kCommandTimeout = 2s;
 constexpr Duration kProgressTimeout = 500ms;
 // A primary that asks for a repeat may have been replaced without knowing it.
 constexpr std::size_t kAttemptsPerRead = 16;
+// A load that gets its process killed would end every node in turn. One loss can be a node's fault.
+constexpr std::size_t kMaxSilentCreatorCount = 2;
 constexpr std::size_t kMaxOperationCount = 4096;
 // The loss of one datagram loses a whole page of events. These limits apply after 1 to 4 timeouts.
 constexpr std::array<std::size_t, 4> kRetryPageSizes{500, 16, 4, 1};
@@ -66,6 +68,7 @@ struct RequestRouter::Operation {
       busy_primary;  // It has answered the last attempt with kUnavailable.
   std::vector<ReplicaEndpoint> cached_members;  // Of a running match, before its record was read.
   std::optional<CreateMatchRequest> creation;   // The original request, once its match exists.
+  std::map<WorkerId, WorkerEndpoint> silent_creators;  // They gave no outcome of the creation.
   std::size_t page_timeout_count = 0;
   bool may_take_effect = false;      // An attempt may have been applied, or may still be.
   bool is_of_older_release = false;  // The match has another build, and no incarnation.
@@ -279,7 +282,8 @@ void RequestRouter::create_match(const OperationPointer& operation,
                                  const Result<StoredConfig>& existing) {
   const MatchSpec& spec = std::get<CreateMatchRequest>(operation->request).spec;
   if (existing.get_status().get_code() == StatusCode::kNotFound) {
-    place_primary(operation);
+    operation->silent_creators.size() < kMaxSilentCreatorCount ? place_primary(operation)
+                                                               : probe_silent_creators(operation);
   } else if (!existing.is_ok()) {
     retry(operation, existing.get_status());
   } else {
@@ -296,6 +300,31 @@ void RequestRouter::create_match(const OperationPointer& operation,
                                                    get_match_id(operation->request))});
                    }
                  });
+  }
+}
+
+// A worker that answers was only slow or cut off.
+void RequestRouter::probe_silent_creators(const OperationPointer& operation) {
+  const auto pending_count = std::make_shared<std::size_t>(operation->silent_creators.size());
+  for (const auto& [worker_id, worker] : operation->silent_creators) {
+    const auto handle_response = [=, this, id = worker_id](
+                                     const Result<FindPrimaryRequest::Response>& response) {
+      if (response.is_ok()) {
+        operation->silent_creators.erase(id);
+      }
+      if (--*pending_count > 0) {
+        return;
+      }
+      if (operation->silent_creators.size() < kMaxSilentCreatorCount) {
+        place_primary(operation);
+      } else {
+        finish(operation,
+               {make_error(StatusCode::kInternal, R"({} nodes stopped while loading match "{}")",
+                           operation->silent_creators.size(), get_match_id(operation->request))});
+      }
+    };
+    context_.rpc.call(worker, FindPrimaryRequest{get_match_id(operation->request)}, {kQueryTimeout},
+                      handle_response);
   }
 }
 
@@ -346,7 +375,10 @@ void RequestRouter::place_primary(const OperationPointer& operation) {
         }
         return !operation->is_finished;
       },
-      [operation] { operation->may_take_effect = true; });
+      [operation](const WorkerEndpoint& worker) {
+        operation->may_take_effect = true;
+        operation->silent_creators.emplace(worker.id, worker);
+      });
 }
 
 void RequestRouter::route_request(const OperationPointer& operation,

@@ -35,6 +35,7 @@ class RequestRouter {
   void finish_or_retry(const OperationPointer& operation, ControlResponse response);
 
   void create_match(const OperationPointer& operation, const Result<StoredConfig>& existing);
+  void probe_silent_creators(const OperationPointer& operation);
   void place_primary(const OperationPointer& operation);
   void read_and_route(const OperationPointer& operation, bool has_cached_members);
   void schedule_token_hedge(const OperationPointer& operation);
