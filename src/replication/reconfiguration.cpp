@@ -11,9 +11,10 @@ namespace {
 
 // The time that a live primary leaves a candidate to finish its takeover.
 constexpr Duration kReelectionDelay = 200ms;
-// The same for a primary whose frames do not reach the candidate. It covers a failed search for a
-// spare, and a second one whose answers cross this primary's link.
-constexpr Duration kYieldingReelectionDelay = 700ms;
+// The same for a primary whose frames do not reach the candidate. It covers the 500 ms in which
+// the queue of this primary's link may drain, and a search for a spare whose answers cross that
+// link.
+constexpr Duration kYieldingReelectionDelay = 1s;
 constexpr Duration kMinYieldBacklog = 200ms;
 constexpr Duration kMaxSpareLag = 250ms;
 constexpr double kMinStaggeredRepairLoad = 0.2;
@@ -142,21 +143,35 @@ bool Reconfiguration::is_yielding() const {
   });
 }
 
+// A yielding primary's own link loses most probes.
+bool Reconfiguration::is_running(const Follower& follower, TimePoint now) const {
+  return !follower.is_lost() ||
+         (is_yielding() && follower.get_progress().ack_time > now - kYieldingReelectionDelay);
+}
+
+const ReplicaEndpoint* Reconfiguration::find_awaited_candidate(TimePoint now) const {
+  const auto follower = std::ranges::find_if(followers_, [&](const Follower& sealed) {
+    return sealed.get_progress().seal_time && is_running(sealed, now);
+  });
+  return follower != followers_.end() && is_yielding()
+             ? state_.config.find_standby(follower->get_id())
+             : nullptr;
+}
+
 // A re-election restarts the candidate's search for a spare. A primary that is slow, or that has
 // not replicated its log since its previous re-election, would only stall again.
 bool Reconfiguration::should_yield_to_candidate(TimePoint now) const {
   const auto has_spare = [&](const Follower& follower) {
-    // A yielding primary's own link loses most probes.
-    const bool is_running =
-        !follower.is_lost() ||
-        (is_yielding() && follower.get_progress().ack_time > now - kYieldingReelectionDelay);
-    return is_running && follower.get_progress().health.has_spare;
+    return is_running(follower, now) && follower.get_progress().health.has_spare;
   };
   return (state_.rank.is_slow || state_.replicated_tick < reelection_tick_ || is_yielding()) &&
          std::ranges::any_of(followers_, has_spare);
 }
 
 void Reconfiguration::update_spares(TimePoint now) {
+  // A seed for the candidate's machine would refill the link over which its own spare has to
+  // answer.
+  const ReplicaEndpoint* const candidate = find_awaited_candidate(now);
   std::vector<ReplicaEndpoint> fit_standbys;
   for (const Follower& follower : followers_) {
     if (followers_.is_listed(follower) && follower.is_fit()) {
@@ -165,6 +180,7 @@ void Reconfiguration::update_spares(TimePoint now) {
   }
   const auto is_unusable = [&](const Follower& spare) {
     return !is_usable_spare(spare) ||
+           (candidate != nullptr && is_on_same_machine(*candidate, spare.get_endpoint())) ||
            (std::ssize(fit_standbys) == state_.config.standby_count &&
             !adds_zone(state_.config, spare.get_endpoint())) ||
            std::ranges::any_of(fit_standbys, [&](const ReplicaEndpoint& standby) {
@@ -194,7 +210,7 @@ void Reconfiguration::update_spares(TimePoint now) {
   const bool uses_short_stagger = is_repair && state_.rank.get_load() < kMinSlowRepairLoad;
   if (is_urgent ||
       (uses_short_stagger ? short_stagger_ : long_stagger_).poll_delay_end(state_, now)) {
-    followers_.search_spare(nullptr, now);
+    followers_.search_spare(candidate, now);
   }
 }
 

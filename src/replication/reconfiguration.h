@@ -32,6 +32,9 @@ class Reconfiguration {
   [[nodiscard]] bool has_holder(std::span<const ReplicaEndpoint> standbys, Tick tick,
                                 TimePoint now) const;
   [[nodiscard]] TimePoint get_first_seal_time() const;
+  [[nodiscard]] bool is_running(const Follower& follower, TimePoint now) const;
+  // Returns a sealed standby to which this primary is yielding, or nullptr.
+  [[nodiscard]] const ReplicaEndpoint* find_awaited_candidate(TimePoint now) const;
   [[nodiscard]] bool should_yield_to_candidate(TimePoint now) const;
   [[nodiscard]] bool is_steady() const;
 

@@ -75,6 +75,29 @@ TEST(ThrottledPrimaryTest, ReelectionsDoNotKeepRestartingTheLoadOfTheCandidatesS
   EXPECT_LE(match.config.term, 3);
 }
 
+TEST(ThrottledPrimaryTest, CandidateMayFindItsSpareOnlyAfterALongQueueHasDrained) {
+  RunningMatch match({.machine_count = 3, .standby_count = 1});
+  TestMachine& free_machine = match.machines[3 - match.get_standby_machine(0)];
+  free_machine.accepts_replicas = match.machines[0].accepts_replicas = false;
+  throttle_frames(match, 0);
+  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
+  match.run_for(800ms);
+  free_machine.accepts_replicas = true;
+  ASSERT_TRUE(match.wait_for_event(kPrimaryChanged)) << match.describe_state();
+  EXPECT_EQ(match.config.term, 2);
+}
+
+// That seed would cross the link over which the candidate's spare has to answer.
+TEST(ThrottledPrimaryTest, YieldingPrimarySeedsNoOtherWorkerOfTheCandidatesMachine) {
+  RunningMatch match({.machine_count = 3, .standby_count = 1});
+  match.machines[3 - match.get_standby_machine(0)].worker.machine =
+      match.config.standbys[0].worker.machine;
+  match.machines[0].accepts_replicas = false;
+  throttle_frames(match, 0);
+  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted));
+  EXPECT_FALSE(match.wait_for_event(kReconfigurationStarted, 600ms)) << match.describe_state();
+}
+
 TEST(ThrottledPrimaryTest, HandoverOfASlowMachineWaitsUntilItsSuccessorHasTheLastFrame) {
   RunningMatch match;
   match.run_for(1s);
