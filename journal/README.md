@@ -241,3 +241,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Two creations of one match id blocked each other for minutes](bug-creation-livelock.md)
 - [Several players whose inputs crashed the game ended most nodes](bug-crashing-players.md)
 - [A level load that got its process killed ended every node](bug-killed-level-load.md)
+- [A failover restarted the timeout of a client's event backlog](bug-backlog-timeout-after-failover.md)
+- [A full event queue returned events before their view](bug-events-before-their-view.md)

@@ -130,6 +130,7 @@ void ClientSession::handle_standby_message(ReplicaPath& path, const ServerMessag
   if (!message.event_block.empty()) {
     path.request_send();
   }
+  is_ending_ = is_ending_ || !message.event_block.empty() || message.link_status;
   handle_indirect_reason(message.disconnect_reason, now);
 }
 
@@ -143,9 +144,11 @@ void ClientSession::handle_indirect_reason(DisconnectReason reason, TimePoint no
 }
 
 void ClientSession::handle_primary_message(const ServerMessage& message, TimePoint now) {
-  if (message.link_status && message.tick > newest_message_tick_) {
-    link_status_time_ = now;
+  if (message.tick > newest_message_tick_) {
+    newest_tick_time_ = now;
+    link_status_time_ = message.link_status ? now : link_status_time_;
   }
+  is_ending_ = now - newest_tick_time_ >= kStallDelay;
   if (message.tick >= newest_message_tick_) {
     newest_message_tick_ = message.tick;
     inputs_.record_lead(std::chrono::milliseconds(message.input_lead_ms), now);
@@ -209,7 +212,8 @@ void ClientSession::send_datagrams(DatagramSink& sink, TimePoint now) {
   }
   const Duration probe_duration = now - get_probe_start_time();
   is_stalled_ = probe_duration >= kStallDelay;
-  is_event_lane_blocked_ = is_event_lane_blocked_ || (is_stalled_ && events_.is_full());
+  is_event_lane_blocked_ =
+      is_event_lane_blocked_ || (is_stalled_ && is_ending_ && events_.is_full());
   for (const auto& path : replicas_.get_paths()) {
     if (get_send_time(*path) > now) {
       continue;

@@ -78,6 +78,9 @@ class ClientSession {
   TimePoint snapshot_time_;  // Of the last newer snapshot.
   Duration snapshot_gap_;    // Smoothed.
   bool is_stalled_ = false;
+  TimePoint newest_tick_time_;  // When `newest_message_tick_` last advanced.
+  // Inferred, because only the replica of an ending session sends without ticks or as a standby.
+  bool is_ending_ = false;
   bool is_event_lane_blocked_ = false;
   LinkStatus link_status_;
   // A primary sends the status only while it hears the client.

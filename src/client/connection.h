@@ -57,8 +57,8 @@ class ClientConnection {
   std::optional<Event> poll_event();
   // Returns the event that `poll_event` would return, or null.
   [[nodiscard]] const Event* peek_event() const;
-  // True from when the event queue is full while no snapshots arrive, until the next snapshot. A
-  // session that is ending gets no further snapshot, and no reason until its events are polled.
+  // True from when the event queue is full while the session is ending, until the next snapshot.
+  // Such a session gets no further snapshot, and no reason until its events are polled.
   [[nodiscard]] bool is_event_lane_blocked() const;
 
   // Both return the sequence number. They fail with kFailedPrecondition unless connected, and with

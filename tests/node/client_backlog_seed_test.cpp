@@ -63,6 +63,23 @@ class ClientBacklogSeedTest : public ArchiveTest {
   }
 };
 
+TEST_F(ClientBacklogSeedTest, FailoverNeitherRestartsNorShortensTheBacklogTimeout) {
+  // It never interpolates, so it polls no event.
+  SimulatedClient stuck(*cluster,
+                        {.schema = game.schema, .event_timing = EventTiming::kAfterRender},
+                        call<IssuedToken>(IssueTokenRequest{"m", "stuck"}).token);
+  const Client& healthy = join_match({"m", "alice"}).get_client();
+  cluster->run_for(1s);
+  send_commands("public", 4);
+  cluster->run_for(20s);
+  cluster->find_node(match.primary.worker.node).kill();
+  cluster->run_for(8s);
+  EXPECT_EQ(stuck.get_client().get_state(), ConnectionState::kConnected);
+  cluster->run_for(4s);
+  EXPECT_EQ(stuck.get_client().get_disconnect_reason(), DisconnectReason::kTooFarBehind);
+  EXPECT_EQ(healthy.get_state(), ConnectionState::kConnected);
+}
+
 TEST_F(ClientBacklogSeedTest, ClientOutsideTheAudienceDoesNotEnlargeASeed) {
   join_match({"m", "alice"});
   send_commands("private", 10);

@@ -250,6 +250,7 @@ class SessionCluster {
         check(replica.match->apply_frame(frame_).is_ok(), "a standby diverged");
         replica.sessions.record_tick(now);
         replica.sessions.apply_hints(hints);
+        replica.sessions.record_saved_tick(saved_tick);
       }
     }
   }

@@ -348,6 +348,7 @@ void HostedMatch::poll_replica() {
       batch_.start();
     }
     update_replica_list();
+    runner_->get_sessions().record_saved_tick(replica_.get_saved_tick());
     if (ReplicaEvents& events = runner_->get_events(); events.is_move_due()) {
       events.move_to_spool(replica_.get_saved_tick(),
                            runner_->get_sessions().find_acknowledged_end());

@@ -67,8 +67,8 @@ class MatchSessions::Implementation {
   SessionContext context;
   TickHistory history;
   SessionTable table;
-  std::optional<UpdateQueue> updates;       // On a primary.
-  std::optional<SaveHistory> save_history;  // On a primary.
+  std::optional<UpdateQueue> updates;  // On a primary.
+  SaveHistory save_history{context.count_ticks(kMaxEventBacklogAge)};
   Tick saved_tick = 0;
   Bytes hints;  // A standby reads them only when it is promoted.
   DisconnectReason closing_reason = DisconnectReason::kNone;
@@ -93,7 +93,6 @@ void MatchSessions::become_primary(Term term, TimePoint start_time, TimePoint no
     // The game may be a new instance.
     self.history.set_rule(self.context.match.get_relevance_rule());
     self.updates.emplace(self.context, self.table, self.history);
-    self.save_history.emplace(self.context.count_ticks(kMaxEventBacklogAge));
     const Duration tick_period = get_tick_offset(1, self.context.tick_rate);
     self.context.rate_phase = static_cast<Tick>(start_time.time_since_epoch() / tick_period) +
                               self.context.gateway.next_rate_phase++;
@@ -113,8 +112,8 @@ void MatchSessions::set_replicas(std::span<const ReplicaEndpoint> replicas) {
 
 void MatchSessions::fill_frame(Frame& frame, TimePoint now) {
   Implementation& self = *implementation_;
-  self.save_history->record_saved_end(self.context.saved_event_end, frame.tick);
-  self.context.overdue_event_end = self.save_history->get_delayed_end();
+  self.save_history.record_saved_end(self.context.saved_event_end, frame.tick);
+  self.context.overdue_event_end = self.save_history.get_delayed_end();
   self.table.fill_frame(frame, now);
 }
 
@@ -152,6 +151,15 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
     if (session) {
       session->send_new_events(now);
     }
+  }
+}
+
+void MatchSessions::record_saved_tick(Tick saved_tick) {
+  Implementation& self = *implementation_;
+  if (const SessionContext& context = self.context; !context.is_primary()) {
+    const Tick tick = context.match.get_tick();
+    self.save_history.record_saved_end(
+        context.event_log.count_events_through(std::min(saved_tick, tick)) + 1, tick);
   }
 }
 

@@ -52,6 +52,9 @@ class MatchSessions {
   // `replicated_tick`, and the events of ticks up to `saved_tick`. Cheap if nothing is new.
   void release(Tick replicated_tick, Tick saved_tick, TimePoint now);
 
+  // Standby: call regularly, so that a promotion does not restart the age of event backlogs.
+  void record_saved_tick(Tick saved_tick);
+
   // Primary: appends what a standby needs to continue each session; about 2 bytes per client.
   void write_hints(Bytes& output) const;
   // Standby: takes hints at any time. Lost, late or invalid hints cost only bytes after a failover.

@@ -1,7 +1,6 @@
-// Event backlogs that end a session too late, or release events too early.
+// A client whose event queue is full.
 #include "client/event_lane.h"
 #include "sessions/session_checks.h"
-#include "support/known_failure.h"
 #include "tickwire/client.h"
 
 namespace tickwire::test {
@@ -11,7 +10,7 @@ namespace {
 constexpr int kStormCount = 3;
 constexpr int kEventsPerStorm = 4000;
 
-TEST(SessionEndKnownIssueTest, FailoverDoesNotRestartTheEventBacklogTimeout) {
+TEST(EventBacklogTest, FailoverDoesNotRestartTheEventBacklogTimeout) {
   SessionCluster cluster(make_spec(0, 0));
   cluster.step = 4ms;
   SessionClient& client = cluster.join_client("alice");
@@ -25,11 +24,10 @@ TEST(SessionEndKnownIssueTest, FailoverDoesNotRestartTheEventBacklogTimeout) {
   cluster.fail_over();
   const DisconnectReason reason_after_32_s = wait_for_disconnect(cluster, client, 12s);
   ASSERT_EQ(wait_for_disconnect(cluster, client, 20s), DisconnectReason::kTooFarBehind);
-  expect_known_failure([&] { EXPECT_EQ(reason_after_32_s, DisconnectReason::kTooFarBehind); });
+  EXPECT_EQ(reason_after_32_s, DisconnectReason::kTooFarBehind);
 }
 
-// The client cannot distinguish lost snapshots from an ending session, which gets no further view.
-TEST(HeldEventKnownIssueTest, FullQueueReleasesNoEventBeforeItsViewDuringAStall) {
+TEST(HeldEventTest, FullQueueReleasesNoEventBeforeItsViewDuringAStall) {
   SessionCluster cluster(make_spec(0, 0), 1);
   const Address server = cluster.get_primary().get_address();
   const Result<std::string> token = issue_connect_token(
@@ -70,7 +68,7 @@ TEST(HeldEventKnownIssueTest, FullQueueReleasesNoEventBeforeItsViewDuringAStall)
   ASSERT_EQ(client->get_state(), ConnectionState::kConnected);
   ASSERT_GT(event_count, kMaxQueuedEventCount);
   ASSERT_EQ(event_count, cluster.get_match().get_event_log().get_next_sequence() - 1);
-  expect_known_failure([&] { EXPECT_EQ(early_event_count, 0U); });
+  EXPECT_EQ(early_event_count, 0U);
 }
 
 }  // namespace
