@@ -798,6 +798,15 @@ TEST_F(DirectorTest, EndByTheGameExemptsNoEarlierRefusal) {
   EXPECT_THAT(finish_run().failures, ElementsAre(HasSubstr("invalid_token")));
 }
 
+TEST_F(DirectorTest, HalfLoadedCpusExemptNoLowRate) {
+  start_run(kKillPrimary,
+            {"fault.action=cpu_overload", "fault.target=all_nodes", "fault.delay_ms=8"});
+  run_until(6s);
+  send_notice({.kind = Kind::kRateMissed});
+
+  EXPECT_THAT(finish_run().failures, ElementsAre(StartsWith("1 seconds with fewer than 20")));
+}
+
 TEST_F(DirectorTest, LostStandbyOnTheLastMachineExplainsNoRefusedJoin) {
   start_run(kKillPrimary, {"fault.target=standby", "cluster.node_count=3"});
   run_until(3s);

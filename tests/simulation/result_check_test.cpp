@@ -124,6 +124,21 @@ TEST_F(FinishedMatchCheckTest, DeletionOfAnUnreadEventIsNoKnownIssue) {
               AllOf(testing::Not(IsEmpty()), Each(testing::Not(HasSubstr(kKnownIssuePrefix)))));
 }
 
+TEST_F(FinishedMatchCheckTest, EarlierRestoreDoesNotExplainARepeatedOffer) {
+  const TimePoint acknowledgement_time = cluster.get_time() - 100ms;
+  backend.poll_result("m");
+  cluster.run_for(1s);
+  BackendHistories histories = backend.get_histories();
+  histories.at("m").acknowledgement = {acknowledgement_time, acknowledgement_time};
+  for (const Duration delay : {-50ms, 50ms}) {
+    const TimePoint time = acknowledgement_time + delay;
+    const std::vector<std::string> failures = check_backend_reads(
+        histories, players, {}, {.restore_time = time, .last_store_loss_time = time});
+    ASSERT_THAT(failures, ElementsAre(HasSubstr("offered again")));
+    EXPECT_EQ(get_known_issue(failures[0]).empty(), delay < 0ms);
+  }
+}
+
 TEST_F(FinishedMatchCheckTest, EachKindOfWrongAnswerFails) {
   backend.poll_result("m");
   cluster.run_for(1s);

@@ -39,7 +39,7 @@ bool has_fault_during(std::span<const AppliedFault> faults, const TimeInterval& 
 }  // namespace
 
 bool disables_replicas(const Fault& fault, const Scenario& scenario) {
-  constexpr double kMinOverload = 0.25;  // The share of a worker's time that the fault can take.
+  constexpr double kMinOverload = 0.6;  // The share of a worker's time that the fault can take.
   switch (fault.action) {
     case FaultAction::kCpuOverload:
       return fault.delay_ms / 1000 * scenario.match.tick_rate * scenario.match.count >=

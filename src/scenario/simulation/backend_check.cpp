@@ -34,8 +34,11 @@ class ReadCheck {
       return std::nullopt;
     }
     if (read.interval.start > backend_.acknowledgement.end) {
-      return WrongAnswer{"is offered again after its acknowledgement",
-                         has_lost_record(read) ? "AcknowledgementOutlivesTheLossOfItsRecord" : ""};
+      const bool has_lost_acknowledgement =
+          has_lost_record(read) && losses_.last_store_loss_time >= backend_.acknowledgement.start;
+      return WrongAnswer{
+          "is offered again after its acknowledgement",
+          has_lost_acknowledgement ? "AcknowledgementOutlivesTheLossOfItsRecord" : ""};
     }
     const std::optional<WrongAnswer> wrong_event = check_events(read);
     return wrong_event ? wrong_event : check_end(read);

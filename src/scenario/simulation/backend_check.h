@@ -11,7 +11,8 @@ struct DataLosses {
   bool has_lost_two_disks = false;       // A result may then lack events, as long as it says so.
   TimePoint key_deletion_time = kNever;  // Of the first deletion of a record or of all keys.
   TimePoint restore_time = kNever;       // Of the first restore of etcd.
-  bool has_lost_claims = false;          // All keys were deleted, or etcd was restored.
+  TimePoint last_store_loss_time = TimePoint::min();  // Of the last deletion or restore.
+  bool has_lost_claims = false;  // All keys were deleted, or etcd was restored.
   bool has_stale_disk = false;
   bool had_running_node_at_restore = false;
 };

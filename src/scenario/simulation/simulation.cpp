@@ -214,10 +214,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     write_trace(action < FaultAction::kEndMatch ? "etcd" : "backend", to_string(action));
     SimulatedStore& store = cluster_.get_store();
     if (action == FaultAction::kDeleteRecord) {
-      losses_.key_deletion_time = std::min(losses_.key_deletion_time, get_time());
       delete_store_keys(get_match_key(match_id), get_match_key(match_id) + '\0');
     } else if (action == FaultAction::kDeleteAllKeys) {
-      losses_.key_deletion_time = std::min(losses_.key_deletion_time, get_time());
       losses_.has_lost_claims = true;
       delete_store_keys("", "\xff");
     } else if (action == FaultAction::kRestoreEtcd) {
@@ -245,6 +243,7 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     write_trace("etcd", "the backup is restored");
     cluster_.get_store().get_data() = backup;
     losses_.restore_time = std::min(losses_.restore_time, get_time());
+    losses_.last_store_loss_time = get_time();
     losses_.has_lost_claims = true;
     for (int index = 0; index < cluster_.get_node_count(); ++index) {
       losses_.had_running_node_at_restore |= cluster_.get_node(index).is_running();
@@ -252,6 +251,8 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
   }
 
   void delete_store_keys(const std::string& first_key, const std::string& range_end) {
+    losses_.key_deletion_time = std::min(losses_.key_deletion_time, get_time());
+    losses_.last_store_loss_time = get_time();
     MemoryStore& store = cluster_.get_store().get_data();
     const StoreRequest list{
         .kind = StoreRequest::Kind::kList, .key = first_key, .range_end = range_end};
