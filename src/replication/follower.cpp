@@ -19,6 +19,7 @@ constexpr int kMaxBackoffExponent = 4;
 constexpr Duration kRedundantSliceInterval = 6ms;
 constexpr Duration kRedundancyTimeAfterLoss = 10s;
 constexpr int kMaxRedundantTickRate = 24;
+constexpr Duration kMinSealedBacklog = 200ms;
 
 }  // namespace
 
@@ -164,18 +165,29 @@ void Follower::update(bool is_awaited, TimePoint now) {
 // An only standby never reports that it lags, because the primary stops ticking before kMaxLag.
 // The backlog must last as long as a standby waits for a stalled primary, so that the standby acts
 // first if the primary's link is the cause. With few peers, a congested one looks like a local
-// cause, so that evidence only doubles the wait.
+// cause, so that evidence only doubles the wait. A standby that has sealed itself has acted.
 void Follower::detect_blocking(TimePoint now) {
   const Duration timeout = kStallTimeoutFactor * state_->options.failure_timeout;
   const auto& standbys = state_->config.standbys;
+  const bool is_only_standby = standbys.size() == 1 && standbys.front().id == endpoint_.id;
   const bool has_backlog =
-      standbys.size() == 1 && standbys.front().id == endpoint_.id && progress_.ack_time &&
+      is_only_standby && progress_.ack_time &&
       progress_.held_tick + state_->count_ticks(timeout) <= state_->log.get_last_tick();
   backlog_start_time_ =
       has_backlog ? std::optional(backlog_start_time_.value_or(now)) : std::nullopt;
   const bool is_local_cause_likely = state_->rank.is_slow || state_->host.has_local_queue();
-  is_blocking_ = has_backlog && (is_blocking_ || now - *backlog_start_time_ >=
-                                                     (is_local_cause_likely ? 2 : 1) * timeout);
+  is_blocking_ = (is_only_standby && is_sealed_with_backlog()) ||
+                 (has_backlog && (is_blocking_ || now - *backlog_start_time_ >=
+                                                      (is_local_cause_likely ? 2 : 1) * timeout));
+}
+
+// A pause or a short outage leaves a smaller backlog, because unanswered frames stop the ticks. If
+// only the acknowledgements are lost, the follower has the frames. The backlog of a standby that
+// was sealed from the start of the term says nothing about the link.
+bool Follower::is_sealed_with_backlog() const {
+  return progress_.seal_time && progress_.acknowledged_tick > 0 &&
+         progress_.held_tick + state_->count_ticks(kMinSealedBacklog) <=
+             state_->log.get_last_tick();
 }
 
 TimePoint Follower::get_next_deadline() const {

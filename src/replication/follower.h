@@ -99,6 +99,9 @@ class Follower {
   [[nodiscard]] bool is_background_spare() const;
   // True if it is the only standby, and receives frames too slowly for the match to continue.
   [[nodiscard]] bool is_blocking() const { return is_blocking_; }
+  // True if it has sealed itself because the frames did not reach it. Either end of the link may be
+  // the cause.
+  [[nodiscard]] bool is_sealed_with_backlog() const;
   // True if there is no reason to replace it, except that it may be leaving.
   [[nodiscard]] bool is_working() const {
     return is_promotable() && !progress_.health.is_lagging && !is_blocking_;

@@ -15,7 +15,6 @@ constexpr Duration kReelectionDelay = 200ms;
 // the queue of this primary's link may drain, and a search for a spare whose answers cross that
 // link.
 constexpr Duration kYieldingReelectionDelay = 1s;
-constexpr Duration kMinYieldBacklog = 200ms;
 constexpr Duration kMaxSpareLag = 250ms;
 constexpr double kMinStaggeredRepairLoad = 0.2;
 // From this load, a worker has too little idle time to absorb all repairs within their short delay.
@@ -66,9 +65,8 @@ void Reconfiguration::update(TimePoint now) {
 
   const TimePoint seal_time = get_first_seal_time();
   const bool is_reelection = seal_time != kNever;
-  const Duration reelection_delay = is_yielding() ? kYieldingReelectionDelay : kReelectionDelay;
   if (state_.store.get_proposal() != nullptr ||
-      (is_reelection && (now - seal_time < reelection_delay || should_yield_to_candidate(now)))) {
+      (is_reelection && !is_reelection_due(seal_time, now))) {
     return;
   }
   std::vector<ReplicaEndpoint> standbys = select_standbys(now);
@@ -129,18 +127,30 @@ void Reconfiguration::repair_shared_zone(TimePoint now) {
                       Duration(state_.options.endpoint.id % zone_search_interval_.count());
 }
 
-// A pause or a short outage leaves a smaller backlog, because unanswered frames stop the ticks. If
-// only the acknowledgements are lost, the candidate has the frames. The backlog of a standby that
-// was sealed from the start of the term says nothing about the link.
 bool Reconfiguration::is_yielding() const {
   return std::ranges::any_of(followers_, [&](const Follower& follower) {
     const FollowerProgress& progress = follower.get_progress();
     return progress.seal_time && !follower.is_gone() &&
-           (progress.held_tick < reelection_tick_ ||
-            (progress.acknowledged_tick > 0 &&
-             progress.held_tick + state_.count_ticks(kMinYieldBacklog) <=
-                 state_.log.get_last_tick()));
+           (progress.held_tick < reelection_tick_ || follower.is_sealed_with_backlog());
   });
+}
+
+// A spare that has received the whole log shows that the blocking standby's link is the slow one.
+bool Reconfiguration::can_replace_candidate(TimePoint now) const {
+  return !state_.rank.is_slow && std::ranges::any_of(followers_, &Follower::is_blocking) &&
+         std::ranges::any_of(followers_, [&](const Follower& follower) {
+           return is_ready_spare(follower, now) &&
+                  follower.get_progress().held_tick == state_.log.get_last_tick();
+         });
+}
+
+bool Reconfiguration::is_reelection_due(TimePoint seal_time, TimePoint now) const {
+  if (now - seal_time < kReelectionDelay) {
+    return false;
+  }
+  return can_replace_candidate(now) ||
+         ((!is_yielding() || now - seal_time >= kYieldingReelectionDelay) &&
+          !should_yield_to_candidate(now));
 }
 
 // A yielding primary's own link loses most probes.

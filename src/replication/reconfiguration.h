@@ -36,6 +36,8 @@ class Reconfiguration {
   // Returns a sealed standby to which this primary is yielding, or nullptr.
   [[nodiscard]] const ReplicaEndpoint* find_awaited_candidate(TimePoint now) const;
   [[nodiscard]] bool should_yield_to_candidate(TimePoint now) const;
+  [[nodiscard]] bool can_replace_candidate(TimePoint now) const;
+  [[nodiscard]] bool is_reelection_due(TimePoint seal_time, TimePoint now) const;
   [[nodiscard]] bool is_steady() const;
 
   ReplicaState& state_;

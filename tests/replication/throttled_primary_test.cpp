@@ -2,6 +2,7 @@
 #include "replication/detection.h"
 #include "replication/messages.h"
 #include "replication/replica_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -36,6 +37,18 @@ void throttle_frames(RunningMatch& match, double share, std::optional<ReplicaId>
     replication::encode_message(message, truncated);
     bytes = std::move(truncated);
     return true;
+  };
+}
+
+// Extends the current message hook: no seed that `sender_id` sends ever arrives.
+void drop_seed_chunks(RunningMatch& match, ReplicaId sender_id) {
+  match.message_hook = [sender_id, previous_hook = match.message_hook](
+                           const ReplicaCluster::Host& sender, const ReplicaEndpoint& receiver,
+                           Bytes& bytes) {
+    replication::ReplicaMessage message;
+    EXPECT_TRUE(replication::decode_message(bytes, message));
+    const bool is_chunk = std::holds_alternative<replication::SeedChunkMessage>(message.body);
+    return !(is_chunk && sender.endpoint.id == sender_id) && previous_hook(sender, receiver, bytes);
   };
 }
 
@@ -128,12 +141,41 @@ TEST(ThrottledStandbyTest, OnlyStandbyThatReceivesFramesTooSlowlyIsReplaced) {
   }
 }
 
+// The standby seals before the primary has replaced it, and starts a spare of its own.
+TEST(ThrottledStandbyTest, PrimaryWithAReadySpareDoesNotWaitForTheSeedOfItsSealedStandby) {
+  for (const double share : {0.0, 0.5, 0.8}) {
+    RunningMatch match({.machine_count = 3, .standby_count = 1});
+    const ReplicaId standby_id = match.config.standbys[0].id;
+    TestMachine& free_machine = match.machines[3 - match.get_standby_machine(0)];
+    free_machine.accepts_replicas = false;
+    throttle_frames(match, share, standby_id);
+    drop_seed_chunks(match, standby_id);
+    ASSERT_TRUE(match.wait_for_event(kTakeoverStarted, 3s));
+    free_machine.accepts_replicas = true;
+    match.run_for(400ms);
+    EXPECT_FALSE(match.config.has_member(standby_id)) << share << match.describe_state();
+    EXPECT_TRUE(match.wait_until_steady());
+    EXPECT_EQ(match.count_events(kPrimaryChanged), 0);
+  }
+}
+
 TEST(ThrottledStandbyTest, OnlyStandbyResumesIfNoMachineCanReplaceIt) {
   RunningMatch match({.machine_count = 2, .standby_count = 1});
   throttle_frames(match, 0, match.config.standbys[0].id);
   match.run_for(2s);
   match.message_hook = nullptr;
   EXPECT_TRUE(match.wait_until_steady());
+}
+
+// Without a third machine, nothing shows the primary which end of the link is throttled.
+TEST(ThrottledStandbyKnownIssueTest, PlayContinuesIfNoMachineCanReplaceTheStandby) {
+  RunningMatch match({.machine_count = 2, .standby_count = 1});
+  throttle_frames(match, 0.8, match.config.standbys[0].id);
+  drop_seed_chunks(match, match.config.standbys[0].id);
+  ASSERT_TRUE(match.wait_for_event(kTakeoverStarted, 3s));
+  const std::size_t released_count = match.released.size();
+  match.run_for(2s);
+  expect_known_failure([&] { EXPECT_GT(match.released.size(), released_count); });
 }
 
 TEST(ThrottledPrimaryTest, PrimaryThatClientsDoNotHearHandsOverToALeavingStandbyToo) {
