@@ -163,6 +163,7 @@ MatchConfig parse_record(const Json& record) {
   if (record.contains("acknowledgement_time_ms")) {
     config.acknowledgement_time = parse_time(record, "acknowledgement_time_ms");
   }
+  config.unconfirmed_clock_machine = record.value("unconfirmed_clock_machine", "");
   record.at("is_result_acknowledged").get_to(config.is_result_acknowledged);
   for (const Json& copy : record.value("archive_copies", Json::array_t())) {
     const CopyRange range = parse_range(copy);
@@ -281,6 +282,9 @@ std::string format_match_config(const MatchConfig& config) {
   }
   if (!config.stated_defaults.empty()) {
     record["stated_defaults"] = config.stated_defaults;
+  }
+  if (!config.unconfirmed_clock_machine.empty()) {
+    record["unconfirmed_clock_machine"] = config.unconfirmed_clock_machine;
   }
   if (config.acknowledged_range) {
     record["acknowledged_range"] = format_range(*config.acknowledged_range);

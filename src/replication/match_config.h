@@ -76,6 +76,8 @@ struct MatchConfig {
 
   // The remaining fields are only in the store, not in messages.
   WallTime acknowledgement_time;
+  // The machine that set `acknowledgement_time`, until the clock of another has confirmed it.
+  std::string unconfirmed_clock_machine;
   // What the backend could read when it acknowledged. Releases before 0.4.0 do not record it.
   std::optional<CopyRange> acknowledged_range;
   // The nodes of the last members that were in `archive_copies`, and have been removed because

@@ -6,6 +6,7 @@
 
 #include "node/archive/archive_calls.h"
 #include "node/archive/copy_selection.h"
+#include "node/archive/expiry_confirmer.h"
 #include "node/archive/served_range.h"
 #include "replication/record_recovery.h"
 
@@ -61,12 +62,11 @@ CopyRange get_selected_range(const CopySelection& selection) {
   return selection.copies.empty() ? CopyRange() : selection.copies.front().get_range();
 }
 
+// `config` is that of `stored`, with the time of the acknowledgement.
 void acknowledge_result(WorkerContext& context, const std::string& match_id,
                         const StoredConfig& stored, const CopySelection& selection,
-                        const Callback<ControlResponse>& respond) {
-  MatchConfig config = stored.config;
+                        const Callback<ControlResponse>& respond, MatchConfig config) {
   config.is_result_acknowledged = true;
-  config.acknowledgement_time = context.io.get_wall_time();
   if (const CopyRange range = get_selected_range(selection);
       config.acknowledged_range.value_or(range).contains(range)) {
     config.acknowledged_range = range;
@@ -229,7 +229,10 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
   } else {
     select_copies(context, match_id, config, [=, &context](const CopySelection& selection) {
       if (is_acknowledgement) {
-        acknowledge_result(context, get_match_id(request), stored, selection, respond);
+        set_acknowledgement_time(
+            context, stored.config,
+            std::bind_front(acknowledge_result, std::ref(context), get_match_id(request), stored,
+                            selection, respond));
       } else if (stored.config.acknowledged_range || may_miss_copy(stored.config, selection)) {
         read_selection(context, request, stored.config, selection, attempt_index,
                        [=, &context](ControlResponse response) {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "node/archive/record_expiry.h"
 #include "node/control/match_scan.h"
 #include "node/control/replica_probe.h"
 #include "replication/messages.h"
@@ -130,7 +129,7 @@ void MatchSweeper::schedule_next_page(Duration min_interval) {
 }
 
 void MatchSweeper::sweep_records(const std::vector<StoreEntry>& entries) {
-  std::vector<ExpiredRecord> expired_records;
+  std::vector<ExpiredRecord> acknowledged_records;
   for (const StoreEntry& entry : entries) {
     Result<MatchConfig> config = parse_match_config(entry.value);
     if (!config.is_ok()) {
@@ -139,11 +138,11 @@ void MatchSweeper::sweep_records(const std::vector<StoreEntry>& entries) {
     std::string match_id = entry.key.substr(kMatchKeyPrefix.size());
     if (config->phase == MatchPhase::kRunning) {
       check_match(match_id, {*std::move(config), entry.revision});
-    } else if (is_expired(context_, *config)) {
-      expired_records.push_back({std::move(match_id), {*std::move(config), entry.revision}});
+    } else if (config->is_result_acknowledged) {
+      acknowledged_records.push_back({std::move(match_id), {*std::move(config), entry.revision}});
     }
   }
-  expiry_confirmer_.confirm_and_delete(std::move(expired_records));
+  expiry_confirmer_.delete_if_expired(std::move(acknowledged_records));
 }
 
 // A dead worker does not delete its key, and no suspecting worker knows that it is the last.
