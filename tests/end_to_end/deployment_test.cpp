@@ -94,6 +94,11 @@ TEST_F(DeploymentTest, UnitRestartsWithoutALimitAndMayWriteToAnyDataDirectory) {
   EXPECT_THAT(unit, HasSubstr("\nStateDirectory=%N\n"));
 }
 
+TEST_F(DeploymentTest, UnitDoesNotKillANodeThatTransfersResults) {
+  EXPECT_THAT(read_source_file("deploy/tickwire.service"),
+              HasSubstr("\nTimeoutStopSec=infinity\n"));
+}
+
 TEST_F(DeploymentTest, DoctorExplainsADisabledGateway) {
   const std::string endpoint = fmt::format("http://127.0.0.1:{}", port);
   const std::string config = fmt::format(

@@ -56,14 +56,17 @@ void CopySender::finish_job(const Job& job) {
 }
 
 void CopySender::record_chunk(const std::string& match_id, std::uint64_t offset) {
-  progress_.record_attempt(match_id, 0, offset);
+  bool is_progress = progress_.record_attempt(match_id, 0, offset);
   for (const TransferPointer& transfer : transfers_) {
     if (transfer->job->survey->get_match_id() == match_id) {
       transfer->last_chunk_time = context_.get_now();
       if (offset > 0 || !failed_targets_.contains(transfer->target.id)) {
-        progress_.record_attempt(match_id, transfer->target.id, offset);
+        is_progress |= progress_.record_attempt(match_id, transfer->target.id, offset);
       }
     }
+  }
+  if (is_progress) {
+    context_.io.record_transfer_progress();
   }
 }
 
@@ -142,6 +145,9 @@ void CopySender::request_fetch(const TransferPointer& transfer) {
           finish_transfer(transfer, *is_copied);
         } else if (!failed_targets_.contains(transfer->target.id)) {
           progress_.record_progress();
+          if (progress_.is_started()) {
+            context_.io.record_transfer_progress();
+          }
         }
       });
 }

@@ -20,6 +20,8 @@ inline std::string describe_remaining_copies(std::size_t copy_count) {
 
 class EvacuationProgress {
  public:
+  static constexpr Duration kTimeout = 10s;
+
   explicit EvacuationProgress(const Scheduler& scheduler) : scheduler_(scheduler) {}
 
   void start() {
@@ -32,21 +34,21 @@ class EvacuationProgress {
 
   void record_progress() { deadline_ = scheduler_.get_now() + kTimeout; }
   // For work that is repeated after a failure: it is progress only if `offset` exceeds all earlier
-  // ones for `match_id` and `worker`. Either of the two may be empty.
-  void record_attempt(const std::string& match_id, WorkerId worker, std::uint64_t offset = 0) {
+  // ones for `match_id` and `worker`. Either of the two may be empty. Returns true if it is.
+  bool record_attempt(const std::string& match_id, WorkerId worker, std::uint64_t offset = 0) {
     if (!is_started_) {
-      return;
+      return false;
     }
     const auto [entry, is_first] = max_offsets_.try_emplace({match_id, worker}, offset);
-    if (is_first || offset > entry->second) {
-      entry->second = offset;
-      record_progress();
+    if (!is_first && offset <= entry->second) {
+      return false;
     }
+    entry->second = offset;
+    record_progress();
+    return true;
   }
 
  private:
-  static constexpr Duration kTimeout = 10s;
-
   const Scheduler& scheduler_;
   bool is_started_ = false;
   TimePoint deadline_ = kNever;

@@ -78,6 +78,8 @@ class WorkerIo {
   virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
 
   virtual void report_event(const NodeEvent& event) = 0;
+  // A stopping worker has transferred a further chunk of a result, or waits for a busy target.
+  virtual void record_transfer_progress() {}
   virtual void record_tick_delay(TickStage stage, Duration delay) = 0;
   // Called after the work is done. Fault injection adds the cost of a heavier game here.
   virtual void record_work(WorkKind kind, std::size_t count) = 0;

@@ -138,6 +138,7 @@ class NodeProcess {
   void collect_output();
   // Returns an error if a drain or cordon has not handed every result over.
   [[nodiscard]] Status check_remaining_copies() const;
+  [[nodiscard]] bool is_transferring_results(TimePoint now) const;
   [[nodiscard]] bool are_all_workers_in_state(WorkerState state) const;
   [[nodiscard]] bool are_all_workers_stopped_or_silent(TimePoint now) const;
   [[nodiscard]] EtcdHealth get_etcd_health() const;
@@ -474,7 +475,7 @@ Status NodeProcess::supervise() {
     if (mode_ == NodeMode::kDraining) {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
     }
-    if (now > drain_deadline) {
+    if (now > drain_deadline && !is_transferring_results(now)) {
       if (const Status status = check_remaining_copies(); !status.is_ok()) {
         logger.log(LogLevel::kError, "archive_error", {{"detail", status.get_message()}});
       }
@@ -496,6 +497,13 @@ Status NodeProcess::check_remaining_copies() const {
   }
   return copy_count == 0 ? Status()
                          : Status(StatusCode::kUnavailable, describe_remaining_copies(copy_count));
+}
+
+// The timeout also lets a worker stop after its last transfer.
+bool NodeProcess::is_transferring_results(TimePoint now) const {
+  return std::ranges::any_of(workers_, [&](const auto& worker) {
+    return now < worker->get_last_transfer_time() + EvacuationProgress::kTimeout;
+  });
 }
 
 void NodeProcess::collect_output() {

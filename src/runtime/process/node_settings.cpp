@@ -139,7 +139,7 @@ std::vector<NodeSetting> make_general_settings() {
       make_setting("failure_timeout_ms", "100", "The silence after which a replica counts as lost",
                    make_integer_parser(30, 10000, Duration(1ms)), &NodeConfig::failure_timeout),
       make_setting("drain_timeout_s", "30",
-                   "After SIGTERM, the node exits by then even if replicas remain",
+                   "A drain ends by then, unless the transfer of a result progresses",
                    make_integer_parser(1, 86400, Duration(1s)), &NodeConfig::drain_timeout),
       make_setting("journal.quota_mib", "16384",
                    "Above this size, the oldest replay data is deleted",

@@ -47,8 +47,11 @@ class WorkerThread final : private WorkerIo {
   [[nodiscard]] WorkerState get_state() const { return state_; }
   // Returns the reports since the previous call, as append_worker_report encodes them.
   Bytes take_reports();
+  // Returns the time of the last `record_transfer_progress`, or the minimum.
+  [[nodiscard]] TimePoint get_last_transfer_time() const { return last_transfer_time_; }
 
  private:
+  void record_transfer_progress() override { last_transfer_time_ = read_monotonic_clock(); }
   DatagramSink& get_client_sink() override { return network_.get_client_sink(); }
   DatagramSink& get_peer_sink() override { return network_.get_peer_sink(); }
   EntropySource& get_entropy() override { return entropy_; }
@@ -84,6 +87,7 @@ class WorkerThread final : private WorkerIo {
   Mailbox<Task> tasks_;
   DoubleBuffer<Bytes> reports_;
   std::atomic<WorkerState> state_ = WorkerState::kNotReady;
+  std::atomic<TimePoint> last_transfer_time_ = TimePoint::min();
   std::atomic<bool> is_stopping_ = false;
   // Set by a level load that has crashed, whose thread may outlive this object.
   std::shared_ptr<std::atomic<std::uint64_t>> crashed_task_id_ =
