@@ -29,5 +29,13 @@ TEST_F(StandaloneTest, RestartOnAFullDiskWithoutAnOpenLogServesTheArchiveFiles) 
   expect_complete_archive();
 }
 
+TEST_F(StandaloneTest, AcknowledgedResultIsNotRebuiltFromAFileWithACorruptHeader) {
+  expect_complete_archive();
+  get_only_node().get_disk().corrupt_byte(make_archive_name("m"), 10);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  restart_node();
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+}
+
 }  // namespace
 }  // namespace tickwire::test

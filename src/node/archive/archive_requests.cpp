@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "journal/corrupt_copy_export.h"
 #include "node/archive/archive_calls.h"
 #include "node/archive/copy_selection.h"
 #include "node/archive/expiry_confirmer.h"
@@ -40,7 +41,7 @@ ControlResponse make_no_copy_response(const std::string& match_id) {
 }
 
 // The store of a standalone node does not outlive its process, so there an acknowledgement is
-// durable only once the copy is gone.
+// durable only once the copy is gone, and no corrupt file can bring it back.
 void confirm_acknowledgement(WorkerContext& context, const std::string& match_id,
                              const Callback<ControlResponse>& respond) {
   if (!context.options.is_standalone) {
@@ -49,7 +50,13 @@ void confirm_acknowledgement(WorkerContext& context, const std::string& match_id
   }
   context.archive.submit(
       [match_id](ArchiveStore& store) {
-        return store.open_copy(match_id).get_status().get_code() == StatusCode::kNotFound
+        const auto is_rebuild_impossible = [&] {
+          const StatusCode code =
+              export_corrupt_copy(store.get_files(), match_id).get_status().get_code();
+          return code == StatusCode::kNotFound || code == StatusCode::kDataLoss;
+        };
+        return store.open_copy(match_id).get_status().get_code() == StatusCode::kNotFound &&
+                       is_rebuild_impossible()
                    ? ControlResponse()
                    : ControlResponse{make_error(
                          StatusCode::kUnavailable,

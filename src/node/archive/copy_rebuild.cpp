@@ -59,7 +59,14 @@ void read_record(WorkerContext& context, const std::string& match_id,
         } else if (!record.is_ok()) {
           rebuild_unless_held(context, match_id, 0, {}, callback);
         } else if (const MatchConfig& config = record->config;
-                   config.is_result_acknowledged || config.phase == MatchPhase::kRunning) {
+                   config.is_result_acknowledged && context.options.is_standalone) {
+          // Its next run would rebuild the copy, and not know of the acknowledgement. The rebuilt
+          // copy is deleted like any other.
+          rebuild_unless_held(context, match_id, 0, {}, [callback](const Result<bool>& is_rebuilt) {
+            callback(is_rebuilt.get_status().get_code() == StatusCode::kDataLoss ? false
+                                                                                 : is_rebuilt);
+          });
+        } else if (config.is_result_acknowledged || config.phase == MatchPhase::kRunning) {
           callback(false);
         } else {
           rebuild_unless_held(context, match_id, config.incarnation,
