@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "journal/archive_store.h"
+#include "journal/corrupt_copy_export.h"
 #include "node/archive/archive_calls.h"
 #include "replication/store/stored_config.h"
 
@@ -48,6 +49,26 @@ void rebuild_unless_held(WorkerContext& context, const std::string& match_id,
       });
 }
 
+// Only a copy's incarnation or creation time can show that its missing record has expired.
+void rebuild_without_record(WorkerContext& context, const std::string& match_id,
+                            const Callback<Result<bool>>& callback) {
+  context.archive.submit(
+      [match_id](ArchiveStore& store) {
+        const Result<CorruptCopyExport> copy = export_corrupt_copy(store.get_files(), match_id);
+        return copy.is_ok() && copy->output.summary.identity.incarnation == 0 &&
+               copy->output.summary.creation_time == WallTime();
+      },
+      [=, &context](bool may_be_expired) {
+        if (may_be_expired && !context.options.is_standalone) {
+          callback(Status(StatusCode::kDataLoss,
+                          "the match has no record, and the file has lost the creation time that "
+                          "would show whether it was acknowledged"));
+        } else {
+          rebuild_unless_held(context, match_id, 0, {}, callback);
+        }
+      });
+}
+
 void read_record(WorkerContext& context, const std::string& match_id,
                  const Callback<Result<bool>>& callback) {
   context.store.submit(
@@ -57,7 +78,7 @@ void read_record(WorkerContext& context, const std::string& match_id,
         if (!response.is_answered) {
           callback(response.get_status());
         } else if (!record.is_ok()) {
-          rebuild_unless_held(context, match_id, 0, {}, callback);
+          rebuild_without_record(context, match_id, callback);
         } else if (const MatchConfig& config = record->config;
                    config.is_result_acknowledged && context.options.is_standalone) {
           // Its next run would rebuild the copy, and not know of the acknowledgement. The rebuilt

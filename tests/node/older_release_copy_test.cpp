@@ -1,0 +1,84 @@
+// Archive files and holders of a release before 0.4.0, whose matches have no incarnation.
+#include "node/result_fixture.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+class OlderReleaseCopyTest : public ResultTest {
+ protected:
+  void SetUp() override {
+    play_match();
+    end_match();
+    holders = find_holders();
+    node_index = find_uninvolved_node(match);
+  }
+
+  void remove_incarnations() {
+    for (SimulatedNode* holder : holders) {
+      holder->kill();
+      edit_copy(*holder, [](ArchiveSummary& summary) { summary.identity = {}; });
+    }
+  }
+
+  std::vector<SimulatedNode*> holders;
+  int node_index = 0;
+};
+
+TEST_F(OlderReleaseCopyTest, FileWithoutItsCreationTimeDoesNotRestoreAnExpiredRecord) {
+  remove_incarnations();
+  MemoryFileSystem& disk = holders[0]->get_disk();
+  const Result<std::vector<FileInfo>> files = disk.list_files();
+  for (const FileInfo& file : *files) {
+    if (file.name.starts_with("journal-")) {
+      ASSERT_TRUE(disk.remove_file(file.name).is_ok());
+    } else if (file.name == make_archive_name("m")) {
+      disk.corrupt_byte(file.name, file.size - 1);
+    }
+  }
+  // The expiry of a record left no other trace.
+  delete_key(get_match_key("m"));
+  delete_key(get_claim_key("m"));
+  holders[0]->restart();
+  cluster->run_for(20s);
+  EXPECT_FALSE(has_record());
+  EXPECT_EQ(count_files(kCorruptSuffix), 1);
+}
+
+using OlderReleaseKnownIssueTest = OlderReleaseCopyTest;
+
+// Holders of 0.3.0 answer their peers, but do not read the store until their next audit.
+TEST_F(OlderReleaseKnownIssueTest, ResultIsNotDeniedWhileItsHoldersMissTheLossOfAllKeys) {
+  for (SimulatedNode* holder : holders) {
+    holder->set_conditions({.blocks_store = true});
+  }
+  delete_all_keys();
+  cluster->run_for(20s);
+  expect_known_failure([&] {
+    EXPECT_NE(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
+  });
+}
+
+TEST_F(OlderReleaseKnownIssueTest, ResultIsServedAfterABackupThatNamesNoneOfItsHolders) {
+  remove_incarnations();
+  for (SimulatedNode* holder : holders) {
+    edit_copy(*holder, [](ArchiveSummary& summary) {
+      ++summary.replica_id;
+      summary.creation_time -= 13h;
+    });
+  }
+  // The record of the backup, after its abort.
+  MatchConfig config = read_record();
+  config.incarnation = 0;
+  config.phase = MatchPhase::kAborted;
+  config.min_tick = 0;
+  config.archive_copies.clear();
+  config.complete_position.reset();
+  write_record(config);
+  std::ranges::for_each(holders, &SimulatedNode::restart);
+  cluster->run_for(20s);
+  expect_known_failure([&] { EXPECT_TRUE(get_error(GetResultRequest{"m"}, node_index).is_ok()); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
