@@ -175,6 +175,9 @@ MatchConfig parse_record(const Json& record) {
   if (record.contains("acknowledged_range")) {
     config.acknowledged_range = parse_range(record.at("acknowledged_range"));
   }
+  if (record.contains("served_result_range")) {
+    config.served_result_range = parse_range(record.at("served_result_range"));
+  }
   config.unlisted_nodes = record.value("unlisted_nodes", std::vector<std::string>());
   return config;
 }
@@ -288,6 +291,9 @@ std::string format_match_config(const MatchConfig& config) {
   }
   if (config.acknowledged_range) {
     record["acknowledged_range"] = format_range(*config.acknowledged_range);
+  }
+  if (config.served_result_range) {
+    record["served_result_range"] = format_range(*config.served_result_range);
   }
   if (!config.unlisted_nodes.empty()) {
     record["unlisted_nodes"] = config.unlisted_nodes;

@@ -80,6 +80,8 @@ struct MatchConfig {
   std::string unconfirmed_clock_machine;
   // What the backend could read when it acknowledged. Releases before 0.4.0 do not record it.
   std::optional<CopyRange> acknowledged_range;
+  // Of the copy whose result was served last, if that read set or met an `acknowledged_range`.
+  std::optional<CopyRange> served_result_range;
   // The nodes of the last members that were in `archive_copies`, and have been removed because
   // another listed copy contains theirs.
   std::vector<std::string> unlisted_nodes;

@@ -52,38 +52,61 @@ TEST_F(ServedRangeTest, ReturnedCopyIsDeletedIfItsEventsWereRead) {
   EXPECT_THAT(find_holders(), testing::IsEmpty());
 }
 
-using ServedRangeAfterRestoreTest = ResultTest;
+class ServedRangeAfterRestoreTest : public ResultTest {
+ protected:
+  // Reads the result from the members of a backup, and then restarts the last members.
+  void SetUp() override {
+    play_match();
+    const MatchConfig backup = read_record();
+    // The primary is last, so that none of these copies has a later term than the backup.
+    for (const ReplicaEndpoint& member : {backup.standbys[0], backup.standbys[1], backup.primary}) {
+      get_node(member).kill();
+      cluster->run_for(5s);
+    }
+    const MatchConfig last = read_record();
+    call<AppliedTick>(EndMatchRequest{"m"}, get_node_index(last.primary));
+    cluster->run_for(1s);
+    stop_cluster();
+    write_record(backup);
+    const auto restart_members = [&](const MatchConfig& config) {
+      for (const ReplicaEndpoint& member : get_members(config)) {
+        get_node(member).restart();
+      }
+    };
+    restart_members(backup);
+    cluster->run_for(20s);
+    node_index = get_node_index(backup.primary);
+    const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
+    ASSERT_EQ(result.phase, MatchPhase::kAborted);
+    ASSERT_THAT(result.missing_nodes, testing::IsEmpty());
+
+    restart_members(last);
+    cluster->run_for(3s);
+  }
+
+  void acknowledge_result() {
+    call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+    cluster->run_for(10s);
+  }
+
+  int node_index = 0;
+};
 
 TEST_F(ServedRangeAfterRestoreTest, CopyOfMembersThatTheBackupDoesNotNameIsKept) {
-  play_match();
-  const MatchConfig backup = read_record();
-  // The primary is last, so that none of these copies has a later term than the backup.
-  for (const ReplicaEndpoint& member : {backup.standbys[0], backup.standbys[1], backup.primary}) {
-    get_node(member).kill();
-    cluster->run_for(5s);
-  }
-  const MatchConfig last = read_record();
-  call<AppliedTick>(EndMatchRequest{"m"}, get_node_index(last.primary));
-  cluster->run_for(1s);
-  stop_cluster();
-  write_record(backup);
-  const auto restart_members = [&](const MatchConfig& config) {
-    for (const ReplicaEndpoint& member : get_members(config)) {
-      get_node(member).restart();
-    }
-  };
-  restart_members(backup);
-  cluster->run_for(20s);
-  const int node_index = get_node_index(backup.primary);
-  const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
-  ASSERT_EQ(result.phase, MatchPhase::kAborted);
-  ASSERT_THAT(result.missing_nodes, testing::IsEmpty());
-
-  restart_members(last);
-  cluster->run_for(3s);
-  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
-  cluster->run_for(10s);
+  acknowledge_result();
   EXPECT_GT(count_files(".orphaned"), 0);
+}
+
+TEST_F(ServedRangeAfterRestoreTest, CopyWithTheEndIsKeptIfOnlyItsEventsWereRead) {
+  ASSERT_TRUE(read_page(live_events.size(), node_index).is_last_page);
+  acknowledge_result();
+  EXPECT_GT(count_files(".orphaned"), 0);
+}
+
+TEST_F(ServedRangeAfterRestoreTest, CopyWithTheEndIsDeletedIfItsEventsAndResultWereRead) {
+  ASSERT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+  acknowledge_result();
+  EXPECT_EQ(count_files(""), 0);
 }
 
 }  // namespace

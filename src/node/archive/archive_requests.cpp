@@ -78,6 +78,12 @@ void acknowledge_result(WorkerContext& context, const std::string& match_id,
       config.acknowledged_range.value_or(range).contains(range)) {
     config.acknowledged_range = range;
   }
+  // The events of a copy with the match's end may have been read, but not its result.
+  if (const auto served = std::exchange(config.served_result_range, std::nullopt);
+      served && config.phase == MatchPhase::kEnded &&
+      served->position < config.acknowledged_range->position) {
+    config.acknowledged_range = served;
+  }
   config.archive_copies.clear();
   const std::string record = format_match_config(config);
   context.store.submit(

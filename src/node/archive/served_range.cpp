@@ -11,12 +11,17 @@ void record_served_range(WorkerContext& context, const std::string& match_id,
   const bool may_replace = recorded.value_or(CopyRange()) == CopyRange() ||
                            recorded->contains(range) || (page != nullptr && page->is_last_page);
   const bool has_read_failed = !response.status.is_ok() && range != CopyRange();
-  if (has_read_failed || recorded == range || !may_replace) {
+  MatchConfig config = stored.config;
+  if (may_replace) {
+    config.acknowledged_range = range;
+  }
+  if (std::holds_alternative<MatchResult>(response.body)) {
+    config.served_result_range = range;
+  }
+  if (has_read_failed || config == stored.config) {
     respond(std::move(response));
     return;
   }
-  MatchConfig config = stored.config;
-  config.acknowledged_range = range;
   const std::string record = format_match_config(config);
   context.store.submit(
       {.kind = StoreRequest::Kind::kCompareAndSwap,
