@@ -103,6 +103,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The last liveness misses of the sweep](last-liveness-misses.md)
 - [What the sweep never drew](old-matches-and-long-faults.md)
 - [The sweep of version 0.3](sweep-0.3.md)
+- [The sweep of version 0.4](sweep-0.4.md)
 - [Faults on real machines](real-machine-faults.md)
 - [A second check of the promises](promise-check.md)
 - [Packaging and the C API](packaging.md)
@@ -124,6 +125,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Nodes deleted results that nobody had acknowledged](bug-deletion-by-inference.md)
 - [After etcd lost keys, a result was `not_found` and its id could be taken](bug-uncertain-not-found.md)
 - [Running nodes did not notice a restore of etcd](bug-unnoticed-restore.md)
+- [A result could not be copied across a lossy network](bug-large-response-loss.md)
+- [A match waits for etcd although its primary is back](bug-takeover-waits-for-etcd.md)
+- [The scenario checks waived too much](bug-checker-waivers.md)
 - [An acknowledgement deleted a copy that the backend had not read](bug-unread-copy-deleted.md)
 - [The free top of a thread's heap stayed resident](bug-heap-top-not-returned.md)
 - [A costly match was handed to healthy workers](bug-costly-match-spreads.md)
