@@ -226,6 +226,11 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A restored record refused a repeated creation that omitted a default](bug-unrecorded-defaults.md)
 - [A standalone node served no result after a restart on a full disk](bug-standalone-full-disk.md)
 - [After a restore of etcd, an acknowledgement deleted a more complete copy unread](bug-unread-copy-after-restore.md)
+- [One wrong clock still freed match ids early](bug-unconfirmed-acknowledgement-time.md)
+- [The drain's timeout ended a transfer that was progressing](bug-drain-timeout-ends-transfer.md)
+- [The rebuild of a corrupt file offered an acknowledged result again](bug-rebuild-offers-acknowledged.md)
+- [An acknowledgement deleted a result of which only the events were read](bug-unread-result-deleted.md)
+- [Three results that are still denied or unavailable](bug-open-older-release-results.md)
 - [A cordoned node refused requests and took new matches, and a drain waited for a level load](bug-cordon-and-drain.md)
 - [Large fleets found no standby or no room beside idle machines](bug-stale-worker-sample.md)
 - [Replicas shared a zone although another was available](bug-shared-zone.md)

@@ -28,7 +28,6 @@ It also counted any target that already had the file. A further independent, mod
 no longer list that target, so the result gave 503 until the target's next audit. Such a target now gets a transfer too,
 which makes it list itself.
 
-**Cost.** A node with a result and fewer than two other machines waits for 10 s before it exits. `drain_timeout_s` still
-ends a drain whose transfers progress.
+**Cost.** A node with a result and fewer than two other machines waits for 10 s before it exits.
 
 **Tests.** `EvacuationTest` and `NodeStopTest`.

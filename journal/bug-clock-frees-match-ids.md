@@ -13,7 +13,7 @@ delete a record.
 
 **Cost.** One call per page that has expired records. A node of 0.3.0 does not answer it, so that attempt is lost.
 
-**Limits.** A build that runs on one machine trusts that machine's clock. A holder that finds an expired record of another
+**Limits.** [A later fix](bug-unconfirmed-acknowledgement-time.md) covers a build on one machine. A holder that finds an expired record of another
 match under its copy's id still decides alone, but it then restores its own record.
 
 **Test.** `MatchSweeperTest.ClockOfOneNodeDoesNotExpireARecord`.

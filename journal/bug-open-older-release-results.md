@@ -1,0 +1,19 @@
+# Three results that are still denied or unavailable
+
+**Found by** independent, model-run tests of the storage and of the operator's tools. No fix was implemented for these.
+
+**A result that only nodes of 0.3.0 hold is `not_found` after the loss of all keys.** Those nodes read their records only
+at an audit, and they also give the wrong answer themselves, so no complete fix exists. A new node could ask the workers of
+other builds for a copy before each denial and creation. A file that they keep for another cluster would then block its id
+for good. The simulator cannot run 0.3.0, so the test cuts the holders off from etcd instead:
+`OlderReleaseKnownIssueTest.ResultIsNotDeniedWhileItsHoldersMissTheLossOfAllKeys`.
+
+**After a backup of 0.2.0 or 0.3.0, a match that had replaced all its replicas is `unavailable`.** Neither the record nor the
+copies have an incarnation, and no replica id is shared. The copies therefore look like those of an earlier match with the
+same id, or of another cluster, and accepting them could serve that match's events. The test covers 0.3.0:
+`OlderReleaseKnownIssueTest.ResultIsServedAfterABackupThatNamesNoneOfItsHolders`.
+
+**An only copy without header and log gives 503 or 404 instead of `data_loss`.** A record cannot be restored, because
+the incarnation is unknown and a returning holder would orphan its intact copy. A marked claim would work, but only if such
+files are first set aside at each acknowledgement: otherwise they would block the ids of expired matches. The test is
+`DamagedCopyKnownIssueTest.OnlyCopyWithoutHeaderAndLogIsReportedAsDataLoss`.
