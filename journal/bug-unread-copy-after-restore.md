@@ -11,6 +11,7 @@ because all members that it named had reported. The acknowledgement then covered
 
 **Fix.** A read records its range whenever the result has `may_lack_events`. The later copies become orphaned files.
 
-**Cost.** One write to etcd at the first read of such a result.
+**Cost.** One write to etcd at the first read of such a result. That read gets `unavailable` during an etcd alarm
+(`ServedRangeKnownIssueTest`). Serving it unrecorded would allow the deletion again.
 
 **Test.** `ServedRangeAfterRestoreTest.CopyOfMembersThatTheBackupDoesNotNameIsKept`.

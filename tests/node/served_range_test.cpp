@@ -1,5 +1,6 @@
 // An acknowledgement covers only the copy that the backend was served.
 #include "node/result_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -107,6 +108,18 @@ TEST_F(ServedRangeAfterRestoreTest, CopyWithTheEndIsDeletedIfItsEventsAndResultW
   ASSERT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
   acknowledge_result();
   EXPECT_EQ(count_files(""), 0);
+}
+
+using ServedRangeKnownIssueTest = ResultTest;
+
+TEST_F(ServedRangeKnownIssueTest, ResultThatMayLackEventsIsReadableDuringAnAlarm) {
+  play_match();
+  restart_cluster_after_power_loss();
+  cluster->run_for(20s);
+  cluster->get_store().set_alarm(true);
+  expect_known_failure([&] { EXPECT_TRUE(get_error(GetResultRequest{"m"}).is_ok()); });
+  cluster->get_store().set_alarm(false);
+  EXPECT_TRUE(expect_complete_archive().may_lack_events);
 }
 
 }  // namespace
