@@ -24,7 +24,9 @@ void CatchUpTracker::update(const ReplicaState& state, Tick known_tick, bool is_
     min_backlog_tick_count_ = backlog_tick_count;
     progress_time_ = now;
   }
-  if (is_loading || (is_spare && (is_behind || state.simulated_tick == state.seed_tick))) {
+  const bool awaits_first_frame =
+      state.simulated_tick == state.seed_tick && !state.log.get_last_position().is_final;
+  if (is_loading || (is_spare && (is_behind || awaits_first_frame))) {
     is_catching_up_ = true;
   } else if (backlog_tick_count <= state.count_ticks(kMaxLag / 2)) {
     is_catching_up_ = false;
