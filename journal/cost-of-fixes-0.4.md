@@ -2,7 +2,7 @@
 
 Real processes on an otherwise idle VM with 32 AMD EPYC cores, on a shared host. The two commits ran alternately, three
 times each, with `tickwire scenario run scenarios/NAME.toml --json`. The old commit is 5491534, and the new one dcfed7f.
-Later fixes are not in these figures.
+Later fixes are in the sections below.
 
 | Scenario | Figure | Old | New |
 | --- | --- | --- | --- |
@@ -18,3 +18,37 @@ Later fixes are not in these figures.
 
 The ranges of the two commits overlap for every figure. The first run of `peak_failover` missed its bounds on view lag
 and snapshot rate with both commits. The other runs passed.
+
+## Drains, gray failures and heavy games
+
+The same method, with 5491534 against ebf3861 plus the [trim of each thread's heap](bug-heap-top-not-returned.md). Every run passed.
+
+| Scenario | Figure | Old | New |
+| --- | --- | --- | --- |
+| `failover` | Gap p50, ms | 111.8, 118.4, 112.0 | 129.5, 111.7, 111.5 |
+| | Gap p99, ms | 186, 200, 188 | 200, 168, 187 |
+| | CPU per match tick, us | 2,231, 2,121, 2,064 | 2,572, 2,233, 2,233 |
+| `rolling_drain` | Gap p50, ms | 20.5, 20.6, 20.3 | 20.6, 20.5, 20.6 |
+| | Gap p99, ms | 28.3, 28.3, 28.3 | 28.4, 28.2, 28.5 |
+| | CPU per match tick, us | 2,106, 1,998, 2,092 | 2,335, 2,222, 2,114 |
+| `gray_failures` | Gap p50, ms | 331, 35, 306 | 333, 331, 300 |
+| | Gap p99, ms | 1,090, 1,049, 1,040 | 1,105, 1,076, 1,108 |
+| | CPU per match tick, us | 2,220, 2,151, 2,212 | 2,437, 2,236, 2,211 |
+| `heavy_peak` | Gap p50, ms | 134, 148, 149 | 149, 134, 135 |
+| | Gap p99, ms | 201, 217, 217 | 218, 201, 199 |
+| | CPU per match tick, us | 3,839, 3,576, 3,704 | 3,660, 3,458, 3,675 |
+
+The ranges of the gaps overlap. The median CPU time is 5 and 6% higher in `failover` and `rolling_drain`, whose ranges do not overlap.
+
+## The trim of each thread's heap by itself
+
+ebf3861 without and with that change, by the same method.
+
+| Scenario | Figure | Without | With |
+| --- | --- | --- | --- |
+| `failover` | CPU per match tick, us | 2,111, 2,322, 2,566 | 2,396, 2,555, 2,357 |
+| `rolling_drain` | CPU per match tick, us | 1,953, 2,274, 2,195 | 2,326, 2,358, 2,301 |
+| | Resident MiB per match | 28.0, 26.7, 28.1 | 25.4, 25.2, 25.3 |
+
+The medians rise by 3 and 6%, so this change may explain all of the difference above. The runs of one commit differ by up to 22%.
+Page faults are not the cause: a node that replicated one match had at most one in 3 s.
