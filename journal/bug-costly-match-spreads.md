@@ -13,10 +13,15 @@ it moved every 10 s.
 **Fixes.**
 
 1. A sender's only match is tried only by a worker whose primaries have no players.
-2. A match whose steps take over half of its worker's time, and over twice another match's, stays. The others leave.
+2. A match whose steps take over half of its worker's time, and over twice another match's, is priced by its own step
+   time, and moves last.
 3. An expired cost does not count against the offer of an overloaded sender.
 
-**Tests.** `CostlyMatchTest`. Three of its four tests fail without the fixes, and the fourth keeps the fix for a slow CPU.
+**Tests.** `CostlyMatchTest`. Four of its five tests fail without the fixes, and the fifth keeps the fix for a slow CPU. The real case
+held in three of three runs.
+
+**A failed attempt.** At first such a match was never offered. A later independent test kept two matches of 63% on one worker
+that way, beside two idle workers: the cheap match was an empty lobby, which never moves.
 
 **Left open.** A slow CPU and a costly match look the same if the worker has one match. That match now stays if the workers of
 both standbys have players, as in 0.3.0 (`SlowCpuKnownIssueTest`). Comparing the two workers' costs of a standby tick was

@@ -46,10 +46,10 @@ class CostlyMatchTest : public ClusterTest {
 
   // The simulator charges a node's `extra_tick_cost` right after the step.
   void set_tick_costs(const std::string& match_id) {
+    const Duration cost = tick_costs.try_emplace(match_id, kLightTickCost).first->second;
     for (int index = 0; index < kNodeCount; ++index) {
       const bool is_costly = match_id == costly_match_id || index == slow_node_index;
-      cluster->get_node(index).set_conditions(
-          {.extra_tick_cost = is_costly ? 18ms : kLightTickCost});
+      cluster->get_node(index).set_conditions({.extra_tick_cost = is_costly ? 18ms : cost});
     }
   }
 
@@ -102,6 +102,7 @@ class CostlyMatchTest : public ClusterTest {
     return match_ids;
   }
 
+  std::map<std::string, Duration> tick_costs;  // By match id.
   std::string costly_match_id;
   int slow_node_index = -1;
 };
@@ -122,6 +123,19 @@ TEST_F(CostlyMatchTest, OtherMatchesLeaveItsWorker) {
   expect_min_rate(list_primaries_of_other_nodes(), 10);
   EXPECT_THAT(list_primaries(0), testing::ElementsAre(costly_match_id));
   expect_min_rate(list_primaries_of_other_nodes(), 20);
+}
+
+TEST_F(CostlyMatchTest, MatchWithoutPlayersDoesNotKeepTwoCostlyOnesOnOneWorker) {
+  const std::vector<std::string> match_ids = list_primaries(0);
+  ASSERT_EQ(match_ids.size(), 3U);
+  for (const std::string& match_id : list_primaries_of_other_nodes()) {
+    call<AppliedTick>(EndMatchRequest{match_id});
+  }
+  std::next(players.begin(), std::stoi(match_ids[2]))->get_client().disconnect();
+  cluster->run_for(3s);
+  tick_costs = {{match_ids[0], 10500us}, {match_ids[1], 10500us}};
+  cluster->run_for(5s);
+  expect_min_rate({match_ids[0], match_ids[1]}, 10);
 }
 
 TEST_F(CostlyMatchTest, WorkerWithASlowCpuHandsMatchesOverToWorkersWithPlayers) {

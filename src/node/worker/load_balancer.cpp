@@ -1,6 +1,7 @@
 #include "node/worker/load_balancer.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace tickwire {
 namespace {
@@ -39,7 +40,7 @@ double get_step_load(HostedMatch& match) {
                                  match.get_spec().tick_rate;
 }
 
-// True if `match` would overload its next worker too, so that the other `matches` should move.
+// True if the cost of `match` is its own, because the same CPU runs one of `matches` cheaply.
 bool is_costly(HostedMatch& match, const HostedMatches& matches) {
   const double load = get_step_load(match);
   return load > kCostlyStepLoad && std::ranges::any_of(matches, [&](const auto& other) {
@@ -103,24 +104,31 @@ void LoadBalancer::update() {
   }
 }
 
-// Returns the handover that minimizes the higher of the two resulting loads. A StandbyRank has no
+// Returns the handover that minimizes the higher of the two resulting loads, and moves a
+// costly match last. A StandbyRank has no
 // load at the minimum rate, so with `is_at_min_rate` only the receiver can check its capacity.
 std::optional<LoadBalancer::Candidate> LoadBalancer::select_candidate(bool is_at_min_rate) const {
-  const UnitCosts& costs = costs_.get_recent_costs();
   std::optional<Candidate> best;
-  std::pair<double, double> best_rank;
+  std::tuple<bool, double, double> best_rank;
   for (const auto& match : matches_) {
-    if (!is_occupied_primary(match) ||
-        (reason_ != HandoverReason::kSlowMachine && is_costly(*match, matches_))) {
+    if (!is_occupied_primary(match)) {
       continue;
+    }
+    const bool has_own_cost =
+        reason_ != HandoverReason::kSlowMachine && is_costly(*match, matches_);
+    UnitCosts costs = costs_.get_recent_costs();
+    if (has_own_cost) {
+      costs.primary_tick =
+          std::max(costs.primary_tick, get_step_load(*match) / match->get_spec().tick_rate);
     }
     const double moved_load = get_moved_load(*match, costs, /*is_at_min_rate=*/false);
     for (const Successor& successor : match->get_replica().list_successors(context_.get_now())) {
       const double load = successor.rank.get_load() + moved_load;
-      const std::pair rank(std::max(load, plan_.load - moved_load), load);
+      const std::tuple rank(has_own_cost, std::max(load, plan_.load - moved_load), load);
       if ((is_at_min_rate || load <= plan_.max_successor_load) && !successor.rank.is_slow &&
           !retry_times_.contains(successor.endpoint.worker.id) && (!best || rank < best_rank)) {
-        best = {match->get_id(), successor.endpoint, get_moved_load(*match, costs, is_at_min_rate)};
+        best = {match->get_id(), successor.endpoint, get_moved_load(*match, costs, is_at_min_rate),
+                has_own_cost};
         best_rank = rank;
       }
     }
@@ -135,7 +143,8 @@ void LoadBalancer::send_offer(HandoverReason reason, const Candidate& candidate)
       .moved_load = candidate.moved_load,
       .max_successor_load = plan_.max_successor_load,
       .is_for_high_load = reason == HandoverReason::kHighLoad,
-      .is_cost_confirmed = trial_replica_ids_.contains(candidate.primary_id),
+      .is_cost_confirmed =
+          candidate.has_own_cost || trial_replica_ids_.contains(candidate.primary_id),
       .is_only_match = std::ranges::count_if(matches_, is_occupied_primary) == 1};
   transfer_ = {candidate.primary_id, ReplicaRole::kPrimary,
                context_.get_now() + kOfferTimeout + kHandoverTimeout};

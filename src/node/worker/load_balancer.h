@@ -22,7 +22,8 @@ struct OfferPrimaryRequest {
   double moved_load = 0;
   double max_successor_load = 0;  // From the sender's plan.
   bool is_for_high_load = false;  // The reason is HandoverReason::kHighLoad.
-  // The match has overloaded its previous worker too, so the sender's CPU is not the cause.
+  // The sender's CPU is not the cause: it runs another match cheaply, or this one has overloaded
+  // its previous worker too.
   bool is_cost_confirmed = false;
   bool is_only_match = false;  // No other primary of the sender has players.
   TICKWIRE_FIELDS(standby_id, is_at_min_rate, moved_load, max_successor_load, is_for_high_load,
@@ -46,6 +47,7 @@ class LoadBalancer {
     ReplicaId primary_id = 0;
     ReplicaEndpoint standby;
     double moved_load = 0;
+    bool has_own_cost = false;  // `moved_load` is by the match's step time, not the worker's mean.
   };
   // The handover that this worker has offered or accepted, by its own replica of the match.
   struct Transfer {
