@@ -24,3 +24,4 @@ Spares on other machines stay, because the throttled link may be the candidate's
 The simulator has a short queue for each worker, and shows none of these gaps.
 
 **Tests.** `YieldingPrimarySeedsNoOtherWorkerOfTheCandidatesMachine` and `CandidateMayFindItsSpareOnlyAfterALongQueueHasDrained`.
+The expected failure `ThrottledPrimaryKnownIssueTest.PlayResumesOnTwoMachinesBehindALongQueue` models the queue as a constant delay.

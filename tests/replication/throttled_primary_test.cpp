@@ -100,6 +100,20 @@ TEST(ThrottledPrimaryTest, CandidateMayFindItsSpareOnlyAfterALongQueueHasDrained
   EXPECT_EQ(match.config.term, 2);
 }
 
+// The answers of the candidate's spare wait in the queue of the primary's link.
+TEST(ThrottledPrimaryKnownIssueTest, PlayResumesOnTwoMachinesBehindALongQueue) {
+  const auto resumes_in_time = [](Duration queue_delay) {
+    RunningMatch match({.machine_count = 2, .standby_count = 1});
+    throttle_frames(match, 0);
+    EXPECT_TRUE(match.wait_for_event(kTakeoverStarted));
+    match.machines[0].extra_delay = queue_delay;
+    return match.wait_for_event(kPrimaryChanged, 2s);
+  };
+  ASSERT_TRUE(resumes_in_time(0ms));
+  const bool has_resumed = resumes_in_time(500ms);
+  expect_known_failure([&] { EXPECT_TRUE(has_resumed); });
+}
+
 // That seed would cross the link over which the candidate's spare has to answer.
 TEST(ThrottledPrimaryTest, YieldingPrimarySeedsNoOtherWorkerOfTheCandidatesMachine) {
   RunningMatch match({.machine_count = 3, .standby_count = 1});
