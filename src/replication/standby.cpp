@@ -19,6 +19,7 @@ constexpr Duration kCreationStallTimeout = 2s;
 // long, because a slow store must not get three proposals per match.
 constexpr Duration kEndRecordingDelay = 1s;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
+constexpr int kNoticeCount = 10;      // The same.
 
 }  // namespace
 
@@ -28,7 +29,22 @@ Standby::Standby(ReplicaState& state, FollowerSet& spares, std::optional<Seeder>
       spares_(spares),
       seeder_(std::move(seeder)),
       primary_(state.options.failure_timeout, now),
-      replication_time_(now) {}
+      replication_time_(now),
+      notice_time_(seeder_ ? kNever : now + get_notice_interval()) {}
+
+Duration Standby::get_notice_interval() const {
+  return state_.options.failure_timeout / kNoticeCount;
+}
+
+// A successor that has missed the notice of its handover is silent, and would lose the match again.
+void Standby::repeat_config_notice(TimePoint now) {
+  if (newest_message_.first != 0 || takeover_) {
+    notice_time_ = kNever;
+  } else if (now >= notice_time_) {
+    notice_time_ = now + get_notice_interval();
+    state_.send(state_.config.primary, ConfigNotice{}, 0);
+  }
+}
 
 void Standby::handle_config(const MatchConfig& previous, TimePoint now) {
   const MatchConfig& config = state_.config;
@@ -260,6 +276,7 @@ bool Standby::has_lost_primary(TimePoint now) const {
 
 void Standby::update(TimePoint now) {
   update_time_ = now;
+  repeat_config_notice(now);
   if (state_.is_probed_by_clients) {
     state_.probe_backoff.record_probe(now);
   }
@@ -320,8 +337,8 @@ TimePoint Standby::get_next_deadline() const {
   }
   // Running during a silence shows the pause detector that this replica could have heard a message.
   const Duration interval = state_.options.failure_timeout / kSilencePollCount;
-  return std::min(get_suspicion_time(),
-                  std::max(primary_.get_message_time() + interval, update_time_) + interval);
+  return std::min({get_suspicion_time(), notice_time_,
+                   std::max(primary_.get_message_time() + interval, update_time_) + interval});
 }
 
 bool Standby::is_abandoned(TimePoint now) const {

@@ -49,6 +49,8 @@ class Standby {
  private:
   AckMessage accept_stream(const StreamMessage& stream, TimePoint now);
   void propose_end_if_overdue(TimePoint now);
+  void repeat_config_notice(TimePoint now);
+  [[nodiscard]] Duration get_notice_interval() const;
   void follow_schedule(const StreamMessage& stream, TimePoint now);
   [[nodiscard]] AckMessage make_ack(Term term, TimePoint now);
   [[nodiscard]] bool is_log_full() const;
@@ -61,6 +63,7 @@ class Standby {
   std::optional<Seeder> seeder_;
   PrimaryMonitor primary_;
   TimePoint replication_time_;  // When `reported_replicated_tick_` last advanced.
+  TimePoint notice_time_;       // kNever unless this former primary has not heard its successor.
   std::optional<Takeover> takeover_;
   std::map<ReplicaId, Tick> exit_ticks_;  // Where the logs of members that have crashed end.
   ScheduleTracker schedule_;

@@ -78,10 +78,6 @@ TEST(SlowMachineKnownIssueTest, PlayResumesIfAThrottledPrimarysPeersLoseDatagram
   expect_known_scenario_failure(read_open_fault("sweep_9015182"), kLateResume);
 }
 
-TEST(SlowMachineKnownIssueTest, FormerPrimaryDoesNotTakeItsMatchBackAfterAHandover) {
-  expect_known_scenario_failure(read_open_fault("takeover_after_handover"), kLateResume, 500);
-}
-
 TEST(SlowMachineKnownIssueTest, LargeFramesCrossALongAndLossyPath) {
   expect_known_scenario_failure(read_open_fault("large_frames_on_lossy_path"), kLateResume);
 }

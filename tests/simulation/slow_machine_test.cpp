@@ -65,5 +65,10 @@ TEST_F(SlowMachineScenarioTest, ThrottledStandbyGetsNoPrimaryAfterTheThirdMachin
   expect_success(8);
 }
 
+TEST_F(SlowMachineScenarioTest, FormerPrimaryDoesNotTakeItsMatchBackAfterAHandover) {
+  read_scenario("takeover_after_handover");
+  expect_success(60);
+}
+
 }  // namespace
 }  // namespace tickwire
