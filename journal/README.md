@@ -157,6 +157,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The API hung with 128 connections, and senders without a credential could occupy it](bug-api-event-loop.md)
 - [Refused requests took effect, and nodes failed to answer for a match](bug-request-answers.md)
 - [A replica that was cut off issued tokens after the end](bug-token-after-end.md)
+- [A drain without etcd caused repeated and needless takeovers](bug-drain-takeover-loop.md)
 - [A former primary took its match back after a handover](bug-lost-handover-notice.md)
 - [A throttled primary filled its link with a seed during its standby's takeover](bug-yielding-primary-seeds-spare.md)
 - [A healthy primary waited for the takeover of its throttled standby](bug-primary-yields-to-throttled-standby.md)

@@ -90,7 +90,8 @@ class ReplicaState {
   bool is_game_outdated = false;
   EventSequence first_event = 1;  // See Replica::set_first_event.
   bool is_leaving = false;
-  bool requests_takeover = false;  // As a primary: see StreamMessage.
+  bool has_taken_over_while_leaving = false;  // At the request of a primary.
+  bool requests_takeover = false;             // As a primary: see StreamMessage.
   bool is_probed_by_clients = false;
   bool is_missing_clients = false;
   StandbyRank rank;

@@ -18,6 +18,10 @@ constexpr Duration kCreationStallTimeout = 2s;
 // The time that the first standby leaves the primary to record the end. The second waits twice as
 // long, because a slow store must not get three proposals per match.
 constexpr Duration kEndRecordingDelay = 1s;
+// After an outage of the store, the primary has this long to get an answer and withdraw its
+// request.
+constexpr Duration kDrainTakeoverDelay = 3s;
+constexpr Duration kMaxStoreAnswerAge = 1s;
 constexpr int kSilencePollCount = 5;  // Per failure timeout.
 constexpr int kNoticeCount = 10;      // The same.
 
@@ -269,14 +273,38 @@ TimePoint Standby::get_suspicion_time() const {
   return takeover_ ? time : std::max(time, state_.pause_detector.get_grace_end());
 }
 
+void Standby::update_takeover_request(TimePoint now) {
+  if (!is_takeover_requested_) {
+    store_available_time_ = kNever;
+    return;
+  }
+  state_.store.poll_availability(kMaxStoreAnswerAge / 2);  // Keeps the last answer recent.
+  store_available_time_ = state_.store.poll_availability(kMaxStoreAnswerAge)
+                              ? std::min(store_available_time_, now)
+                              : kNever;
+  state_.has_taken_over_while_leaving |= state_.is_leaving && is_candidate();
+}
+
+// Unless clients or the end are waiting, the request is for a drain, and the match plays. A
+// takeover then helps only if the store is silent for the primary alone.
+bool Standby::accepts_takeover_request(TimePoint now) const {
+  const bool is_urgent = state_.is_probed_by_clients || state_.log.get_last_position().is_final;
+  // Its previous successor lacked the store too, and so may the next.
+  const bool is_repetition =
+      state_.has_taken_over_while_leaving && state_.config.standbys.size() == 1;
+  return is_takeover_requested_ &&
+         (is_urgent || (store_available_time_ <= now - kDrainTakeoverDelay && !is_repetition));
+}
+
 bool Standby::has_lost_primary(TimePoint now) const {
-  return state_.is_sealed() || primary_.is_gone() || is_takeover_requested_ ||
+  return state_.is_sealed() || primary_.is_gone() || accepts_takeover_request(now) ||
          now >= get_suspicion_time();
 }
 
 void Standby::update(TimePoint now) {
   update_time_ = now;
   repeat_config_notice(now);
+  update_takeover_request(now);
   if (state_.is_probed_by_clients) {
     state_.probe_backoff.record_probe(now);
   }

@@ -54,6 +54,8 @@ class Standby {
   void follow_schedule(const StreamMessage& stream, TimePoint now);
   [[nodiscard]] AckMessage make_ack(Term term, TimePoint now);
   [[nodiscard]] bool is_log_full() const;
+  void update_takeover_request(TimePoint now);
+  [[nodiscard]] bool accepts_takeover_request(TimePoint now) const;
   [[nodiscard]] bool has_lost_primary(TimePoint now) const;
   [[nodiscard]] bool holds_every_released_tick() const;
   [[nodiscard]] TimePoint get_suspicion_time() const;
@@ -71,6 +73,8 @@ class Standby {
   std::pair<Term, std::uint64_t> newest_message_;  // Term and sequence.
   Tick reported_replicated_tick_ = 0;              // It may be past the end of this log.
   bool is_takeover_requested_ = false;             // By the newest message of the primary.
+  TimePoint store_available_time_ =
+      kNever;  // Since when the store has answered during that request.
   TimePoint update_time_;
   TimePoint end_saved_time_ = kNever;
   TimePoint spare_poll_time_ = TimePoint::min();

@@ -1,5 +1,6 @@
 // Drains of a match's nodes while its primary has lost only its link to the store.
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -102,6 +103,49 @@ TEST_F(PrimaryWithoutStoreTest, DrainDuringAnOutageOfTheStoreStopsNoPlay) {
   }
   expect_play(10s);
   EXPECT_FALSE(get_node(match.primary).is_running());
+}
+
+// The draining standby would take over, hand the match back, and be asked again.
+TEST_F(PrimaryWithoutStoreTest, DrainOfTheOnlyNodeWithTheStoreCausesNoRepeatedTakeovers) {
+  for (const int standby_count : {1, 2}) {
+    players.clear();
+    events.clear();
+    start_playing(/*node_count=*/3, standby_count);
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).set_conditions(
+          {.blocks_store = SimulatedNode::make_name(index) != match.standbys[0].worker.node});
+    }
+    get_node(match.standbys[0]).start_drain();
+    expect_play(25s);
+    EXPECT_LE(count_events(NodeEventKind::kTakeoverStarted), standby_count == 1 ? 1 : 0);
+  }
+}
+
+TEST_F(PrimaryWithoutStoreTest, EndOfAnOutageDuringADrainCausesNoTakeover) {
+  for (Duration outage = 2500ms; outage < 12s; outage += 900ms) {
+    players.clear();
+    events.clear();
+    start_playing(/*node_count=*/4, /*standby_count=*/2);
+    get_node(match.standbys[0]).start_drain();
+    for (const bool blocks_store : {true, false}) {
+      for (int index = 0; index < cluster->get_node_count(); ++index) {
+        cluster->get_node(index).set_conditions({.blocks_store = blocks_store});
+      }
+      expect_play(blocks_store ? outage : 10s);
+    }
+    EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0) << to_seconds(outage);
+    EXPECT_FALSE(get_node(match.standbys[0]).is_running());
+  }
+}
+
+using PrimaryWithoutStoreKnownIssueTest = PrimaryWithoutStoreTest;
+
+TEST_F(PrimaryWithoutStoreKnownIssueTest, DrainFinishesIfAStandbyLacksTheStoreToo) {
+  start_playing(/*node_count=*/4, /*standby_count=*/2);
+  get_node(match.standbys[1]).set_conditions({.blocks_store = true});
+  get_node(match.standbys[0]).start_drain();
+  expect_play(25s);
+  expect_known_failure([&] { EXPECT_FALSE(get_node(match.standbys[0]).is_running()); });
 }
 
 }  // namespace
