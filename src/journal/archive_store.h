@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "journal/acknowledgement_log.h"
 #include "journal/archive_file.h"
 #include "journal/archive_origins.h"
 #include "journal/scratch_file.h"
@@ -45,6 +46,7 @@ class ArchiveStore {
     return {files_, recovery_range_.last, file_id};
   }
   [[nodiscard]] const FileSystem& get_files() const { return files_; }
+  AcknowledgementLog& get_acknowledgement_log() { return acknowledgement_log_; }
   // Returns all events in the log of a replica of this run. Reads this run's whole journal.
   [[nodiscard]] Result<EventLog> read_journaled_events(const std::string& match_id,
                                                        ReplicaId replica_id) const;
@@ -93,6 +95,7 @@ class ArchiveStore {
 
   FileSystem& files_;
   SegmentRange recovery_range_;
+  AcknowledgementLog acknowledgement_log_{files_};
   std::set<std::string> open_log_match_ids_;                        // Of earlier runs.
   std::map<std::string, std::vector<std::string>> unmerged_paths_;  // By match id.
 };

@@ -166,7 +166,14 @@ void FollowerSet::handle_search_result(const Result<ReplicaEndpoint>& result, Ti
   } else if (is_cancelled || state_.is_diverged) {
     state_.send(*result, ConfigNotice{.is_removal = true}, kAnyRevision);
   } else {
-    search_backoff_ = {};
+    // A primary whose searches have failed may have been cut off and replaced. The workers of its
+    // standbys then know a later record, and their answer takes fewer round trips than the seed.
+    if (std::exchange(search_backoff_, {}) != Duration::zero() &&
+        std::ranges::all_of(followers_, &Follower::is_silent)) {
+      for (Follower& follower : followers_) {
+        follower.send_probe(now);
+      }
+    }
     Follower& spare = followers_.emplace_back(state_, *result);
     spare.start_seeding();
     spare.start_term(term_, now);

@@ -1,5 +1,6 @@
 // A restore of the store that brings back the record of a primary that has been replaced.
 #include "node/result_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -36,6 +37,32 @@ class RestoredRecordTest : public ResultTest {
   MatchConfig successor;
 };
 
+TEST_F(RestoredRecordTest, FormerStandbysStopADeposedPrimary) {
+  depose_primary();
+  const Tick last_tick = end_match_at_successor();
+  EXPECT_FALSE(does_primary_resume_after_restore());
+  const MatchResult result = expect_complete_archive();
+  EXPECT_EQ(result.phase, MatchPhase::kEnded);
+  EXPECT_EQ(result.last_tick, last_tick);
+}
+
+TEST_F(RestoredRecordTest, FormerStandbysStopADeposedPrimaryAfterTheAcknowledgement) {
+  depose_primary();
+  end_match_at_successor();
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, get_node_index(successor.primary));
+  cluster->run_for(1s);
+  EXPECT_FALSE(does_primary_resume_after_restore());
+}
+
+TEST_F(RestoredRecordTest, WorkerThatKnowsALaterRecordTakesNoSeed) {
+  depose_primary(/*node_count=*/4);
+  end_match_at_successor();
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).kill();
+  }
+  EXPECT_FALSE(does_primary_resume_after_restore());
+}
+
 TEST_F(RestoredRecordTest, HolderOfALaterTermEndsTheMatchOfAnOlderRecord) {
   depose_primary();
   const Tick last_tick = end_match_at_successor();
@@ -59,6 +86,18 @@ TEST_F(RestoredRecordTest, RestartedHolderOfALaterTermAbortsTheMatchOfAnOlderRec
   backup = get_store_data();
   EXPECT_FALSE(does_primary_resume_after_restore());
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kAborted);
+}
+
+using DeposedPrimaryKnownIssueTest = RestoredRecordTest;
+
+TEST_F(DeposedPrimaryKnownIssueTest, DeposedPrimaryDoesNotResumeWhileAllLaterReplicasAreDown) {
+  depose_primary();
+  end_match_at_successor();
+  for (const ReplicaEndpoint& member : get_members(successor)) {
+    get_node(member).kill();
+  }
+  const bool has_resumed = does_primary_resume_after_restore();
+  expect_known_failure([&] { EXPECT_FALSE(has_resumed); });
 }
 
 }  // namespace

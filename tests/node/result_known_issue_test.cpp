@@ -61,20 +61,6 @@ TEST_F(ResultKnownIssueTest, ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower
   expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
 }
 
-TEST_F(ResultKnownIssueTest, ResultThatWasAcknowledgedAfterTheBackupGetsAFinalAnswer) {
-  play_match();
-  const MemoryStore backup = get_store_data();
-  end_match();
-  call<std::monostate>(AcknowledgeResultRequest{"m"});
-  cluster->run_for(1s);
-  ASSERT_EQ(count_files(""), 0);
-  get_store_data() = backup;
-  restart_cluster_after_power_loss();
-  cluster->run_for(1min);
-  const Status status = get_error(GetResultRequest{"m"});
-  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kUnavailable); });
-}
-
 TEST_F(ResultKnownIssueTest, ReplicasThatAreCutOffFromEverythingAgreeOnTheAbort) {
   play_match();
   set_member_conditions({.is_partitioned = true});

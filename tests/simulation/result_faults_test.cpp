@@ -57,8 +57,10 @@ TEST(ResultFaultsTest, MatchThatEndsDuringARestoreIsNotReportedAsAborted) {
               IsEmpty());
 }
 
-TEST(LostRecordKnownIssueTest, DeposedPrimaryDoesNotResumeAfterARestore) {
-  expect_known_symptom(read_scenario("journal/open-faults/fork_after_restore"), "history_forked");
+TEST(ResultFaultsTest, DeposedPrimaryDoesNotResumeAfterARestore) {
+  EXPECT_THAT(
+      find_failures(read_scenario("journal/open-faults/fork_after_restore"), "history_forked", 60),
+      IsEmpty());
 }
 
 TEST(LostRecordKnownIssueTest, EndOutlivesTheLossOfItsRecord) {

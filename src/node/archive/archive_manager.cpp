@@ -140,8 +140,12 @@ void ArchiveManager::adopt_closed_copies() {
 
 void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
   context_.archive.submit(
-      [attachment](ArchiveStore& store) { return store.attach_to_store(attachment); },
-      [this, attachment](const Result<ArchiveOrigins>& origins) {
+      [attachment](ArchiveStore& store) {
+        return std::pair(store.attach_to_store(attachment),
+                         !store.get_acknowledgement_log().read_entries().empty());
+      },
+      [this, attachment](const std::pair<Result<ArchiveOrigins>, bool>& outcome) {
+        const auto& [origins, has_acknowledgements] = outcome;
         if (!origins.is_ok()) {
           report_error({}, origins.get_status().get_message());
           context_.scheduler.run_after(kMinProbeInterval,
@@ -152,6 +156,9 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
           }
         } else {
           attachment_ = {attachment.store_id, attachment.has_own_keys};
+          if (attachment.has_own_keys && has_acknowledgements) {
+            acknowledgements_.start_comparison();
+          }
           std::ranges::copy(std::views::keys(origins->other_store_ids),
                             std::back_inserter(attachment_->match_ids));
         }
@@ -175,6 +182,9 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
 void ArchiveManager::refresh_store_identity() {
   if (!attachment_) {
     return;
+  }
+  if (attachment_->has_own_keys) {
+    acknowledgements_.start_comparison();
   }
   identify_store(context_, directory_, keys_, attachment_->store_id,
                  [this](const StoreIdentity& identity) {
@@ -205,6 +215,7 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
                                      std::span<const Bytes> later_frames, Tick saved_tick,
                                      Duration age, const StoredConfig& record,
                                      std::optional<std::string> discard_reason) {
+  closed_records_.add_record(replica_id, record);
   const ArchiveSummary summary{
       .match_id = match.get_spec().match_id,
       .build = match.get_spec().build,

@@ -9,6 +9,8 @@
 #include "journal/archive_builder.h"
 #include "journal/record.h"
 #include "match/match.h"
+#include "node/archive/acknowledgement_recovery.h"
+#include "node/archive/closed_replica_records.h"
 #include "node/archive/copy_listing.h"
 #include "node/archive/copy_sender.h"
 #include "node/archive/damaged_copy_collector.h"
@@ -47,7 +49,8 @@ class ArchiveManager {
   void append_expected_keys(std::vector<KeyRevision>& keys);
   // Checks the copy if its record was at another revision than `revision`.
   void handle_record_revision(const std::string& match_id, Revision revision);
-  // On the node's first worker: writes the store's identity again if it is lost, or lacks a key.
+  // On the node's first worker: writes the store's identity again if it is lost, or lacks a key,
+  // and repeats the acknowledgements that the store has lost.
   void refresh_store_identity();
   [[nodiscard]] bool is_listing_copies(const std::string& match_id) const;
   // True if the last verification of the copy failed with a read error.
@@ -59,6 +62,7 @@ class ArchiveManager {
   [[nodiscard]] bool is_recovered() const {
     return unchecked_match_ids_ && unchecked_match_ids_->empty();
   }
+  [[nodiscard]] const ClosedReplicaRecords& get_closed_records() const { return closed_records_; }
   [[nodiscard]] std::size_t get_copy_count() const { return copies_.size(); }
   [[nodiscard]] bool is_managing_copy(const std::string& match_id) const {
     return copies_.contains(match_id);
@@ -175,6 +179,8 @@ class ArchiveManager {
   // recovery.
   std::size_t unevacuated_count_ = 0;
   bool is_accepting_ = true;
+  ClosedReplicaRecords closed_records_;
+  AcknowledgementRecovery acknowledgements_{context_};
   DamagedCopyCollector damaged_copies_{context_};
   EvacuationProgress evacuation_{context_.scheduler};
   CopySender sender_{context_, directory_, evacuation_};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/archive/acknowledgement_recovery.h"
 #include "node/archive/archive_calls.h"
 #include "node/archive/record_expiry.h"
 #include "node/archive/record_update.h"
@@ -215,6 +216,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
       orphan_copy("a match with this id was acknowledged, but its record has no incarnation");
       return;
     }
+    log_acknowledgement(context_, summary_.match_id, record_);
     const bool is_range_implied = !config.acknowledged_range && copy_.was_listed;
     callback_(judge_acknowledgement(
         is_range_implied ? summary_.get_range() : get_acknowledged_range(config), summary_,

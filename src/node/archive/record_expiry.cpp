@@ -58,9 +58,11 @@ void delete_record(WorkerContext& context, const ExpiredRecord& record) {
   context.store.submit(std::move(request));
 }
 
-// Deletes the record once `bucket_response` shows its entries, and else tries to add them.
-void move_record_to_ledger(WorkerContext& context, const ExpiredRecord& record,
-                           const StoreResponse& bucket_response, int remaining_write_count) {
+// Passes true to `callback` once `bucket_response` shows the record's entries, and else tries to
+// add them.
+void update_bucket(WorkerContext& context, const ExpiredRecord& record,
+                   const StoreResponse& bucket_response, int remaining_write_count,
+                   const Callback<bool>& callback) {
   const MatchConfig& config = record.stored.config;
   LedgerBucket bucket = LedgerBucket::parse(get_value(bucket_response));
   for (const std::uint64_t id : list_ledger_ids(config)) {
@@ -68,7 +70,7 @@ void move_record_to_ledger(WorkerContext& context, const ExpiredRecord& record,
   }
   std::string value = bucket.format();
   if (value == get_value(bucket_response)) {
-    delete_record(context, record);
+    callback(true);
   } else if (bucket_response.is_answered && remaining_write_count > 0) {
     context.store.submit({.kind = StoreRequest::Kind::kCompareAndSwap,
                           .key = get_ledger_key(record.match_id),
@@ -78,12 +80,14 @@ void move_record_to_ledger(WorkerContext& context, const ExpiredRecord& record,
                           .companion = make_tombstone_write(record)},
                          [=, &context](const StoreResponse& response, TimePoint) {
                            if (get_value(response) == value) {
-                             delete_record(context, record);
+                             callback(true);
                            } else {
-                             move_record_to_ledger(context, record, response,
-                                                   remaining_write_count - 1);
+                             update_bucket(context, record, response, remaining_write_count - 1,
+                                           callback);
                            }
                          });
+  } else {
+    callback(false);
   }
 }
 
@@ -141,10 +145,19 @@ CopyRange get_acknowledged_range(const MatchConfig& config) {
                                              : config.complete_position.value_or(LogPosition())};
 }
 
+void add_to_ledger(WorkerContext& context, const ExpiredRecord& record,
+                   const Callback<bool>& callback) {
+  // The first write assumes an empty bucket. If its comparison fails, it serves as the read.
+  update_bucket(context, record, {.is_answered = true}, /*remaining_write_count=*/2, callback);
+}
+
 void delete_expired_records(WorkerContext& context, const std::vector<ExpiredRecord>& records) {
   for (const ExpiredRecord& record : records) {
-    // The first write assumes an empty bucket. If its comparison fails, it serves as the read.
-    move_record_to_ledger(context, record, {.is_answered = true}, /*remaining_write_count=*/2);
+    add_to_ledger(context, record, [&context, record](bool is_added) {
+      if (is_added) {
+        delete_record(context, record);
+      }
+    });
   }
 }
 

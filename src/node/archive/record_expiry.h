@@ -23,6 +23,10 @@ struct ExpiredRecord {
 // Returns what the backend could read when it acknowledged the result of `config`.
 [[nodiscard]] CopyRange get_acknowledged_range(const MatchConfig& config);
 
+// Makes one attempt, and passes true to `callback` if the ledger then has the acknowledgement.
+void add_to_ledger(WorkerContext& context, const ExpiredRecord& record,
+                   const Callback<bool>& callback);
+
 // Makes one attempt per record.
 void delete_expired_records(WorkerContext& context, const std::vector<ExpiredRecord>& records);
 

@@ -187,11 +187,28 @@ class Worker::Implementation final : private PeerReceiver {
   }
 
   bool handle_message(const Peer& source, const ReplicaMessage& message) {
-    if (HostedMatch* const match = matches.find_replica(message.destination)) {
-      return match->handle_message(source, message.body);
+    HostedMatch* const match = matches.find_replica(message.destination);
+    if (match != nullptr) {
+      const bool is_refused =
+          match->get_replica().get_role() == ReplicaRole::kEmpty &&
+          send_later_record(source, message, match->get_spec().identity.incarnation);
+      return is_refused || match->handle_message(source, message.body);
     }
-    context.sender.send(source, ReplicaGoneMessage{message.destination, message.source});
+    if (!send_later_record(source, message, message.destination)) {
+      context.sender.send(source, ReplicaGoneMessage{message.destination, message.source});
+    }
     return true;
+  }
+
+  // Answers `message` with the record of the replica or incarnation `id`. Returns false unless that
+  // is newer than the sender's.
+  bool send_later_record(const Peer& source, const ReplicaMessage& message, std::uint64_t id) {
+    const std::optional<Bytes> notice =
+        archives.get_closed_records().make_notice(id, message.destination, message.body);
+    if (notice) {
+      context.sender.send(source, ReplicaMessage{message.destination, message.source, *notice});
+    }
+    return notice.has_value();
   }
 
   bool handle_message(const Peer& /*source*/, const ReplicaGoneMessage& message) const {

@@ -1,0 +1,154 @@
+#include "node/archive/acknowledgement_recovery.h"
+
+#include "node/archive/archive_calls.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kRetryDelay = 1s;
+
+}  // namespace
+
+void log_acknowledgement(WorkerContext& context, const std::string& match_id,
+                         const StoredConfig& record) {
+  // A standalone node has no other holder and no backup. Only an incarnation identifies a match.
+  if (context.options.is_standalone || record.config.incarnation == 0) {
+    return;
+  }
+  // An error must not keep the copy, whose deletion may be what a full disk needs.
+  context.archive.submit(
+      [entry = LoggedAcknowledgement{match_id, format_match_config(record.config), record.revision},
+       now = context.io.get_wall_time()](ArchiveStore& store) {
+        return store.get_acknowledgement_log().append_entry(entry, now);
+      },
+      [](const Status& /*status*/) {});
+}
+
+void AcknowledgementRecovery::start_comparison() {
+  is_repeat_due_ = std::exchange(is_running_, true);
+  if (is_repeat_due_) {
+    return;
+  }
+  context_.archive.submit(
+      [](ArchiveStore& store) { return store.get_acknowledgement_log().read_entries(); },
+      [this](std::vector<LoggedAcknowledgement> entries) {
+        unread_entries_ = std::move(entries);
+        read_next_revisions();
+      });
+}
+
+void AcknowledgementRecovery::submit_until_answered(StoreRequest request,
+                                                    const ResponseHandler& handler) {
+  request.priority = StorePriority::kMaintenance;
+  context_.store.submit(request, [=, this](const StoreResponse& response, TimePoint) {
+    if (response.is_answered) {
+      handler(response);
+    } else {
+      context_.scheduler.run_after(kRetryDelay,
+                                   [=, this] { submit_until_answered(request, handler); });
+    }
+  });
+}
+
+// An acknowledged record does not change until it expires.
+void AcknowledgementRecovery::read_next_revisions() {
+  if (unread_entries_.empty()) {
+    unread_entries_.shrink_to_fit();
+    is_running_ = false;
+    if (is_repeat_due_) {
+      start_comparison();
+    }
+    return;
+  }
+  const auto first =
+      unread_entries_.end() - std::min<std::ptrdiff_t>(std::ssize(unread_entries_), kMaxGuardCount);
+  changed_entries_.assign(first, unread_entries_.end());
+  unread_entries_.erase(first, unread_entries_.end());
+  StoreRequest request{.key = std::string(kMatchKeyPrefix)};  // No such key exists.
+  for (const LoggedAcknowledgement& entry : changed_entries_) {
+    request.guards.push_back({get_match_key(entry.match_id)});
+  }
+  submit_until_answered(std::move(request), [this](const StoreResponse& response) {
+    std::erase_if(changed_entries_, [&](const LoggedAcknowledgement& entry) {
+      return response.get_other_entry(get_match_key(entry.match_id)).revision == entry.revision;
+    });
+    restore_next_entry();
+  });
+}
+
+void AcknowledgementRecovery::restore_next_entry() {
+  while (!changed_entries_.empty()) {
+    const LoggedAcknowledgement entry = std::move(changed_entries_.back());
+    changed_entries_.pop_back();
+    const Result<MatchConfig> config = parse_match_config(entry.record);
+    if (config.is_ok() && !is_expired(context_, *config)) {
+      submit_until_answered(
+          {.key = get_match_key(entry.match_id)},
+          [this, logged = ExpiredRecord{entry.match_id, {*config}}](const StoreResponse& current) {
+            current.entries.empty() ? restore_ledger_entry(logged)
+                                    : restore_record(logged, current);
+          });
+      return;
+    }
+  }
+  read_next_revisions();
+}
+
+void AcknowledgementRecovery::restore_record(const ExpiredRecord& logged,
+                                             const StoreResponse& current) {
+  const Result<StoredConfig> stored = parse_stored_config(logged.match_id, current);
+  if (!stored.is_ok() || stored->config.is_result_acknowledged ||
+      stored->config.incarnation != logged.stored.config.incarnation) {
+    restore_next_entry();
+    return;
+  }
+  submit_until_answered({.kind = StoreRequest::Kind::kCompareAndSwap,
+                         .key = get_match_key(logged.match_id),
+                         .value = format_match_config(logged.stored.config),
+                         .expected_revision = stored->revision,
+                         .companion = KeyWrite{get_claim_key(logged.match_id)}},
+                        [=, this](const StoreResponse& response) {
+                          if (const auto record = parse_stored_config(logged.match_id, response);
+                              record.is_ok()) {
+                            for (const ArchiveCopy& copy : stored->config.archive_copies) {
+                              send_record(context_.rpc, copy.worker, logged.match_id, *record);
+                            }
+                          }
+                          restore_record(logged, response);
+                        });
+}
+
+// Unlike a record, a ledger entry cannot displace a later match with the same id.
+void AcknowledgementRecovery::restore_ledger_entry(const ExpiredRecord& logged) {
+  add_to_ledger(context_, logged, [=, this](bool is_added) {
+    if (!is_added) {
+      context_.scheduler.run_after(kRetryDelay, [=, this] { restore_ledger_entry(logged); });
+      return;
+    }
+    // A holder may have restored the record or the claim before the ledger had the entry.
+    submit_until_answered(
+        {.key = get_match_key(logged.match_id), .guards = {{get_claim_key(logged.match_id)}}},
+        [=, this](const StoreResponse& current) {
+          const bool has_only_claim = current.entries.empty() && !current.other_entries.empty();
+          has_only_claim ? release_claim(logged) : restore_record(logged, current);
+        });
+  });
+}
+
+void AcknowledgementRecovery::release_claim(const ExpiredRecord& logged) {
+  submit_until_answered(
+      {.key = get_claim_key(logged.match_id)}, [=, this](const StoreResponse& claim) {
+        if (claim.entries.empty() || parse_claim_incarnation(claim.entries.front().value) !=
+                                         logged.stored.config.incarnation) {
+          restore_next_entry();
+          return;
+        }
+        StoreRequest request = make_delete_request(claim.entries.front());
+        request.guards.push_back({get_match_key(logged.match_id)});
+        submit_until_answered(std::move(request), [=, this](const StoreResponse& /*response*/) {
+          restore_ledger_entry(logged);
+        });
+      });
+}
+
+}  // namespace tickwire
