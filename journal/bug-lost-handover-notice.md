@@ -10,4 +10,4 @@ primary, now the only standby, started a takeover.
 **Fix.** It repeats the notice ten times per failure timeout until it hears its successor. Late resumes in 500 seeds of
 `takeover_after_handover.toml` fell from 17 to 0.
 
-**Tests.** `HandoverNoticeTest`, and `FormerPrimaryDoesNotTakeItsMatchBackAfterAHandover`, which was expected to fail before.
+**Tests.** `HandoverNoticeTest`, and `TakeoverAfterHandoverTest`, which was expected to fail before.

@@ -33,6 +33,10 @@ nothing. A second such review found the last three rows of the table, whose orig
 | `CreationBurstTest.RestartedWorkerAdmitsNoMoreThanItCanServe` | It ran 20 seeds as a known issue, and 3 after the fix. | Weakened at first, and as strict again: both tests of the suite run seeds 1 to 20, and pass. |
 | `SlowMachineScenarioTest.PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver` | It ran for 8 s as a known issue, and 6 s after the fix. | Weakened at first, and as strict again: it passes with 8 s. |
 | `CertainAbsenceTest.ResultIsNotDeniedRightAfterARestoreUnderRunningNodes` | The fix delayed its backup by 1 s. | Its timing is restored, and it passes. `ResultIsNotDeniedRightAfterARestoreOfALaterBackup` keeps the delay. |
+| `TakeoverAfterHandoverTest` | As a known issue, its scenario got more loss and 500 seeds. The fix then ran only 60 of them. | Weakened at first. It now runs the 100 seeds of the first scenario and the 500 of the second. |
+| `TenThousandTicksGiveTheSameHashWithEveryCompiler` | It expects another hash. | As strict. The expiry of a former seat holder's spawn keys changes the simulation. |
+| The sweep's waiver while a requested end waits for etcd | New | Stricter than the earlier one, which covered everything after the request. It ends 3 s after etcd has returned, but does not verify that the last tick had run. |
+| The sweep's mark for a takeover that waits for etcd | New | Too wide at first. The fault of the primary and the incident must now meet the same outage. It does not verify that a takeover had begun. |
 
 ## Tests that were loosened for 0.3, or pass by their seed
 

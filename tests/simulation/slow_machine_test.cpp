@@ -65,10 +65,27 @@ TEST_F(SlowMachineScenarioTest, ThrottledStandbyGetsNoPrimaryAfterTheThirdMachin
   expect_success(8);
 }
 
-TEST_F(SlowMachineScenarioTest, FormerPrimaryDoesNotTakeItsMatchBackAfterAHandover) {
-  read_scenario("takeover_after_handover");
-  expect_success(60);
+// The parameter selects a range of seeds, so that the ranges run in parallel.
+class TakeoverAfterHandoverTest : public SlowMachineScenarioTest,
+                                  public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  void run_seed_range(const std::string& name, int seed_count) {
+    read_scenario(name);
+    scenario.seed += GetParam() * seed_count;
+    expect_success(seed_count);
+  }
+};
+
+TEST_P(TakeoverAfterHandoverTest, FormerPrimaryDoesNotTakeItsMatchBack) {
+  run_seed_range("sweep_11802", 10);
 }
+
+TEST_P(TakeoverAfterHandoverTest, FormerPrimaryDoesNotTakeItsMatchBackUnderHeavyLoss) {
+  run_seed_range("takeover_after_handover", 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(SeedRanges, TakeoverAfterHandoverTest,
+                         testing::Range<std::uint64_t>(0, 10));
 
 }  // namespace
 }  // namespace tickwire

@@ -446,13 +446,20 @@ bool is_expected_incident(const RunState& state, const Incident& incident) {
 // Standbys that have begun a takeover wait for etcd, even if the primary returns before etcd does.
 bool was_takeover_waiting_for_store(const RunState& state, const TrackedMatch& match,
                                     const TimeInterval& interval) {
-  const auto is_store_down = [&](TimePoint time) {
-    return !state.faults.had_store_majority(TimeInterval::of_instant(time));
+  // True if one outage of etcd lasts from `time` until just before the incident.
+  const auto has_store_stayed_down = [&](TimePoint time) {
+    constexpr Duration kSampleInterval = 50ms;
+    while (!state.faults.had_store_majority(TimeInterval::of_instant(time))) {
+      if (time >= interval.start - kPrimaryFaultTimeout) {
+        return true;
+      }
+      time += kSampleInterval;
+    }
+    return false;
   };
-  return !state.faults.had_store_majority(extend_start(interval, kPrimaryFaultTimeout)) &&
-         std::ranges::any_of(match.outage_times, [&](TimePoint time) {
-           return time < interval.start && is_store_down(time + kPrimaryFaultTimeout);
-         });
+  return std::ranges::any_of(match.outage_times, [&](TimePoint time) {
+    return time < interval.start && has_store_stayed_down(time + kPrimaryFaultTimeout);
+  });
 }
 
 // Returns the known issue that explains a low rate, or an empty string.
