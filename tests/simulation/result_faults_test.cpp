@@ -59,7 +59,7 @@ TEST(ResultFaultsTest, MatchThatEndsDuringARestoreIsNotReportedAsAborted) {
 
 TEST(ResultFaultsTest, DeposedPrimaryDoesNotResumeAfterARestore) {
   EXPECT_THAT(
-      find_failures(read_scenario("journal/open-faults/fork_after_restore"), "history_forked", 60),
+      find_failures(read_scenario("journal/open-faults/fork_after_restore"), "history_forked", 200),
       IsEmpty());
 }
 
