@@ -1,6 +1,6 @@
 # Three results that are still denied or unavailable
 
-**Found by** independent, model-run tests of the storage and of the operator's tools. No fix was implemented for these.
+**Found by** independent, model-run tests of the storage and of the operator's tools. Two of these are fixed in part.
 
 **A result that only nodes of 0.3.0 hold is `not_found` after the loss of all keys.** Those nodes read their records only
 at an audit, and they also give the wrong answer themselves, so no complete fix exists. A new node could ask the workers of
@@ -8,10 +8,9 @@ other builds for a copy before each denial and creation. A file that they keep f
 for good. The simulator cannot run 0.3.0, so the test cuts the holders off from etcd instead:
 `OlderReleaseKnownIssueTest.ResultIsNotDeniedWhileItsHoldersMissTheLossOfAllKeys`.
 
-**After a backup of 0.2.0 or 0.3.0, a match that had replaced all its replicas is `unavailable`.** Neither the record nor the
-copies have an incarnation, and no replica id is shared. The copies therefore look like those of an earlier match with the
-same id, or of another cluster, and accepting them could serve that match's events. The test covers 0.3.0:
-`OlderReleaseKnownIssueTest.ResultIsServedAfterABackupThatNamesNoneOfItsHolders`.
+**After a backup of 0.2.0 or 0.3.0, a result is `unavailable` if no node of the backup's record has a copy.**
+[The fix for the other cases](bug-old-backup-hides-moved-match.md) says why. The test is
+`MovedMatchKnownIssueTest.ResultIsServedAfterABackupThatNamesNoneOfItsNodes`.
 
 **An only copy without header and log gives 503 or 404 instead of `data_loss`.** A record cannot be restored, because
 the incarnation is unknown and a returning holder would orphan its intact copy. A marked claim would work, but only if such

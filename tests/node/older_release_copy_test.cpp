@@ -1,4 +1,5 @@
 // Archive files and holders of a release before 0.4.0, whose matches have no incarnation.
+#include "node/archive/store_identity.h"
 #include "node/result_fixture.h"
 #include "support/known_failure.h"
 
@@ -59,24 +60,99 @@ TEST_F(OlderReleaseKnownIssueTest, ResultIsNotDeniedWhileItsHoldersMissTheLossOf
   });
 }
 
-TEST_F(OlderReleaseKnownIssueTest, ResultIsServedAfterABackupThatNamesNoneOfItsHolders) {
-  remove_incarnations();
-  for (SimulatedNode* holder : holders) {
-    edit_copy(*holder, [](ArchiveSummary& summary) {
-      ++summary.replica_id;
-      summary.creation_time -= 13h;
-    });
+// The record is that of a backup, and all its replicas were replaced before the match ended.
+class MovedMatchTest : public OlderReleaseCopyTest {
+ protected:
+  void SetUp() override {
+    OlderReleaseCopyTest::SetUp();
+    remove_incarnations();
+    for (SimulatedNode* holder : holders) {
+      edit_copy(*holder, [](ArchiveSummary& summary) {
+        ++summary.replica_id;
+        summary.creation_time -= 13h;
+      });
+    }
+    // The record of the backup, after its abort.
+    config = read_record();
+    config.incarnation = 0;
+    config.phase = MatchPhase::kAborted;
+    config.min_tick = 0;
+    config.archive_copies.clear();
+    config.complete_position.reset();
   }
-  // The record of the backup, after its abort.
-  MatchConfig config = read_record();
-  config.incarnation = 0;
-  config.phase = MatchPhase::kAborted;
-  config.min_tick = 0;
-  config.archive_copies.clear();
-  config.complete_position.reset();
+
+  void restart_holders() {
+    std::ranges::for_each(holders, &SimulatedNode::restart);
+    cluster->run_for(20s);
+  }
+
+  void restore_backup() {
+    write_record(config);
+    restart_holders();
+  }
+
+  void expect_served_result() {
+    EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+    EXPECT_EQ(count_files(kOrphanedSuffix), 0);
+    EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
+  }
+
+  void expect_unserved_copies() {
+    EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kUnavailable);
+    EXPECT_EQ(count_files(""), std::ssize(holders));
+  }
+
+  MatchConfig config;
+};
+
+TEST_F(MovedMatchTest, ResultIsServedAfterABackupThatNamesNoneOfItsHolders) {
+  restore_backup();
+  expect_served_result();
+  std::ranges::for_each(holders, &SimulatedNode::kill);
+  restart_holders();
+  expect_served_result();
+}
+
+// A backup of 0.2.0 has no identity, so the restored store gets another one.
+TEST_F(MovedMatchTest, ResultIsServedAfterABackupWithoutAStoreIdentity) {
+  stop_cluster();
+  delete_key(std::string(kIdentityKey));
+  config.phase = MatchPhase::kRunning;
   write_record(config);
-  std::ranges::for_each(holders, &SimulatedNode::restart);
-  cluster->run_for(20s);
+  restart_cluster_after_power_loss();
+  cluster->run_for(40s);
+  expect_served_result();
+}
+
+TEST_F(MovedMatchTest, CopyIsRepairedOnANodeThatTheBackupDoesNotName) {
+  holders.resize(1);
+  restore_backup();
+  holders[0]->kill();
+  cluster->run_for(10s);
+  expect_served_result();
+}
+
+TEST_F(MovedMatchTest, CopyThatEndsBeforeTheBackupIsNotServed) {
+  config.min_tick = read_record().min_tick + 1;
+  restore_backup();
+  expect_unserved_copies();
+}
+
+TEST_F(MovedMatchTest, CopyOfAnEarlierTermThanTheBackupIsNotServed) {
+  ++config.term;
+  restore_backup();
+  expect_unserved_copies();
+}
+
+using MovedMatchKnownIssueTest = MovedMatchTest;
+
+TEST_F(MovedMatchKnownIssueTest, ResultIsServedAfterABackupThatNamesNoneOfItsNodes) {
+  config.primary.worker.node += "-removed";
+  for (ReplicaEndpoint& standby : config.standbys) {
+    standby.worker.node += "-removed";
+  }
+  restore_backup();
+  EXPECT_EQ(count_files(""), std::ssize(holders));
   expect_known_failure([&] { EXPECT_TRUE(get_error(GetResultRequest{"m"}, node_index).is_ok()); });
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/archive/acknowledgement_recovery.h"
 #include "node/archive/archive_calls.h"
+#include "node/archive/moved_match.h"
 #include "node/archive/record_expiry.h"
 #include "node/archive/record_update.h"
 #include "node/archive/store_continuity.h"
@@ -144,6 +145,10 @@ class Listing : public std::enable_shared_from_this<Listing> {
     if (relation_ == Relation::kUnknown &&
         (!may_be_of_store || seems_older_than_record(context_, summary_, config))) {
       relation_ = Relation::kOtherMatch;
+      if (copy_.origin != CopyOrigin::kOtherCluster) {
+        replaced_member_ =
+            find_replaced_member(record_.config, summary_, context_.options.endpoint);
+      }
     }
     if (relation_ == Relation::kSameMatch ||
         (relation_ == Relation::kUnknown && copy_.was_listed)) {
@@ -180,6 +185,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
   void handle_unproven_record() {
     if (relation_ == Relation::kUnknown && !evidence_.has_expired_id) {
       follow_record();
+    } else if (replaced_member_ != nullptr && !evidence_.has_expired_id) {
+      replace_member();
     } else if (copy_.origin == CopyOrigin::kThisStore && is_expired(context_, record_.config)) {
       // A backup can bring back the record of an earlier match, which gives way to the copy's.
       delete_expired_records(context_, {{summary_.match_id, record_}});
@@ -189,6 +196,17 @@ class Listing : public std::enable_shared_from_this<Listing> {
     } else {
       callback_({Kind::kForeign});
     }
+  }
+
+  // Once the record names the copy's replica, it identifies the copy on every node and in every
+  // run. The member keeps its former worker, so the copy does not count as the last primary's.
+  void replace_member() {
+    if (record_.config.phase == MatchPhase::kRunning) {
+      callback_({.kind = Kind::kReserved, .retry_delay = kRetryDelay});
+      return;
+    }
+    replaced_member_->id = summary_.replica_id;
+    add_copies();
   }
 
   void follow_record() {
@@ -454,6 +472,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
   Callback<ListingOutcome> callback_;
   StoredConfig record_;
   Relation relation_ = Relation::kUnknown;
+  ReplicaEndpoint* replaced_member_ = nullptr;  // Points into `record_`.
   ExpiryEvidence evidence_;
 };
 
