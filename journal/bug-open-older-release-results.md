@@ -12,7 +12,8 @@ for good. The simulator cannot run 0.3.0, so the test cuts the holders off from 
 [The fix for the other cases](bug-old-backup-hides-moved-match.md) says why. The test is
 `MovedMatchKnownIssueTest.ResultIsServedAfterABackupThatNamesNoneOfItsNodes`.
 
-**An only copy without header and log gives 503 or 404 instead of `data_loss`.** A record cannot be restored, because
+**In a cluster, an only copy without header and log gives 503 or 404 instead of `data_loss`.**
+[A standalone node is fixed](bug-standalone-denies-lost-result.md). A record cannot be restored, because
 the incarnation is unknown and a returning holder would orphan its intact copy. A marked claim would work, but only if such
 files are first set aside at each acknowledgement: otherwise they would block the ids of expired matches. The test is
 `DamagedCopyKnownIssueTest.OnlyCopyWithoutHeaderAndLogIsReportedAsDataLoss`.

@@ -377,6 +377,12 @@ Status ArchiveStore::rebuild_copy(const std::string& match_id) {
                               : move_aside(files_, name, summary, kOrphanedSuffix).get_status();
 }
 
+Status ArchiveStore::orphan_corrupt_file(const std::string& match_id) {
+  return move_aside(files_, make_archive_name(match_id) + kCorruptSuffix, {.match_id = match_id},
+                    kOrphanedSuffix)
+      .get_status();
+}
+
 Status ArchiveStore::read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
                                 Bytes& output) const {
   return files_.read_file(make_archive_name(match_id), offset, size, output);

@@ -75,6 +75,8 @@ class ArchiveStore {
   // Replaces the match's *.corrupt file with a copy from export_corrupt_copy, or returns its error.
   // The corrupt file becomes an orphaned file unless the new copy is known to have all its events.
   Status rebuild_copy(const std::string& match_id);
+  // Renames the match's *.corrupt file to an orphaned file.
+  Status orphan_corrupt_file(const std::string& match_id);
   Status read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
                     Bytes& output) const;
   // Does nothing, and returns false, if the copy has been replaced since `summary` was read.

@@ -37,5 +37,58 @@ TEST_F(StandaloneTest, AcknowledgedResultIsNotRebuiltFromAFileWithACorruptHeader
   EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
 }
 
+// The header of the only copy is corrupt, and the journal has no log of the match.
+class StandaloneLostCopyTest : public StandaloneTest {
+ protected:
+  void SetUp() override {
+    StandaloneTest::SetUp();
+    MemoryFileSystem& disk = get_only_node().get_disk();
+    get_only_node().kill();
+    const Result<std::vector<FileInfo>> files = disk.list_files();
+    for (const FileInfo& file : *files) {
+      if (file.name.starts_with("journal-")) {
+        ASSERT_TRUE(disk.remove_file(file.name).is_ok());
+      }
+    }
+    get_only_node().restart();
+    restart_node();
+    expect_complete_archive();
+    disk.corrupt_byte(make_archive_name("m"), 10);
+  }
+
+  void expect_read_error(StatusCode code) {
+    EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), code);
+    EXPECT_EQ(get_error(ReadEventsRequest{"m", 1}).get_code(), code);
+  }
+};
+
+TEST_F(StandaloneLostCopyTest, IsReportedAsDataLossAfterARestart) {
+  restart_node();
+  expect_read_error(StatusCode::kDataLoss);
+  EXPECT_EQ(get_error(GetMatchRequest{"m"}).get_code(), StatusCode::kDataLoss);
+  EXPECT_EQ(get_error(GetResultRequest{"other"}).get_code(), StatusCode::kNotFound);
+}
+
+TEST_F(StandaloneLostCopyTest, IsReportedAsDataLossUntilItIsAcknowledged) {
+  cluster->run_for(20s);
+  expect_read_error(StatusCode::kDataLoss);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  restart_node();
+  expect_read_error(StatusCode::kNotFound);
+  EXPECT_EQ(count_files(kOrphanedSuffix), 1);
+}
+
+TEST_F(StandaloneLostCopyTest, DoesNotAffectALaterMatchWithTheSameId) {
+  restart_node();
+  live_events.clear();
+  play_match_on_cluster();
+  end_match();
+  restart_node();
+  expect_complete_archive();
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  restart_node();
+  expect_read_error(StatusCode::kNotFound);
+}
+
 }  // namespace
 }  // namespace tickwire::test

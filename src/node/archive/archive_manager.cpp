@@ -662,7 +662,8 @@ void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summa
                                     check.match_id, summary.position.term, summary.position.tick,
                                     std::string(proof)});
         }
-        stop_tracking_copy(check);
+        // The corrupt file of an earlier match with the id must not outlast the acknowledgement.
+        context_.options.is_standalone ? repeat_check(check, {}) : stop_tracking_copy(check);
       });
 }
 

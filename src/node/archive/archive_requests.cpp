@@ -40,6 +40,16 @@ ControlResponse make_no_copy_response(const std::string& match_id) {
                      R"(no running node has reported a complete copy of match "{}")", match_id)};
 }
 
+// Returns kNotFound if the match has neither an archive file nor a corrupt one, and kDataLoss if it
+// has only a corrupt one that cannot be rebuilt. Any other status means that a copy may be
+// readable.
+Status inspect_local_copy(const ArchiveStore& store, const std::string& match_id) {
+  if (store.open_copy(match_id).get_status().get_code() != StatusCode::kNotFound) {
+    return {};
+  }
+  return export_corrupt_copy(store.get_files(), match_id).get_status();
+}
+
 // The store of a standalone node does not outlive its process, so there an acknowledgement is
 // durable only once the copy is gone, and no corrupt file can bring it back.
 void confirm_acknowledgement(WorkerContext& context, const std::string& match_id,
@@ -50,13 +60,10 @@ void confirm_acknowledgement(WorkerContext& context, const std::string& match_id
   }
   context.archive.submit(
       [match_id](ArchiveStore& store) {
-        const auto is_rebuild_impossible = [&] {
-          const StatusCode code =
-              export_corrupt_copy(store.get_files(), match_id).get_status().get_code();
-          return code == StatusCode::kNotFound || code == StatusCode::kDataLoss;
-        };
-        return store.open_copy(match_id).get_status().get_code() == StatusCode::kNotFound &&
-                       is_rebuild_impossible()
+        // A file that kept its name would make the next run report the result as lost.
+        const StatusCode code = inspect_local_copy(store, match_id).get_code();
+        return code == StatusCode::kNotFound || (code == StatusCode::kDataLoss &&
+                                                 store.orphan_corrupt_file(match_id).is_ok())
                    ? ControlResponse()
                    : ControlResponse{make_error(
                          StatusCode::kUnavailable,
@@ -202,7 +209,12 @@ void read_selection(WorkerContext& context, const ControlRequest& request,
                     const MatchConfig& config, const CopySelection& selection,
                     std::size_t attempt_index, const Callback<ControlResponse>& respond) {
   const std::vector<ArchiveCopy>& copies = selection.copies;
-  const auto complete = [=](ControlResponse response) {
+  const auto complete = [=, &context](ControlResponse response) {
+    if (!response.status.is_ok()) {
+      check_for_lost_copy(context, get_match_id(request), response.status,
+                          [respond](Status status) { respond({std::move(status)}); });
+      return;
+    }
     complete_response(config, selection, response);
     respond(std::move(response));
   };
@@ -223,6 +235,25 @@ bool is_archive_request(const ControlRequest& request) {
   return std::holds_alternative<ReadEventsRequest>(request) ||
          std::holds_alternative<GetResultRequest>(request) ||
          std::holds_alternative<AcknowledgeResultRequest>(request);
+}
+
+void check_for_lost_copy(WorkerContext& context, const std::string& match_id, const Status& error,
+                         const Callback<Status>& callback) {
+  if (!context.options.is_standalone) {
+    callback(error);
+    return;
+  }
+  context.archive.submit(
+      [=](ArchiveStore& store) {
+        const Status status = inspect_local_copy(store, match_id);
+        return status.get_code() == StatusCode::kDataLoss
+                   ? make_error(
+                         StatusCode::kDataLoss,
+                         R"(the only copy of match "{}" is corrupt and cannot be rebuilt: {})",
+                         match_id, status.get_message())
+                   : error;
+      },
+      callback);
 }
 
 void serve_archive_request(WorkerContext& context, const ControlRequest& request,

@@ -400,7 +400,8 @@ void RequestRouter::route_request(const OperationPointer& operation,
     operation->request = *std::exchange(operation->creation, std::nullopt);
     retry(operation, make_missing_record_error(match_id));
   } else if (stored.get_status().get_code() == StatusCode::kNotFound) {
-    search_primary(operation, stored.get_status());
+    check_for_lost_copy(context_, match_id, stored.get_status(),
+                        std::bind_front(&RequestRouter::search_primary, this, operation));
   } else if (!stored.is_ok()) {
     finish(operation, {stored.get_status()});
   } else if (stored->config.phase != MatchPhase::kRunning) {
