@@ -16,3 +16,7 @@ matches. The client keeps its rule for servers of 0.3.0.
 `TenThousandTicksGiveTheSameHashWithEveryCompiler` reuses seats, so its expected hash has changed.
 
 **Test.** `GameContextTest.NextHolderOfASeatMeetsNoSpawnKeyOfThePreviousOne`.
+
+**A regression of the fix.** It cleared the keys before `handle_join`. A random game that compares the world at the start of
+each tick with the end of the last one reported the difference. Keys are now cleared after the game's call, also for an input
+(`HandleJoinSeesTheSpawnKeysThatThePreviousTickLeft`).

@@ -118,11 +118,12 @@ bool Simulation::change_seat(const SeatChange& change) {
     case SeatChange::Kind::kJoin:
       // A kick of the seat's previous holder must not hit the new one.
       std::erase(kicked_players_, player);
-      expire_spawn_keys(state_.world, player, /*sequence=*/0);
       set_executing_player(player);
       game.handle_join(
           *this, {player, change.player_id, change.player_data, state_.seats.is_spectator(player)});
       set_executing_player(kNoPlayer);
+      // Not earlier, because the first call of a tick must see the world that the last tick left.
+      expire_spawn_keys(state_.world, player, /*sequence=*/0);
       break;
     case SeatChange::Kind::kRejoin:
     case SeatChange::Kind::kReconnect:
@@ -227,7 +228,6 @@ void Simulation::run_input(const FrameInput& entry) {
     return;
   }
   state_.seats.advance_input_sequence(entry.player);
-  expire_spawn_keys(state_.world, entry.player, entry.sequence);
   set_executing_player(entry.player);
   if (!entry.command) {
     if (!state_.seats.is_spectator(entry.player)) {
@@ -250,6 +250,7 @@ void Simulation::run_input(const FrameInput& entry) {
     setup_.game->handle_player_command(*this, entry.player, *entry.command);
   }
   set_executing_player(kNoPlayer);
+  expire_spawn_keys(state_.world, entry.player, entry.sequence);
 }
 
 std::optional<std::chrono::milliseconds> Simulation::get_round_trip_time(PlayerIndex player) {

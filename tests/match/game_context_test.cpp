@@ -105,6 +105,34 @@ TEST(GameContextTest, NextHolderOfASeatMeetsNoSpawnKeyOfThePreviousOne) {
   EXPECT_THAT(list_keys(), ElementsAre(0, 0, make_spawn_key(1, 0)));
 }
 
+TEST(GameContextTest, HandleJoinSeesTheSpawnKeysThatThePreviousTickLeft) {
+  static std::vector<std::int32_t> keys;  // At the latest join.
+  struct KeyReadingGame : test::TestGame {
+    using TestGame::TestGame;
+    void handle_join(TickContext& context, const JoinInfo& join) override {
+      const test::TestSchema& schema = test::get_test_schema();
+      const IntField key_field = *schema.schema->get_type(schema.bullet).spawn_key_field;
+      const World& world = context.get_world();
+      keys.clear();
+      world.for_each(schema.bullet, [&](ObjectId id) { keys.push_back(world.get(id, key_field)); });
+      TestGame::handle_join(context, join);
+    }
+    void step(TickContext& /*context*/) override {}
+  };
+  test::ScriptedMatch primary(make_test_game<KeyReadingGame>());
+  Input shot;
+  shot.set(test::get_test_schema().fire, 1);
+  primary.add_players(1);
+  primary.run_tick();
+  primary.get_next_frame().inputs = {{0, 1, shot}};
+  primary.run_tick();
+  primary.get_next_frame().seat_changes = {{.kind = SeatChange::Kind::kLeave, .player = 0}};
+  primary.run_tick();
+  primary.get_next_frame().seat_changes = {test::make_join(0, "successor")};
+  primary.run_tick();
+  EXPECT_THAT(keys, ElementsAre(make_spawn_key(1, 0)));
+}
+
 TEST(GameContextTest, EveryReplicaGetsTheMatchId) {
   std::vector<std::string> match_ids;
   GameDefinition game = make_test_game();
