@@ -130,6 +130,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The scenario checks waived too much](bug-checker-waivers.md)
 - [An acknowledgement deleted a copy that the backend had not read](bug-unread-copy-deleted.md)
 - [The free top of a thread's heap stayed resident](bug-heap-top-not-returned.md)
+- [Three gaps in the repetition of lost acknowledgements](bug-acknowledgement-not-repeated.md)
 - [A match with one standby did not end while a disk hung](bug-end-with-stalled-disk.md)
 - [A costly match was handed to healthy workers](bug-costly-match-spreads.md)
 - [A standby reported an abort while the primary was still delivering saved events](bug-abort-cuts-off-events.md)

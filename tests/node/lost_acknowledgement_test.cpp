@@ -99,6 +99,85 @@ TEST_F(LostAcknowledgementTest, LaterMatchWithTheSameIdIsNotAcknowledged) {
   EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
 }
 
+TEST_F(LostAcknowledgementTest, UnacknowledgedRecordAtTheLoggedRevisionIsReplaced) {
+  end_match();
+  const MemoryStore backup = get_store_data();
+  const MatchConfig unacknowledged_record = read_record();
+  acknowledge_result();
+  const auto read_revision = [&] { return list_keys(get_match_key("m")).at(0).revision; };
+  const Revision logged_revision = read_revision();
+  stop_cluster();
+  get_store_data() = backup;
+  while (read_revision() < logged_revision) {
+    write_record(unacknowledged_record);
+  }
+  ASSERT_EQ(read_revision(), logged_revision);
+  restart_cluster_after_power_loss();
+  cluster->run_for(3s);
+  EXPECT_TRUE(read_record().is_result_acknowledged);
+}
+
+// The parameter is the number of milliseconds after which the returning holder is paused.
+class AcknowledgementRaceTest : public LostAcknowledgementTest,
+                                public testing::WithParamInterface<int> {};
+
+TEST_P(AcknowledgementRaceTest, HolderRestoresNoRecordAfterTheLedgerHasGainedItsEntry) {
+  end_match();
+  SimulatedNode& holder = acknowledge_without_one_holder();
+  get_node(match.primary).kill();
+  get_node(match.standbys.at(1)).kill();
+  delete_key(get_match_key("m"));
+  holder.restart();
+  cluster->run_for(GetParam() * 1ms);
+  holder.set_conditions({.is_paused = true});
+  get_node(match.primary).restart();
+  cluster->run_for(300ms);
+  holder.set_conditions({});
+  cluster->run_for(10s);
+  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+}
+
+INSTANTIATE_TEST_SUITE_P(PauseTimes, AcknowledgementRaceTest, testing::Range(0, 50));
+
+// The retention is shorter than the age of the backup.
+class ExpiredAcknowledgementTest : public ResultTest {
+ protected:
+  ExpiredAcknowledgementTest() {
+    start_cluster({.cluster = {.node_count = 6}, .record_retention = 1min});
+    play_match_on_cluster();
+    end_match();
+    backup = get_store_data();
+    call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
+    EXPECT_TRUE(cluster->run_until([&] { return !has_record(); }, 120s));
+  }
+
+  void restore_backup() {
+    stop_cluster();
+    get_store_data() = backup;
+    restart_cluster_after_power_loss();
+    cluster->run_for(20s);
+  }
+
+  MemoryStore backup;
+};
+
+TEST_F(ExpiredAcknowledgementTest, AcknowledgementIsRepeatedAfterARestore) {
+  restore_backup();
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+}
+
+using ExpiredAcknowledgementKnownIssueTest = ExpiredAcknowledgementTest;
+
+TEST_F(ExpiredAcknowledgementKnownIssueTest, LaterMatchWithTheSameIdIsServedAfterARestore) {
+  live_events.clear();
+  play_match_on_cluster();
+  end_match();
+  restore_backup();
+  ASSERT_GE(count_files(""), 2);
+  const StatusCode code = get_error(GetResultRequest{"m"}).get_code();
+  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
+}
+
 using LostAcknowledgementKnownIssueTest = LostAcknowledgementTest;
 
 TEST_F(LostAcknowledgementKnownIssueTest, ResultIsNotOfferedWhileTheOtherHoldersAreDown) {

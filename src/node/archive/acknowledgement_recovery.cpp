@@ -50,7 +50,8 @@ void AcknowledgementRecovery::submit_until_answered(StoreRequest request,
   });
 }
 
-// An acknowledged record does not change until it expires.
+// An acknowledged record does not change until it expires. A restored store reuses revisions, but
+// only an unacknowledged record has a claim.
 void AcknowledgementRecovery::read_next_revisions() {
   if (unread_entries_.empty()) {
     unread_entries_.shrink_to_fit();
@@ -60,38 +61,39 @@ void AcknowledgementRecovery::read_next_revisions() {
     }
     return;
   }
-  const auto first =
-      unread_entries_.end() - std::min<std::ptrdiff_t>(std::ssize(unread_entries_), kMaxGuardCount);
+  const auto first = unread_entries_.end() -
+                     std::min<std::ptrdiff_t>(std::ssize(unread_entries_), kMaxGuardCount / 2);
   changed_entries_.assign(first, unread_entries_.end());
   unread_entries_.erase(first, unread_entries_.end());
   StoreRequest request{.key = std::string(kMatchKeyPrefix)};  // No such key exists.
   for (const LoggedAcknowledgement& entry : changed_entries_) {
     request.guards.push_back({get_match_key(entry.match_id)});
+    request.guards.push_back({get_claim_key(entry.match_id)});
   }
   submit_until_answered(std::move(request), [this](const StoreResponse& response) {
     std::erase_if(changed_entries_, [&](const LoggedAcknowledgement& entry) {
-      return response.get_other_entry(get_match_key(entry.match_id)).revision == entry.revision;
+      const Revision revision = response.get_other_entry(get_match_key(entry.match_id)).revision;
+      const Result<MatchConfig> config = parse_match_config(entry.record);
+      return !config.is_ok() ||
+             (response.get_other_entry(get_claim_key(entry.match_id)).revision == 0 &&
+              (revision == entry.revision || is_expired(context_, *config)));
     });
     restore_next_entry();
   });
 }
 
 void AcknowledgementRecovery::restore_next_entry() {
-  while (!changed_entries_.empty()) {
-    const LoggedAcknowledgement entry = std::move(changed_entries_.back());
-    changed_entries_.pop_back();
-    const Result<MatchConfig> config = parse_match_config(entry.record);
-    if (config.is_ok() && !is_expired(context_, *config)) {
-      submit_until_answered(
-          {.key = get_match_key(entry.match_id)},
-          [this, logged = ExpiredRecord{entry.match_id, {*config}}](const StoreResponse& current) {
-            current.entries.empty() ? restore_ledger_entry(logged)
-                                    : restore_record(logged, current);
-          });
-      return;
-    }
+  if (changed_entries_.empty()) {
+    read_next_revisions();
+    return;
   }
-  read_next_revisions();
+  const LoggedAcknowledgement entry = std::move(changed_entries_.back());
+  changed_entries_.pop_back();
+  const ExpiredRecord logged{entry.match_id, {*parse_match_config(entry.record)}};
+  submit_until_answered(
+      {.key = get_match_key(entry.match_id)}, [=, this](const StoreResponse& current) {
+        current.entries.empty() ? restore_ledger_entry(logged) : restore_record(logged, current);
+      });
 }
 
 void AcknowledgementRecovery::restore_record(const ExpiredRecord& logged,

@@ -32,7 +32,7 @@ class AcknowledgementRecovery {
 
   WorkerContext& context_;
   std::vector<LoggedAcknowledgement> unread_entries_;
-  std::vector<LoggedAcknowledgement> changed_entries_;  // Their keys have other revisions.
+  std::vector<LoggedAcknowledgement> changed_entries_;  // The store may have lost these.
   bool is_running_ = false;
   bool is_repeat_due_ = false;
 };

@@ -72,17 +72,17 @@ void announce_record(WorkerContext& context, const std::string& match_id,
   }
 }
 
-// A write that creates the record also writes the claim, which must be at `claim_revision`.
+// A write that creates the record also writes the claim, and requires that `evidence` is current.
 void write_record(WorkerContext& context, const std::string& match_id, const StoredConfig& current,
                   const MatchConfig& config, const Callback<ListingOutcome>& callback,
-                  Revision claim_revision = 0) {
+                  const ExpiryEvidence& evidence = {}) {
   StoreRequest request{.kind = StoreRequest::Kind::kCompareAndSwap,
                        .key = get_match_key(match_id),
                        .value = format_match_config(config),
                        .expected_revision = current.revision,
                        .priority = StorePriority::kMaintenance};
   if (current.revision == 0) {
-    request.guards.push_back({get_claim_key(match_id), claim_revision});
+    request.guards = {{get_claim_key(match_id), evidence.claim_revision}, evidence.ledger_bucket};
     request.companion = {get_claim_key(match_id), format_claim(config)};
   }
   context.store.submit(std::move(request), [&context, match_id, callback,
@@ -443,7 +443,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
            summary_.position.term, summary_.position.tick,
            "the match has no record in etcd; restoring it from the archive file"});
     }
-    write_record(context_, summary_.match_id, {}, config, callback_, evidence_.claim_revision);
+    write_record(context_, summary_.match_id, {}, config, callback_, evidence_);
   }
 
   // The match may still be running, or have a more complete copy elsewhere.
@@ -459,7 +459,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
          .key = get_claim_key(summary_.match_id),
          .value = format_claim(config),
          .priority = StorePriority::kMaintenance,
-         .guards = {{get_match_key(summary_.match_id)}}},
+         .guards = {{get_match_key(summary_.match_id)}, evidence_.ledger_bucket}},
         [this, reserved, self = shared_from_this()](const StoreResponse& claim, TimePoint) {
           claim.entries.empty() ? retry_after(kRetryDelay) : callback_(reserved);
         });

@@ -173,6 +173,7 @@ void read_expiry_evidence(WorkerContext& context, const ArchiveSummary& summary,
       [=, &context](const StoreResponse& response, TimePoint) {
         ExpiryEvidence evidence =
             evaluate_bucket(LedgerBucket::parse(get_value(response)), summary, margin);
+        evidence.ledger_bucket = {get_ledger_key(summary.match_id), response.get_revision()};
         evidence.claim_revision = response.get_other_entry(claim_key).revision;
         if (!response.is_answered) {
           callback(response.get_status());

@@ -41,6 +41,7 @@ struct ExpiryEvidence {
   bool has_expired_id = false;
   bool may_be_evicted = false;  // The ledger has evicted a match that ended after that creation.
   Revision claim_revision = 0;
+  KeyRevision ledger_bucket;  // A write that relies on the absence of an entry must guard it.
 };
 
 // Passes kUnavailable to `callback` if the store does not answer.
