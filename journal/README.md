@@ -104,6 +104,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [What the sweep never drew](old-matches-and-long-faults.md)
 - [The sweep of version 0.3](sweep-0.3.md)
 - [The sweep of version 0.4](sweep-0.4.md)
+- [Scenario files that reproduce faults, open and fixed](open-faults)
 - [Faults on real machines](real-machine-faults.md)
 - [A second check of the promises](promise-check.md)
 - [Packaging and the C API](packaging.md)
@@ -130,6 +131,11 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The scenario checks waived too much](bug-checker-waivers.md)
 - [An acknowledgement deleted a copy that the backend had not read](bug-unread-copy-deleted.md)
 - [The free top of a thread's heap stayed resident](bug-heap-top-not-returned.md)
+- [A lost standby justified the deletion of a copy](bug-lost-standby-confirms-deletion.md)
+- [A match that ended during a restore of etcd had no readable result](bug-end-without-last-tick.md)
+- [Holders left a record from a backup as it was](bug-outdated-record.md)
+- [A replaced primary resumed its match after a restore of etcd](bug-fork-after-restore.md)
+- [A restore of etcd undid acknowledgements](bug-lost-acknowledgement.md)
 - [Three gaps in the repetition of lost acknowledgements](bug-acknowledgement-not-repeated.md)
 - [A match with one standby did not end while a disk hung](bug-end-with-stalled-disk.md)
 - [A costly match was handed to healthy workers](bug-costly-match-spreads.md)

@@ -16,6 +16,6 @@ are down. A holder that was down cannot tell this from a result that nobody has 
 covers a day, is skipped on a full disk, and omits matches without an incarnation.
 
 **Cost.** A new file format. One fsync and one match record on disk per deleted copy, outside the journal's quota. One read
-of etcd per 100 entries at each restart, and three more requests for each entry whose record is missing.
+of etcd per 50 entries at each restart, and three more requests for each entry whose record is missing.
 
 **Tests.** `LostAcknowledgementTest` and `AcknowledgementLogTest`.

@@ -1,6 +1,6 @@
 # Bugs in results that stay open
 
-Each has a test in `ResultKnownIssueTest`. None of the fixes below was built.
+The README's [known issues](../README.md#results-and-stored-data) name their tests. None of the fixes below was built.
 
 | Bug | Why it stays |
 | --- | --- |
@@ -8,7 +8,7 @@ Each has a test in `ResultKnownIssueTest`. None of the fixes below was built.
 | A node that saw no revision after the backup denies a result until its holder's next round. | To that node, the restored etcd looks unchanged. Only other nodes could tell it. |
 | A node with an empty disk denies a result that is about to be restored. | It takes the store for a new one. Waiting would delay the first match of every new cluster by 3 s. |
 | A confirmed creation vanishes if all keys and its replicas' first tick are lost together. | The creation would have to wait for an fsync on two disks, so a stalled disk would block it. That is possible, and was not tried. |
-| A result that was acknowledged after etcd's backup stays `unavailable`. | No copy is left to say so. The reader would have to ask each restarted member whether it lacks one. There was no time for that. |
+| A result that was acknowledged after etcd's backup stays `unavailable`, unless a former holder [repeats the acknowledgement](bug-lost-acknowledgement.md). | No copy is left to say so. The reader would have to ask each restarted member whether it lacks one. |
 | `missing_nodes` is empty after disks were restored from backups. | Nothing outside those disks records how far they were. `may_lack_events` is set. |
 | A power loss of the cluster loses the last acknowledged inputs and commands. | They are acknowledged from two memories. An fsync per tick would add its time to every view. |
 | Matches are aborted when etcd's revisions go back under running nodes. | A reused revision lets a removed member win a comparison, so continuing could give two primaries. |

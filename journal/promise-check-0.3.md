@@ -4,7 +4,7 @@
 
 This release added state frames, background level loads, event spools, log trimming, a cap on the downlink, and new
 rules for aborts, lost records and deleted journals. Their tests share one recorder and one checker with the server's
-authors. So, as in [the earlier checks](promise-check.md), a reviewer who wrote none of it checked the documents' promises
+authors. So, as in [the earlier checks](promise-check.md), a model that wrote none of it checked the documents' promises
 with new programs, written from the public headers and the HTTP API. They share no code with `src/scenario`, and are not
 in the repository. All figures are from real processes on an AMD EPYC VM with 32 cores, which other work kept at a
 load average of 35 to 95. Timings are therefore noisy.
@@ -125,7 +125,7 @@ The first had three possible fixes:
 
 ## The repeat on the release's last changes
 
-A second reviewer, who had written none of the product or of the check, repeated it after the work on deleted records, loading and
+A second model, which had written none of the product or of the check, repeated it after the work on deleted records, loading and
 fetching standbys, throttled primaries, the journal's commit interval and the faster codecs. The machine was the same, and so was the noise.
 
 ### What the check lacked

@@ -3,7 +3,7 @@
 ## Problem
 
 When a fault test fails, the system is fixed; a wrong test is replaced by one as strict. Since 44952ff, several excuses had entered
-the scenario checks after seeds failed, and three redesigns had removed tests. Someone who wrote none of that code reviewed each.
+the scenario checks after seeds failed, and three redesigns had removed tests. A model that wrote none of that code reviewed each.
 
 ## Method
 
@@ -52,7 +52,7 @@ except for the at most 1.5% that become overload scenarios.
 
 ## Second review
 
-Another reviewer, who also wrote none of the code, covered the changes from 2ca37d4 to 0915c14 and five earlier ones. No file in `scenarios/` changed.
+Another model, which also wrote none of the code, covered the changes from 2ca37d4 to 0915c14 and five earlier ones. No file in `scenarios/` changed.
 
 | Change | Verdict | Outcome |
 | --- | --- | --- |

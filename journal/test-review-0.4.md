@@ -3,7 +3,8 @@
 When a fault test fails, the system is fixed, and the test keeps its limits, timing, workload and seed. A test that was
 itself wrong is replaced by one as strict. This page records an independent, model-run review of the tests, which applied
 that rule to every change of an existing test, fixture or checker since 5491534. The review only read the code and ran
-nothing. A second such review found the last three rows of the table, whose original forms were then run. No file in
+nothing. A second such review found the rows of `CreationBurstTest`, `SlowMachineScenarioTest` and `CertainAbsenceTest`,
+whose original forms were then run. No file in
 `scenarios/` changed. The checks of scenarios did: they cover results and deletions now, and they
 [waive less](../docs/scenarios.md#checks-of-every-run).
 
@@ -29,7 +30,7 @@ nothing. A second such review found the last three rows of the table, whose orig
 | `ReplicaCluster` | Its invariants apply only to match records, and it has no second zone to offer. | As strict. The other keys are new. |
 | The simulator | It has new faults, gives no request to a stopping worker, and keeps one `ArchiveStore` per process. | As strict. The runtime routes requests and keeps its store in the same way. |
 | The sweep's generator | At most one seed in 500 first plays 65,536 ticks, without churn. | As strict. The draw is the last one, so all other seeds keep their scenarios. |
-| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `NodeKnownIssueTest`, which use real sockets and processes in a fixed order. One test expected the record of an unacknowledged result to expire, which would have hidden that result; `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull` rightly replaces it. The README marks the known issues that have no test. |
+| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest`, which uses real sockets in a fixed order. One test expected the record of an unacknowledged result to expire, which would have hidden that result; `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull` rightly replaces it. The README marks the known issues that have no test. |
 | `CreationBurstTest.RestartedWorkerAdmitsNoMoreThanItCanServe` | It ran 20 seeds as a known issue, and 3 after the fix. | Weakened at first, and as strict again: both tests of the suite run seeds 1 to 20, and pass. |
 | `SlowMachineScenarioTest.PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver` | It ran for 8 s as a known issue, and 6 s after the fix. | Weakened at first, and as strict again: it passes with 8 s. |
 | `CertainAbsenceTest.ResultIsNotDeniedRightAfterARestoreUnderRunningNodes` | The fix delayed its backup by 1 s. | Its timing is restored, and it passes. `ResultIsNotDeniedRightAfterARestoreOfALaterBackup` keeps the delay. |
@@ -37,6 +38,19 @@ nothing. A second such review found the last three rows of the table, whose orig
 | `TenThousandTicksGiveTheSameHashWithEveryCompiler` | It expects another hash. | As strict. The expiry of a former seat holder's spawn keys changes the simulation. |
 | The sweep's waiver while a requested end waits for etcd | New | Stricter than the earlier one, which covered everything after the request. It ends 3 s after etcd has returned, but does not verify that the last tick had run. |
 | The sweep's mark for a takeover that waits for etcd | New | Too wide at first. The fault of the primary and the incident must now meet the same outage. It does not verify that a takeover had begun. |
+
+## Six later commits
+
+Another independent, model-run review read these commits and ran nothing. No assertion, limit, workload, seed count or
+waiver is weaker than before.
+
+| Commit | Change to an existing test or check | Verdict |
+| --- | --- | --- |
+| 9a67ef5 | `DeposedPrimaryDoesNotResumeAfterARestore` runs 200 seeds instead of 60. | Stricter. |
+| 4063b91 | `TakeoverAfterHandoverTest` runs 100 and 500 seeds instead of 60. | Stricter. The 500 include the 60, and both scenarios equal their earlier files except for comments. |
+| 4063b91 | The mark for a takeover that waits for etcd requires one continuous outage. | Narrower, with one exception. It samples etcd 2 s after the primary's fault, so an incident that is over by then can be marked for an outage that began after it. |
+| c85fd11 | `ResultIsServedAfterABackupThatNamesNoneOfItsHolders` is a normal test. | Stricter. The set-up and its 20 s are unchanged, and it also checks the events, the phase and a restart. The new expected failure has a narrower case. |
+| d38b77a, 6981b78, 0de66d6 | None | They only add tests. `ExpiredAcknowledgementKnownIssueTest` replaces no passing test. |
 
 ## Tests that were loosened for 0.3, or pass by their seed
 
