@@ -30,7 +30,7 @@ whose original forms were then run. No file in
 | `ReplicaCluster` | Its invariants apply only to match records, and it has no second zone to offer. | As strict. The other keys are new. |
 | The simulator | It has new faults, gives no request to a stopping worker, and keeps one `ArchiveStore` per process. | As strict. The runtime routes requests and keeps its store in the same way. |
 | The sweep's generator | At most one seed in 500 first plays 65,536 ticks, without churn. | As strict. The draw is the last one, so all other seeds keep their scenarios. |
-| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest`, which uses real sockets in a fixed order. One test expected the record of an unacknowledged result to expire, which would have hidden that result; `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull` rightly replaces it. The README marks the known issues that have no test. |
+| The tests of known issues | New | Each has its assertion inside `expect_known_failure`, on a set-up that matches its entry in the README. All are deterministic, except `ApiKnownIssueTest` and `UdpClientKnownIssueTest`, which use real sockets in a fixed order. One test expected the record of an unacknowledged result to expire, which would have hidden that result; `PlayResumesIfThePrimaryFailsWhileTheStoreIsFull` rightly replaces it. The README marks the known issues that have no test. |
 | `CreationBurstTest.RestartedWorkerAdmitsNoMoreThanItCanServe` | It ran 20 seeds as a known issue, and 3 after the fix. | Weakened at first, and as strict again: both tests of the suite run seeds 1 to 20, and pass. |
 | `SlowMachineScenarioTest.PrimaryWhoseCpuIsTooSlowForOneMatchHandsOver` | It ran for 8 s as a known issue, and 6 s after the fix. | Weakened at first, and as strict again: it passes with 8 s. |
 | `CertainAbsenceTest.ResultIsNotDeniedRightAfterARestoreUnderRunningNodes` | The fix delayed its backup by 1 s. | Its timing is restored, and it passes. `ResultIsNotDeniedRightAfterARestoreOfALaterBackup` keeps the delay. |
