@@ -265,4 +265,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A level load that got its process killed ended every node](bug-killed-level-load.md)
 - [A failover restarted the timeout of a client's event backlog](bug-backlog-timeout-after-failover.md)
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
-- [An input that gets its process killed ends every node (open)](bug-open-killed-primary.md)
+- [An input that got its process killed ended every node](bug-killed-primary.md)

@@ -13,8 +13,4 @@ player's input, and crashed. Its crash notice named only the second player, so t
 
 **Cost.** Three players who crash the game in a row now end their match, and such a bug still costs three nodes.
 
-**Open.** A process that gets `SIGKILL` in an input sends no notice. A count of short-lived primaries would also abort
-matches after a series of machine failures or partitions, which they survive today, so it was not built. [Another attempt](bug-open-killed-primary.md)
-is not merged.
-
-**Tests.** `CrashingPlayersTest`, and `CrashingPlayersKnownIssueTest` for the open case.
+**Tests.** `CrashingPlayersTest`. A process that gets `SIGKILL` is [another bug](bug-killed-primary.md).

@@ -406,6 +406,19 @@ PlayerIndex Match::get_executing_player() const {
   return parts_->simulation.get_executing_player();
 }
 
+// A signal handler that sends notices must not interrupt an observer that sends them too.
+void Match::set_execution_observer(std::function<void()> observer) {
+  if (!observer) {
+    parts_->simulation.set_execution_observer({});
+    return;
+  }
+  parts_->simulation.set_execution_observer([this, notify = std::move(observer)] {
+    set_executing_match(nullptr);
+    notify();
+    set_executing_match(this);
+  });
+}
+
 void Match::set_crash_hook(CrashHook hook) { parts_->simulation.set_crash_hook(std::move(hook)); }
 
 void Match::set_log_handler(GameLogHandler handler) {

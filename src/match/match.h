@@ -114,6 +114,9 @@ class Match {
   // The player whose join, input or command the game is handling, or kNoPlayer.
   [[nodiscard]] PlayerIndex get_executing_player() const;
 
+  // A step calls `observer` before the game handles an input or a command, and before it runs
+  // other code after one. `is_executing` is false meanwhile. An empty function removes it.
+  void set_execution_observer(std::function<void()> observer);
   // Only for MatchSpec::allows_fault_injection.
   void set_crash_hook(CrashHook hook);
   // `handler` receives the messages of TickContext::log, first those of Game::start.

@@ -105,6 +105,13 @@ bool Simulation::apply_seat_change(const SeatChange& change) {
   return true;
 }
 
+void Simulation::announce_executing_player(PlayerIndex player) {
+  set_executing_player(player);
+  if (execution_observer_) {
+    execution_observer_();
+  }
+}
+
 bool Simulation::change_seat(const SeatChange& change) {
   const PlayerIndex player = change.player;
   const bool was_disconnected = state_.seats.is_occupied(player) &&
@@ -150,6 +157,7 @@ Status Simulation::complete_tick(const Frame& frame) {
   }
   run_inputs(frame.inputs);
   TICKWIRE_RETURN_IF_ERROR(error_);
+  announce_executing_player(kNoPlayer);
   setup_.game->step(*this);
   // After `step`, so that the result includes the inputs and events of the last tick.
   if (frame.has_end_request && !outputs_.is_last) {
@@ -212,6 +220,7 @@ void Simulation::run_inputs(std::span<const FrameInput> inputs) {
     }
     if (!has_input && player < player_capacity &&
         state_.seats.get_seat(player).state == SeatState::kConnected) {
+      announce_executing_player(kNoPlayer);
       setup_.game->handle_missing_input(*this, player);
     }
   }
@@ -228,7 +237,7 @@ void Simulation::run_input(const FrameInput& entry) {
     return;
   }
   state_.seats.advance_input_sequence(entry.player);
-  set_executing_player(entry.player);
+  announce_executing_player(entry.player);
   if (!entry.command) {
     if (!state_.seats.is_spectator(entry.player)) {
       InputContext context{

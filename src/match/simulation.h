@@ -58,6 +58,10 @@ class Simulation final : public TickContext {
   [[nodiscard]] PlayerIndex get_executing_player() const { return executing_player_; }
   [[nodiscard]] const CrashHook& get_crash_hook() const { return crash_hook_; }
   void set_crash_hook(CrashHook hook) { crash_hook_ = std::move(hook); }
+  // See Match::set_execution_observer.
+  void set_execution_observer(std::function<void()> observer) {
+    execution_observer_ = std::move(observer);
+  }
   void set_log_handler(GameLogHandler handler) { log_.set_handler(std::move(handler)); }
 
   // Unlike `emit_event`, this validates nothing.
@@ -84,6 +88,8 @@ class Simulation final : public TickContext {
   void set_executing_player(PlayerIndex player) {
     executing_player_.store(player, std::memory_order_relaxed);
   }
+  // Sets the executing player, and calls the observer.
+  void announce_executing_player(PlayerIndex player);
   bool change_seat(const SeatChange& change);
   void run_backend_command(std::string_view command);
   void run_inputs(std::span<const FrameInput> inputs);
@@ -105,6 +111,7 @@ class Simulation final : public TickContext {
   Status error_;
   std::atomic<PlayerIndex> executing_player_ = kNoPlayer;
   CrashHook crash_hook_;
+  std::function<void()> execution_observer_;
 };
 
 }  // namespace tickwire

@@ -178,9 +178,20 @@ struct ExitNotice {
 // with this until it exits.
 struct LoadCrashNotice {};
 
-using MessageBody = std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage,
-                                 TakeoverQuery, TakeoverReply, ConfigNotice, CrashNotice,
-                                 StallNotice, ExitNotice, SeedQuery, SeedStatus, LoadCrashNotice>;
+// From a primary, before its game runs the next part of `tick`. See ExecutionTrace.
+struct ExecutionNotice {
+  Term term = 0;
+  Tick tick = 0;
+  std::uint64_t sequence = 0;
+  ByteSpan input;  // Opaque. It describes the input that runs next, and is empty for other code.
+
+  TICKWIRE_FIELDS(term, tick, sequence, input)
+};
+
+using MessageBody =
+    std::variant<StreamMessage, AckMessage, SeedChunkMessage, SeedAckMessage, TakeoverQuery,
+                 TakeoverReply, ConfigNotice, CrashNotice, StallNotice, ExitNotice, SeedQuery,
+                 SeedStatus, LoadCrashNotice, ExecutionNotice>;
 
 struct ReplicaMessage {
   ReplicaId sender = 0;

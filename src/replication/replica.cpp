@@ -235,6 +235,18 @@ std::optional<Bytes> Replica::take_crash_notice() {
   return std::exchange(implementation_->get_state().crash_notice, std::nullopt);
 }
 
+bool Replica::is_next_tick_traced() const {
+  return implementation_->get_state().execution_trace.is_enabled(get_last_tick() + 1);
+}
+
+void Replica::send_execution_notice(ByteSpan input) {
+  implementation_->send_execution_notice(input);
+}
+
+Bytes Replica::take_last_execution_notice() {
+  return implementation_->get_state().execution_trace.take_last_notice();
+}
+
 TimePoint Replica::get_start_time() const { return implementation_->get_state().start_time; }
 
 TimePoint Replica::get_tick_time(Tick tick) const {

@@ -180,6 +180,10 @@ class Replica {
   std::vector<std::string> take_load_crash_reports();
   // Returns, once, the notice of a primary that this one has replaced. It may arrive at any time.
   std::optional<Bytes> take_crash_notice();
+  // For a primary that is killed: see replication::ExecutionTrace. All three require that role.
+  [[nodiscard]] bool is_next_tick_traced() const;
+  void send_execution_notice(ByteSpan input);
+  Bytes take_last_execution_notice();
 
   // The scheduled time of tick 0 on this machine's clock. It starts as the time at which the match
   // was created. A standby follows its primary's, and keeps it when it is promoted.

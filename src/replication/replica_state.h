@@ -6,6 +6,7 @@
 
 #include "replication/crash_budget.h"
 #include "replication/detection.h"
+#include "replication/execution_trace.h"
 #include "replication/messages.h"
 #include "replication/store/config_channel.h"
 
@@ -56,6 +57,7 @@ class ReplicaState {
   PauseDetector pause_detector;
   ProbeBackoff probe_backoff;
   CrashBudget crash_budget;
+  ExecutionTrace execution_trace;
 
   MatchConfig config;
   Revision revision = 0;

@@ -201,6 +201,8 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
     standby->handle_crash_notice(sender.id, crash->notice);
   } else if (const auto* stall = std::get_if<StallNotice>(&body); stall && standby) {
     standby->handle_stall_notice(sender.id, *stall, now);
+  } else if (const auto* execution = std::get_if<ExecutionNotice>(&body); execution && standby) {
+    state_.execution_trace.record_notice(*execution, now);
   } else if (crash != nullptr && get_primary() != nullptr) {
     state_.record_crash_notice(sender.id, crash->notice);  // It had not learned of its successor.
   } else {
@@ -287,6 +289,16 @@ void RoleMachine::send_crash_notice(ByteSpan notice) {
     for (const Follower& follower : followers_) {
       state_.send(follower.get_endpoint(), CrashNotice{.notice = notice}, kAnyRevision);
     }
+  }
+}
+
+void RoleMachine::send_execution_notice(ByteSpan input) {
+  const ExecutionNotice notice{.term = state_.config.term,
+                               .tick = state_.log.get_last_tick() + 1,
+                               .sequence = state_.execution_trace.allocate_sequence(),
+                               .input = input};
+  for (const Follower& follower : followers_) {
+    state_.send(follower.get_endpoint(), notice, kAnyRevision);
   }
 }
 
@@ -384,6 +396,8 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
   Standby* const standby = get_standby();
   if (standby != nullptr && is_own_proposal) {
     standby->append_fetched_frames();
+    state_.execution_trace.handle_takeover(state_, previous, standby->get_primary_message_time(),
+                                           now);
   }
   // No replica proposes such a record, but whoever can write to the store could.
   if (state_.log.get_last_tick() < config.min_tick) {
@@ -418,6 +432,7 @@ void RoleMachine::lead(const MatchConfig& previous, bool is_own_proposal, TimePo
 }
 
 void RoleMachine::follow(const MatchConfig& previous, TimePoint now) {
+  state_.execution_trace.handle_config(state_, previous);
   if (Standby* const standby = get_standby()) {
     standby->handle_config(previous, now);
   } else {

@@ -29,6 +29,7 @@ class RoleMachine {
   // Marks the replicas that match `predicate` as gone.
   void handle_gone(const std::function<bool(const ReplicaEndpoint&)>& predicate);
   void send_crash_notice(ByteSpan notice);
+  void send_execution_notice(ByteSpan input);
   void send_stall_notice();
   void send_exit_notice();
 

@@ -77,6 +77,9 @@ void Standby::handle_stream(const ReplicaEndpoint& sender, Revision revision,
   if (is_from_primary && !seeder_ && is_log_full()) {
     return;
   }
+  if (is_from_primary) {
+    state_.execution_trace.record_stream(stream);
+  }
   const Tick previous_tick = state_.log.get_last_tick();
   AckMessage ack;
   if (is_from_primary && !state_.is_sealed()) {

@@ -39,6 +39,10 @@ class Standby {
 
   // Requires that this replica's takeover has won.
   void append_fetched_frames() { takeover_->append_fetched_frames(); }
+  // Returns TimePoint::min() if the primary is gone.
+  [[nodiscard]] TimePoint get_primary_message_time() const {
+    return primary_.is_gone() ? TimePoint::min() : primary_.get_message_time();
+  }
   [[nodiscard]] bool is_taking_over() const { return takeover_.has_value(); }
   [[nodiscard]] bool is_candidate() const { return takeover_ && takeover_->is_candidate(); }
   // Returns the seeder while this replica is a spare, which no known revision has listed.

@@ -1,10 +1,39 @@
 // Several players of one match whose commands crash the game.
+#include "match/simulation.h"
 #include "node/cluster_fixture.h"
 #include "support/known_failure.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
 namespace {
+
+// Says whether the process fails in an input, or in Game::step if `input` is nullptr.
+using FailurePredicate = std::function<bool(const InputContext* input)>;
+
+class FailingGame : public TestGame {
+ public:
+  FailingGame(const MatchInfo& info, const FailurePredicate& should_fail)
+      : TestGame(info), should_fail_(should_fail) {}
+
+  void apply_input(TickContext& context, InputContext& input) override {
+    inject_failure(context, &input);
+    TestGame::apply_input(context, input);
+  }
+
+  void step(TickContext& context) override {
+    inject_failure(context, nullptr);
+    TestGame::step(context);
+  }
+
+ private:
+  void inject_failure(TickContext& context, const InputContext* input) const {
+    if (should_fail_ && should_fail_(input)) {
+      dynamic_cast<Simulation&>(context).get_crash_hook()();
+    }
+  }
+
+  const FailurePredicate& should_fail_;
+};
 
 // The parameter is the duration of Game::restore in ms. The inputs that arrive during it run in a
 // new primary's first tick.
@@ -14,8 +43,9 @@ class CrashingPlayersTest : public ClusterTest, public testing::WithParamInterfa
   static constexpr int kPlayerCount = 8;
 
   CrashingPlayersTest() {
-    game.create_match = [create_setup = game.create_match](const MatchInfo& info) {
+    game.create_match = [this, create_setup = game.create_match](const MatchInfo& info) {
       Result<MatchSetup> setup = create_setup(info);
+      setup->game = std::make_unique<FailingGame>(info, should_fail);
       setup->is_deterministic = false;
       return setup;
     };
@@ -51,6 +81,7 @@ class CrashingPlayersTest : public ClusterTest, public testing::WithParamInterfa
     return std::ranges::count(clients, reason, &Client::get_disconnect_reason);
   }
 
+  FailurePredicate should_fail;
   std::vector<Client*> clients;
 };
 
@@ -74,19 +105,109 @@ TEST_P(CrashingPlayersTest, CrashesThatAreFarApartOnlyRemoveTheirPlayers) {
   EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 4);
 }
 
-class CrashingPlayersKnownIssueTest : public CrashingPlayersTest {};
+// A crash acts as a SIGKILL.
+class KilledPrimaryTest : public CrashingPlayersTest {
+ protected:
+  KilledPrimaryTest() {
+    for (int index = 0; index < kNodeCount; ++index) {
+      cluster->get_node(index).set_conditions({.omits_crash_notices = true});
+    }
+  }
+
+  void start_inputs() {
+    for (SimulatedClient& player : players) {
+      player.set_input_source([] { return Input(); });
+    }
+  }
+};
+
+TEST_P(KilledPrimaryTest, InputThatGetsItsProcessKilledCostsFourNodes) {
+  send_crash_commands(1, 0s);
+  EXPECT_EQ(count_stopped_nodes(), 4);
+  EXPECT_EQ(clients.front()->get_disconnect_reason(), DisconnectReason::kCrashedGame);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 1);
+}
+
+TEST_P(KilledPrimaryTest, FatalInputIsFoundAmongTheInputsOfAllPlayers) {
+  start_inputs();
+  should_fail = [](const InputContext* input) {
+    return input != nullptr && input->player == 3 && input->sequence >= 60;
+  };
+  cluster->run_for(10s);
+  EXPECT_EQ(count_stopped_nodes(), 4);
+  EXPECT_EQ(clients[3]->get_disconnect_reason(), DisconnectReason::kCrashedGame);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 1);
+}
+
+TEST_P(KilledPrimaryTest, SecondPlayerCostsTwoMoreNodes) {
+  send_crash_commands(2, 0s);
+  EXPECT_EQ(count_stopped_nodes(), 6);
+  EXPECT_EQ(count_clients(DisconnectReason::kCrashedGame), 2);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount - 2);
+}
+
+TEST_P(KilledPrimaryTest, ThirdPlayerInARowAbortsTheMatch) {
+  send_crash_commands(3, 0s);
+  EXPECT_EQ(count_stopped_nodes(), 8);
+  EXPECT_GE(count_clients(DisconnectReason::kMatchAborted), kPlayerCount - 2);
+}
+
+// Each failure hits one of the first inputs that its primary applies, which are traced.
+TEST_P(KilledPrimaryTest, MachineFailuresInDifferentInputsOfOnePlayerRemoveNoPlayer) {
+  start_inputs();
+  std::set<InputSequence> failure_sequences{60, 61, 62, 63, 64, 65, 66};
+  int failure_count = 0;
+  should_fail = [&](const InputContext* input) {
+    // A simulated process still finishes the tick in which it has failed.
+    const bool fails = count_stopped_nodes() == failure_count && input != nullptr &&
+                       input->player == 3 && failure_sequences.erase(input->sequence) != 0;
+    failure_count += fails ? 1 : 0;
+    return fails;
+  };
+  cluster->run_for(15s);
+  EXPECT_EQ(count_stopped_nodes(), 7);
+  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 0);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
+}
+
+TEST_P(KilledPrimaryTest, MachineFailuresInTheStepAfterTheSameInputsRemoveNoPlayer) {
+  start_inputs();
+  cluster->run_for(1s);
+  bool has_input = false;
+  should_fail = [&](const InputContext* input) {
+    return std::exchange(has_input, input != nullptr) && input == nullptr &&
+           count_stopped_nodes() < 7;
+  };
+  cluster->run_for(15s);
+  EXPECT_EQ(count_stopped_nodes(), 7);
+  EXPECT_EQ(count_events(NodeEventKind::kGameCrashed), 0);
+  EXPECT_EQ(count_clients(DisconnectReason::kNone), kPlayerCount);
+}
+
+class CrashingPlayersKnownIssueTest : public KilledPrimaryTest {};
 
 TEST_P(CrashingPlayersKnownIssueTest, InputThatGetsItsProcessKilledCostsAtMostThreeNodes) {
-  for (int index = 0; index < kNodeCount; ++index) {
-    cluster->get_node(index).set_conditions({.omits_crash_notices = true});
-  }
   send_crash_commands(1, 0s);
   ASSERT_GT(count_stopped_nodes(), 0);
   expect_known_failure([&] { EXPECT_LE(count_stopped_nodes(), 3); });
 }
 
-INSTANTIATE_TEST_SUITE_P(RestoreTimes, CrashingPlayersTest, testing::Values(0, 200));
+TEST_P(CrashingPlayersKnownIssueTest, FatalInputsOfAllPlayersLeaveMostNodesRunning) {
+  send_crash_commands(kPlayerCount, 0s);
+  ASSERT_GT(count_stopped_nodes(), 0);
+  expect_known_failure([&] { EXPECT_LT(count_stopped_nodes(), kNodeCount / 2); });
+}
+
+TEST_P(CrashingPlayersKnownIssueTest, StepThatGetsItsProcessKilledLeavesMostNodesRunning) {
+  should_fail = [](const InputContext* input) { return input == nullptr; };
+  cluster->run_for(8s);
+  ASSERT_GT(count_stopped_nodes(), 0);
+  expect_known_failure([&] { EXPECT_LT(count_stopped_nodes(), kNodeCount / 2); });
+}
+
 INSTANTIATE_TEST_SUITE_P(RestoreTimes, CrashingPlayersKnownIssueTest, testing::Values(0));
+INSTANTIATE_TEST_SUITE_P(RestoreTimes, CrashingPlayersTest, testing::Values(0, 200));
+INSTANTIATE_TEST_SUITE_P(RestoreTimes, KilledPrimaryTest, testing::Values(0, 200));
 
 }  // namespace
 }  // namespace tickwire::test

@@ -14,7 +14,7 @@ std::uint64_t hash_player_id(const Seat& seat) {
 }  // namespace
 
 // ByteWriter would allocate.
-CrashNoticeBytes make_crash_notice(const Match& match, bool has_restore_crashed) {
+CrashNoticeBytes make_crash_notice(const Match& match, bool is_attributed) {
   CrashNoticeBytes notice{};
   auto* position = notice.begin();
   const auto write_fixed = [&](auto value) {
@@ -23,7 +23,7 @@ CrashNoticeBytes make_crash_notice(const Match& match, bool has_restore_crashed)
     }
   };
   const PlayerIndex player = match.get_executing_player();
-  write_fixed(static_cast<std::uint8_t>(match.is_executing() || has_restore_crashed));
+  write_fixed(static_cast<std::uint8_t>(match.is_executing() || is_attributed));
   write_fixed(player);
   if (player != kNoPlayer) {
     const Seat& seat = match.get_seat_table().get_seat(player);

@@ -20,10 +20,9 @@ struct CrashCause {
 
 using CrashNoticeBytes = std::array<std::byte, 19>;
 
-// Safe in a signal handler on the thread that steps `match`. `has_restore_crashed` attributes a
-// crash on another thread to it.
-[[nodiscard]] CrashNoticeBytes make_crash_notice(const Match& match,
-                                                 bool has_restore_crashed = false);
+// Safe in a signal handler on the thread that steps `match`. `is_attributed` attributes a
+// crash to it even if it is not executing on this thread.
+[[nodiscard]] CrashNoticeBytes make_crash_notice(const Match& match, bool is_attributed = false);
 // Reads the notice of a former primary, whose last ticks may differ from those of `seats`.
 [[nodiscard]] CrashCause find_crash_cause(ByteSpan notice, const SeatTable& seats);
 

@@ -194,9 +194,42 @@ void HostedMatch::send_crash_notice() {
   }
 }
 
+// The notice must leave the process before the game continues.
+void HostedMatch::send_execution_notice() {
+  if (const auto notice =
+          input_tracer_.make_notice(runner_->get_match(), runner_->get_tick() + 1, crash_history_,
+                                    replica_.get_replicated_tick())) {
+    replica_.send_execution_notice(*notice);
+    context_.link.flush(context_.io.get_peer_sink());
+    context_.io.flush_peer_output();
+  }
+}
+
+Status HostedMatch::run_primary_tick() {
+  if (!replica_.is_next_tick_traced()) {
+    return pipeline_->run_tick();
+  }
+  runner_->set_execution_observer([this] { send_execution_notice(); });
+  Status status = pipeline_->run_tick();
+  runner_->set_execution_observer({});
+  return status;
+}
+
 void HostedMatch::send_stall_notice() {
   if (runner_ && runner_->get_match().is_executing()) {
     replica_.send_stall_notice();
+  }
+}
+
+void HostedMatch::handle_former_primary_notices(bool is_new_term) {
+  const auto presumed_notice = is_new_term
+                                   ? input_tracer_.start_term(replica_.take_last_execution_notice(),
+                                                              runner_->get_match().get_seat_table())
+                                   : std::nullopt;
+  if (const auto notice = replica_.take_crash_notice()) {
+    handle_crash_notice(*notice, /*is_late=*/!is_new_term);
+  } else if (presumed_notice) {
+    handle_crash_notice(*presumed_notice, /*is_late=*/false);
   }
 }
 
@@ -360,8 +393,8 @@ void HostedMatch::poll_replica() {
     follower_->poll();
     const bool may_lead = pipeline_->is_leading() || !runner_->get_match().is_game_outdated();
     const bool is_new_term = is_active() && may_lead && pipeline_->update_leadership();
-    if (const auto notice = pipeline_->is_leading() ? replica_.take_crash_notice() : std::nullopt) {
-      handle_crash_notice(*notice, /*is_late=*/!is_new_term);
+    if (pipeline_->is_leading()) {
+      handle_former_primary_notices(is_new_term);
     }
     if (pipeline_->is_leading() && runner_->get_match().is_game_unused() &&
         replica_.can_append_frame()) {
@@ -536,7 +569,7 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
   switch (next_task_.kind) {
     case MatchTask::Kind::kTick:
       runner_->get_frame_kind_policy().record_divergence(replica_.get_diverged_tick());
-      abort_on_error(pipeline_->run_tick());
+      abort_on_error(run_primary_tick());
       work = {Activity::kPrimaryTick, 1};
       break;
     case MatchTask::Kind::kSimulate:

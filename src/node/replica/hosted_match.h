@@ -11,6 +11,7 @@
 #include "node/replica/frame_follower.h"
 #include "node/replica/game_loader.h"
 #include "node/replica/history_fetcher.h"
+#include "node/replica/input_tracer.h"
 #include "node/replica/log_trimmer.h"
 #include "node/replica/match_runner.h"
 #include "node/replica/primary_pipeline.h"
@@ -144,6 +145,9 @@ class HostedMatch final : private ReplicaHost {
   void journal_new_frames();
   void update_replica_list();
   void handle_crash_notice(ByteSpan notice, bool is_late);
+  void handle_former_primary_notices(bool is_new_term);
+  void send_execution_notice();
+  Status run_primary_tick();
   void close();
   void close_discarded_log();
   void select_next_task();
@@ -178,6 +182,7 @@ class HostedMatch final : private ReplicaHost {
   bool has_load_failed_ = false;
   bool has_restore_crashed_ = false;
   CrashHistory crash_history_;
+  InputTracer input_tracer_;
   std::string seeder_machine_;
   int snapshot_rate_limit_ = kMaxTickRate;
 

@@ -42,6 +42,10 @@ class MatchRunner {
   // Removes `player` in the next frame, before the game sees another of its inputs.
   void evict_player(PlayerIndex player) { evicted_players_.insert(player); }
 
+  void set_execution_observer(std::function<void()> observer) {
+    match_->set_execution_observer(std::move(observer));
+  }
+
   // The last tick that was simulated without an error.
   [[nodiscard]] Tick get_tick() const { return tick_; }
   [[nodiscard]] const Match& get_match() const { return *match_; }

@@ -54,6 +54,8 @@ class WorkerIo {
 
   virtual DatagramSink& get_client_sink() = 0;
   virtual DatagramSink& get_peer_sink() = 0;
+  // Sends the datagrams of the peer sink now, instead of after the current task.
+  virtual void flush_peer_output() {}
   virtual EntropySource& get_entropy() = 0;
   virtual WallTime get_wall_time() = 0;
   // Reads the clock that supplies the `now` argument of the Worker's functions.

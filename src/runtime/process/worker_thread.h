@@ -54,6 +54,7 @@ class WorkerThread final : private WorkerIo {
   void record_transfer_progress() override { last_transfer_time_ = read_monotonic_clock(); }
   DatagramSink& get_client_sink() override { return network_.get_client_sink(); }
   DatagramSink& get_peer_sink() override { return network_.get_peer_sink(); }
+  void flush_peer_output() override { network_.flush_peer_output(); }
   EntropySource& get_entropy() override { return entropy_; }
   WallTime get_wall_time() override { return read_wall_clock() + faults_.wall_clock_offset; }
   TimePoint read_clock() override { return read_monotonic_clock(); }

@@ -62,6 +62,7 @@ class SimulatedWorker final : private WorkerIo, private BatchTask {
 
   DatagramSink& get_client_sink() override { return client_sink_; }
   DatagramSink& get_peer_sink() override { return peer_sink_; }
+  void flush_peer_output() override { send_datagrams(); }
   EntropySource& get_entropy() override { return entropy_; }
   WallTime get_wall_time() override;
   TimePoint read_clock() override { return get_local_time(); }

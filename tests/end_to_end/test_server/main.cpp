@@ -1,6 +1,7 @@
 // The command line for the small test game. It is built twice, as two builds of that game.
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <ctime>
 #include <thread>
@@ -31,7 +32,8 @@ class DivergingGame : public tickwire::test::TestGame {
 };
 
 // Never returns from the commands "loop" and "block", of a player or of the backend. After the
-// backend's command "exhaust-threads", the process can start no thread.
+// backend's command "exhaust-threads", the process can start no thread. A player's command "kill"
+// raises SIGKILL.
 class LoopingGame : public tickwire::test::TestGame {
  public:
   using TestGame::TestGame;
@@ -39,6 +41,9 @@ class LoopingGame : public tickwire::test::TestGame {
   void handle_player_command(tickwire::TickContext& context, tickwire::PlayerIndex player,
                              tickwire::ByteSpan command) override {
     loop_on_command(tickwire::to_string_view(command));
+    if (tickwire::to_string_view(command) == "kill") {
+      std::raise(SIGKILL);
+    }
     TestGame::handle_player_command(context, player, command);
   }
 
