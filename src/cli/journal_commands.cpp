@@ -128,7 +128,7 @@ void print_export(const MatchExport& output, const Schema* schema,
              summary.is_over ? fmt::format("result {:?}", summary.result) : "no result");
 }
 
-// Returns the incarnation that `requested` names in hexadecimal, or else the latest. Names the
+// Returns the incarnation that `requested` names in hexadecimal, or else the first. Names the
 // others on standard error.
 Result<Incarnation> choose_incarnation(const std::vector<ArchiveSummary>& matches,
                                        const std::string& requested) {

@@ -166,7 +166,10 @@ std::vector<ArchiveSummary> list_incarnations(std::string_view match_id,
   for (const ReplicaLog* log : logs) {
     sources.push_back(summarize_log(*log));
   }
-  std::ranges::stable_sort(sources, std::greater(), &ArchiveSummary::creation_time);
+  // A creation that loses the id to another request leaves logs at tick 0.
+  std::ranges::stable_sort(sources, std::greater(), [](const ArchiveSummary& source) {
+    return std::pair(source.position.tick > 0, source.creation_time);
+  });
   std::set<Incarnation> seen;
   std::erase_if(sources, [&](const ArchiveSummary& source) {
     return !seen.insert(source.identity.incarnation).second;

@@ -30,7 +30,8 @@ bool prepend_older_events(const MatchExport& older, MatchExport& output);
 Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaLog* const> logs);
 
 // Returns a summary of one source for each incarnation with `match_id` that `logs` or `directories`
-// have, the one that was created last first. All matches of releases before 0.4.0 count as one.
+// have. Those that ran a tick come first, and then the later creation precedes the earlier. All
+// matches of releases before 0.4.0 count as one.
 [[nodiscard]] std::vector<ArchiveSummary> list_incarnations(
     std::string_view match_id, std::span<const ReplicaLog* const> logs,
     std::span<const FileSystem* const> directories);
@@ -41,7 +42,7 @@ Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaL
 // that cannot be read is described in `corruptions`, and the next newest is used. Returns kNotFound
 // if none is left. Older events that the newest lacks come from the others, or `corruptions` says
 // that they are missing. Orphaned and displaced files count as archive files. Uses only the sources
-// with `incarnation`, which defaults to that of the match that was created last.
+// with `incarnation`, which defaults to the first of `list_incarnations`.
 Result<MatchExport> export_match(std::string_view match_id,
                                  std::span<const ReplicaLog* const> all_logs,
                                  std::span<const FileSystem* const> directories,

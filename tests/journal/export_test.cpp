@@ -69,6 +69,20 @@ TEST_F(FailoverJournalTest, ExportPrefersTheLaterTermToTheLongerLogAndIgnoresASt
   EXPECT_THAT(corruptions, IsEmpty());
 }
 
+// A repeated creation journals its level at tick 0 before it loses the id to the first request.
+TEST_F(FailoverJournalTest, ExportPrefersThePlayedMatchToALaterCreationWithoutFrames) {
+  MatchSpec spec = make_test_spec();
+  spec.identity.incarnation = 7;
+  JournaledNode creator_node("creator");
+  creator_node.append(
+      {3, ReplicaStartRecord{.wall_time = WallTime(1h),
+                             .checkpoint = *(*Match::create(game, spec))->save_checkpoint()}});
+  ASSERT_TRUE(creator_node.commit());
+  EXPECT_EQ(export_disks({&creator_node.get_disk(), &standby_node.get_disk()}).summary.position,
+            (LogPosition{2, 30}));
+  EXPECT_EQ(export_disks({&creator_node.get_disk()}).summary.identity, spec.identity);
+}
+
 TEST_F(FailoverJournalTest, TailOfAReplacedPrimaryIsUnconfirmed) {
   const MatchExport output = export_disks({&node.get_disk(), stale_disk.get()});
   EXPECT_EQ(output.summary.position, (LogPosition{1, 40}));

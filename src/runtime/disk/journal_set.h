@@ -28,8 +28,8 @@ class JournalSet {
   [[nodiscard]] const std::vector<std::string>& get_corruptions() const { return corruptions_; }
   [[nodiscard]] std::uint64_t get_torn_bytes() const { return torn_bytes_; }
 
-  // Requires a set that was opened for one match. Of several matches with that id, uses the one
-  // that was created last. Returns kNotFound if it has no log.
+  // Requires a set that was opened for one match. Of several matches with that id, uses the first
+  // of `list_incarnations`. Returns kNotFound if it has no log.
   [[nodiscard]] Result<MatchJournal> assemble_match() const;
   // Returns the ticks before, between and after the pieces of `journal`, from `assemble_match`.
   [[nodiscard]] std::vector<TickRange> list_missing_ticks(const MatchJournal& journal) const;
