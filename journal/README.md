@@ -264,5 +264,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Several players whose inputs crashed the game ended most nodes](bug-crashing-players.md)
 - [A level load that got its process killed ended every node](bug-killed-level-load.md)
 - [A failover restarted the timeout of a client's event backlog](bug-backlog-timeout-after-failover.md)
+- [`match export` printed a creation that had lost its id](bug-export-of-lost-creation.md)
+- [A step of the wall clock deleted the log of acknowledgements](bug-acknowledgement-log-clock.md)
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
 - [An input that got its process killed ended every node](bug-killed-primary.md)

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <set>
+
 #include "common/error.h"
 #include "match/envelope.h"
 
@@ -24,6 +27,20 @@ std::vector<FileInfo> list_log_files(const FileSystem& files) {
   return infos;
 }
 
+// Returns the name, without its index, of the first of the last kRetentionHourCount hours that have
+// entries. A step of the wall clock adds only one such hour.
+std::string find_oldest_retained_prefix(const std::vector<FileInfo>& infos) {
+  std::set<std::string> prefixes;
+  for (const FileInfo& info : infos) {
+    if (info.size > 0) {
+      prefixes.insert(info.name.substr(0, info.name.rfind('-')));
+    }
+  }
+  return std::ssize(prefixes) < kRetentionHourCount
+             ? ""
+             : *std::prev(prefixes.end(), kRetentionHourCount);
+}
+
 }  // namespace
 
 Status AcknowledgementLog::append_entry(const LoggedAcknowledgement& entry, WallTime now) {
@@ -39,8 +56,10 @@ Status AcknowledgementLog::append_entry(const LoggedAcknowledgement& entry, Wall
 }
 
 Status AcknowledgementLog::start_file(std::int64_t hour) {
-  const std::string oldest_name = make_file_name(hour - kRetentionHourCount, 0);
-  for (const FileInfo& info : list_log_files(files_)) {
+  const std::vector<FileInfo> infos = list_log_files(files_);
+  const std::string oldest_name =
+      std::min(make_file_name(hour - kRetentionHourCount, 0), find_oldest_retained_prefix(infos));
+  for (const FileInfo& info : infos) {
     // A full disk leaves an empty file for each attempt.
     if (info.name < oldest_name || info.size == 0) {
       TICKWIRE_RETURN_IF_ERROR(files_.remove_file(info.name));

@@ -18,7 +18,8 @@ struct LoggedAcknowledgement {
   bool operator==(const LoggedAcknowledgement&) const = default;
 };
 
-// Writes one file per hour and run, and keeps it for a day. Blocks in the file system.
+// Writes one file per hour and run, and keeps it until it is a day old and 24 later hours have
+// entries. Blocks in the file system.
 class AcknowledgementLog {
  public:
   explicit AcknowledgementLog(FileSystem& files) : files_(files) {}

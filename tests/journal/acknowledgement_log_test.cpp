@@ -26,9 +26,22 @@ TEST_F(AcknowledgementLogTest, EntriesOfEarlierRunsAreKeptForADay) {
   append_entry(first_run, 1, 0h);
   append_entry(first_run, 2, 1h);
   AcknowledgementLog second_run(files);
-  append_entry(second_run, 3, 1h);
-  append_entry(second_run, 4, 25h);
-  EXPECT_THAT(second_run.read_entries(), ElementsAre(make_entry(2), make_entry(3), make_entry(4)));
+  std::vector expected_entries{make_entry(2)};
+  for (int hour = 1; hour <= 25; ++hour) {
+    append_entry(second_run, hour + 2, hour * 1h);
+    expected_entries.push_back(make_entry(hour + 2));
+  }
+  EXPECT_EQ(second_run.read_entries(), expected_entries);
+}
+
+TEST_F(AcknowledgementLogTest, StepOfTheWallClockDeletesNoRecentEntry) {
+  AcknowledgementLog log(files);
+  append_entry(log, 1, 0h);
+  append_entry(log, 2, 100h);
+  append_entry(log, 3, 101h);
+  append_entry(log, 4, 2h);
+  EXPECT_THAT(log.read_entries(),
+              ElementsAre(make_entry(1), make_entry(4), make_entry(2), make_entry(3)));
 }
 
 TEST_F(AcknowledgementLogTest, DamagedEntryIsSkipped) {
