@@ -125,7 +125,7 @@ TEST(OverloadKnownIssueTest, NoJoinIsRefusedAboveTheMinimumRate) {
 }
 
 // A small model of a fleet, whose store has as few requests per match and second.
-TEST(ZoneLossKnownIssueTest, PlayResumesIfTheStoreIsNearItsLimit) {
+Scenario read_zone_loss() {
   Scenario scenario =
       read_scenario("scenarios/fleet",
                     {"cluster.node_count=12", "cluster.nodes_per_machine=2", "cluster.zone_count=3",
@@ -133,7 +133,15 @@ TEST(ZoneLossKnownIssueTest, PlayResumesIfTheStoreIsNearItsLimit) {
   std::erase_if(scenario.faults, [](const Fault& fault) {
     return fault.targets.front() != FaultTarget::kRandomZone;
   });
-  expect_known_scenario_failure(scenario, kLateResume, 10);
+  return scenario;
+}
+
+TEST(ZoneLossKnownIssueTest, PlayResumesIfTheStoreIsNearItsLimit) {
+  expect_known_scenario_failure(read_zone_loss(), kLateResume, 10);
+}
+
+TEST(ZoneLossKnownIssueTest, MatchEndsOnRequestWhileTheStoreIsSaturated) {
+  expect_known_scenario_failure(read_zone_loss(), "did not end on request", 10);
 }
 
 TEST(LatencyKnownIssueTest, ViewAgeIsWithin100MillisecondsOnALongPath) {

@@ -457,9 +457,10 @@ bool was_takeover_waiting_for_store(const RunState& state, const TrackedMatch& m
     }
     return false;
   };
-  return std::ranges::any_of(match.outage_times, [&](TimePoint time) {
-    return time < interval.start && has_store_stayed_down(time + kPrimaryFaultTimeout);
-  });
+  return !state.faults.had_store_majority(extend_start(interval, kPrimaryFaultTimeout)) &&
+         std::ranges::any_of(match.outage_times, [&](TimePoint time) {
+           return time < interval.start && has_store_stayed_down(time + kPrimaryFaultTimeout);
+         });
 }
 
 // Returns the known issue that explains a low rate, or an empty string.
