@@ -29,5 +29,31 @@ views per second, and 2 to 3 with 0.3.0. With a checkpoint of 500 KB, the longes
 A time limit on the wait was not tried: it would bring back the behaviour of 0.3.0, which also breaks the promise, and would cancel the
 takeover from a throttled primary with a large checkpoint.
 
+**Why those gaps grew.** A yielding primary's worker now hosts the candidate's spare (`MatchTable::is_eligible`), and the primary waits
+for that seed. With one worker per machine, 0.3.0 found no spare, and the primary re-elected itself. The same rule lets play resume
+if only one direction is throttled.
+
+The table has the longest gap in 15 s, with real processes on two machines, a checkpoint of 500 KB, and queues of 20 to 200 ms.
+A single value is one trial. The first row includes trials with two workers per machine, except under "No spare".
+
+| Throttled link | 0.3.0 | Now | No spare on the primary's worker | Attempt 1 | Attempt 2 |
+| --- | --- | --- | --- | --- | --- |
+| Standby, both directions, 900 kbit/s | 3.1 to 4.7 s, once 13.1 s | 7.6 to 14.6 s | 3.1 to 4.0 s | 3.1 to 4.3 s | 3.6 to 10.3 s |
+| Standby, ingress, 900 kbit/s | 2.4 s, repeatedly | 1.2 to 1.3 s | 4.2 s, repeatedly | 1.2 s | 1.2 s twice |
+| Primary, egress, 500 kbit/s | No recovery | 2.0 to 2.2 s | No recovery | 2.1 s | 2.1 s twice |
+| Primary, egress, 100 kbit/s | No recovery | 11.8 to 13.4 s | Not run | No recovery | No recovery twice |
+
+In the first row, no variant gave clients more than 2.3 views per second.
+
+**Failed attempts.** Neither is merged, because each cancels a takeover that restores play, and only shortens the gaps of a match that
+stays unplayable.
+
+1. The primary stopped waiting if the seed, after 1 s, was slower than the frames need. But the seed's acknowledgements cross a
+   throttled primary's link, so a slow seed does not show that the candidate's link is slow.
+2. The seed also had to be slower than twice the rate at which the standby had last received the log. That helped with a queue of 50 ms,
+   but not with one of 200 ms.
+
+Removing only `is_yielding` from `should_yield_to_candidate` left gaps of 7.4 to 12.9 s.
+
 **Tests.** `ThrottledStandbyTest.PrimaryWithAReadySpareDoesNotWaitForTheSeedOfItsSealedStandby`, and the expected failure
 `ThrottledStandbyKnownIssueTest.PlayContinuesIfNoMachineCanReplaceTheStandby`.
