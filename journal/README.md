@@ -238,6 +238,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [After a restore of etcd, an acknowledgement deleted a more complete copy unread](bug-unread-copy-after-restore.md)
 - [One wrong clock still freed match ids early](bug-unconfirmed-acknowledgement-time.md)
 - [The drain's timeout ended a transfer that was progressing](bug-drain-timeout-ends-transfer.md)
+- [A drain waited without limit for a busy target](bug-drain-waits-for-stalled-target.md)
 - [The rebuild of a corrupt file offered an acknowledged result again](bug-rebuild-offers-acknowledged.md)
 - [An acknowledgement deleted a result of which only the events were read](bug-unread-result-deleted.md)
 - [Three results that are still denied or unavailable](bug-open-older-release-results.md)

@@ -141,6 +141,19 @@ struct FetchCopyRequest {
   TICKWIRE_FIELDS(match_id, source)
 };
 
+struct TransferState {
+  std::string match_id;
+  WorkerId source_id = 0;
+  std::uint64_t offset = 0;  // Of the next chunk.
+  TICKWIRE_FIELDS(match_id, source_id, offset)
+};
+
+// Answered with the transfers that the worker is receiving. Releases before 0.4.0 do not answer.
+struct ListTransfersRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kListTransfers;
+  using Response = std::vector<TransferState>;
+};
+
 inline constexpr std::size_t kCopyChunkBytes = 32768;
 
 struct CopyChunk {

@@ -143,9 +143,23 @@ void CopySender::request_fetch(const TransferPointer& transfer) {
         }
         if (*is_copied || transfer->last_chunk_time >= request_time) {
           finish_transfer(transfer, *is_copied);
-        } else if (!failed_targets_.contains(transfer->target.id)) {
-          progress_.record_progress();
-          if (progress_.is_started()) {
+        } else if (progress_.is_started() && !failed_targets_.contains(transfer->target.id)) {
+          record_target_progress(transfer->target);
+        }
+      });
+}
+
+// The wait for a busy target is progress only while the transfers that occupy it advance.
+void CopySender::record_target_progress(const WorkerEndpoint& target) {
+  context_.rpc.call(
+      target, ListTransfersRequest{}, {kFirstPollTimeout},
+      [this, target_id = target.id](const Result<std::vector<TransferState>>& transfers) {
+        if (!transfers.is_ok()) {
+          return;
+        }
+        for (const TransferState& transfer : *transfers) {
+          if (progress_.record_attempt(transfer.match_id, target_id, transfer.offset,
+                                       transfer.source_id)) {
             context_.io.record_transfer_progress();
           }
         }

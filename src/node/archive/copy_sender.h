@@ -50,6 +50,7 @@ class CopySender {
   void confirm_incarnation(const TransferPointer& transfer);
   void continue_transfer(const TransferPointer& transfer);
   void request_fetch(const TransferPointer& transfer);
+  void record_target_progress(const WorkerEndpoint& target);
   void finish_transfer(const TransferPointer& transfer, bool is_copied);
 
   WorkerContext& context_;

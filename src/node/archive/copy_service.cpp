@@ -95,6 +95,9 @@ CopyService::CopyService(WorkerContext& context, ArchiveManager& archives)
   rpc.serve<VerifyCopyRequest>(std::bind_front(&CopyService::verify_copy, this));
   rpc.serve<ReadArchivedHistoryRequest>(std::bind_front(&CopyService::read_history, this));
   rpc.serve<FetchCopyRequest>(std::bind_front(&CopyService::start_transfer, this));
+  rpc.serve<ListTransfersRequest>(
+      [this](const ListTransfersRequest& /*request*/,
+             const Callback<std::vector<TransferState>>& respond) { respond(list_transfers()); });
   rpc.serve<ReadCopyChunkRequest>(
       [this](const ReadCopyChunkRequest& request, const Callback<CopyChunk>& respond) {
         archives_.record_chunk(request.match_id, request.offset);
@@ -181,20 +184,31 @@ bool CopyService::accepts_copy(const std::string& match_id) const {
   return archives_.is_accepting() || archives_.is_managing_copy(match_id);
 }
 
+std::vector<TransferState> CopyService::list_transfers() const {
+  std::vector<TransferState> states;
+  states.reserve(transfers_.size());
+  for (const auto& [match_id, transfer] : transfers_) {
+    states.push_back({match_id, transfer->request.source.worker.id, transfer->offset});
+  }
+  return states;
+}
+
 void CopyService::start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond) {
-  if (!accepts_copy(request.match_id) || incoming_match_ids_.size() >= kMaxTransferCount ||
+  if (!accepts_copy(request.match_id) || transfers_.size() >= kMaxTransferCount ||
       !validate_identifier("match_id", request.match_id).is_ok() ||
-      !incoming_match_ids_.insert(request.match_id).second) {
+      transfers_.contains(request.match_id)) {
     respond(false);
     return;
   }
   // The sender must not count a worker that has started to stop during the transfer.
   const auto finish_transfer = [this, respond, match_id = request.match_id](bool is_copied) {
-    incoming_match_ids_.erase(match_id);
+    transfers_.erase(match_id);
     respond(is_copied && archives_.is_accepting());
   };
-  fetch_next_chunk(std::make_shared<Transfer>(
-      Transfer{request, finish_transfer, context_.io.get_entropy().draw_id()}));
+  const auto transfer = std::make_shared<Transfer>(
+      Transfer{request, finish_transfer, context_.io.get_entropy().draw_id()});
+  transfers_[request.match_id] = transfer;
+  fetch_next_chunk(transfer);
 }
 
 void CopyService::fetch_next_chunk(const std::shared_ptr<Transfer>& transfer) {

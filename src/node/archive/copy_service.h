@@ -10,7 +10,7 @@ class CopyService {
   CopyService(WorkerContext& context, ArchiveManager& archives);
 
   // True unless this worker is receiving a copy.
-  [[nodiscard]] bool is_idle() const { return incoming_match_ids_.empty(); }
+  [[nodiscard]] bool is_idle() const { return transfers_.empty(); }
 
  private:
   struct Transfer {
@@ -31,6 +31,7 @@ class CopyService {
   void read_history(const ReadArchivedHistoryRequest& request,
                     const Callback<std::optional<Bytes>>& respond);
   [[nodiscard]] bool accepts_copy(const std::string& match_id) const;
+  [[nodiscard]] std::vector<TransferState> list_transfers() const;
   void start_transfer(const FetchCopyRequest& request, const Callback<bool>& respond);
   void fetch_next_chunk(const std::shared_ptr<Transfer>& transfer);
   void write_chunks(const std::shared_ptr<Transfer>& transfer, bool is_last);
@@ -38,7 +39,7 @@ class CopyService {
 
   WorkerContext& context_;
   ArchiveManager& archives_;
-  std::set<std::string> incoming_match_ids_;
+  std::map<std::string, std::shared_ptr<Transfer>> transfers_;  // By match id.
 };
 
 }  // namespace tickwire

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <tuple>
 
 #include "common/endpoints.h"
 #include "node/services/scheduler.h"
@@ -35,11 +36,13 @@ class EvacuationProgress {
   void record_progress() { deadline_ = scheduler_.get_now() + kTimeout; }
   // For work that is repeated after a failure: it is progress only if `offset` exceeds all earlier
   // ones for `match_id` and `worker`. Either of the two may be empty. Returns true if it is.
-  bool record_attempt(const std::string& match_id, WorkerId worker, std::uint64_t offset = 0) {
+  // `source` is the sender of a transfer that `worker` has reported, or 0.
+  bool record_attempt(const std::string& match_id, WorkerId worker, std::uint64_t offset = 0,
+                      WorkerId source = 0) {
     if (!is_started_) {
       return false;
     }
-    const auto [entry, is_first] = max_offsets_.try_emplace({match_id, worker}, offset);
+    const auto [entry, is_first] = max_offsets_.try_emplace({match_id, worker, source}, offset);
     if (!is_first && offset <= entry->second) {
       return false;
     }
@@ -52,7 +55,7 @@ class EvacuationProgress {
   const Scheduler& scheduler_;
   bool is_started_ = false;
   TimePoint deadline_ = kNever;
-  std::map<std::pair<std::string, WorkerId>, std::uint64_t> max_offsets_;
+  std::map<std::tuple<std::string, WorkerId, WorkerId>, std::uint64_t> max_offsets_;
 };
 
 }  // namespace tickwire

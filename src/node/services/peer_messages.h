@@ -60,6 +60,7 @@ enum class RpcMethod : std::uint8_t {
   kHashSpec,
   kGetStatus,
   kVerifyCopy,
+  kListTransfers,
 };
 
 struct RpcRequestMessage {
