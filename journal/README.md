@@ -236,6 +236,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A restored record refused a repeated creation that omitted a default](bug-unrecorded-defaults.md)
 - [A standalone node served no result after a restart on a full disk](bug-standalone-full-disk.md)
 - [After a restore of etcd, an acknowledgement deleted a more complete copy unread](bug-unread-copy-after-restore.md)
+- [An aborted result was unreadable during an etcd alarm](bug-result-unreadable-during-alarm.md)
 - [One wrong clock still freed match ids early](bug-unconfirmed-acknowledgement-time.md)
 - [The drain's timeout ended a transfer that was progressing](bug-drain-timeout-ends-transfer.md)
 - [A drain waited without limit for a busy target](bug-drain-waits-for-stalled-target.md)

@@ -53,7 +53,8 @@ TEST_F(ServedRangeTest, ReturnedCopyIsDeletedIfItsEventsWereRead) {
   EXPECT_THAT(find_holders(), testing::IsEmpty());
 }
 
-class ServedRangeAfterRestoreTest : public ResultTest {
+// The parameter is true if etcd has an alarm during the first read.
+class ServedRangeAfterRestoreTest : public ResultTest, public testing::WithParamInterface<bool> {
  protected:
   // Reads the result from the members of a backup, and then restarts the last members.
   void SetUp() override {
@@ -77,7 +78,9 @@ class ServedRangeAfterRestoreTest : public ResultTest {
     restart_members(backup);
     cluster->run_for(20s);
     node_index = get_node_index(backup.primary);
+    cluster->get_store().set_alarm(GetParam());
     const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
+    cluster->get_store().set_alarm(false);
     ASSERT_EQ(result.phase, MatchPhase::kAborted);
     ASSERT_THAT(result.missing_nodes, testing::IsEmpty());
 
@@ -93,33 +96,52 @@ class ServedRangeAfterRestoreTest : public ResultTest {
   int node_index = 0;
 };
 
-TEST_F(ServedRangeAfterRestoreTest, CopyOfMembersThatTheBackupDoesNotNameIsKept) {
+TEST_P(ServedRangeAfterRestoreTest, CopyOfMembersThatTheBackupDoesNotNameIsKept) {
   acknowledge_result();
   EXPECT_GT(count_files(".orphaned"), 0);
 }
 
-TEST_F(ServedRangeAfterRestoreTest, CopyWithTheEndIsKeptIfOnlyItsEventsWereRead) {
+TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsKeptIfOnlyItsEventsWereRead) {
   ASSERT_TRUE(read_page(live_events.size(), node_index).is_last_page);
   acknowledge_result();
   EXPECT_GT(count_files(".orphaned"), 0);
 }
 
-TEST_F(ServedRangeAfterRestoreTest, CopyWithTheEndIsDeletedIfItsEventsAndResultWereRead) {
+TEST_P(ServedRangeAfterRestoreTest, CopyWithTheEndIsDeletedIfItsEventsAndResultWereRead) {
   ASSERT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
   acknowledge_result();
   EXPECT_EQ(count_files(""), 0);
 }
 
-using ServedRangeKnownIssueTest = ResultTest;
+INSTANTIATE_TEST_SUITE_P(AlarmStates, ServedRangeAfterRestoreTest, testing::Bool());
 
-TEST_F(ServedRangeKnownIssueTest, ResultThatMayLackEventsIsReadableDuringAnAlarm) {
+using ServedRangeAlarmTest = ResultTest;
+
+TEST_F(ServedRangeAlarmTest, ResultThatMayLackEventsIsReadableDuringAnAlarm) {
   play_match();
   restart_cluster_after_power_loss();
   cluster->run_for(20s);
   cluster->get_store().set_alarm(true);
-  expect_known_failure([&] { EXPECT_TRUE(get_error(GetResultRequest{"m"}).is_ok()); });
-  cluster->get_store().set_alarm(false);
   EXPECT_TRUE(expect_complete_archive().may_lack_events);
+  cluster->get_store().set_alarm(false);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(10s);
+  EXPECT_EQ(count_files(""), 0);
+}
+
+using ServedRangeKnownIssueTest = ResultTest;
+
+TEST_F(ServedRangeKnownIssueTest, ResultWithMissingNodesIsReadableDuringAnAlarm) {
+  play_match();
+  restart_cluster_after_power_loss();
+  get_node(match.primary).kill();
+  cluster->run_for(40s);
+  const int node_index = find_uninvolved_node(match);
+  cluster->get_store().set_alarm(true);
+  expect_known_failure([&] { EXPECT_TRUE(get_error(GetResultRequest{"m"}, node_index).is_ok()); });
+  cluster->get_store().set_alarm(false);
+  EXPECT_THAT(call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes,
+              testing::SizeIs(1));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "node/archive/moved_match.h"
 #include "node/archive/record_expiry.h"
 #include "node/archive/record_update.h"
+#include "node/archive/served_range.h"
 #include "node/archive/store_continuity.h"
 #include "node/control/replica_probe.h"
 #include "replication/record_recovery.h"
@@ -78,7 +79,7 @@ void write_record(WorkerContext& context, const std::string& match_id, const Sto
                   const ExpiryEvidence& evidence = {}) {
   StoreRequest request{.kind = StoreRequest::Kind::kCompareAndSwap,
                        .key = get_match_key(match_id),
-                       .value = format_match_config(config),
+                       .value = format_match_config(preserve_implied_range(current.config, config)),
                        .expected_revision = current.revision,
                        .priority = StorePriority::kMaintenance};
   if (current.revision == 0) {

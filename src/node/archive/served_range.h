@@ -8,6 +8,13 @@
 
 namespace tickwire {
 
+// If all members of an aborted match have listed their copies, a read of the best one writes
+// nothing. So each write that changes the listings must pass its record through this function.
+// Returns `next`, with the range that may have been served under `previous` if `next` no longer
+// implies it.
+[[nodiscard]] MatchConfig preserve_implied_range(const MatchConfig& previous,
+                                                 const MatchConfig& next);
+
 // `response` was read from a copy with `range`, which is empty if no copy is listed. Passes it to
 // `respond` once `acknowledged_range` in the record accounts for it, or passes kUnavailable if the
 // store does not confirm that.
