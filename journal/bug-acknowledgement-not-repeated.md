@@ -10,6 +10,4 @@
 
 **Cost.** The comparison at a node's start takes one request for 50 logged acknowledgements instead of 100.
 
-**Left open.** If the id of such an old record has been used again, the later match's holders find the unacknowledged record
-before it is replaced, and orphan their copies. Repeating the acknowledgement did not win that race in
-`ExpiredAcknowledgementKnownIssueTest`. The holders would have to keep their copies listed as pending while an older match has the id.
+**Left open.** The id of such an old record may have been used again. That case is [fixed in part](bug-old-backup-orphans-later-match.md).

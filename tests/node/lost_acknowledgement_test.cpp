@@ -145,6 +145,7 @@ class ExpiredAcknowledgementTest : public ResultTest {
   ExpiredAcknowledgementTest() {
     start_cluster({.cluster = {.node_count = 6}, .record_retention = 1min});
     play_match_on_cluster();
+    running_backup = get_store_data();
     end_match();
     backup = get_store_data();
     call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
@@ -158,6 +159,7 @@ class ExpiredAcknowledgementTest : public ResultTest {
     cluster->run_for(20s);
   }
 
+  MemoryStore running_backup;
   MemoryStore backup;
 };
 
@@ -166,9 +168,21 @@ TEST_F(ExpiredAcknowledgementTest, AcknowledgementIsRepeatedAfterARestore) {
   EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
 }
 
+TEST_F(ExpiredAcknowledgementTest, LaterMatchWithTheSameIdIsServedAfterARestore) {
+  live_events.clear();
+  play_match_on_cluster();
+  end_match();
+  const Incarnation incarnation = read_record().incarnation;
+  restore_backup();
+  ASSERT_EQ(count_files(kOrphanedSuffix), 0);
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+  EXPECT_EQ(read_record().incarnation, incarnation);
+}
+
 using ExpiredAcknowledgementKnownIssueTest = ExpiredAcknowledgementTest;
 
-TEST_F(ExpiredAcknowledgementKnownIssueTest, LaterMatchWithTheSameIdIsServedAfterARestore) {
+TEST_F(ExpiredAcknowledgementKnownIssueTest, LaterMatchIsServedIfTheEarlierOneRanAtTheBackup) {
+  backup = running_backup;
   live_events.clear();
   play_match_on_cluster();
   end_match();

@@ -52,6 +52,12 @@ bool seems_older_than_record(const WorkerContext& context, const ArchiveSummary&
              config.end_time - get_tick_offset(config.min_tick, kMinTickRate);
 }
 
+// Requires an incarnation in `config`, because a read without one accepts the copy of any match.
+bool is_of_earlier_match(const MatchConfig& config, const ArchiveSummary& summary) {
+  return config.incarnation != 0 && config.phase != MatchPhase::kRunning &&
+         config.end_time < summary.creation_time;
+}
+
 ListingOutcome judge_acknowledgement(const CopyRange& acknowledged_range,
                                      const ArchiveSummary& summary, std::string_view proof) {
   if (acknowledged_range.contains(summary.get_range())) {
@@ -192,6 +198,9 @@ class Listing : public std::enable_shared_from_this<Listing> {
       // A backup can bring back the record of an earlier match, which gives way to the copy's.
       delete_expired_records(context_, {{summary_.match_id, record_}});
       retry_after(kRetryDelay);
+    } else if (!may_restore_unfinished_ && is_of_earlier_match(record_.config, summary_)) {
+      // Such a record expires once a node has repeated the acknowledgement that the backup lacks.
+      callback_({.kind = Kind::kReserved, .retry_delay = kRetryDelay, .is_record_missing = true});
     } else if (copy_.origin == CopyOrigin::kThisStore) {
       orphan_copy("another match has taken this match's id");
     } else {

@@ -39,13 +39,15 @@ struct ListingOutcome {
   StoredConfig record;
   Duration retry_delay{};
   std::string_view reason;  // For kObsolete, kOrphaned and kUnstarted: a string literal.
-  // For kReserved: the record would be restored if `may_restore_unfinished` were set.
+  // For kReserved: the copy's own match has no record, and the wait ends once
+  // `may_restore_unfinished` is set.
   bool is_record_missing = false;
 };
 
 // Lists `copy` in the record, which it reads unless `known_record` is given. If the store has lost
 // the record, this restores it from a copy with the match's saved end, and from another copy only
-// if `may_restore_unfinished` is set.
+// if `may_restore_unfinished` is set. Until then, the record of an earlier match with the same id
+// does not make the copy an orphaned file.
 void list_copy(WorkerContext& context, const HeldCopy& copy,
                const std::optional<StoredConfig>& known_record, bool may_restore_unfinished,
                const Callback<ListingOutcome>& callback);
