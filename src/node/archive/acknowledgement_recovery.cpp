@@ -1,11 +1,23 @@
 #include "node/archive/acknowledgement_recovery.h"
 
 #include "node/archive/archive_calls.h"
+#include "node/archive/expiry_ledger.h"
 
 namespace tickwire {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+
+bool is_record_of_match(const Result<StoredConfig>& stored, const MatchConfig& logged) {
+  return stored.is_ok() && stored->config.incarnation == logged.incarnation;
+}
+
+// True if `bucket` has the entry of `config`, or has evicted that of a match that ended no earlier.
+// In both cases a holder does not restore the record.
+bool is_covered_by_ledger(const LedgerBucket& bucket, const MatchConfig& config) {
+  return bucket.find_entry(config.incarnation) != nullptr ||
+         config.end_time.time_since_epoch() / 1s < bucket.evicted_end_time_s;
+}
 
 }  // namespace
 
@@ -73,10 +85,9 @@ void AcknowledgementRecovery::read_next_revisions() {
   submit_until_answered(std::move(request), [this](const StoreResponse& response) {
     std::erase_if(changed_entries_, [&](const LoggedAcknowledgement& entry) {
       const Revision revision = response.get_other_entry(get_match_key(entry.match_id)).revision;
-      const Result<MatchConfig> config = parse_match_config(entry.record);
-      return !config.is_ok() ||
+      return !parse_match_config(entry.record).is_ok() ||
              (response.get_other_entry(get_claim_key(entry.match_id)).revision == 0 &&
-              (revision == entry.revision || is_expired(context_, *config)));
+              revision == entry.revision);
     });
     restore_next_entry();
   });
@@ -90,17 +101,35 @@ void AcknowledgementRecovery::restore_next_entry() {
   const LoggedAcknowledgement entry = std::move(changed_entries_.back());
   changed_entries_.pop_back();
   const ExpiredRecord logged{entry.match_id, {*parse_match_config(entry.record)}};
+  is_expired(context_, logged.stored.config) ? compare_with_ledger(logged)
+                                             : compare_with_record(logged);
+}
+
+void AcknowledgementRecovery::compare_with_ledger(const ExpiredRecord& logged) {
   submit_until_answered(
-      {.key = get_match_key(entry.match_id)}, [=, this](const StoreResponse& current) {
-        current.entries.empty() ? restore_ledger_entry(logged) : restore_record(logged, current);
+      {.key = get_ledger_key(logged.match_id), .guards = {{get_claim_key(logged.match_id)}}},
+      [=, this](const StoreResponse& bucket) {
+        const bool is_current =
+            bucket.other_entries.empty() && !bucket.entries.empty() &&
+            is_covered_by_ledger(LedgerBucket::parse(bucket.entries.front().value),
+                                 logged.stored.config);
+        is_current ? restore_next_entry() : compare_with_record(logged);
+      });
+}
+
+void AcknowledgementRecovery::compare_with_record(const ExpiredRecord& logged) {
+  submit_until_answered(
+      {.key = get_match_key(logged.match_id)}, [=, this](const StoreResponse& current) {
+        is_record_of_match(parse_stored_config(logged.match_id, current), logged.stored.config)
+            ? restore_record(logged, current)
+            : restore_ledger_entry(logged);
       });
 }
 
 void AcknowledgementRecovery::restore_record(const ExpiredRecord& logged,
                                              const StoreResponse& current) {
   const Result<StoredConfig> stored = parse_stored_config(logged.match_id, current);
-  if (!stored.is_ok() || stored->config.is_result_acknowledged ||
-      stored->config.incarnation != logged.stored.config.incarnation) {
+  if (!is_record_of_match(stored, logged.stored.config) || stored->config.is_result_acknowledged) {
     restore_next_entry();
     return;
   }

@@ -26,6 +26,8 @@ class AcknowledgementRecovery {
   void submit_until_answered(StoreRequest request, const ResponseHandler& handler);
   void read_next_revisions();
   void restore_next_entry();
+  void compare_with_ledger(const ExpiredRecord& logged);
+  void compare_with_record(const ExpiredRecord& logged);
   void restore_record(const ExpiredRecord& logged, const StoreResponse& current);
   void restore_ledger_entry(const ExpiredRecord& logged);
   void release_claim(const ExpiredRecord& logged);

@@ -1,0 +1,69 @@
+// Restores of the store in combination with key rotations, expired records and older releases.
+#include "node/archive/expiry_ledger.h"
+#include "node/result_fixture.h"
+
+namespace tickwire::test {
+namespace {
+
+class AcknowledgementRecoveryTest : public ResultTest {
+ protected:
+  AcknowledgementRecoveryTest() {
+    start_cluster({.cluster = {.node_count = 6}, .record_retention = 1min});
+    cluster->run_for(10s);
+    backup = get_store_data();
+  }
+
+  void acknowledge_result() {
+    call<std::monostate>(AcknowledgeResultRequest{"m"}, find_uninvolved_node(match));
+    cluster->run_for(1s);
+  }
+
+  // Restarts all nodes except `stopped_node` on `backup`.
+  void restore_backup(const SimulatedNode* stopped_node = nullptr) {
+    stop_cluster();
+    get_store_data() = backup;
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      if (SimulatedNode& node = cluster->get_node(index); &node != stopped_node) {
+        node.restart();
+      }
+    }
+    cluster->run_for(20s);
+  }
+
+  StatusCode get_result_code() {
+    return get_error(GetResultRequest{"m"}, find_uninvolved_node(match)).get_code();
+  }
+
+  MemoryStore backup;
+};
+
+TEST_F(AcknowledgementRecoveryTest, LostLedgerEntryIsWrittenAgain) {
+  play_match_on_cluster();
+  end_match();
+  SimulatedNode& holder = get_node(match.standbys.at(0));
+  holder.kill();
+  acknowledge_result();
+  ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 120s));
+  restore_backup(&holder);
+  holder.restart();
+  cluster->run_for(10s);
+  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+  EXPECT_EQ(count_files(""), 0);
+}
+
+TEST_F(AcknowledgementRecoveryTest, EvictedLedgerEntryIsNotWrittenAgain) {
+  play_match_on_cluster();
+  end_match();
+  const WallTime end_time = read_record().end_time;
+  acknowledge_result();
+  ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 120s));
+  const LedgerBucket bucket{.evicted_end_time_s = end_time.time_since_epoch() / 1s + 1};
+  backup.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                  .key = get_ledger_key("m"),
+                  .value = bucket.format()});
+  restore_backup();
+  EXPECT_EQ(list_keys(get_ledger_key("m")).at(0).value, bucket.format());
+}
+
+}  // namespace
+}  // namespace tickwire::test
