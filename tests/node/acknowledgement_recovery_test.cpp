@@ -65,5 +65,55 @@ TEST_F(AcknowledgementRecoveryTest, EvictedLedgerEntryIsNotWrittenAgain) {
   EXPECT_EQ(list_keys(get_ledger_key("m")).at(0).value, bucket.format());
 }
 
+// Release 0.3.0 drops the fields that it does not know when it rewrites a record.
+class RewrittenRecordTest : public AcknowledgementRecoveryTest {
+ protected:
+  RewrittenRecordTest() {
+    play_match_on_cluster();
+    backup = get_store_data();
+    end_match();
+  }
+
+  void rewrite_record(bool is_result_acknowledged) {
+    MatchConfig config = read_record();
+    config.incarnation = 0;
+    config.is_result_acknowledged = is_result_acknowledged;
+    write_record(config);
+    if (is_result_acknowledged) {
+      delete_key(get_claim_key("m"));
+      EXPECT_TRUE(cluster->run_until([&] { return count_files("") == 0; }, 20s));
+    }
+  }
+};
+
+TEST_F(RewrittenRecordTest, AcknowledgementAtAnOlderNodeIsRepeated) {
+  rewrite_record(/*is_result_acknowledged=*/true);
+  restore_backup();
+  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+  EXPECT_EQ(read_record().phase, MatchPhase::kEnded);
+}
+
+TEST_F(RewrittenRecordTest, BackupWithoutTheIncarnationIsIdentifiedByItsReplicas) {
+  rewrite_record(/*is_result_acknowledged=*/false);
+  backup = get_store_data();
+  rewrite_record(/*is_result_acknowledged=*/true);
+  restore_backup();
+  EXPECT_TRUE(read_record().is_result_acknowledged);
+}
+
+TEST_F(RewrittenRecordTest, BackupWithOtherReplicasAndNoIncarnationIsNotAcknowledged) {
+  const MatchConfig original = read_record();
+  MatchConfig other = original;
+  other.incarnation = 0;
+  other.primary.id ^= 1;
+  other.standbys.clear();
+  write_record(other);
+  backup = get_store_data();
+  write_record(original);
+  rewrite_record(/*is_result_acknowledged=*/true);
+  restore_backup();
+  EXPECT_FALSE(read_record().is_result_acknowledged);
+}
+
 }  // namespace
 }  // namespace tickwire::test

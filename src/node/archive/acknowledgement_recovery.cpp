@@ -8,8 +8,12 @@ namespace {
 
 constexpr Duration kRetryDelay = 1s;
 
+// A node of a release before 0.4.0 drops the incarnation from a finished record that it rewrites.
+// Replica ids are random too.
 bool is_record_of_match(const Result<StoredConfig>& stored, const MatchConfig& logged) {
-  return stored.is_ok() && stored->config.incarnation == logged.incarnation;
+  return stored.is_ok() &&
+         (stored->config.incarnation != 0 ? stored->config.incarnation == logged.incarnation
+                                          : stored->config.has_member(logged.primary.id));
 }
 
 // True if `bucket` has the entry of `config`, or has evicted that of a match that ended no earlier.
@@ -19,19 +23,40 @@ bool is_covered_by_ledger(const LedgerBucket& bucket, const MatchConfig& config)
          config.end_time.time_since_epoch() / 1s < bucket.evicted_end_time_s;
 }
 
+// Fills in what a node of a release before 0.4.0 has dropped from the acknowledged `config`. The
+// incarnation stays 0 unless `config` names the replica of the copy in `store`.
+MatchConfig complete_record(MatchConfig config, const ArchiveStore& store,
+                            const std::string& match_id) {
+  if (config.incarnation != 0) {
+    return config;
+  }
+  if (const Result<ArchiveReader> copy = store.open_copy(match_id);
+      copy.is_ok() && config.has_member(copy->get_summary().replica_id)) {
+    config.incarnation = copy->get_summary().identity.incarnation;
+  }
+  // Without a range, the record would also cover a copy that is first listed after a restore.
+  config.acknowledged_range = get_acknowledged_range(config);
+  return config;
+}
+
 }  // namespace
 
 void log_acknowledgement(WorkerContext& context, const std::string& match_id,
                          const StoredConfig& record) {
-  // A standalone node has no other holder and no backup. Only an incarnation identifies a match.
-  if (context.options.is_standalone || record.config.incarnation == 0) {
+  // A standalone node has no other holder and no backup.
+  if (context.options.is_standalone) {
     return;
   }
   // An error must not keep the copy, whose deletion may be what a full disk needs.
   context.archive.submit(
-      [entry = LoggedAcknowledgement{match_id, format_match_config(record.config), record.revision},
-       now = context.io.get_wall_time()](ArchiveStore& store) {
-        return store.get_acknowledgement_log().append_entry(entry, now);
+      [match_id, record, now = context.io.get_wall_time()](ArchiveStore& store) {
+        const MatchConfig config = complete_record(record.config, store, match_id);
+        // Only an incarnation identifies a match whose replicas have changed since the backup.
+        if (config.incarnation == 0) {
+          return Status();
+        }
+        return store.get_acknowledgement_log().append_entry(
+            {match_id, format_match_config(config), record.revision}, now);
       },
       [](const Status& /*status*/) {});
 }
