@@ -232,8 +232,13 @@ TEST_F(LoadBalancerTest, RateReturnsWithinASecondOfARefusal) {
   expect_full_rate_everywhere();
   MatchSpec spec = make_test_spec("large");
   spec.player_capacity = 64;
-  ASSERT_EQ(get_error(CreateMatchRequest{spec}).get_code(), StatusCode::kResourceExhausted);
-  EXPECT_EQ(get_stats(0).snapshot_rate_limit, kMinSnapshotRate);
+  const Status refusal = get_error(CreateMatchRequest{spec});
+  // The three nodes have equal scores, so any of them can be the one that refuses.
+  constexpr std::string_view kNamePrefix = "node-";
+  ASSERT_THAT(refusal, is_error(StatusCode::kResourceExhausted, std::string(kNamePrefix)));
+  const std::string& message = refusal.get_message();
+  const int node_index = std::stoi(message.substr(message.find(kNamePrefix) + kNamePrefix.size()));
+  EXPECT_EQ(get_stats(node_index).snapshot_rate_limit, kMinSnapshotRate);
   cluster->run_for(1s);
   expect_full_rate_everywhere();
 }

@@ -25,32 +25,6 @@ TEST_F(ResultKnownIssueTest, IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown)
   expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
 }
 
-TEST_F(ResultKnownIssueTest, NodeThatSawNoRevisionAfterTheBackupDoesNotDenyAResult) {
-  constexpr int kNodeIndex = 4;
-  start_cluster({.cluster = {.node_count = 5}});
-  cluster->run_for(1s);
-  cluster->get_node(kNodeIndex).set_conditions({.is_partitioned = true});
-  cluster->run_for(100ms);
-  const MemoryStore backup = get_store_data();
-  play_match_on_cluster();
-  end_match();
-  get_store_data() = backup;
-  cluster->get_node(kNodeIndex).set_conditions({});
-  const Status status = get_error(GetResultRequest{"m"}, kNodeIndex);
-  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
-}
-
-TEST_F(ResultKnownIssueTest, NodeWithAnEmptyDiskDoesNotDenyAResultThatIsAboutToBeRestored) {
-  play_match();
-  end_match();
-  const int node_index = find_uninvolved_node(match);
-  cluster->get_node(node_index).wipe_disk();
-  delete_all_keys();
-  cluster->get_node(node_index).restart();
-  const Status status = get_error(GetResultRequest{"m"}, node_index);
-  expect_known_failure([&] { EXPECT_NE(status.get_code(), StatusCode::kNotFound); });
-}
-
 TEST_F(ResultKnownIssueTest, ConfirmedCreationOutlivesTheLossOfAllKeysAndOfPower) {
   start_cluster({.cluster = {.node_count = 3}});
   create_match("m");
@@ -97,7 +71,13 @@ TEST_F(ResultKnownIssueTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) 
 }
 
 TEST_F(ResultKnownIssueTest, MatchOutlivesTheLossOfTheStoresRevisions) {
-  play_match();
+  start_cluster({.cluster = {.node_count = 5}});
+  // The writes of the recovery must not reach the record's revision.
+  for (int index = 0; index < 100; ++index) {
+    get_store_data().execute(
+        {.kind = StoreRequest::Kind::kCompareAndSwap, .key = "unrelated/" + std::to_string(index)});
+  }
+  play_match_on_cluster();
   get_store_data() = {};
   cluster->run_for(20s);
   ASSERT_TRUE(has_record());

@@ -242,6 +242,8 @@ void ArchiveManager::archive_replica(ReplicaId replica_id, const Match& match,
       .first_event = summary.first_event,
       .record = record,
       .discard_reason = std::move(discard_reason)});
+  std::erase_if(pending_copies_, [](const auto& pending) { return pending.expired(); });
+  pending_copies_.push_back(copy);
   // A spare that was never listed can have read the record of another match with the same id.
   const bool is_same_match = config.incarnation == summary.identity.incarnation;
   copy->discard_reason&& is_same_match ? write_copy_unless_replaced(copy)
@@ -345,6 +347,15 @@ void ArchiveManager::wait_for_listing(const std::string& match_id, const WorkerE
 bool ArchiveManager::is_listing_copies(const std::string& match_id) const {
   const auto copy = copies_.find(match_id);
   return copy != copies_.end() && copy->second.is_listing_members;
+}
+
+bool ArchiveManager::has_usable_copy(const std::string& match_id) const {
+  return (is_managing_copy(match_id) && !is_copy_unreadable(match_id)) ||
+         (unchecked_match_ids_ && unchecked_match_ids_->contains(match_id)) ||
+         std::ranges::any_of(pending_copies_, [&](const auto& pending) {
+           const auto copy = pending.lock();
+           return copy && copy->match_id == match_id && !copy->has_failed;
+         });
 }
 
 void ArchiveManager::add_copy(const std::string& match_id, const Status& write_status) {

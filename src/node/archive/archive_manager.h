@@ -67,6 +67,8 @@ class ArchiveManager {
   [[nodiscard]] bool is_managing_copy(const std::string& match_id) const {
     return copies_.contains(match_id);
   }
+  // Includes a copy that is being written or awaits its first check, but none with a disk error.
+  [[nodiscard]] bool has_usable_copy(const std::string& match_id) const;
 
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   [[nodiscard]] bool is_accepting() const { return is_accepting_; }
@@ -165,6 +167,7 @@ class ArchiveManager {
   WorkerDirectory& directory_;
   KeyMonitor& keys_;
   std::map<std::string, Copy> copies_;
+  std::vector<std::weak_ptr<ReplicaCopy>> pending_copies_;  // Each expires once it is written.
   // Of earlier runs. Absent until the disk has been read.
   std::optional<std::set<std::string>> unchecked_match_ids_{std::in_place};
   // The matches that wait for a failing recovery. Absent before and after that.

@@ -60,6 +60,11 @@ void WorkerDirectory::get_sample(const std::string& build, SampleAge age, Callba
   }
 }
 
+bool WorkerDirectory::has_unexpired_sample(const std::string& build) const {
+  const auto sample = samples_.find(build);
+  return sample != samples_.end() && context_.get_now() < sample->second.expiry_time;
+}
+
 void WorkerDirectory::expire_sample(const std::string& build) {
   if (const auto sample = samples_.find(build); sample != samples_.end()) {
     sample->second.expiry_time = context_.get_now();

@@ -35,6 +35,7 @@ class WorkerDirectory {
   void get_sample(const std::string& build, SampleAge age, Callback<Sample> callback,
                   StorePriority priority = StorePriority::kInteractive);
   void expire_sample(const std::string& build);
+  [[nodiscard]] bool has_unexpired_sample(const std::string& build) const;
   // Returns the last sample of `build`, which may be old or empty.
   [[nodiscard]] Sample list_cached_workers(const std::string& build) const;
   // The same, but empty if the build has too many workers for one sample.

@@ -42,8 +42,11 @@ class StoreDispatcher final : public StoreClient {
   }
   void set_creation_guard(KeyRevision guard) {
     creation_guard_ = std::move(guard);
-    is_recovering_from_rollback_ = false;
+    is_recovering_from_rollback_ = is_absence_uncertain_ = false;
   }
+  // Until the next `set_creation_guard`, a missing record does not justify kNotFound.
+  void mark_absence_uncertain() { is_absence_uncertain_ = true; }
+  [[nodiscard]] bool is_absence_uncertain() const { return is_absence_uncertain_; }
   // Sets a guard that holds in no store.
   void suspend_creations() { creation_guard_.revision = kUnreachableRevision; }
   [[nodiscard]] bool are_creations_suspended() const {
@@ -113,6 +116,7 @@ class StoreDispatcher final : public StoreClient {
   Revision store_revision_ = 0;   // The highest in any response since the last rollback.
   std::uint64_t cluster_id_ = 0;  // Of the last response.
   bool is_recovering_from_rollback_ = false;
+  bool is_absence_uncertain_ = false;
   std::array<Queue, kStorePriorityCount> queues_;
   std::map<std::uint64_t, Attempt> attempts_;
   std::uint64_t last_attempt_id_ = 0;

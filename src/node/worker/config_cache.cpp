@@ -59,8 +59,10 @@ void ConfigCache::start_read(const std::string& match_id) {
 void ConfigCache::confirm_absence(const std::string& match_id, const Status& not_found,
                                   Callback<Status> callback) {
   const KeyRevision guard = *context_.store.get_creation_guard();
+  const bool is_absence_uncertain = context_.store.is_absence_uncertain();
+  const std::string rollback_key(kRollbackKey);
   context_.store.submit(
-      {.key = get_claim_key(match_id), .guards = {guard}},
+      {.key = get_claim_key(match_id), .guards = {guard, {rollback_key}}},
       [=, callback = std::move(callback)](const StoreResponse& claim, TimePoint) {
         if (!claim.is_answered) {
           callback(claim.get_status());
@@ -70,6 +72,11 @@ void ConfigCache::confirm_absence(const std::string& match_id, const Status& not
           callback(make_error(StatusCode::kUnavailable,
                               R"(match "{}" has no record, but etcd may have lost it recently, )"
                               "because it has lacked this node's registration too",
+                              match_id));
+        } else if (is_absence_uncertain || claim.get_other_entry(rollback_key).revision != 0) {
+          callback(make_error(StatusCode::kUnavailable,
+                              R"(match "{}" has no record, but other nodes may be about to )"
+                              "restore it: etcd has lost keys, or this node has just started",
                               match_id));
         } else {
           callback(not_found);

@@ -43,6 +43,16 @@ void CreationBarrier::search_running_match(WorkerDirectory& directory) {
 
 void CreationBarrier::suspend_creations(Duration notice_delay) {
   context_.store.suspend_creations();
+  start_wait(notice_delay);
+}
+
+void CreationBarrier::suspend_denials(Duration notice_delay) {
+  resume_creations();
+  context_.store.mark_absence_uncertain();
+  start_wait(notice_delay);
+}
+
+void CreationBarrier::start_wait(Duration notice_delay) {
   notice_delay_ = notice_delay;
   suspension_time_ = context_.get_now();
   quiet_end_time_ = suspension_time_ + notice_delay;
@@ -53,6 +63,7 @@ void CreationBarrier::suspend_creations(Duration notice_delay) {
 
 void CreationBarrier::resume_creations() {
   context_.store.set_creation_guard({registration_.get_key(), registration_.get_revision()});
+  marker_.schedule_deletion();
 }
 
 // The store of a standalone node starts empty, so there the key says that the recovery is done.

@@ -5,6 +5,7 @@
 
 #include "node/control/worker_registration.h"
 #include "node/worker/match_table.h"
+#include "node/worker/rollback_marker.h"
 
 namespace tickwire {
 
@@ -14,12 +15,19 @@ inline constexpr std::string_view kRecoveryKey = "recovery";
 class CreationBarrier {
  public:
   CreationBarrier(WorkerContext& context, const WorkerRegistration& registration,
-                  const MatchTable& matches, const ArchiveManager& archives)
-      : context_(context), registration_(registration), matches_(matches), archives_(archives) {}
+                  const MatchTable& matches, const ArchiveManager& archives, RollbackMarker& marker)
+      : context_(context),
+        registration_(registration),
+        matches_(matches),
+        archives_(archives),
+        marker_(marker) {}
 
   // Suspends creations for `notice_delay`, which is the time in which a worker notices a loss if
   // the store is fast, and then until no worker has a record to restore.
   void suspend_creations(Duration notice_delay);
+  // On a node without an earlier run, for which an emptied store looks like a new one: allows
+  // creations at once, but kNotFound only after the same wait.
+  void suspend_denials(Duration notice_delay);
   // After a restart that has found the earlier run's registration: ends the suspension early if a
   // worker in `directory` hosts a running match. A restore of the store stops them all.
   void search_running_match(WorkerDirectory& directory);
@@ -28,6 +36,7 @@ class CreationBarrier {
   void resume_creations();
 
  private:
+  void start_wait(Duration notice_delay);
   void schedule_poll(Duration delay);
   void handle_poll(const StoreRequest& request, const StoreResponse& response, Duration latency);
   void write_recovery_key(Revision revision);
@@ -36,6 +45,7 @@ class CreationBarrier {
   const WorkerRegistration& registration_;
   const MatchTable& matches_;
   const ArchiveManager& archives_;
+  RollbackMarker& marker_;
   std::uint64_t poll_id_ = 0;
   Duration notice_delay_{};
   TimePoint suspension_time_;

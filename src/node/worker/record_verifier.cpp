@@ -58,6 +58,7 @@ RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches
     if (registration_revision_ != 0) {
       registration_.verify();
       start_recovery();
+      marker_.write_marker();
     }
   });
 }
@@ -86,7 +87,7 @@ void RecordVerifier::handle_registration() {
       barrier_.search_running_match(directory_);
     }
   } else {
-    barrier_.resume_creations();
+    barrier_.suspend_denials(get_notice_delay());
   }
 }
 
@@ -94,6 +95,8 @@ void RecordVerifier::handle_registration() {
 void RecordVerifier::handle_lost_registration(Revision lost_revision) {
   if (std::exchange(lost_revision_, lost_revision) != lost_revision) {
     start_recovery();
+    // If the identity exists, only this worker's registration may have been deleted.
+    marker_.write_marker({{std::string(kIdentityKey)}});
   }
 }
 
@@ -103,9 +106,11 @@ void RecordVerifier::start_recovery() {
   suspend_creations();
 }
 
+void RecordVerifier::suspend_creations() { barrier_.suspend_creations(get_notice_delay()); }
+
 // Another machine's estimate of the fleet's size can be twice this one's.
-void RecordVerifier::suspend_creations() {
-  barrier_.suspend_creations(get_interval(/*fleet_scale=*/2) * 3 / 2);
+Duration RecordVerifier::get_notice_delay() const {
+  return get_interval(/*fleet_scale=*/2) * 3 / 2;
 }
 
 Duration RecordVerifier::get_interval(int fleet_scale) const {
@@ -206,6 +211,9 @@ void RecordVerifier::handle_changed_keys(const std::vector<KeyRevision>& keys) {
       registration_.verify();
       handle_lost_registration(registration_revision_);
     }
+    if (key == kRollbackKey && marker_.update_revision(revision)) {
+      start_recovery();
+    }
     if (key.starts_with(kMatchKeyPrefix)) {
       const std::string match_id = key.substr(kMatchKeyPrefix.size());
       // A backup can have every registration, and still lack the records of many copies.
@@ -242,7 +250,8 @@ bool RecordVerifier::are_all_replicas_stalled() const {
 }
 
 std::vector<KeyRevision> RecordVerifier::list_expected_keys() {
-  std::vector<KeyRevision> keys{{get_suspicion_key(context_.options.endpoint.id), 0}};
+  std::vector<KeyRevision> keys{{get_suspicion_key(context_.options.endpoint.id), 0},
+                                marker_.get_expected_key()};
   if (registration_.is_registered()) {
     keys.push_back({registration_.get_key(), registration_revision_});
   }

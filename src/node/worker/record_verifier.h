@@ -42,6 +42,7 @@ class RecordVerifier {
                       const StoreResponse& response);
   void handle_changed_keys(const std::vector<KeyRevision>& keys);
   [[nodiscard]] std::vector<KeyRevision> list_expected_keys();
+  [[nodiscard]] Duration get_notice_delay() const;
   [[nodiscard]] Duration get_interval(int fleet_scale = 1) const;
 
   WorkerContext& context_;
@@ -50,7 +51,8 @@ class RecordVerifier {
   WorkerDirectory& directory_;
   WorkerRegistration& registration_;
   MachineTraffic& machine_;
-  CreationBarrier barrier_{context_, registration_, matches_, archives_};
+  RollbackMarker marker_{context_};
+  CreationBarrier barrier_{context_, registration_, matches_, archives_, marker_};
   std::size_t worker_count_ = 0;
   std::uint64_t round_id_ = 0;
   bool is_round_unanswered_ = false;

@@ -27,14 +27,6 @@ constexpr std::size_t kMaxOperationCount = 4096;
 // The loss of one datagram loses a whole page of events. These limits apply after 1 to 4 timeouts.
 constexpr std::array<std::size_t, 4> kRetryPageSizes{500, 16, 4, 1};
 
-// Asks a worker for the primary of a running match of which it hosts a member.
-struct FindPrimaryRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kFindPrimary;
-  using Response = std::optional<WorkerEndpoint>;
-  std::string match_id;
-  TICKWIRE_FIELDS(match_id)
-};
-
 // Asks a worker for the members of a running match that it hosts or has cached.
 struct FindMembersRequest {
   static constexpr RpcMethod kMethod = RpcMethod::kFindMembers;
@@ -76,12 +68,14 @@ struct RequestRouter::Operation {
 };
 
 RequestRouter::RequestRouter(WorkerContext& context, WorkerDirectory& directory,
-                             const MatchTable& matches, MatchSweeper& sweeper)
+                             const MatchTable& matches, ArchiveManager& archives,
+                             MatchSweeper& sweeper)
     : context_(context),
       directory_(directory),
       sweeper_(sweeper),
       machine_(matches.get_machine_traffic()),
-      configs_(context, matches) {
+      configs_(context, matches),
+      holders_(context, directory, matches, archives) {
   serve_spec_hashes(context_);
   context_.rpc.serve<FindMembersRequest>(
       [this](const FindMembersRequest& request,
@@ -90,16 +84,6 @@ RequestRouter::RequestRouter(WorkerContext& context, WorkerDirectory& directory,
         respond(cached != nullptr && cached->phase == MatchPhase::kRunning
                     ? std::optional(summarize_match(request.match_id, *cached))
                     : std::nullopt);
-      });
-  context_.rpc.serve<FindPrimaryRequest>(
-      [&matches](const FindPrimaryRequest& request,
-                 const Callback<FindPrimaryRequest::Response>& respond) {
-        const HostedMatch* const match = matches.find_match(request.match_id);
-        if (match == nullptr || match->get_replica().get_revision() == 0) {
-          respond(std::nullopt);
-        } else {
-          respond(match->get_replica().get_config().primary.worker);
-        }
       });
 }
 
@@ -171,9 +155,7 @@ void RequestRouter::start_attempt(const OperationPointer& operation) {
   } else if (const auto* const workers = std::get_if<ListWorkersRequest>(&operation->request)) {
     list_workers(context_, *workers, finish_listing);
   } else if (std::holds_alternative<CreateMatchRequest>(operation->request)) {
-    configs_.read_config(match_id, [this, operation](const Result<StoredConfig>& existing) {
-      create_match(operation, existing);
-    });
+    start_creation(operation);
   } else if (busy_primary && operation->attempt_count % kAttemptsPerRead != 0) {
     call_replica(operation, *busy_primary);
   } else if (is_first_attempt && cached != nullptr && !is_command(operation->request) &&
@@ -276,6 +258,34 @@ void RequestRouter::finish_or_retry(const OperationPointer& operation, ControlRe
   } else {
     finish(operation, std::move(response));
   }
+}
+
+// The search for a holder runs beside the read of the record, so it adds no round trip.
+void RequestRouter::start_creation(const OperationPointer& operation) {
+  struct Lookup {
+    std::optional<Status> not_found;
+    std::optional<bool> has_holder;
+  };
+  const std::string match_id = get_match_id(operation->request);
+  const auto lookup = std::make_shared<Lookup>();
+  const auto create_unless_held = [=, this] {
+    if (lookup->not_found && lookup->has_holder) {
+      create_match(operation,
+                   *lookup->has_holder ? make_missing_record_error(match_id) : *lookup->not_found);
+    }
+  };
+  configs_.read_config(match_id, [=, this](const Result<StoredConfig>& existing) {
+    if (existing.get_status().get_code() == StatusCode::kNotFound) {
+      lookup->not_found = existing.get_status();
+      create_unless_held();
+    } else {
+      create_match(operation, existing);
+    }
+  });
+  holders_.find_holder_before_creation(match_id, [=](const FindPrimaryRequest::Response& holder) {
+    lookup->has_holder = holder.has_value();
+    create_unless_held();
+  });
 }
 
 void RequestRouter::create_match(const OperationPointer& operation,
@@ -424,38 +434,23 @@ void RequestRouter::route_request(const OperationPointer& operation,
   }
 }
 
-// A match whose record has been deleted keeps running, and its primary will restore the record. So
-// ask its cached members, or else all workers, before answering with `not_found`.
+// A match whose record has been lost keeps running, and its primary or the holder of a copy will
+// restore the record. So ask the workers before answering with `not_found`.
 void RequestRouter::search_primary(const OperationPointer& operation, const Status& not_found) {
-  std::vector<WorkerEndpoint> workers;
-  std::ranges::transform(operation->cached_members, std::back_inserter(workers),
-                         &ReplicaEndpoint::worker);
-  if (workers.empty()) {
-    workers = directory_.list_all_workers(context_.game.build);
-  }
-  const auto deny_match = [=, this] {
-    configs_.confirm_absence(get_match_id(operation->request), not_found, [=, this](Status status) {
-      finish_or_retry(operation, {std::move(status)});
-    });
-  };
-  if (workers.empty()) {
-    deny_match();
-  }
-  const auto pending_count = std::make_shared<std::size_t>(workers.size());
-  for (const WorkerEndpoint& worker : workers) {
-    context_.rpc.call(worker, FindPrimaryRequest{get_match_id(operation->request)}, {kQueryTimeout},
-                      [=, this](const Result<FindPrimaryRequest::Response>& primary) {
-                        if (*pending_count == 0) {
-                          return;
-                        }
-                        if (primary.is_ok() && primary->has_value()) {
-                          *pending_count = 0;
-                          call_replica(operation, **primary);
-                        } else if (--*pending_count == 0) {
-                          deny_match();
-                        }
-                      });
-  }
+  const std::string match_id = get_match_id(operation->request);
+  holders_.find_holder(match_id, operation->cached_members,
+                       [=, this](const FindPrimaryRequest::Response& holder) {
+                         if (holder) {
+                           call_replica(operation, *holder);
+                           return;
+                         }
+                         configs_.confirm_absence(match_id, not_found, [=, this](Status status) {
+                           // The absence can stay uncertain for seconds, which must not delay a
+                           // drain.
+                           waits_for_loads_ ? finish_or_retry(operation, {std::move(status)})
+                                            : finish(operation, {std::move(status)});
+                         });
+                       });
 }
 
 void RequestRouter::call_replica(const OperationPointer& operation, const WorkerEndpoint& worker) {
@@ -533,30 +528,33 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
 void RequestRouter::locate_match(
     const std::string& match_id,
     std::function<void(std::optional<MatchLocation>, TimePoint)> respond) {
-  configs_.read_config(match_id, [this, match_id, respond = std::move(respond)](
-                                     const Result<StoredConfig>& stored) {
-    if (stored.get_status().get_code() == StatusCode::kNotFound) {
-      configs_.confirm_absence(
-          match_id, stored.get_status(), [this, respond](const Status& status) {
+  configs_.read_config(
+      match_id, [this, match_id, respond = std::move(respond)](const Result<StoredConfig>& stored) {
+        if (stored.get_status().get_code() == StatusCode::kNotFound) {
+          const auto handle_absence = [this, respond](const Status& status) {
             respond(status.get_code() == StatusCode::kNotFound
                         ? std::optional(MatchLocation{.refusal = DisconnectReason::kMatchNotFound})
                         : std::nullopt,
                     context_.get_now());
+          };
+          holders_.find_holder(match_id, {}, [=, this](const FindPrimaryRequest::Response& holder) {
+            holder ? handle_absence(make_missing_record_error(match_id))
+                   : configs_.confirm_absence(match_id, stored.get_status(), handle_absence);
           });
-      return;
-    }
-    std::optional<MatchLocation> location;
-    if (stored.is_ok()) {
-      // The members of a finished match may still have events for the client.
-      location = {.replicas = get_members(stored->config)};
-      if (stored->config.phase != MatchPhase::kRunning) {
-        location->refusal = stored->config.phase == MatchPhase::kEnded
-                                ? DisconnectReason::kMatchEnded
-                                : DisconnectReason::kMatchAborted;
-      }
-    }
-    respond(std::move(location), context_.get_now());
-  });
+          return;
+        }
+        std::optional<MatchLocation> location;
+        if (stored.is_ok()) {
+          // The members of a finished match may still have events for the client.
+          location = {.replicas = get_members(stored->config)};
+          if (stored->config.phase != MatchPhase::kRunning) {
+            location->refusal = stored->config.phase == MatchPhase::kEnded
+                                    ? DisconnectReason::kMatchEnded
+                                    : DisconnectReason::kMatchAborted;
+          }
+        }
+        respond(std::move(location), context_.get_now());
+      });
 }
 
 }  // namespace tickwire

@@ -6,6 +6,7 @@
 
 #include "node/control/worker_directory.h"
 #include "node/worker/config_cache.h"
+#include "node/worker/holder_search.h"
 #include "node/worker/match_sweeper.h"
 
 namespace tickwire {
@@ -13,12 +14,13 @@ namespace tickwire {
 class RequestRouter {
  public:
   RequestRouter(WorkerContext& context, WorkerDirectory& directory, const MatchTable& matches,
-                MatchSweeper& sweeper);
+                ArchiveManager& archives, MatchSweeper& sweeper);
 
   void handle_request(std::uint64_t request_id, ControlRequest request);
   [[nodiscard]] bool is_idle() const { return operation_count_ == 0; }
   // From now on, a creation that waits for its game is answered with kUnavailable. It continues
-  // on its primary, where a repeated request joins it.
+  // on its primary, where a repeated request joins it. A request for a match whose absence is
+  // uncertain gets the same answer.
   void stop_waiting_for_loads() { waits_for_loads_ = false; }
   // Tells the client gateway where a match runs. See MatchLocator.
   void locate_match(const std::string& match_id,
@@ -34,6 +36,7 @@ class RequestRouter {
   void finish(const OperationPointer& operation, ControlResponse response);
   void finish_or_retry(const OperationPointer& operation, ControlResponse response);
 
+  void start_creation(const OperationPointer& operation);
   void create_match(const OperationPointer& operation, const Result<StoredConfig>& existing);
   void probe_silent_creators(const OperationPointer& operation);
   void place_primary(const OperationPointer& operation);
@@ -53,6 +56,7 @@ class RequestRouter {
   MatchSweeper& sweeper_;
   const MachineTraffic& machine_;
   ConfigCache configs_;
+  HolderSearch holders_;
   std::size_t operation_count_ = 0;
   bool waits_for_loads_ = true;
 };

@@ -31,7 +31,7 @@ class Worker::Implementation final : private PeerReceiver {
         matches(context, directory, archives, machine_traffic),
         verifier(context, matches, archives, directory, registration, machine_traffic),
         sweeper(context, registration, directory, key_monitor, matches, verifier),
-        router(context, directory, matches, sweeper) {
+        router(context, directory, matches, archives, sweeper) {
     serve_primary_requests(context, directory, matches);
     matches.get_gateway().set_match_locator(std::bind_front(&RequestRouter::locate_match, &router));
   }

@@ -86,6 +86,7 @@ void ConfigChannel::submit_request(TimePoint now) {
     }
     if (revision_ == 0 && creation_guard_) {
       request.guards.push_back(*creation_guard_);
+      request.guards.push_back({std::string(kRollbackKey)});
     }
   }
   is_request_pending_ = true;
@@ -136,7 +137,8 @@ void ConfigChannel::handle_response(const StoreResponse& response, const Submiss
   listener_(stored, now);
 }
 
-// A guard has failed, so no attempt of the proposal can commit any more.
+// A guard has failed, so no attempt of the proposal can commit any more, unless it is delayed until
+// kRollbackKey is deleted. Its record is then aborted like that of a creator that has crashed.
 void ConfigChannel::handle_creation_without_record(const StoreEntry& claim, TimePoint now) {
   if (claim.value == format_claim(*proposal_)) {
     // An earlier attempt has committed, and the record had the claim's revision.
@@ -145,12 +147,14 @@ void ConfigChannel::handle_creation_without_record(const StoreEntry& claim, Time
     return;
   }
   proposal_.reset();
-  listener_(Status(StatusCode::kFailedPrecondition,
-                   claim.revision != 0
-                       ? make_missing_record_error(match_id_).get_message()
-                       : "etcd lacks or has recently lost this node's registration; creations "
-                         "resume once the running matches have had time to restore their records"),
-            now);
+  listener_(
+      Status(
+          StatusCode::kFailedPrecondition,
+          claim.revision != 0
+              ? make_missing_record_error(match_id_).get_message()
+              : "etcd lacks or has recently lost this node's registration or other keys; creations "
+                "resume once the running matches have had time to restore their records"),
+      now);
 }
 
 }  // namespace tickwire::replication

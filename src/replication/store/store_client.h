@@ -1,11 +1,15 @@
 #pragma once
 
 #include <functional>
+#include <string_view>
 
 #include "replication/store/config_store.h"
 #include "tickwire/types.h"
 
 namespace tickwire {
+
+// Exists while the workers restore the records that the store has lost.
+inline constexpr std::string_view kRollbackKey = "rollback";
 
 // Asynchronous access to the configuration store.
 class StoreClient {
@@ -24,7 +28,7 @@ class StoreClient {
   // proposal, although the store answers its reads.
   [[nodiscard]] virtual bool accepts_writes() const { return true; }
   // Returns a key and its revision at a time when the store had lost no claim. A creation that
-  // starts now must not commit unless the key still has it.
+  // starts now must not commit unless the key still has it, and kRollbackKey is absent.
   [[nodiscard]] virtual std::optional<KeyRevision> get_creation_guard() const { return {}; }
 };
 

@@ -10,9 +10,6 @@
 namespace tickwire {
 namespace {
 
-// Every holder has compared its copies with their records this long after a restore of etcd.
-constexpr Duration kRecordRestorationTime = 12s;
-
 struct WrongAnswer {
   std::string description;
   std::string_view known_issue{};
@@ -28,7 +25,7 @@ class ReadCheck {
   [[nodiscard]] std::optional<WrongAnswer> check_read(const ResultRead& read) const {
     if (read.status.get_code() == StatusCode::kNotFound &&
         read.interval.end <= backend_.acknowledgement.start) {
-      return WrongAnswer{"is not_found before its acknowledgement", explain_absence(read)};
+      return WrongAnswer{"is not_found before its acknowledgement", explain_absence()};
     }
     if (!read.result) {
       return std::nullopt;
@@ -49,12 +46,7 @@ class ReadCheck {
     return std::min(losses_.restore_time, losses_.key_deletion_time) < read.interval.end;
   }
 
-  [[nodiscard]] std::string_view explain_absence(const ResultRead& read) const {
-    if (losses_.had_running_node_at_restore &&
-        read.interval.overlaps(
-            {losses_.restore_time, losses_.restore_time + kRecordRestorationTime})) {
-      return "NodeThatSawNoRevisionAfterTheBackupDoesNotDenyAResult";
-    }
+  [[nodiscard]] std::string_view explain_absence() const {
     if (losses_.has_lost_claims && losses_.has_lost_two_disks) {
       return "IdStaysTakenIfAllKeysAreLostWhileItsHoldersAreDown";
     }

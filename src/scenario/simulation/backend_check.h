@@ -14,7 +14,6 @@ struct DataLosses {
   TimePoint last_store_loss_time = TimePoint::min();  // Of the last deletion or restore.
   bool has_lost_claims = false;  // All keys were deleted, or etcd was restored.
   bool has_stale_disk = false;
-  bool had_running_node_at_restore = false;
 };
 
 // Returns the known issue that explains why `match` does not exist, or an empty string.

@@ -245,9 +245,6 @@ class ScenarioSimulation final : private ScenarioHost, private PlayerHost {
     losses_.restore_time = std::min(losses_.restore_time, get_time());
     losses_.last_store_loss_time = get_time();
     losses_.has_lost_claims = true;
-    for (int index = 0; index < cluster_.get_node_count(); ++index) {
-      losses_.had_running_node_at_restore |= cluster_.get_node(index).is_running();
-    }
   }
 
   void delete_store_keys(const std::string& first_key, const std::string& range_end) {

@@ -1,0 +1,167 @@
+// A node that cannot tell from etcd's revisions that keys were lost denies no match, and gives no
+// id away.
+#include "node/result_fixture.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+class UnnoticedRestoreTest : public ResultTest {
+ protected:
+  static constexpr int kNodeIndex = 4;
+  static constexpr int kSmallNodeCount = 5;
+  static constexpr int kLargeNodeCount = 40;  // Exceeds one sample of workers.
+
+  // Starts "m" while node kNodeIndex is partitioned, so that it sees no revision after `backup`.
+  void play_match_after_backup(int node_count) {
+    start_cluster({.cluster = {.node_count = node_count}});
+    cluster->run_for(5s);
+    cluster->get_node(kNodeIndex).set_conditions({.is_partitioned = true});
+    cluster->run_for(100ms);
+    backup = get_store_data();
+    play_match_on_cluster();
+    incarnation = read_record().incarnation;
+  }
+
+  void restore_backup() {
+    get_store_data() = backup;
+    cluster->get_node(kNodeIndex).set_conditions({});
+  }
+
+  static void write_key(MemoryStore& store, const std::string& key) {
+    store.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                   .key = key,
+                   .expected_revision = store.execute({.key = key}).get_revision()});
+  }
+
+  // Raises the revision of `store` above all that a node has seen.
+  static void advance_revision(MemoryStore& store) {
+    for (int count = 0; count < 10'000; ++count) {
+      write_key(store, "unrelated");
+    }
+  }
+
+  bool has_marker() { return !list_keys("rollback").empty(); }
+
+  StatusCode get_result_code(const std::string& match_id = "m") {
+    return get_error(GetResultRequest{match_id}, kNodeIndex).get_code();
+  }
+
+  void expect_creation_to_keep_first_match() {
+    MatchSpec spec = make_test_spec("m");
+    spec.allows_fault_injection = true;
+    cluster->call_node(kNodeIndex, CreateMatchRequest{spec});
+    ASSERT_TRUE(cluster->run_until([&] { return has_record(); }, 30s));
+    EXPECT_EQ(read_record().incarnation, incarnation);
+  }
+
+  MemoryStore backup;
+  Incarnation incarnation = 0;
+};
+
+TEST_F(UnnoticedRestoreTest, NodeThatSawNoRevisionAfterTheBackupDoesNotDenyAResult) {
+  play_match_after_backup(kSmallNodeCount);
+  end_match();
+  restore_backup();
+  EXPECT_NE(get_result_code(), StatusCode::kNotFound);
+  cluster->run_for(10s);
+  expect_complete_archive();
+  EXPECT_EQ(get_result_code("other"), StatusCode::kNotFound);
+}
+
+TEST_F(UnnoticedRestoreTest, FinishedMatchKeepsItsIdIfTheRevisionHasCaughtUp) {
+  play_match_after_backup(12);
+  end_match();
+  advance_revision(backup);
+  restore_backup();
+  expect_creation_to_keep_first_match();
+}
+
+TEST_F(UnnoticedRestoreTest, RunningMatchKeepsItsIdIfTheRevisionHasCaughtUp) {
+  play_match_after_backup(12);
+  advance_revision(backup);
+  restore_backup();
+  expect_creation_to_keep_first_match();
+}
+
+TEST_F(UnnoticedRestoreTest, ResultIsNotDeniedWhileItsHoldersGetNoAnswerFromTheStore) {
+  play_match_after_backup(kSmallNodeCount);
+  end_match();
+  for (SimulatedNode* holder : find_holders()) {
+    holder->set_conditions({.blocks_store = true});
+  }
+  restore_backup();
+  cluster->run_for(30s);
+  EXPECT_EQ(get_result_code(), StatusCode::kUnavailable);
+  EXPECT_EQ(get_error(CreateMatchRequest{make_test_spec("m")}, kNodeIndex).get_code(),
+            StatusCode::kUnavailable);
+  EXPECT_EQ(get_result_code("other"), StatusCode::kNotFound);
+}
+
+TEST_F(UnnoticedRestoreTest, FirstWorkerThatNoticesSuspendsALargeFleet) {
+  play_match_after_backup(kLargeNodeCount);
+  end_match();
+  const std::vector<SimulatedNode*> holders = find_holders();
+  for (SimulatedNode* holder : holders) {
+    holder->set_conditions({.is_paused = true});
+  }
+  get_store_data() = backup;
+  cluster->run_for(300ms);
+  advance_revision(get_store_data());
+  cluster->get_node(kNodeIndex).set_conditions({});
+  cluster->submit_request(kNodeIndex, GetResultRequest{"m"}, [](const ControlResponse& response) {
+    EXPECT_NE(response.status.get_code(), StatusCode::kNotFound);
+  });
+  cluster->submit_request(
+      kNodeIndex, CreateMatchRequest{make_test_spec("m")},
+      [](const ControlResponse& response) { EXPECT_FALSE(response.status.is_ok()); });
+  cluster->run_for(1500ms);
+  for (SimulatedNode* holder : holders) {
+    holder->set_conditions({});
+  }
+  cluster->run_for(8s);
+  EXPECT_EQ(read_record().incarnation, incarnation);
+  EXPECT_FALSE(has_marker());
+  create_match("other");
+}
+
+TEST_F(UnnoticedRestoreTest, MarkerOfAFailedWorkerIsDeleted) {
+  start_cluster({.cluster = {.node_count = kSmallNodeCount}});
+  cluster->run_for(5s);
+  write_key(get_store_data(), "rollback");
+  EXPECT_EQ(get_error(CreateMatchRequest{make_test_spec("m")}).get_code(),
+            StatusCode::kUnavailable);
+  ASSERT_TRUE(cluster->run_until([&] { return !has_marker(); }, 10s));
+  create_match("m");
+}
+
+TEST_F(UnnoticedRestoreTest, LossOfOneRegistrationDoesNotSuspendOtherWorkers) {
+  start_cluster({.cluster = {.node_count = kSmallNodeCount}});
+  cluster->run_for(5s);
+  delete_key(list_keys("workers/").at(0).key);
+  EXPECT_FALSE(cluster->run_until([&] { return has_marker(); }, 10s));
+}
+
+TEST_F(UnnoticedRestoreTest, NodeWithAnEmptyDiskDoesNotDenyAResultThatIsAboutToBeRestored) {
+  play_match();
+  end_match();
+  const int node_index = find_uninvolved_node(match);
+  cluster->get_node(node_index).wipe_disk();
+  delete_all_keys();
+  cluster->get_node(node_index).restart();
+  EXPECT_NE(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
+}
+
+using UnnoticedRestoreKnownIssueTest = UnnoticedRestoreTest;
+
+TEST_F(UnnoticedRestoreKnownIssueTest, LargeFleetDeniesNoResultBeforeAnyWorkerHasNoticed) {
+  play_match_after_backup(kLargeNodeCount);
+  end_match();
+  advance_revision(backup);
+  restore_backup();
+  const StatusCode code = get_result_code();
+  expect_known_failure([&] { EXPECT_NE(code, StatusCode::kNotFound); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
