@@ -1,6 +1,9 @@
 // Restores of the store in combination with key rotations, expired records and older releases.
+#include "journal/archive_origins.h"
 #include "node/archive/expiry_ledger.h"
+#include "node/archive/store_identity.h"
 #include "node/result_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -18,12 +21,13 @@ class AcknowledgementRecoveryTest : public ResultTest {
     cluster->run_for(1s);
   }
 
-  // Restarts all nodes except `stopped_node` on `backup`.
-  void restore_backup(const SimulatedNode* stopped_node = nullptr) {
+  // Restarts all nodes except `stopped_nodes` on `backup`.
+  void restore_backup(const std::vector<SimulatedNode*>& stopped_nodes = {}) {
     stop_cluster();
     get_store_data() = backup;
     for (int index = 0; index < cluster->get_node_count(); ++index) {
-      if (SimulatedNode& node = cluster->get_node(index); &node != stopped_node) {
+      if (SimulatedNode& node = cluster->get_node(index);
+          std::ranges::count(stopped_nodes, &node) == 0) {
         node.restart();
       }
     }
@@ -44,7 +48,7 @@ TEST_F(AcknowledgementRecoveryTest, LostLedgerEntryIsWrittenAgain) {
   holder.kill();
   acknowledge_result();
   ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 120s));
-  restore_backup(&holder);
+  restore_backup({&holder});
   holder.restart();
   cluster->run_for(10s);
   EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
@@ -113,6 +117,109 @@ TEST_F(RewrittenRecordTest, BackupWithOtherReplicasAndNoIncarnationIsNotAcknowle
   rewrite_record(/*is_result_acknowledged=*/true);
   restore_backup();
   EXPECT_FALSE(read_record().is_result_acknowledged);
+}
+
+// Makes the only key fingerprint in the identity of `store` that of a key which no node has.
+void replace_key_fingerprint(MemoryStore& store) {
+  StoreEntry identity = store.execute({.key = std::string(kIdentityKey)}).entries.at(0);
+  identity.value.at(identity.value.size() - 2) ^= 1;
+  store.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                 .key = identity.key,
+                 .value = identity.value,
+                 .expected_revision = identity.revision});
+}
+
+using AcknowledgedIdKnownIssueTest = AcknowledgementRecoveryTest;
+
+TEST_F(AcknowledgedIdKnownIssueTest, IdOfAMatchThatIsNewerThanTheBackupStaysTaken) {
+  play_match_on_cluster();
+  end_match();
+  acknowledge_result();
+  restore_backup();
+  MatchSpec spec = make_test_spec("m");
+  spec.allows_fault_injection = true;
+  const MatchPhase phase = call<MatchStatus>(CreateMatchRequest{spec}).summary.phase;
+  expect_known_failure([&] { EXPECT_EQ(phase, MatchPhase::kEnded); });
+}
+
+TEST_F(AcknowledgementRecoveryTest, LoggedRecordDoesNotDisplaceALaterMatchWhoseHoldersAreDown) {
+  play_match_on_cluster();
+  end_match();
+  acknowledge_result();
+  get_node(match.standbys.at(get_node_index(match.standbys.at(0)) == 0 ? 1 : 0)).kill();
+  delete_key(get_match_key("m"));
+  cluster->run_for(5s);
+  live_events.clear();
+  play_match_on_cluster();
+  end_match();
+  const std::vector<SimulatedNode*> holders = find_holders();
+  restore_backup(holders);
+  std::ranges::for_each(holders, [](SimulatedNode* holder) { holder->restart(); });
+  cluster->run_for(10s);
+  EXPECT_EQ(count_files(kOrphanedSuffix), 0);
+  expect_complete_archive();
+}
+
+// The match is played on an emptied store, before the backup is restored.
+class InterimStoreTest : public AcknowledgementRecoveryTest {
+ protected:
+  InterimStoreTest() {
+    const MemoryStore original = std::exchange(backup, {});
+    restore_backup();
+    play_match_on_cluster();
+    end_match();
+    backup = original;
+    restore_backup();
+  }
+};
+
+TEST_F(InterimStoreTest, ResultIsServedAfterTheOriginsFilesAreRemoved) {
+  for (SimulatedNode* holder : find_holders()) {
+    holder->kill();
+    for (const char* name : kOriginsNames) {
+      ASSERT_TRUE(holder->get_disk().remove_file(name).is_ok());
+    }
+    holder->restart();
+  }
+  cluster->run_for(10s);
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+}
+
+using InterimStoreKnownIssueTest = InterimStoreTest;
+
+TEST_F(InterimStoreKnownIssueTest, ResultIsServedAfterTheRestore) {
+  ASSERT_GE(find_holders().size(), 3U);
+  const StatusCode code = get_result_code();
+  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
+}
+
+TEST_F(AcknowledgementRecoveryTest, ResultIsNotGivenToAStoppedClusterWithTheSameKeys) {
+  StoreEntry identity = backup.execute({.key = std::string(kIdentityKey)}).entries.at(0);
+  identity.value.at(2) ^= 1;  // A byte of the store id.
+  backup.execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                  .key = identity.key,
+                  .value = identity.value,
+                  .expected_revision = identity.revision});
+  cluster->run_for(20s);
+  play_match_on_cluster();
+  end_match();
+  restore_backup();
+  EXPECT_FALSE(has_record());
+}
+
+using RotatedKeyKnownIssueTest = AcknowledgementRecoveryTest;
+
+TEST_F(RotatedKeyKnownIssueTest, ResultOfAnEarlierStoreIsServedAfterARestore) {
+  play_match_on_cluster();
+  end_match();
+  backup = {};
+  restore_backup(find_holders());
+  backup = get_store_data();
+  replace_key_fingerprint(backup);
+  restore_backup();
+  ASSERT_GE(find_holders().size(), 3U);
+  const StatusCode code = get_result_code();
+  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
 }
 
 }  // namespace
