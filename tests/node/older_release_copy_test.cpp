@@ -132,6 +132,26 @@ TEST_F(MovedMatchTest, CopyIsRepairedOnANodeThatTheBackupDoesNotName) {
   expect_served_result();
 }
 
+// The first holder was killed in the backup's term, and the match ended in the next one.
+TEST_F(MovedMatchTest, CompleteCopiesAreServedAfterAStaleCopyIsListed) {
+  edit_copy(*holders[0], [](ArchiveSummary& summary) {
+    --summary.replica_id;
+    summary.saved_tick = --summary.position.tick;
+    summary.is_over = false;
+  });
+  SimulatedNode* const stale_holder = holders[0];
+  holders.erase(holders.begin());
+  for (SimulatedNode* holder : holders) {
+    edit_copy(*holder, [](ArchiveSummary& summary) { ++summary.position.term; });
+  }
+  write_record(config);
+  stale_holder->restart();
+  cluster->run_for(2s);
+  ASSERT_FALSE(read_record().archive_copies.empty());
+  restart_holders();
+  expect_served_result();
+}
+
 TEST_F(MovedMatchTest, CopyThatEndsBeforeTheBackupIsNotServed) {
   config.min_tick = read_record().min_tick + 1;
   restore_backup();

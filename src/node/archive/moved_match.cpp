@@ -19,10 +19,10 @@ bool is_consistent_with_listings(const MatchConfig& config, LogPosition position
   const bool is_listed = std::ranges::any_of(copies, [&](const ArchiveCopy& copy) {
     return copy.worker.node == node && copy.position == position;
   });
-  const bool may_be_from_backup =
-      copies.empty() || std::ranges::any_of(copies, [&](const ArchiveCopy& copy) {
-        return copy.position.term > config.term;
-      });
+  const bool may_be_from_backup = copies.empty() || position.term > config.term ||
+                                  std::ranges::any_of(copies, [&](const ArchiveCopy& copy) {
+                                    return copy.position.term > config.term;
+                                  });
   return may_be_from_backup && (is_unreported || is_listed);
 }
 
