@@ -90,6 +90,21 @@ TEST(SeatTest, KickIsReleasedAfterReplicationAndAfterTheEvents) {
   EXPECT_EQ(client.connection.get_acknowledged_input(), cluster.applied_inputs[0].size());
 }
 
+TEST(SeatTest, KickInTheTickOfARejoinGoesOnlyToTheNewClient) {
+  class KickOnReconnectGame : public TestGame {
+   public:
+    using TestGame::TestGame;
+    void handle_reconnect(TickContext& context, PlayerIndex player) override {
+      context.kick(player);
+    }
+  };
+  SessionCluster cluster(make_spec(0, 0), 3, make_test_game<KickOnReconnectGame>());
+  SessionClient& first_client = cluster.join_client("alice");
+  SessionClient& second_client = cluster.add_client("alice");
+  EXPECT_EQ(wait_for_disconnect(cluster, first_client), Reason::kReplaced);
+  EXPECT_EQ(wait_for_disconnect(cluster, second_client), Reason::kKicked);
+}
+
 TEST(SeatTest, KickReachesTheClientAcrossAFailover) {
   SessionCluster cluster;
   SessionClient& client = cluster.join_client("alice");

@@ -13,10 +13,8 @@ using Kind = SeatChange::Kind;
 constexpr Duration kRecentTime = 300ms;
 constexpr std::size_t kMaxEndedSessionCount = 2 * (kMaxPlayerCount + kMaxSpectatorCount);
 
+// Returns the reason for the last holder of `seat`, which is free.
 DisconnectReason get_end_reason(const Seat& seat) {
-  if (seat.state != SeatState::kFree) {
-    return DisconnectReason::kReplaced;
-  }
   switch (seat.leave_reason) {
     case LeaveReason::kQuit:
       return DisconnectReason::kClosedByClient;
@@ -418,7 +416,9 @@ void SessionTable::create_sessions(TimePoint now) {
           kDatagramSizes[size_index] < kBaseDatagramBytes) {
         small_size_index = size_index;
       }
-      sessions_[player]->end(get_end_reason(seat), false, now);
+      const bool is_last_holder = !is_occupied && join_ticks_[player] == seat.session_tick;
+      sessions_[player]->end(is_last_holder ? get_end_reason(seat) : DisconnectReason::kReplaced,
+                             false, now);
       retire_session(player);
     }
     // The game can remove a player in the tick of its join, or just before this replica's seed.
