@@ -156,6 +156,33 @@ TEST_F(PredictorTest, APredictedSpawnFliesAndIsConfirmedOnceUnderTheServersId) {
   reconcile();
 }
 
+TEST_F(PredictorTest, AResimulatedInputReadsAndChangesTheMotionOfAnEarlierSpawn) {
+  options.predict_input = [this](InputContext& context) {
+    apply_input(context);
+    if (World& world = context.world; context.sequence == 3) {
+      const ObjectId id = world.get_id(world.get_range(rocket).first_index);
+      world.set(avatar, x, static_cast<float>(world.get(id, rocket_x)));
+      world.set(id, rocket_velocity, 0);
+    }
+  };
+  for (const int fire_value : {1, 0, 0, 0}) {
+    submit(0, 0, fire_value);
+  }
+  EXPECT_FALSE(reconcile());
+  EXPECT_EQ(get_x(), 10);
+  EXPECT_EQ(predictor.get_world().get_column(rocket_x)[0], 10);
+}
+
+TEST_F(PredictorTest, FractionsOfASpawnsTravelAddUp) {
+  for (const int fire_value : {1, 0, 0, 0, 0}) {
+    submit(0, 0, fire_value);
+  }
+  constexpr int kExpectedHeight = (1 + 2 + 3 + 4 + 5) / 4;
+  EXPECT_EQ(predictor.get_world().get_column(rocket_height)[0], kExpectedHeight);
+  reconcile();
+  EXPECT_EQ(predictor.get_world().get_column(rocket_height)[0], kExpectedHeight);
+}
+
 TEST_F(PredictorTest, OnlyOmittedTypesLackTheObjectsOfOthers) {
   const ObjectId other_runner = server.spawn(runner);
   const ObjectId other_rocket = server.spawn(rocket);

@@ -19,12 +19,18 @@ struct RunnerSchema {
       "rocket", {.capacity = 8, .predicted_spawn = true, .omitted_from_prediction = true});
   IntField rocket_x = schema->add_int(rocket, "x");
   IntField rocket_velocity = schema->add_int(rocket, "velocity");
+  IntField rocket_height = schema->add_int(rocket, "height");
+  IntField rocket_vertical_velocity = schema->add_int(rocket, "vertical_velocity");
 
   InputField move = schema->add_input("move", -10, 10);
   InputField turn = schema->add_input("turn", -100, 100);
   InputField fire = schema->add_input("fire", 0, 1);
 
-  RunnerSchema() { schema->add_motion(rocket_x, rocket_velocity); }
+  RunnerSchema() {
+    schema->add_motion(rocket_x, rocket_velocity);
+    schema->add_motion(rocket_height, rocket_vertical_velocity,
+                       {.denominator = 4, .acceleration = 1});
+  }
 
   // Returns a world in which player 0 has an avatar.
   [[nodiscard]] World make_world(Tick tick = 0) const {

@@ -68,18 +68,20 @@ void copy_object_if_omitted(const World& view, ObjectId id, World& world) {
   WorldAccess::get_alive_mask(world).set(id.index);
 }
 
+// Advances by one tick. Rounds the total travel, which includes `earlier_tick_count` ticks, so that
+// fractions of a unit add up.
 void advance_motion(std::int32_t& position, std::int32_t& velocity, const MotionOptions& options,
-                    std::int64_t tick_count) {
-  const std::int64_t start_velocity = velocity;
-  const std::int64_t velocity_change = options.acceleration * tick_count;
-  const std::int64_t velocity_sum = static_cast<std::int32_t>(
-      start_velocity * tick_count + velocity_change * (tick_count + 1) / 2);
-  std::int64_t travel = velocity_sum * options.numerator;
-  if (options.denominator > 1) {  // Saves a slow division in the usual case.
-    travel /= options.denominator;
+                    std::int64_t earlier_tick_count) {
+  velocity = static_cast<std::int32_t>(std::int64_t{velocity} + options.acceleration);
+  std::int64_t travel = std::int64_t{velocity} * options.numerator;
+  if (options.denominator > 1) {  // Saves slow divisions in the usual case.
+    const std::int64_t earlier_velocity_sum = static_cast<std::int32_t>(
+        velocity * earlier_tick_count -
+        options.acceleration * earlier_tick_count * (earlier_tick_count + 1) / 2);
+    const std::int64_t earlier_travel = earlier_velocity_sum * options.numerator;
+    travel = (earlier_travel + travel) / options.denominator - earlier_travel / options.denominator;
   }
   position = static_cast<std::int32_t>(position + travel);
-  velocity = static_cast<std::int32_t>(start_velocity + velocity_change);
 }
 
 }  // namespace
@@ -112,7 +114,6 @@ bool InputPredictor::add_input(InputSequence sequence, const Input& input,
     return false;
   }
   apply_input(pending_inputs_.back());
-  advance_spawned_objects();
   smoother_.record_input(world_, input_time);
   return true;
 }
@@ -131,7 +132,6 @@ bool InputPredictor::reconcile(const World& view, InputSequence last_applied_inp
   for (PendingInput& pending : std::span(pending_inputs_).first(input_count)) {
     apply_input(pending);
   }
-  advance_spawned_objects();
   if (was_paused) {
     // The old prediction lacks inputs that the new one has, so the two are not comparable.
     smoother_.reset();
@@ -266,6 +266,7 @@ void InputPredictor::apply_input(PendingInput& pending) {
     find_new_spawns();
   }
   ++applied_count_;
+  advance_spawned_objects();
   // The server does the same at the end of each tick.
   for (const auto [index, value_mask] : wrapped_words_) {
     WorldAccess::get_words(world_)[index] &= value_mask;
@@ -280,7 +281,7 @@ void InputPredictor::find_new_spawns() {
       for_each_owned_object(world_, type, session_.player, [&](ObjectId id) {
         if (std::ranges::count(spawned_objects_, id, &SpawnedObject::id) == 0 &&
             std::ranges::count(controlled_objects_, id) == 0) {
-          spawned_objects_.push_back({id, applied_count_});
+          spawned_objects_.push_back({id});
         }
       });
     }
@@ -288,12 +289,10 @@ void InputPredictor::find_new_spawns() {
   }
 }
 
-// Without this, a predicted projectile would hang in the air until the server confirms it. One step
-// for all resimulated inputs keeps the cost independent of their number.
+// Without this, a predicted projectile would hang in the air until the server confirms it. It runs
+// after each input, because the next one may read or change the motion.
 void InputPredictor::advance_spawned_objects() {
   for (auto& [id, advanced_count] : spawned_objects_) {
-    const auto tick_count = static_cast<std::int64_t>(applied_count_ - advanced_count);
-    advanced_count = applied_count_;
     if (!world_.contains(id)) {
       continue;
     }
@@ -303,8 +302,9 @@ void InputPredictor::advance_spawned_objects() {
         WorldAccess::get_words(world_).subspan(range.first_word + id.index - range.first_index);
     for (const MotionInfo& motion : world_.get_schema().get_type(type).motions) {
       advance_motion(words[motion.position.index * range.stride],
-                     words[motion.velocity.index * range.stride], motion.options, tick_count);
+                     words[motion.velocity.index * range.stride], motion.options, advanced_count);
     }
+    ++advanced_count;
   }
 }
 

@@ -44,7 +44,7 @@ class InputPredictor {
   };
   struct SpawnedObject {
     ObjectId id;
-    std::size_t advanced_count = 0;  // The inputs before it existed, or for which it has moved.
+    std::int64_t advanced_count = 0;  // The ticks for which it has moved since the view.
   };
   // A predicted field with `wrap_bits`, of a controlled object.
   struct WrappedWord {
