@@ -32,7 +32,8 @@ class InterpolatorTest : public testing::Test {
 
   void draw(double arriving_tick) {
     const double previous = interpolator.get_render_tick();
-    const RenderTime frame = interpolator.select_frame(ticks, arriving_tick);
+    const RenderTime frame =
+        interpolator.select_frame(ticks, arriving_tick, arriving_tick / estimate_speed);
     ASSERT_GE(interpolator.get_render_tick(), previous);
     ASSERT_NEAR(frame.get_render_tick(), interpolator.get_render_tick(), 1e-4);
     ASSERT_TRUE(frame.fraction >= 0 && frame.fraction <= 1);
@@ -45,6 +46,7 @@ class InterpolatorTest : public testing::Test {
   std::vector<Tick> ticks;
   Tick tick = 0;
   double max_step = 0;
+  double estimate_speed = 1;  // Of the estimated server clock, relative to the local clock.
 };
 
 TEST_F(InterpolatorTest, ACleanLinkNeedsOneTickOfDelay) {
@@ -61,6 +63,25 @@ TEST_F(InterpolatorTest, TheDelayFollowsTheSnapshotRateUpAndDown) {
   run(600, is_always_delivered);
   EXPECT_DOUBLE_EQ(interpolator.get_delay_ticks(), 1);
   EXPECT_EQ(interpolator.get_starved_frame_count(), starved_count);
+}
+
+TEST_F(InterpolatorTest, AFastClockEstimateCountsTowardsTheSpeedLimit) {
+  estimate_speed = 1.04;
+  run(400, is_always_delivered);
+  EXPECT_DOUBLE_EQ(interpolator.get_delay_ticks(), 1);
+  EXPECT_LE(max_step * kFramesPerTick * estimate_speed, 1.051);
+}
+
+TEST_F(InterpolatorTest, ASlowClockEstimateCountsTowardsTheSpeedLimit) {
+  estimate_speed = 0.95;
+  double max_delay_change = 0;
+  for (int index = 0; index < 300; ++index) {
+    const double previous_delay = interpolator.get_delay_ticks();
+    run(1, [](Tick value) { return value % 5 == 0; });
+    max_delay_change = std::max(max_delay_change, interpolator.get_delay_ticks() - previous_delay);
+  }
+  EXPECT_DOUBLE_EQ(interpolator.get_delay_ticks(), 5);
+  EXPECT_GE((1 - max_delay_change) * estimate_speed, 0.899);
 }
 
 TEST_F(InterpolatorTest, TheDelayIsCapped) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tickwire {
 namespace {
@@ -45,11 +46,18 @@ void Interpolator::update_target_delay() {
   target_delay_ticks_ = std::clamp(double{*quantile}, 0.0, max_delay_ticks_);
 }
 
-RenderTime Interpolator::select_frame(std::span<const Tick> ticks, double arriving_tick) {
+RenderTime Interpolator::select_frame(std::span<const Tick> ticks, double arriving_tick,
+                                      double local_tick) {
   const double elapsed = std::max(0.0, arriving_tick - last_arriving_tick_.value_or(arriving_tick));
   last_arriving_tick_ = arriving_tick;
-  delay_ticks_ += std::clamp(target_delay_ticks_ - delay_ticks_, -kMaxSpeedup * elapsed,
-                             kMaxSlowdown * elapsed);
+  // A correction of the server's estimated clock uses up part of either limit.
+  const double local_elapsed =
+      std::max(0.0, local_tick - std::exchange(last_local_tick_, local_tick));
+  const double min_change =
+      std::clamp(elapsed - (1 + kMaxSpeedup) * local_elapsed, -kMaxSpeedup * elapsed, 0.0);
+  const double max_change =
+      std::clamp(elapsed - (1 - kMaxSlowdown) * local_elapsed, 0.0, kMaxSlowdown * elapsed);
+  delay_ticks_ += std::clamp(target_delay_ticks_ - delay_ticks_, min_change, max_change);
 
   const double desired_tick = std::max(arriving_tick - delay_ticks_, render_tick_);
   auto next = ticks.end();

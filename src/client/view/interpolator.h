@@ -34,8 +34,10 @@ class Interpolator {
   Interpolator(double coverage, double max_delay_ticks);
 
   void record_view(Tick tick, double arriving_tick);
-  // `ticks` are those of the retained views: not empty, and in ascending order.
-  [[nodiscard]] RenderTime select_frame(std::span<const Tick> ticks, double arriving_tick);
+  // `ticks` are those of the retained views: not empty, and in ascending order. `local_tick` is
+  // the client's own clock, in ticks since any fixed time.
+  [[nodiscard]] RenderTime select_frame(std::span<const Tick> ticks, double arriving_tick,
+                                        double local_tick);
 
   void prefetch() const {
     prefetch_object(required_delays_[sample_count_ % required_delays_.size()]);
@@ -60,6 +62,7 @@ class Interpolator {
   std::size_t sample_count_ = 0;
   std::optional<Tick> newest_tick_;
   std::optional<double> last_arriving_tick_;
+  double last_local_tick_ = 0;
   double render_tick_ = 0;
   std::uint64_t frame_count_ = 0;
   std::uint64_t starved_frame_count_ = 0;

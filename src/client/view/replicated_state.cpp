@@ -90,8 +90,9 @@ void ReplicatedState::predict_input(InputSequence sequence, const Input& input,
   }
 }
 
-RenderTime ReplicatedState::advance_render_time(double arriving_tick) {
-  const RenderTime time = interpolator_.select_frame(decoder_.get_ticks(), arriving_tick);
+RenderTime ReplicatedState::advance_render_time(double arriving_tick, TimePoint now) {
+  const RenderTime time = interpolator_.select_frame(
+      decoder_.get_ticks(), arriving_tick, to_seconds(now.time_since_epoch()) * session_.tick_rate);
   drawn_time_ = time.get_view_time();
   return time;
 }

@@ -33,7 +33,7 @@ class ReplicatedState {
 
   // The remaining functions require a view.
   void predict_input(InputSequence sequence, const Input& input, TimePoint input_time);
-  [[nodiscard]] RenderTime advance_render_time(double arriving_tick);
+  [[nodiscard]] RenderTime advance_render_time(double arriving_tick, TimePoint now);
   // Returns the time of the last frame, or of the newest view if there was no frame.
   [[nodiscard]] ViewTime get_view_time() const;
   [[nodiscard]] const World& get_predicted_world() const;
