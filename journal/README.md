@@ -274,5 +274,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A failover restarted the timeout of a client's event backlog](bug-backlog-timeout-after-failover.md)
 - [`match export` printed a creation that had lost its id](bug-export-of-lost-creation.md)
 - [A step of the wall clock deleted the log of acknowledgements](bug-acknowledgement-log-clock.md)
+- [A stale copy hid the complete copies of a match that had moved](bug-stale-copy-hides-moved-match.md)
+- [A resimulated input saw its player's projectile standing still](bug-resimulated-spawn-motion.md)
+- [The drawn time left its speed limits](bug-drawn-time-speed.md)
+- [A replaced client was told that it had been kicked](bug-kick-in-tick-of-rejoin.md)
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
 - [An input that got its process killed ended every node](bug-killed-primary.md)
