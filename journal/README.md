@@ -194,6 +194,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Spectators could not send commands](bug-spectator-command.md)
 - [A sender without a token delayed every join of a worker](bug-connect-limit-without-token.md)
 - [One crashed or quiet client made every seed large](bug-idle-client-in-seed.md)
+- [A kicked client with every event got `kTooFarBehind`](bug-kick-after-dropped-events.md)
 - [An idle cluster refused every match](bug-idle-refusal.md)
 - [Workers admitted too many matches after restarts](bug-admission-after-restart.md)
 - [Empty seats lowered the snapshot rate](bug-empty-seats.md)

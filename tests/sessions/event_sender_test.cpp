@@ -97,6 +97,20 @@ TEST(EventSenderTest, NeverSkipsADroppedEventOfItsAudience) {
   EXPECT_EQ(path.send_backlog().size(), 1);
 }
 
+TEST(EventSenderTest, DroppingEventsDoesNotChangeWhetherARangeIsDelivered) {
+  for (const bool is_acknowledged : {false, true}) {
+    EventPath path;
+    append_events(path.log, 1, 10);
+    append_events(path.log, 1, 10, {Audience::Kind::kPlayer, 5});
+    append_events(path.log, 1, 10);
+    path.sender->acknowledge(is_acknowledged ? 2 : 1, {}, 0);
+    ASSERT_EQ(path.sender->is_delivered(3), is_acknowledged);
+    path.log.drop_before(4);
+    EXPECT_EQ(path.sender->is_delivered(3), is_acknowledged);
+    EXPECT_FALSE(path.sender->is_delivered(4));
+  }
+}
+
 TEST(EventSenderTest, OnlyLostBlocksAreRetransmitted) {
   EventPath path;
   append_events(path.log, 20, 500);

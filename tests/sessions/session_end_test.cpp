@@ -68,6 +68,26 @@ TEST_F(SessionEndTest, KickedClientGetsItsLastEventsAfterAnOutageAndAFailover) {
   EXPECT_EQ(client.events.size(), 1);
 }
 
+// The audience of the periodic event has a cycle of three ticks, and includes player 1 in one.
+TEST(DroppedEventsTest, EventsAfterAKickDoNotChangeItsReason) {
+  for (int tick_offset = 0; tick_offset < 3; ++tick_offset) {
+    SessionCluster cluster(make_spec(0, 1));
+    cluster.join_client("alice");
+    SessionClient& client = cluster.join_client("bob");
+    cluster.run_for(100ms + tick_offset * 17ms);
+    client.link.add_blackout(cluster.now, cluster.now + 500ms);
+    cluster.backend_commands = {"emit", "kick 1"};
+    for (const TimePoint end_time = cluster.now + 2s; cluster.now < end_time;) {
+      cluster.run_for(cluster.step);
+      for (SessionReplica& replica : cluster.replicas) {
+        replica.match->get_event_log().drop_before(replica.sessions.find_acknowledged_end());
+      }
+    }
+    EXPECT_EQ(wait_for_disconnect(cluster, client, 12s), Reason::kKicked) << tick_offset;
+    EXPECT_EQ(std::ranges::count(client.events, get_test_schema().echo_event, &Event::type), 1);
+  }
+}
+
 TEST_F(SessionEndTest, KickedClientThatNeverTakesItsLastEventsIsTooFarBehind) {
   SessionClient& client = cluster.join_client("alice");
   client.reads_events = false;

@@ -94,10 +94,10 @@ EventSequence EventSender::find_event(EventSequence sequence, EventSequence end)
 }
 
 std::optional<EventSequence> EventSender::find_oldest_sequence(EventSequence end) {
-  if (lacks_dropped_event()) {
-    return acknowledged_ < end ? std::optional(acknowledged_) : std::nullopt;
+  // `oldest_event_` remains a lower bound if the log drops events, such as those from `end` on.
+  if (!lacks_dropped_event()) {
+    oldest_event_ = find_event(oldest_event_, end);
   }
-  oldest_event_ = find_event(oldest_event_, end);
   return oldest_event_ < end ? std::optional(oldest_event_) : std::nullopt;
 }
 
