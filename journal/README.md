@@ -198,6 +198,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [An idle cluster refused every match](bug-idle-refusal.md)
 - [Workers admitted too many matches after restarts](bug-admission-after-restart.md)
 - [Empty seats lowered the snapshot rate](bug-empty-seats.md)
+- [Spectators took the capacity of a new match's players](bug-spectators-in-empty-seats.md)
 - [Snapshots revealed that a hidden player was near](bug-hidden-avatar-anchor.md)
 - [A wrapped field left its range between two inputs](bug-wrap-between-inputs.md)
 - [A predicted spawn stood still](bug-replaced-predicted-spawn.md)

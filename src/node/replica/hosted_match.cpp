@@ -651,6 +651,10 @@ std::size_t HostedMatch::count_replicated_sessions() const {
   return runner_ ? runner_->get_sessions().get_session_count() : 0;
 }
 
+std::size_t HostedMatch::count_spectator_sessions() const {
+  return runner_ ? runner_->get_sessions().count_spectator_sessions() : 0;
+}
+
 Duration HostedMatch::get_age() const {
   return choose_start_time_ ? Duration() : context_.get_now() - replica_.get_start_time();
 }

@@ -113,6 +113,8 @@ class HostedMatch final : private ReplicaHost {
   }
   // The match's sessions as this replica knows them, in any role.
   [[nodiscard]] std::size_t count_replicated_sessions() const;
+  // The spectators among those sessions.
+  [[nodiscard]] std::size_t count_spectator_sessions() const;
   // The time since tick 0 was scheduled, or 0 until the match has been created.
   [[nodiscard]] Duration get_age() const;
   [[nodiscard]] int get_snapshot_rate_limit() const { return snapshot_rate_limit_; }

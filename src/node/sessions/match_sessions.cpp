@@ -235,4 +235,14 @@ std::size_t MatchSessions::get_session_count() const {
          static_cast<std::size_t>(std::count(sessions.begin(), sessions.end(), nullptr));
 }
 
+std::size_t MatchSessions::count_spectator_sessions() const {
+  const auto sessions = implementation_->table.get_sessions();
+  std::size_t count = 0;
+  for (std::size_t index = implementation_->context.match.get_spec().player_capacity;
+       index < sessions.size(); ++index) {
+    count += sessions[index] ? 1 : 0;
+  }
+  return count;
+}
+
 }  // namespace tickwire

@@ -85,6 +85,7 @@ class MatchSessions {
   // no client for longer than their keep-alive interval.
   [[nodiscard]] bool is_missing_clients(TimePoint now) const;
   [[nodiscard]] std::size_t get_session_count() const;
+  [[nodiscard]] std::size_t count_spectator_sessions() const;
   // Returns a sequence number before which every client has acknowledged the events of its
   // audience.
   [[nodiscard]] EventSequence find_acknowledged_end() const;

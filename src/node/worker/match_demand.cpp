@@ -89,8 +89,8 @@ Demand estimate_takeovers(const HostedMatches& matches, SeatCounting seats,
 std::size_t count_seats(const HostedMatch& match, SeatCounting seats) {
   const bool counts_empty_seats =
       seats == SeatCounting::kAdmitted && match.get_age() < kEmptySeatDuration;
-  return std::max(match.count_replicated_sessions(),
-                  counts_empty_seats ? match.get_spec().player_capacity : 0);
+  return counts_empty_seats ? match.get_spec().player_capacity + match.count_spectator_sessions()
+                            : match.count_replicated_sessions();
 }
 
 Demand sum_demand(const HostedMatches& matches, SeatCounting seats) {

@@ -8,7 +8,7 @@ namespace tickwire {
 
 enum class SeatCounting : std::uint8_t {
   kOccupied,
-  kAdmitted,  // Also the empty seats of a new match.
+  kAdmitted,  // Also the empty player seats of a new match.
 };
 
 // Returns the sessions that `match` has, or would have, as primary.
