@@ -196,6 +196,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [One crashed or quiet client made every seed large](bug-idle-client-in-seed.md)
 - [A kicked client with every event got `kTooFarBehind`](bug-kick-after-dropped-events.md)
 - [An idle cluster refused every match](bug-idle-refusal.md)
+- [Empty seats kept an expired snapshot cost](bug-expired-cost-of-empty-seats.md)
 - [Workers admitted too many matches after restarts](bug-admission-after-restart.md)
 - [Empty seats lowered the snapshot rate](bug-empty-seats.md)
 - [Spectators took the capacity of a new match's players](bug-spectators-in-empty-seats.md)

@@ -151,38 +151,46 @@ void CostModel::update_snapshot_cost() {
   steady_costs_.snapshot = std::max(get_steady_cost(samples), min_cost);
 }
 
-UnitCosts CostModel::get_unexpired_costs(TimePoint now) const {
+UnitCosts CostModel::get_unexpired_costs(TimePoint now, double peer_snapshot_cost) const {
+  UnitCosts defaults;
+  defaults.snapshot = std::max(defaults.snapshot, peer_snapshot_cost);
   UnitCosts costs = steady_costs_;
   for (const Meter& meter : meters_) {
     if (now >= meter.expiry_time) {
-      costs.*meter.cost = UnitCosts().*meter.cost;
+      costs.*meter.cost = defaults.*meter.cost;
     }
   }
   return costs;
 }
 
-void CostModel::discard_expired_samples(TimePoint now) {
-  if (now >= get_meter(Activity::kSnapshots).expiry_time) {
-    peer_snapshot_cost_ = 0;
-    unweighted_snapshot_samples_.clear();
-  }
+void CostModel::discard_expired_samples(TimePoint now, double peer_snapshot_cost) {
+  const bool is_snapshot_cost_expired = now >= get_meter(Activity::kSnapshots).expiry_time;
   for (Meter& meter : meters_) {
     if (now >= meter.expiry_time) {
       recent_costs_.*meter.cost = steady_costs_.*meter.cost = UnitCosts().*meter.cost;
       meter = {meter.cost};
     }
   }
+  if (is_snapshot_cost_expired) {
+    peer_snapshot_cost_ = peer_snapshot_cost;
+    unweighted_snapshot_samples_.clear();
+    update_snapshot_cost();
+    // The next call may replace `peer_snapshot_cost` too.
+    get_meter(Activity::kSnapshots).expiry_time = now;
+  }
 }
 
-std::optional<double> CostModel::find_measured_snapshot_cost() const {
+std::optional<double> CostModel::find_measured_snapshot_cost(TimePoint now) const {
   const Meter& meter = meters_[static_cast<std::size_t>(Activity::kSnapshots)];
-  return meter.samples.empty() ? std::nullopt : std::optional(get_steady_cost(meter.samples));
+  return meter.samples.empty() || now >= meter.expiry_time
+             ? std::nullopt
+             : std::optional(get_steady_cost(meter.samples));
 }
 
 void CostModel::assume_snapshot_cost(double cost) {
   peer_snapshot_cost_ = std::max(peer_snapshot_cost_, cost);
-  if (!find_measured_snapshot_cost()) {
-    get_meter(Activity::kSnapshots).expiry_time = update_time_ + kSampleLifetime;
+  if (Meter& meter = get_meter(Activity::kSnapshots); meter.samples.empty()) {
+    meter.expiry_time = update_time_ + kSampleLifetime;
   }
 }
 

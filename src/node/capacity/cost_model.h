@@ -54,13 +54,14 @@ class CostModel {
   // The costs without one-time work. No measured one exceeds its recent cost.
   [[nodiscard]] const UnitCosts& get_steady_costs() const { return steady_costs_; }
   // Returns the steady costs, with the default for each activity that has not run for seconds.
-  [[nodiscard]] UnitCosts get_unexpired_costs(TimePoint now) const;
+  // The default for snapshots is raised to `peer_snapshot_cost`.
+  [[nodiscard]] UnitCosts get_unexpired_costs(TimePoint now, double peer_snapshot_cost = 0) const;
   // Makes those defaults apply, until the activities have been measured again.
-  void discard_expired_samples(TimePoint now);
+  void discard_expired_samples(TimePoint now, double peer_snapshot_cost);
   // False until enough ticks have been timed to know the cost of the game.
   [[nodiscard]] bool is_calibrated() const;
-  // Returns the steady cost of a snapshot by this worker's own samples, if it has any.
-  [[nodiscard]] std::optional<double> find_measured_snapshot_cost() const;
+  // Returns the steady cost of a snapshot by this worker's own samples, unless they have expired.
+  [[nodiscard]] std::optional<double> find_measured_snapshot_cost(TimePoint now) const;
   // Takes another worker's cost of a snapshot. The highest applies from the next update, as far as
   // this worker's own samples allow. With the default, a restarted worker would attract far more
   // matches than it can serve.

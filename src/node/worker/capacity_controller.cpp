@@ -19,12 +19,14 @@ constexpr Duration kMaxCreationDelay = 3500ms;
 constexpr int kMinReportedRateChange = 10;
 // A worker with this much headroom refuses nothing for a cost that it no longer measures.
 constexpr double kMinRemeasurementHeadroom = 0.5;
+// By this age of a primary, its worker has timed its ticks and has probed its peers.
+constexpr Duration kMinMeasuredMatchAge = 500ms;
 
-double get_headroom(const Headroom& headroom, const ReplicaDescription& replica) {
+double Headroom::* select_headroom(const ReplicaDescription& replica) {
   if (replica.is_new_match) {
-    return replica.is_primary ? headroom.new_work : headroom.new_standby;
+    return replica.is_primary ? &Headroom::new_work : &Headroom::new_standby;
   }
-  return replica.spec.standby_count == 1 ? headroom.only_standby : headroom.replacement_standby;
+  return replica.spec.standby_count == 1 ? &Headroom::only_standby : &Headroom::replacement_standby;
 }
 
 }  // namespace
@@ -138,38 +140,58 @@ Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
   return demand;
 }
 
-bool CapacityController::can_fit(const Demand& demand, double headroom) const {
-  return input_.steady_costs.project_load(demand, kMinSnapshotRate) <= std::max(headroom, 0.0);
+bool CapacityController::can_fit(const Demand& demand, double Headroom::* headroom) const {
+  return input_.steady_costs.project_load(demand, kMinSnapshotRate) <=
+         std::max(plan_.headroom.*headroom, 0.0);
 }
 
 double CapacityController::project_load(const ReplicaDescription& replica) const {
   return input_.recent_costs.project_load(get_demand(replica), kMaxSnapshotRateLimit);
 }
 
-bool CapacityController::can_fit_replica(const ReplicaDescription& replica) const {
-  return can_fit(get_demand(replica), get_headroom(plan_.headroom, replica));
+bool CapacityController::has_admitted_seats() const {
+  return input_.admitted.hosted.count_session_ticks() > 0;
 }
 
-// Only work corrects an estimate, so one that refuses all work would last for ever. The sessions
-// that the worker has admitted will correct it too.
-bool CapacityController::can_fit_without_expired_costs(const ReplicaDescription& replica) const {
-  const double headroom = get_headroom(plan_.headroom, replica);
-  return input_.admitted.hosted.count_session_ticks() == 0 &&
-         headroom >= kMinRemeasurementHeadroom &&
-         costs_.get_unexpired_costs(context_.get_now())
-                 .project_load(get_demand(replica), kMinSnapshotRate) <= headroom;
+// A worker's first match ignores the peers' cost, so that the worker can measure its own.
+double CapacityController::get_peer_snapshot_cost() const {
+  return has_admitted_seats() ? prober_.get_peer_snapshot_cost() : 0;
+}
+
+// Only work corrects an estimate, so one that refuses all work would last for ever. Sessions are
+// such work, but empty seats are not.
+bool CapacityController::can_fit_without_expired_costs(const Demand& demand,
+                                                       double Headroom::* headroom) const {
+  const auto is_measured = [](const auto& match) {
+    return match->is_primary() && match->get_age() >= kMinMeasuredMatchAge;
+  };
+  // Until the first match of a burst is measured, only the expired costs limit that burst.
+  if (input_.current.hosted.count_session_ticks() > 0 ||
+      (has_admitted_seats() && std::ranges::none_of(matches_, is_measured))) {
+    return false;
+  }
+  CapacityInput input = input_;
+  input.steady_costs = costs_.get_unexpired_costs(context_.get_now(), get_peer_snapshot_cost());
+  if (input.steady_costs.project_load(demand, kMinSnapshotRate) >
+      plan_capacity(input).headroom.*headroom) {
+    return false;
+  }
+  input.admitted = input.current;
+  return plan_capacity(input).headroom.*headroom >= kMinRemeasurementHeadroom;
 }
 
 bool CapacityController::has_capacity(const ReplicaDescription& replica) const {
-  return can_fit_replica(replica) || can_fit_without_expired_costs(replica);
+  const Demand demand = get_demand(replica);
+  const auto headroom = select_headroom(replica);
+  return can_fit(demand, headroom) || can_fit_without_expired_costs(demand, headroom);
 }
 
-bool CapacityController::admit_replica(const ReplicaDescription& replica) {
-  if (can_fit_replica(replica)) {
+bool CapacityController::admit_demand(const Demand& demand, double Headroom::* headroom) {
+  if (can_fit(demand, headroom)) {
     return true;
   }
-  if (can_fit_without_expired_costs(replica)) {
-    costs_.discard_expired_samples(context_.get_now());
+  if (can_fit_without_expired_costs(demand, headroom)) {
+    costs_.discard_expired_samples(context_.get_now(), get_peer_snapshot_cost());
     input_.recent_costs = costs_.get_recent_costs();
     input_.steady_costs = costs_.get_steady_costs();
     return true;
@@ -178,12 +200,15 @@ bool CapacityController::admit_replica(const ReplicaDescription& replica) {
   return false;
 }
 
+bool CapacityController::admit_replica(const ReplicaDescription& replica) {
+  return admit_demand(get_demand(replica), select_headroom(replica));
+}
+
 // The session counts from now, because it appears in its match only with the next tick.
 bool CapacityController::admit_join(bool is_spectator) {
   Demand session;
   session.add_sessions(input_.admitted.hosted.get_max_tick_rate(), 1);
-  if (!can_fit(session, is_spectator ? plan_.headroom.new_work : plan_.headroom.seat)) {
-    hold_minimum_rate();
+  if (!admit_demand(session, is_spectator ? &Headroom::new_work : &Headroom::seat)) {
     return false;
   }
   input_.current.hosted.add_demand(session);

@@ -42,9 +42,12 @@ class CapacityController {
 
  private:
   [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
-  [[nodiscard]] bool can_fit(const Demand& demand, double headroom) const;
-  [[nodiscard]] bool can_fit_replica(const ReplicaDescription& replica) const;
-  [[nodiscard]] bool can_fit_without_expired_costs(const ReplicaDescription& replica) const;
+  [[nodiscard]] bool can_fit(const Demand& demand, double Headroom::* headroom) const;
+  [[nodiscard]] bool has_admitted_seats() const;
+  [[nodiscard]] double get_peer_snapshot_cost() const;
+  [[nodiscard]] bool can_fit_without_expired_costs(const Demand& demand,
+                                                   double Headroom::* headroom) const;
+  bool admit_demand(const Demand& demand, double Headroom::* headroom);
   void hold_minimum_rate();
   void update_plan();
   void report_rate_change();

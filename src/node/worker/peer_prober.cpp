@@ -44,7 +44,7 @@ PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches,
       random_(context.options.endpoint.id),
       round_time_(context.get_now()) {
   context_.rpc.serve<Probe>([this](const Probe&, const Callback<Probe::Response>& respond) {
-    const std::optional<double> cost = costs_.find_measured_snapshot_cost();
+    const std::optional<double> cost = costs_.find_measured_snapshot_cost(context_.get_now());
     respond({reported_latency_, cost ? std::optional(from_seconds(*cost)) : std::nullopt});
   });
 }
@@ -104,8 +104,12 @@ void PeerProber::start_round() {
 
 void PeerProber::handle_response(Round& round, const Result<ProbeResponse>& response) {
   const TimePoint now = context_.get_now();
-  if (round.is_first && response.is_ok() && response->snapshot_cost) {
-    costs_.assume_snapshot_cost(to_seconds(*response->snapshot_cost));
+  if (response.is_ok() && response->snapshot_cost) {
+    const double cost = to_seconds(*response->snapshot_cost);
+    snapshot_costs_.add_report(cost, now);
+    if (round.is_first) {
+      costs_.assume_snapshot_cost(cost);
+    }
   }
   if (response.is_ok() && !std::exchange(round.has_response, true) && response->last_latency) {
     peer_latency_ = response->last_latency;

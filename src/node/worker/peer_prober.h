@@ -4,6 +4,7 @@
 #pragma once
 
 #include "node/capacity/cost_model.h"
+#include "node/capacity/peer_cost_window.h"
 #include "node/control/worker_directory.h"
 #include "node/replica/replica_list.h"
 
@@ -31,6 +32,10 @@ class PeerProber {
 
   // Of the last second or few; zero before the first sample.
   [[nodiscard]] Duration get_mean_latency() const { return mean_latency_; }
+  // Returns the highest cost of a snapshot that a peer still measures, or 0.
+  [[nodiscard]] double get_peer_snapshot_cost() const {
+    return snapshot_costs_.get_max_cost(context_.get_now());
+  }
 
  private:
   struct Probe;
@@ -50,6 +55,7 @@ class PeerProber {
   const HostedMatches& matches_;
   const WorkerDirectory& directory_;
   CostModel& costs_;
+  PeerCostWindow snapshot_costs_;
   Random random_;
   TimePoint round_time_;              // The scheduled start of the next round.
   bool is_suspected_ = false;         // When that round was scheduled.
