@@ -45,7 +45,79 @@ TEST_F(StalePhaseTest, DeposedPrimaryIssuesNoTokenAfterAResetOfItsSchedule) {
   EXPECT_FALSE(call_replica_node(match.primary, IssueTokenRequest{"m", "p"}).status.is_ok());
 }
 
+// The old primary still reaches most machines, and they have cached it as the route.
+TEST_F(StalePhaseTest, DeposedPrimaryGivesNoAnswerOfARunningMatchAfterTheAcknowledgement) {
+  start_cluster({.cluster = {.node_count = 7}});
+  cluster->run_for(10s);
+  const MatchSummary match = create_match("m");
+  const int node_index = find_uninvolved_node(match);
+  call<MatchStatus>(GetMatchRequest{"m"}, node_index);
+  cluster->run_for(1s);
+  const TimePoint partition_time = cluster->get_time();
+  cluster->find_node(match.primary.worker.node).set_conditions({.blocks_store = true});
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    cluster->find_node(standby.worker.node).set_conditions({.is_partitioned_from_peers = true});
+  }
+  ASSERT_TRUE(
+      cluster->run_until([&] { return count_events(NodeEventKind::kPrimaryChanged) > 0; }, 1s));
+  ASSERT_TRUE(call_replica_node(match.standbys[0], EndMatchRequest{"m"}).status.is_ok());
+  ASSERT_TRUE(call_replica_node(match.standbys[0], AcknowledgeResultRequest{"m"}).status.is_ok());
+  ASSERT_LT(cluster->get_time() - partition_time, 400ms);
+
+  const std::vector<std::pair<ControlRequest, StatusCode>> expected_codes{
+      {GetMatchRequest{"m"}, StatusCode::kOk},
+      {IssueTokenRequest{"m", "p"}, StatusCode::kFailedPrecondition},
+      {ReadEventsRequest{"m"}, StatusCode::kNotFound},
+      {GetResultRequest{"m"}, StatusCode::kNotFound},
+      {AcknowledgeResultRequest{"m"}, StatusCode::kOk}};
+  std::size_t response_count = 0;
+  for (const auto& [request, code] : expected_codes) {
+    cluster->submit_request(
+        node_index, request, [&, expected_code = code](const ControlResponse& response) {
+          ++response_count;
+          EXPECT_EQ(response.status.get_code(), expected_code) << response.status.get_message();
+          if (const auto* const status = std::get_if<MatchStatus>(&response.body)) {
+            EXPECT_EQ(status->summary.phase, MatchPhase::kEnded);
+          }
+        });
+  }
+  EXPECT_TRUE(cluster->run_until([&] { return response_count == expected_codes.size(); }, 6s));
+}
+
+TEST_F(StalePhaseTest, PrimaryWithDistantStandbysAnswersDuringAStoreOutage) {
+  start_cluster({.cluster = {.node_count = 3}});
+  const MatchSummary match = create_match("m");
+  cluster->get_store().set_member_state(0, StoreMemberState::kPaused);
+  cluster->run_for(1s);
+  // The round trip rises above the failure timeout in steps, none of which starts a takeover.
+  for (const Duration delay : {40ms, 80ms, 110ms}) {
+    for (const ReplicaEndpoint& standby : match.standbys) {
+      cluster->find_node(standby.worker.node).set_conditions({.peer_delay = delay});
+    }
+    cluster->run_for(1s);
+  }
+  EXPECT_TRUE(call_replica_node(match.primary, ReadEventsRequest{"m"}).status.is_ok());
+  EXPECT_TRUE(call_replica_node(match.primary, IssueTokenRequest{"m", "p"}).status.is_ok());
+  EXPECT_THAT(call_replica_node(match.primary, GetResultRequest{"m"}).status,
+              is_error(StatusCode::kFailedPrecondition, "still running"));
+}
+
 using StalePhaseKnownIssueTest = StalePhaseTest;
+
+TEST_F(StalePhaseKnownIssueTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenAfterTheEnd) {
+  start_cluster({.cluster = {.node_count = 7}});
+  cluster->run_for(10s);
+  const MatchSummary match = create_match("m");
+  cluster->run_for(1s);
+  for (const ReplicaEndpoint& member : {match.primary, match.standbys[0]}) {
+    cluster->find_node(member.worker.node).set_conditions({.is_partitioned_from_peers = true});
+  }
+  cluster->find_node(match.standbys[1].worker.node).set_conditions({.blocks_store = true});
+  cluster->run_for(200ms);
+  ASSERT_TRUE(call_replica_node(match.primary, EndMatchRequest{"m"}).status.is_ok());
+  const Status status = call_replica_node(match.standbys[1], IssueTokenRequest{"m", "p"}).status;
+  expect_known_failure([&] { EXPECT_FALSE(status.is_ok()); });
+}
 
 TEST_F(StalePhaseKnownIssueTest, MajorityWithoutTheStoreIssuesNoTokenAfterTheEnd) {
   start_cluster({.cluster = {.node_count = 7}});

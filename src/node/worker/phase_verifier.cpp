@@ -1,6 +1,7 @@
 #include "node/worker/phase_verifier.h"
 
 #include "node/control/replica_probe.h"
+#include "node/worker/holder_search.h"
 
 namespace tickwire {
 namespace {
@@ -24,11 +25,32 @@ void PhaseVerifier::verify_running(const std::string& match_id, const MatchConfi
       finish_once(stored->config.phase == MatchPhase::kRunning);
     }
   });
-  context_.scheduler.run_after(kProbeDelay, [=, this, members = get_members(config)] {
-    if (*pending) {
-      probe_machines(members, finish_once);
+  context_.scheduler.run_after(kProbeDelay, [=, this] {
+    if (!*pending) {
+      return;
+    }
+    if (config.primary.worker.id == context_.options.endpoint.id) {
+      probe_standbys(match_id, config.standbys, finish_once);
+    } else {
+      probe_machines(get_members(config), finish_once);
     }
   });
+}
+
+void PhaseVerifier::probe_standbys(const std::string& match_id,
+                                   const std::vector<ReplicaEndpoint>& standbys,
+                                   const Callback<bool>& callback) {
+  const auto pending_count = std::make_shared<std::size_t>(standbys.size());
+  const auto handle_answer = [=, this](const Result<FindPrimaryRequest::Response>& primary) {
+    if (primary.is_ok() && primary->has_value() && (*primary)->id == context_.options.endpoint.id &&
+        --*pending_count == 0) {
+      callback(true);
+    }
+  };
+  for (const ReplicaEndpoint& standby : standbys) {
+    context_.rpc.call(standby.worker, FindPrimaryRequest{match_id}, {kProbeTimeout}, handle_answer);
+  }
+  context_.scheduler.run_after(kProbeTimeout, [callback] { callback(false); });
 }
 
 void PhaseVerifier::probe_machines(const std::vector<ReplicaEndpoint>& members,

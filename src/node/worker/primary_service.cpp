@@ -103,24 +103,17 @@ void read_events(const ReadEventsRequest& request, MatchRunner& runner, Tick sav
                                   });
 }
 
-void serve_request(const ControlRequest& request, HostedMatch& match, MatchRunner& runner,
-                   const Callback<ServeRequest::Response>& respond) {
-  const Replica& replica = match.get_replica();
-  const auto enqueue = [&](const auto& queued) {
-    runner.get_backend_queue().add_request(queued, respond);
-  };
-  std::visit(Overloaded{[&](const ReadEventsRequest& events) {
-                          read_events(events, runner, replica.get_saved_tick(), respond);
-                        },
-                        [&](const SendCommandRequest& command) { enqueue(command); },
-                        [&](const KickPlayerRequest& kick) { enqueue(kick); },
-                        [&](const EndMatchRequest& end) { enqueue(end); },
-                        [&](const auto&) {
-                          respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
-                                                             R"(match "{}" is still running)",
-                                                             get_match_id(request))});
-                        }},
-             request);
+// Answers a request that changes nothing in a running match.
+void answer_query(const ControlRequest& request, const HostedMatch& match, MatchRunner& runner,
+                  TimePoint now, const Callback<ServeRequest::Response>& respond) {
+  if (std::holds_alternative<GetMatchRequest>(request)) {
+    respond(ControlResponse{.body = get_match_status(match, runner, now)});
+  } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
+    read_events(*events, runner, match.get_replica().get_saved_tick(), respond);
+  } else {
+    respond(ControlResponse{make_error(StatusCode::kFailedPrecondition,
+                                       R"(match "{}" is still running)", get_match_id(request))});
+  }
 }
 
 // Extends the response to a GetMatchRequest, whose format must stay compatible with 0.3.0.
@@ -158,10 +151,16 @@ class RequestServer {
       serve_token(*token, respond);
     } else if (runner == nullptr || is_over) {
       respond(std::nullopt);
-    } else if (std::holds_alternative<GetMatchRequest>(call.request)) {
-      serve_running_status(*match, respond);
     } else {
-      serve_request(call.request, *match, *runner, respond);
+      // A queued request needs no verification, because its response waits for its tick's release.
+      const auto enqueue = [&](const auto& queued) {
+        runner->get_backend_queue().add_request(queued, respond);
+      };
+      std::visit(Overloaded{[&](const SendCommandRequest& command) { enqueue(command); },
+                            [&](const KickPlayerRequest& kick) { enqueue(kick); },
+                            [&](const EndMatchRequest& end) { enqueue(end); },
+                            [&](const auto&) { serve_query(call.request, *match, respond); }},
+                 call.request);
     }
   }
 
@@ -180,14 +179,13 @@ class RequestServer {
   }
 
  private:
-  void serve_running_status(const HostedMatch& match,
-                            const Callback<ServeRequest::Response>& respond) {
-    verify_running(match, [this, respond, id = match.get_id()](bool is_running) {
+  void serve_query(const ControlRequest& request, const HostedMatch& match,
+                   const Callback<ServeRequest::Response>& respond) {
+    verify_running(match, [this, request, respond, id = match.get_id()](bool is_running) {
       HostedMatch* const primary = matches_.find_replica(id);
-      const MatchRunner* const runner =
-          primary == nullptr ? nullptr : primary->find_leading_runner();
+      MatchRunner* const runner = primary == nullptr ? nullptr : primary->find_leading_runner();
       if (runner != nullptr && is_running) {
-        respond(ControlResponse{.body = get_match_status(*primary, *runner, context_.get_now())});
+        answer_query(request, *primary, *runner, context_.get_now(), respond);
       } else {
         respond(std::nullopt);
       }
