@@ -140,6 +140,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Three gaps in the repetition of lost acknowledgements](bug-acknowledgement-not-repeated.md)
 - [A restore of etcd undid acknowledgements whose records had expired](bug-expired-acknowledgement-not-repeated.md)
 - [An acknowledgement at a node of 0.3.0 was not logged](bug-acknowledgement-at-older-node.md)
+- [A key rotation disabled the repetition of lost acknowledgements](bug-rotation-disables-repetition.md)
 - [A restore of etcd frees the id of an acknowledged match (open)](bug-restore-frees-acknowledged-id.md)
 - [Results from the time on an empty etcd are not served after a restore (open)](bug-result-of-interim-store.md)
 - [An old backup orphaned a later match with the same id](bug-old-backup-orphans-later-match.md)

@@ -129,6 +129,33 @@ void replace_key_fingerprint(MemoryStore& store) {
                  .expected_revision = identity.revision});
 }
 
+TEST_F(AcknowledgementRecoveryTest, AcknowledgementIsRepeatedAfterAKeyRotation) {
+  play_match_on_cluster();
+  backup = get_store_data();
+  replace_key_fingerprint(backup);
+  end_match();
+  acknowledge_result();
+  restore_backup();
+  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+  EXPECT_EQ(read_record().phase, MatchPhase::kEnded);
+}
+
+TEST_F(AcknowledgementRecoveryTest, MatchOfAnotherClusterWithTheSameIdIsNotAcknowledged) {
+  play_match_on_cluster();
+  end_match();
+  backup = get_store_data();
+  const MatchConfig expected_record = read_record();
+  live_events.clear();
+  SimulatedClusterOptions options{.cluster = {.node_count = 6}};
+  options.seed = 2;
+  play_match(options);
+  end_match();
+  acknowledge_result();
+  restore_backup();
+  EXPECT_EQ(read_record(), expected_record);
+  EXPECT_THAT(list_keys(get_claim_key("m")), testing::SizeIs(1));
+}
+
 using AcknowledgedIdKnownIssueTest = AcknowledgementRecoveryTest;
 
 TEST_F(AcknowledgedIdKnownIssueTest, IdOfAMatchThatIsNewerThanTheBackupStaysTaken) {

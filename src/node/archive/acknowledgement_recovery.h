@@ -16,7 +16,8 @@ class AcknowledgementRecovery {
   explicit AcknowledgementRecovery(WorkerContext& context) : context_(context) {}
 
   // Compares the node's log with the store, the newest entry first, with one request at a time.
-  // A call during a comparison makes another follow it.
+  // A call during a comparison makes another follow it. The store may be another cluster's: only
+  // the record and the claim of a logged match itself are changed.
   void start_comparison();
 
  private:

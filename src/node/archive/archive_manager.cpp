@@ -156,7 +156,7 @@ void ArchiveManager::attach_to_store(const StoreAttachment& attachment) {
           }
         } else {
           attachment_ = {attachment.store_id, attachment.has_own_keys};
-          if (attachment.has_own_keys && has_acknowledgements) {
+          if (has_acknowledgements) {
             acknowledgements_.start_comparison();
           }
           std::ranges::copy(std::views::keys(origins->other_store_ids),
@@ -183,9 +183,7 @@ void ArchiveManager::refresh_store_identity() {
   if (!attachment_) {
     return;
   }
-  if (attachment_->has_own_keys) {
-    acknowledgements_.start_comparison();
-  }
+  acknowledgements_.start_comparison();
   identify_store(context_, directory_, keys_, attachment_->store_id,
                  [this](const StoreIdentity& identity) {
                    attachment_->store_id = identity.id;
