@@ -361,12 +361,13 @@ Result<ArchiveSummary> ArchiveStore::verify_copy(const std::string& match_id) {
   Result<ArchiveSummary> summary = verify_file(files_, name, match_id);
   if (summary.get_status().get_code() == StatusCode::kDataLoss) {
     std::ignore = files_.rename_file(name, name + kCorruptSuffix);
+    lost_copy_cache_.invalidate_entry(match_id);
   }
   return summary;
 }
 
 Status ArchiveStore::rebuild_copy(const std::string& match_id) {
-  Result<CorruptCopyExport> rebuilt = export_corrupt_copy(files_, match_id);
+  Result<CorruptCopyExport> rebuilt = lost_copy_cache_.export_copy(match_id);
   TICKWIRE_RETURN_IF_ERROR(rebuilt);
   const ArchiveSummary summary = rebuilt->output.summary;
   TICKWIRE_RETURN_IF_ERROR(build_copy(*this, std::move(rebuilt->output),

@@ -8,6 +8,7 @@
 #include "journal/acknowledgement_log.h"
 #include "journal/archive_file.h"
 #include "journal/archive_origins.h"
+#include "journal/lost_copy_cache.h"
 #include "journal/scratch_file.h"
 
 namespace tickwire {
@@ -47,6 +48,7 @@ class ArchiveStore {
   }
   [[nodiscard]] const FileSystem& get_files() const { return files_; }
   AcknowledgementLog& get_acknowledgement_log() { return acknowledgement_log_; }
+  LostCopyCache& get_lost_copy_cache() { return lost_copy_cache_; }
   // Returns all events in the log of a replica of this run. Reads this run's whole journal.
   [[nodiscard]] Result<EventLog> read_journaled_events(const std::string& match_id,
                                                        ReplicaId replica_id) const;
@@ -98,6 +100,7 @@ class ArchiveStore {
   FileSystem& files_;
   SegmentRange recovery_range_;
   AcknowledgementLog acknowledgement_log_{files_};
+  LostCopyCache lost_copy_cache_{files_};
   std::set<std::string> open_log_match_ids_;                        // Of earlier runs.
   std::map<std::string, std::vector<std::string>> unmerged_paths_;  // By match id.
 };

@@ -52,8 +52,8 @@ Result<CorruptCopyExport> export_intact_tail(const ArchiveReader& reader) {
 
 }  // namespace
 
-Result<CorruptCopyExport> export_corrupt_copy(const FileSystem& files,
-                                              const std::string& match_id) {
+Result<CorruptCopyExport> export_corrupt_copy(const FileSystem& files, const std::string& match_id,
+                                              bool& has_read_error) {
   const Result<ArchiveReader> reader =
       ArchiveReader::open_damaged_file(files, make_archive_name(match_id) + kCorruptSuffix);
   if (!reader.is_ok() && reader.get_status().get_code() != StatusCode::kDataLoss) {
@@ -62,6 +62,7 @@ Result<CorruptCopyExport> export_corrupt_copy(const FileSystem& files,
   const Result<ArchiveSummary> header =
       reader.is_ok() ? Result<ArchiveSummary>(reader->get_summary()) : reader.get_status();
   const JournalIndex index = scan_journal(files, {.match_id = match_id});
+  has_read_error = index.has_read_error;
   for (const ReplicaLog& log : std::views::reverse(index.logs)) {
     if (header.is_ok() && !has_copy_content(log, *header)) {
       continue;

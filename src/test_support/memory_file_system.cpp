@@ -83,6 +83,7 @@ Status MemoryFileSystem::read_file(const std::string& name, std::uint64_t offset
   bytes = bytes.subspan(std::min<std::uint64_t>(offset, bytes.size()));
   bytes = bytes.first(std::min(size, bytes.size()));
   output.assign(bytes.begin(), bytes.end());
+  std::atomic_ref(entry->second->read_byte_count).fetch_add(bytes.size());
   return {};
 }
 

@@ -1,6 +1,7 @@
 // A simulated disk, for tests and the simulator.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <optional>
@@ -52,6 +53,10 @@ class MemoryFileSystem final : public FileSystem {
   [[nodiscard]] std::unique_ptr<MemoryFileSystem> clone() const;
   // Flips one bit. Requires that the byte exists.
   void corrupt_byte(const std::string& name, std::uint64_t offset);
+  // Returns how many bytes `read_file` has returned from the file, which must exist.
+  [[nodiscard]] std::uint64_t get_read_byte_count(const std::string& name) const {
+    return std::atomic_ref(files_.at(name)->read_byte_count).load();
+  }
 
   // Sets the time with which later syncs are recorded: the time at which they complete.
   void set_time(TimePoint now) { now_ = now; }
@@ -68,6 +73,7 @@ class MemoryFileSystem final : public FileSystem {
     Bytes bytes;
     std::vector<Sync> syncs;
     std::optional<std::uint64_t> bad_offset;
+    std::uint64_t read_byte_count = 0;  // Accessed atomically, since reads may be concurrent.
 
     [[nodiscard]] std::uint64_t get_synced_size() const {
       return syncs.empty() ? 0 : syncs.back().size;

@@ -37,6 +37,28 @@ TEST_F(StandaloneTest, AcknowledgedResultIsNotRebuiltFromAFileWithACorruptHeader
   EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
 }
 
+TEST_F(StandaloneTest, RebuildAfterARestartScansTheJournalOnce) {
+  restart_node();  // No later recovery reads segment 1.
+  MemoryFileSystem& disk = get_only_node().get_disk();
+  const std::string name = make_segment_name(1);
+  const std::uint64_t initial_byte_count = disk.get_read_byte_count(name);
+  disk.corrupt_byte(make_archive_name("m"), 10);
+  restart_node();
+  expect_complete_archive();
+  EXPECT_LT(disk.get_read_byte_count(name) - initial_byte_count,
+            2 * list_segments(disk)->front().size);
+}
+
+TEST_F(StandaloneTest, RebuildIsRepeatedAfterAReadErrorInTheJournal) {
+  MemoryFileSystem& disk = get_only_node().get_disk();
+  disk.set_unreadable_file(make_segment_name(1));
+  disk.corrupt_byte(make_archive_name("m"), 10);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kDataLoss);
+  disk.set_unreadable_file({});
+  cluster->run_for(30s);
+  expect_complete_archive();
+}
+
 // The header of the only copy is corrupt, and the journal has no log of the match.
 class StandaloneLostCopyTest : public StandaloneTest {
  protected:
@@ -76,6 +98,26 @@ TEST_F(StandaloneLostCopyTest, IsReportedAsDataLossUntilItIsAcknowledged) {
   restart_node();
   expect_read_error(StatusCode::kNotFound);
   EXPECT_EQ(count_files(kOrphanedSuffix), 1);
+}
+
+TEST_F(StandaloneLostCopyTest, RequestsAndRetriesDoNotScanTheJournalAgain) {
+  expect_read_error(StatusCode::kDataLoss);
+  const MemoryFileSystem& disk = get_only_node().get_disk();
+  const std::uint64_t expected_byte_count = disk.get_read_byte_count(make_segment_name(1));
+  expect_read_error(StatusCode::kDataLoss);
+  EXPECT_EQ(disk.get_read_byte_count(make_segment_name(1)), expected_byte_count);
+  cluster->run_for(20s);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  EXPECT_EQ(disk.get_read_byte_count(make_segment_name(1)), expected_byte_count);
+}
+
+TEST_F(StandaloneLostCopyTest, CorruptCopyOfALaterMatchWithTheSameIdIsRebuilt) {
+  restart_node();
+  live_events.clear();
+  play_match_on_cluster();
+  end_match();
+  get_only_node().get_disk().corrupt_byte(make_archive_name("m"), 10);
+  expect_complete_archive();
 }
 
 TEST_F(StandaloneLostCopyTest, DoesNotAffectALaterMatchWithTheSameId) {

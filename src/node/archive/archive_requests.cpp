@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "journal/corrupt_copy_export.h"
+#include "journal/archive_store.h"
 #include "node/archive/archive_calls.h"
 #include "node/archive/copy_selection.h"
 #include "node/archive/expiry_confirmer.h"
@@ -41,13 +41,13 @@ ControlResponse make_no_copy_response(const std::string& match_id) {
 }
 
 // Returns kNotFound if the match has neither an archive file nor a corrupt one, and kDataLoss if it
-// has only a corrupt one that cannot be rebuilt. Any other status means that a copy may be
-// readable.
-Status inspect_local_copy(const ArchiveStore& store, const std::string& match_id) {
+// has only a corrupt one whose rebuild has failed. Returns kUnavailable while the rebuild is
+// pending.
+Status inspect_local_copy(ArchiveStore& store, const std::string& match_id) {
   if (store.open_copy(match_id).get_status().get_code() != StatusCode::kNotFound) {
     return {};
   }
-  return export_corrupt_copy(store.get_files(), match_id).get_status();
+  return store.get_lost_copy_cache().get_copy_status(match_id);
 }
 
 // The store of a standalone node does not outlive its process, so there an acknowledgement is
@@ -245,7 +245,10 @@ void check_for_lost_copy(WorkerContext& context, const std::string& match_id, co
   }
   context.archive.submit(
       [=](ArchiveStore& store) {
-        const Status status = inspect_local_copy(store, match_id);
+        Status status = inspect_local_copy(store, match_id);
+        if (status.get_code() == StatusCode::kUnavailable) {
+          return status;
+        }
         return status.get_code() == StatusCode::kDataLoss
                    ? make_error(
                          StatusCode::kDataLoss,

@@ -16,7 +16,8 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
                            const Callback<ControlResponse>& respond);
 
 // Passes kDataLoss if this is a standalone node whose copy of the match is corrupt and cannot be
-// rebuilt, and otherwise `error`. In a cluster, another node may have an intact copy.
+// rebuilt, kUnavailable until the rebuild has shown that, and otherwise `error`. In a cluster,
+// another node may have an intact copy.
 void check_for_lost_copy(WorkerContext& context, const std::string& match_id, const Status& error,
                          const Callback<Status>& callback);
 

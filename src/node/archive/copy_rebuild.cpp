@@ -54,12 +54,12 @@ void rebuild_without_record(WorkerContext& context, const std::string& match_id,
                             const Callback<Result<bool>>& callback) {
   context.archive.submit(
       [match_id](ArchiveStore& store) {
-        const Result<CorruptCopyExport> copy = export_corrupt_copy(store.get_files(), match_id);
+        const Result<CorruptCopyExport> copy = store.get_lost_copy_cache().export_copy(match_id);
         return copy.is_ok() && copy->output.summary.identity.incarnation == 0 &&
                copy->output.summary.creation_time == WallTime();
       },
       [=, &context](bool may_be_expired) {
-        if (may_be_expired && !context.options.is_standalone) {
+        if (may_be_expired) {
           callback(Status(StatusCode::kDataLoss,
                           "the match has no record, and the file has lost the creation time that "
                           "would show whether it was acknowledged"));
@@ -77,6 +77,8 @@ void read_record(WorkerContext& context, const std::string& match_id,
         const Result<StoredConfig> record = parse_stored_config(match_id, response);
         if (!response.is_answered) {
           callback(response.get_status());
+        } else if (!record.is_ok() && context.options.is_standalone) {
+          rebuild_unless_held(context, match_id, 0, {}, callback);
         } else if (!record.is_ok()) {
           rebuild_without_record(context, match_id, callback);
         } else if (const MatchConfig& config = record->config;
