@@ -129,6 +129,7 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies(bool skips_unreadable_files
   const std::vector<RecoveredLog> previous_logs = read_recovered_logs(files_);
   std::vector<RecoveredLog> recovered_logs = previous_logs;
   std::erase_if(index.logs, [](const ReplicaLog& log) { return log.close.has_value(); });
+  closed_logs_.erase_closed_logs(index.logs);
   std::ranges::transform(index.logs, std::inserter(open_log_match_ids_, open_log_match_ids_.end()),
                          [](const ReplicaLog& log) { return log.seed.spec.match_id; });
   for (const ReplicaLog& log : index.logs) {
@@ -387,6 +388,13 @@ Status ArchiveStore::orphan_corrupt_file(const std::string& match_id) {
 Status ArchiveStore::read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
                                 Bytes& output) const {
   return files_.read_file(make_archive_name(match_id), offset, size, output);
+}
+
+Status ArchiveStore::record_closed_log(const std::string& match_id) {
+  const Result<ArchiveSummary> summary =
+      ArchiveReader::read_summary(files_, make_archive_name(match_id));
+  TICKWIRE_RETURN_IF_ERROR(summary);
+  return closed_logs_.append_entry({summary->replica_id, summary->position, summary->first_event});
 }
 
 bool ArchiveStore::remove_damaged_copy(const std::string& name, const ArchiveSummary& summary) {

@@ -8,6 +8,7 @@
 #include "journal/acknowledgement_log.h"
 #include "journal/archive_file.h"
 #include "journal/archive_origins.h"
+#include "journal/closed_log_list.h"
 #include "journal/lost_copy_cache.h"
 #include "journal/scratch_file.h"
 
@@ -81,6 +82,8 @@ class ArchiveStore {
   Status orphan_corrupt_file(const std::string& match_id);
   Status read_bytes(const std::string& match_id, std::uint64_t offset, std::size_t size,
                     Bytes& output) const;
+  // Durably records that no recovery must make the match's existing copy again.
+  Status record_closed_log(const std::string& match_id);
   // Does nothing, and returns false, if the copy has been replaced since `summary` was read.
   Result<bool> remove_copy(const ArchiveSummary& summary);
   // The same for the file `name`, with a `summary` from ArchiveReader::read_summary.
@@ -100,6 +103,7 @@ class ArchiveStore {
   FileSystem& files_;
   SegmentRange recovery_range_;
   AcknowledgementLog acknowledgement_log_{files_};
+  ClosedLogList closed_logs_{files_};
   LostCopyCache lost_copy_cache_{files_};
   std::set<std::string> open_log_match_ids_;                        // Of earlier runs.
   std::map<std::string, std::vector<std::string>> unmerged_paths_;  // By match id.

@@ -80,6 +80,12 @@ CopyRange get_selected_range(const CopySelection& selection) {
 void acknowledge_result(WorkerContext& context, const std::string& match_id,
                         const StoredConfig& stored, const CopySelection& selection,
                         const Callback<ControlResponse>& respond, MatchConfig config) {
+  if (context.options.is_standalone) {
+    // An error must not keep the copy, whose deletion may be what a full disk needs.
+    context.archive.submit(
+        [match_id](ArchiveStore& store) { return store.record_closed_log(match_id); },
+        [](const Status& /*status*/) {});
+  }
   config.is_result_acknowledged = true;
   if (const CopyRange range = get_selected_range(selection);
       config.acknowledged_range.value_or(range).contains(range)) {
