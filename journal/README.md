@@ -258,6 +258,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A standalone node denied a result that it had lost](bug-standalone-denies-lost-result.md)
 - [Reads of a corrupt result blocked all other results](bug-corrupt-result-blocks-reads.md)
 - [A damaged close record undid a standalone acknowledgement](bug-damaged-close-record.md)
+- [The tools dropped the intact pages of a damaged archive file](bug-tools-skip-damaged-archive.md)
 - [A cordoned node refused requests and took new matches, and a drain waited for a level load](bug-cordon-and-drain.md)
 - [Large fleets found no standby or no room beside idle machines](bug-stale-worker-sample.md)
 - [Replicas shared a zone although another was available](bug-shared-zone.md)

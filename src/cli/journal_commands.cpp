@@ -52,6 +52,19 @@ Status describe_archives(const FileSystem& files, Json& rows,
   return {};
 }
 
+Status verify_renamed_files(const FileSystem& files, std::vector<std::string>& corruptions) {
+  const auto renamed_files = list_renamed_files(files);
+  TICKWIRE_RETURN_IF_ERROR(renamed_files);
+  for (const SideFile& file : *renamed_files) {
+    const auto archive = ArchiveReader::open(files, file.name);
+    const Status status = archive.is_ok() ? archive->verify_events() : archive.get_status();
+    if (!status.is_ok() && status.get_code() != StatusCode::kNotFound) {
+      corruptions.push_back(status.get_message());
+    }
+  }
+  return {};
+}
+
 Status list_journals(const JournalArguments& arguments) {
   const auto journals = JournalSet::open(arguments.directories, {.indexes_frames = false});
   TICKWIRE_RETURN_IF_ERROR(journals);
@@ -62,6 +75,7 @@ Status list_journals(const JournalArguments& arguments) {
   }
   for (const FileSystem* files : (*journals)->get_directories()) {
     TICKWIRE_RETURN_IF_ERROR(describe_archives(*files, rows, corruptions));
+    TICKWIRE_RETURN_IF_ERROR(verify_renamed_files(*files, corruptions));
     verify_origins_files(*files, corruptions);
   }
   std::stable_sort(rows.begin(), rows.end(), [](const Json& left, const Json& right) {
@@ -88,10 +102,16 @@ Status list_journals(const JournalArguments& arguments) {
 void print_export(const MatchExport& output, const Schema* schema,
                   const std::vector<std::string>& corruptions, bool prints_json) {
   const ArchiveSummary& summary = output.summary;
-  const EventSequence last_event = output.events.get_next_sequence() - 1;
+  std::vector<const EventLog*> ranges;
+  EventSequence missing_count = summary.first_event - 1;
+  for (const EventLog& events : output.earlier_ranges) {
+    ranges.push_back(&events);
+    missing_count -= events.get_next_sequence() - events.get_first_sequence();
+  }
+  ranges.push_back(&output.events);
   if (prints_json) {
     Json header = JsonMapper::write(
-        MatchResult{.result = summary.result, .missing_event_count = summary.first_event - 1});
+        MatchResult{.result = summary.result, .missing_event_count = missing_count});
     for (const char* name : {"phase", "end_reason", "missing_nodes", "may_lack_events"}) {
       header.erase(name);
     }
@@ -105,16 +125,23 @@ void print_export(const MatchExport& output, const Schema* schema,
     text.pop_back();
     fmt::print("{},\"events\":[", text);
   }
-  for (EventSequence sequence = summary.first_event; sequence <= last_event; ++sequence) {
-    const EventView view = output.events.get_event(sequence);
-    const ReplayEvent event{view.to_event(), view.audience};
-    const bool is_confirmed = sequence <= output.events.count_saved_events(summary.saved_tick);
-    if (prints_json) {
-      Json json = format_event_json(schema, event);
-      json["is_confirmed"] = is_confirmed;
-      fmt::print("{}\n{}", sequence == summary.first_event ? "" : ",", format_json(json));
-    } else {
-      fmt::print("{}{}\n", format_event_text(schema, event), is_confirmed ? "" : "  unconfirmed");
+  EventSequence event_count = 0;
+  EventSequence unconfirmed_count = 0;
+  for (const EventLog* events : ranges) {
+    for (EventSequence sequence = events->get_first_sequence();
+         sequence < events->get_next_sequence(); ++sequence) {
+      const EventView view = events->get_event(sequence);
+      const ReplayEvent event{view.to_event(), view.audience};
+      const bool is_confirmed = sequence <= events->count_saved_events(summary.saved_tick);
+      if (prints_json) {
+        Json json = format_event_json(schema, event);
+        json["is_confirmed"] = is_confirmed;
+        fmt::print("{}\n{}", event_count == 0 ? "" : ",", format_json(json));
+      } else {
+        fmt::print("{}{}\n", format_event_text(schema, event), is_confirmed ? "" : "  unconfirmed");
+      }
+      ++event_count;
+      unconfirmed_count += is_confirmed ? 0 : 1;
     }
   }
   if (prints_json) {
@@ -122,9 +149,8 @@ void print_export(const MatchExport& output, const Schema* schema,
     return;
   }
   fmt::print("match {}: {} events, {} of them unconfirmed; last tick {}, saved tick {}; {}\n",
-             summary.match_id, last_event + 1 - summary.first_event,
-             last_event - output.events.count_saved_events(summary.saved_tick),
-             summary.position.tick, summary.saved_tick,
+             summary.match_id, event_count, unconfirmed_count, summary.position.tick,
+             summary.saved_tick,
              summary.is_over ? fmt::format("result {:?}", summary.result) : "no result");
 }
 

@@ -102,6 +102,17 @@ Result<std::vector<SideFile>> list_side_files(const FileSystem& files) {
   return side_files;
 }
 
+Result<std::vector<SideFile>> list_renamed_files(const FileSystem& files) {
+  Result<std::vector<SideFile>> renamed_files = list_side_files(files);
+  TICKWIRE_RETURN_IF_ERROR(renamed_files);
+  const Result<std::vector<std::string>> match_ids = list_archives(files, kCorruptSuffix);
+  TICKWIRE_RETURN_IF_ERROR(match_ids);
+  for (const std::string& match_id : *match_ids) {
+    renamed_files->push_back({make_archive_name(match_id) + kCorruptSuffix, match_id});
+  }
+  return renamed_files;
+}
+
 Result<ArchiveReader> ArchiveReader::open(const FileSystem& files, std::string name) {
   ArchiveReader reader(files, std::move(name));
   TICKWIRE_RETURN_IF_ERROR(reader.read_leading_blocks());
@@ -138,6 +149,25 @@ Result<EventSequence> ArchiveReader::find_intact_tail() const {
     }
   }
   return tail_sequence;
+}
+
+std::vector<SequenceRange> ArchiveReader::list_intact_ranges() const {
+  std::vector<SequenceRange> ranges;
+  SequenceRange range{header_.summary.first_event, header_.summary.first_event};
+  Bytes buffer;
+  std::uint64_t offset = first_page_offset_;
+  for (const ArchivePage& page : header_.pages) {
+    if (!read_block(offset, page.size, buffer).is_ok()) {
+      if (range.first < range.end) {
+        ranges.push_back(range);
+      }
+      range.first = range.end + page.event_count;
+    }
+    range.end += page.event_count;
+    offset += page.size;
+  }
+  ranges.push_back(range);
+  return ranges;
 }
 
 Status ArchiveReader::read_leading_blocks() {

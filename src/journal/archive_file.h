@@ -83,6 +83,13 @@ struct SideFile {
 
 // Returns the orphaned and the displaced files.
 Result<std::vector<SideFile>> list_side_files(const FileSystem& files);
+// Returns those and the files with kCorruptSuffix.
+Result<std::vector<SideFile>> list_renamed_files(const FileSystem& files);
+
+struct SequenceRange {
+  EventSequence first = 0;
+  EventSequence end = 0;  // Exclusive.
+};
 
 // Errors are kNotFound for a missing file, and kDataLoss with the file and offset for corruption.
 class ArchiveReader {
@@ -106,6 +113,9 @@ class ArchiveReader {
   Status verify_events() const;
   // Returns the sequence that follows the last corrupt page, or `first_event` if there is none.
   [[nodiscard]] Result<EventSequence> find_intact_tail() const;
+  // Returns the events of each run of pages that are neither corrupt nor unreadable. The last range
+  // ends with the file's last event, and is the only one that may be empty.
+  [[nodiscard]] std::vector<SequenceRange> list_intact_ranges() const;
 
  private:
   struct Header {

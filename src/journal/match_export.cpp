@@ -5,6 +5,7 @@
 
 #include "common/error.h"
 #include "common/time.h"
+#include "journal/intact_page_export.h"
 
 namespace tickwire {
 namespace {
@@ -13,6 +14,7 @@ struct ExportSource {
   LogPosition position;
   EventSequence first_event = 1;
   std::function<Result<MatchExport>()> read;
+  bool reaches_position = true;  // False for the pages before a damaged one.
 };
 
 std::vector<ExportSource> list_log_sources(std::span<const ReplicaLog* const> logs) {
@@ -22,6 +24,29 @@ std::vector<ExportSource> list_log_sources(std::span<const ReplicaLog* const> lo
         {log->get_position(), log->get_first_event(), [log] { return export_log(*log); }});
   }
   return sources;
+}
+
+// Adds the whole of `archive`, or each run of its intact pages.
+void append_archive_sources(const ArchiveReader& archive, std::vector<ExportSource>& sources,
+                            std::vector<std::string>& corruptions) {
+  const ArchiveSummary& summary = archive.get_summary();
+  const Status status = archive.verify_events();
+  if (status.is_ok()) {
+    sources.push_back(
+        {summary.position, summary.first_event, [archive] { return export_archive(archive); }});
+    return;
+  }
+  corruptions.push_back(status.get_message());
+  Result<std::vector<MatchExport>> parts = export_intact_pages(archive);
+  for (std::size_t index = 0; parts.is_ok() && index < parts->size(); ++index) {
+    const auto part = std::make_shared<MatchExport>(std::move((*parts)[index]));
+    const auto read_part = [part] {
+      return MatchExport{part->summary, part->events.slice(part->summary.first_event,
+                                                           part->events.get_next_sequence())};
+    };
+    sources.push_back(
+        {summary.position, part->summary.first_event, read_part, index + 1 == parts->size()});
+  }
 }
 
 // A source may reach the first event of `output` only after another has been prepended.
@@ -36,14 +61,48 @@ void prepend_sources(std::vector<ExportSource> sources, MatchExport& output) {
   }
 }
 
-// Opens the match's archive file in each of `directories`, and its orphaned and displaced files.
+// Fills `output.earlier_ranges`, and describes each remaining gap in `corruptions`.
+void collect_earlier_ranges(std::vector<ExportSource> sources, MatchExport& output,
+                            std::vector<std::string>& corruptions) {
+  const ArchiveSummary& summary = output.summary;
+  EventSequence next_sequence = 1;
+  const auto report_gap = [&](EventSequence end) {
+    if (next_sequence < end) {
+      corruptions.push_back(fmt::format(
+          "the events {} to {} are missing; add the directories of the match's earlier nodes",
+          next_sequence, end - 1));
+    }
+  };
+  std::ranges::stable_sort(sources, {}, &ExportSource::first_event);
+  for (const ExportSource& source : sources) {
+    if (source.first_event >= summary.first_event) {
+      break;
+    }
+    const Result<MatchExport> older = source.read();
+    if (!older.is_ok() || !are_of_same_match(older->summary, summary)) {
+      continue;
+    }
+    const Tick shared_tick = get_last_shared_tick(older->summary, summary.history_term);
+    const EventSequence first = std::max(next_sequence, source.first_event);
+    const EventSequence end =
+        std::min(older->events.count_events_through(shared_tick) + 1, summary.first_event);
+    if (first < end) {
+      report_gap(first);
+      output.earlier_ranges.push_back(older->events.slice(first, end));
+      next_sequence = end;
+    }
+  }
+  report_gap(summary.first_event);
+}
+
+// Opens the match's archive file in each of `directories`, and its renamed files.
 std::vector<ArchiveReader> open_archives(std::string_view match_id,
                                          std::span<const FileSystem* const> directories,
                                          std::vector<std::string>& corruptions) {
   std::vector<ArchiveReader> archives;
   for (const FileSystem* files : directories) {
     std::vector names{make_archive_name(match_id)};
-    if (const Result<std::vector<SideFile>> side_files = list_side_files(*files);
+    if (const Result<std::vector<SideFile>> side_files = list_renamed_files(*files);
         side_files.is_ok()) {
       for (const SideFile& file : *side_files) {
         if (file.match_id == match_id) {
@@ -53,12 +112,14 @@ std::vector<ArchiveReader> open_archives(std::string_view match_id,
     } else {
       corruptions.push_back(side_files.get_status().get_message());
     }
-    for (std::string& name : names) {
-      if (Result<ArchiveReader> archive = ArchiveReader::open(*files, std::move(name));
-          archive.is_ok()) {
-        archives.push_back(*std::move(archive));
-      } else if (archive.get_status().get_code() != StatusCode::kNotFound) {
+    for (const std::string& name : names) {
+      Result<ArchiveReader> archive = ArchiveReader::open(*files, name);
+      if (!archive.is_ok() && archive.get_status().get_code() != StatusCode::kNotFound) {
         corruptions.push_back(archive.get_status().get_message());
+        archive = ArchiveReader::open_damaged_file(*files, name);
+      }
+      if (archive.is_ok()) {
+        archives.push_back(*std::move(archive));
       }
     }
   }
@@ -201,8 +262,7 @@ Result<MatchExport> export_match(std::string_view match_id,
   for (const ArchiveReader& archive : open_archives(match_id, directories, corruptions)) {
     if (const ArchiveSummary& summary = archive.get_summary();
         summary.identity.incarnation == incarnation) {
-      sources.push_back(
-          {summary.position, summary.first_event, [archive] { return export_archive(archive); }});
+      append_archive_sources(archive, sources, corruptions);
       saved_tick = std::max(saved_tick, summary.saved_tick);
     }
   }
@@ -210,8 +270,13 @@ Result<MatchExport> export_match(std::string_view match_id,
   for (const ReplicaLog* log : logs) {
     saved_tick = std::max(saved_tick, log->get_confirmed_tick());
   }
-  std::ranges::stable_sort(sources, std::greater(), &ExportSource::position);
-  for (const auto& [position, first_event, read] : sources) {
+  std::ranges::stable_sort(sources, std::greater(), [](const ExportSource& source) {
+    return std::pair(source.position, ~source.first_event);
+  });
+  for (const auto& [position, first_event, read, reaches_position] : sources) {
+    if (!reaches_position) {
+      continue;
+    }
     Result<MatchExport> output = read();
     if (!output.is_ok()) {
       corruptions.push_back(output.get_status().get_message());
@@ -223,11 +288,7 @@ Result<MatchExport> export_match(std::string_view match_id,
                       position.tick));
     }
     prepend_sources(sources, *output);
-    if (output->summary.first_event > 1) {
-      corruptions.push_back(fmt::format(
-          "the events 1 to {} are missing; add the directories of the match's earlier nodes",
-          output->summary.first_event - 1));
-    }
+    collect_earlier_ranges(sources, *output, corruptions);
     output->summary.saved_tick = std::min(saved_tick, position.tick);
     return output;
   }

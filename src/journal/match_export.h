@@ -10,6 +10,8 @@ namespace tickwire {
 struct MatchExport {
   ArchiveSummary summary;
   EventLog events;  // An archive file and a version 1 frame lack the members of groups.
+  // Only from export_match: the readable events before a gap that precedes `events`, in order.
+  std::vector<EventLog> earlier_ranges;
 };
 
 // Extends `output` to `frame`. The frames between its position and `frame` must have no events.
@@ -41,8 +43,9 @@ Result<EventLog> collect_history(const ReplicaLog& log, std::span<const ReplicaL
 // Exports the newest of the match's `all_logs` and of its archive files in `directories`. A source
 // that cannot be read is described in `corruptions`, and the next newest is used. Returns kNotFound
 // if none is left. Older events that the newest lacks come from the others, or `corruptions` says
-// that they are missing. Orphaned and displaced files count as archive files. Uses only the sources
-// with `incarnation`, which defaults to the first of `list_incarnations`.
+// which are missing. Renamed files count as archive files, and a damaged file contributes its
+// intact pages. Uses only the sources with `incarnation`, which defaults to the first of
+// `list_incarnations`.
 Result<MatchExport> export_match(std::string_view match_id,
                                  std::span<const ReplicaLog* const> all_logs,
                                  std::span<const FileSystem* const> directories,

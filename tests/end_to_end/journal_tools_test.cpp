@@ -141,6 +141,58 @@ TEST_F(JournalToolsTest, ListReportsACorruptOriginsFile) {
   EXPECT_THAT(result.output, HasSubstr("origins.two, offset 0"));
 }
 
+// Four pages of one event each. The parameter is the sequence of the event whose page is corrupt.
+class DamagedArchiveToolsTest : public JournalToolsTest,
+                                public testing::WithParamInterface<EventSequence> {
+ protected:
+  // Returns a directory whose only file is the archive file, with `suffix` after its name.
+  std::string write_damaged_file(const std::string& suffix) {
+    EventLog events;
+    std::vector<ArchivePage> pages;
+    Bytes page_bytes;
+    for (EventSequence sequence = 1; sequence <= 4; ++sequence) {
+      EventView event;
+      event.tick = sequence;
+      events.append(event, {});
+      pages.push_back(append_archive_page(events, sequence, sequence + 1, page_bytes));
+      if (sequence == GetParam()) {
+        page_bytes.back() ^= std::byte{1};
+      }
+    }
+    const ArchiveSummary summary{
+        .match_id = "m", .position = {1, 4}, .saved_tick = 4, .is_over = true, .result = "draw"};
+    std::string directory = get_path("node" + suffix);
+    std::filesystem::create_directories(directory);
+    std::ofstream(directory + "/" + make_archive_name("m") + suffix)
+        << to_string_view(encode_archive_header(summary, pages)) << to_string_view(page_bytes)
+        << to_string_view(encode_archive_trailer(summary));
+    return directory;
+  }
+};
+
+TEST_P(DamagedArchiveToolsTest, FileIsReportedAndItsIntactPagesAreExported) {
+  for (const char* suffix : {"", ".corrupt", ".1.orphaned", ".1.displaced"}) {
+    const std::string directory = write_damaged_file(suffix);
+    const CommandResult exported = run_tool({"match", "export", "m", directory});
+    for (const CommandResult& result : {run_tool({"journal", "list", directory}), exported}) {
+      EXPECT_EQ(result.exit_status, 1);
+      EXPECT_THAT(result.output, HasSubstr(make_archive_name("m") + suffix + ", offset "));
+    }
+    EXPECT_THAT(exported.output, HasSubstr("3 events, 0 of them unconfirmed"));
+    EXPECT_THAT(exported.output, HasSubstr(R"(result "draw")"));
+    EXPECT_THAT(exported.output,
+                HasSubstr(fmt::format("the events {0} to {0} are missing", GetParam())));
+    const std::string json = run_tool({"match", "export", "m", directory, "--json"}).output;
+    EXPECT_THAT(json, HasSubstr(R"("missing_event_count":1)"));
+    for (EventSequence sequence = 1; sequence <= 4; ++sequence) {
+      EXPECT_EQ(json.find(fmt::format(R"("sequence":{})", sequence)) == std::string::npos,
+                sequence == GetParam());
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Pages, DamagedArchiveToolsTest, testing::Values(1, 2, 4));
+
 // The logs of discarded replicas are deleted when their disks fill up.
 TEST_F(JournalToolsTest, ReplayFailsAndNamesTheTicksThatNoJournalHas) {
   const GameDefinition game = make_test_game();

@@ -58,7 +58,9 @@ Status search_directory(const std::filesystem::path& directory, int depth,
   const auto archives = list_archives(files);
   TICKWIRE_RETURN_IF_ERROR(segments);
   TICKWIRE_RETURN_IF_ERROR(archives);
-  if (!segments->empty() || !archives->empty()) {
+  const auto renamed_files = list_renamed_files(files);
+  TICKWIRE_RETURN_IF_ERROR(renamed_files);
+  if (!segments->empty() || !archives->empty() || !renamed_files->empty()) {
     found.insert(directory);
   }
   std::error_code error;
