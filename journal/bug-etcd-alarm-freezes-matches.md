@@ -13,5 +13,6 @@ remove a standby. A refused write still counts as undecided, so a proposal that 
 alarm waits as before.
 
 **Cost.** A node learns of the alarm's end from its next probe, so a failover that has waited can take up to 5 s longer.
+That was [fixed later](bug-failover-after-alarm.md).
 
 **Tests.** The first three of `StoreTroubleTest`.

@@ -15,18 +15,22 @@ namespace {
 
 struct ScriptedMember {
   ScriptedMember() {
-    const auto handle = [this](const HttpRequest&, const HttpResponder& respond) {
+    const auto handle = [this](const HttpRequest& request, const HttpResponder& respond) {
       ++request_count;
-      if (!is_silent) {
+      if (has_alarm && request.body.find("request_put") != std::string::npos) {
+        respond({.status_code = 429,
+                 .body = R"({"message":"etcdserver: mvcc: database space exceeded"})"});
+      } else if (!is_silent) {
         respond({.status_code = 200,
                  .body = R"({"leader":"1","header":{"cluster_id":")" + std::to_string(cluster_id) +
-                         R"("}})"});
+                         (has_alarm ? R"("},"errors":["memberID:1 alarm:NOSPACE "]})" : R"("}})")});
       }
     };
     check(server->start(handle).is_ok(), "cannot start a scripted member");
   }
 
   std::atomic<bool> is_silent = false;
+  std::atomic<bool> has_alarm = false;
   std::atomic<int> cluster_id = 1;
   std::atomic<int> request_count = 0;
   std::unique_ptr<HttpServer> server = *HttpServer::bind({make_loopback_address(0)});
@@ -163,6 +167,53 @@ TEST_F(EtcdClientTest, DestructorAnswersPendingRequests) {
   client.reset();
 
   EXPECT_EQ(response_count, 100);
+}
+
+// Without `start_probes`, so that only the attempts can reveal a change of the alarm.
+class EtcdAlarmTest : public EtcdClientTest {
+ protected:
+  EtcdAlarmTest() {
+    first.has_alarm = second.has_alarm = true;
+    start_client({first.url, second.url});
+  }
+
+  StoreResponse execute_request(std::size_t member_index, const StoreRequest& request) {
+    const auto promise = std::make_shared<std::promise<StoreResponse>>();
+    std::future<StoreResponse> future = promise->get_future();
+    client->submit({request, member_index, kTestTimeout},
+                   [promise](const StoreResponse& response) { promise->set_value(response); });
+    return future.get();
+  }
+
+  void send_refused_writes() {
+    for (const std::size_t member_index : {0U, 1U}) {
+      EXPECT_FALSE(
+          execute_request(member_index, {StoreRequest::Kind::kCompareAndSwap, "k"}).is_answered);
+    }
+    EXPECT_TRUE(execute_request(0, {.key = "k"}).has_alarm);
+  }
+
+  bool wait_for_alarm_state(bool has_alarm, StorePriority priority) {
+    return wait_until([&] {
+      const StoreResponse response = execute_request(0, {.key = "k", .priority = priority});
+      return response.is_answered && response.has_alarm == has_alarm;
+    });
+  }
+};
+
+TEST_F(EtcdAlarmTest, ReadsRevealTheEndOfAnAlarm) {
+  send_refused_writes();
+  first.has_alarm = second.has_alarm = false;
+
+  EXPECT_TRUE(wait_for_alarm_state(false, StorePriority::kMembership));
+}
+
+TEST_F(EtcdAlarmTest, SilentMemberDoesNotProlongAnAlarm) {
+  send_refused_writes();
+  second.is_silent = true;
+  first.has_alarm = false;
+
+  EXPECT_TRUE(wait_for_alarm_state(false, StorePriority::kFailover));
 }
 
 TEST(EtcdGatewayTest, UnexpectedReplyIsAnErrorAndNeverAMissingKey) {

@@ -10,6 +10,9 @@ constexpr Duration kProbeInterval = 5s;
 // Long, so that the connection to an overloaded member is still established.
 constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kSelectionPollInterval = 2ms;
+// Members apply an alarm at different times. For this long after one has reported an alarm, the
+// status of another does not clear it.
+constexpr Duration kMaxMemberLag = 500ms;
 
 }  // namespace
 
@@ -18,6 +21,8 @@ EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultInject
       observer_(std::move(observer)),
       faults_(faults),
       member_healths_(options_.endpoints.size()),
+      status_times_(options_.endpoints.size()),
+      status_refreshers_(options_.endpoints.size()),
       cluster_selector_(options_.endpoints.size(), 1),
       http_client_(options_.tls, ConnectionPolicy::kLowLatency) {
   check(!options_.endpoints.empty(), "EtcdOptions::endpoints is empty");
@@ -61,6 +66,7 @@ void EtcdClient::send_attempt(const StoreAttempt& attempt, TimePoint deadline,
     finish(status);
     return;
   }
+  refresh_alarms(now);
   const std::string& endpoint = options_.endpoints.at(attempt.member_index);
   const EtcdProtocol* const protocol = &select_etcd_protocol(endpoint);
   HttpCall call = protocol->encode_request(attempt.request, options_.key_prefix);
@@ -145,17 +151,42 @@ void EtcdClient::schedule_probe(std::size_t member_index, TimePoint time) {
       record_cluster_id(member_index, std::nullopt);
       return;
     }
-    const EtcdProtocol* const protocol = &select_etcd_protocol(options_.endpoints[member_index]);
-    HttpCall call = protocol->encode_status_request();
-    call.url = options_.endpoints[member_index] + call.url;
-    call.timeout = kProbeTimeout;
-    http_client_.submit(std::move(call), [=, this](const HttpReply& reply) {
-      const Result<EtcdMemberStatus> status = protocol->decode_status(reply);
+    request_status(member_index, [=, this](const Result<EtcdMemberStatus>& status) {
       record_cluster_id(member_index,
                         status.is_ok() ? std::optional(status->cluster_id) : std::nullopt);
       record_status(member_index, status);
     });
   });
+}
+
+void EtcdClient::request_status(std::size_t member_index,
+                                std::function<void(const Result<EtcdMemberStatus>&)> callback) {
+  const EtcdProtocol* const protocol = &select_etcd_protocol(options_.endpoints[member_index]);
+  HttpCall call = protocol->encode_status_request();
+  call.url = options_.endpoints[member_index] + call.url;
+  call.timeout = kProbeTimeout;
+  http_client_.submit(std::move(call),
+                      [protocol, callback = std::move(callback)](const HttpReply& reply) {
+                        callback(protocol->decode_status(reply));
+                      });
+}
+
+// No match fails over while an alarm is recorded, so its end must not wait for the next probe.
+void EtcdClient::refresh_alarms(TimePoint now) {
+  const bool has_alarm = !get_health().alarm.is_ok();
+  for (std::size_t index = 0; index < options_.endpoints.size(); ++index) {
+    if (!has_alarm || !status_refreshers_[index].start_request_if_due(now)) {
+      continue;
+    }
+    request_status(index, [this, index](const Result<EtcdMemberStatus>& status) {
+      // An error, as during an election, would stay in EtcdHealth::access until the next probe.
+      if (status.is_ok() && status->has_leader) {
+        record_cluster_id(index, status->cluster_id);
+        record_status(index, status);
+      }
+      status_refreshers_[index].finish_request();
+    });
+  }
 }
 
 // A member without a leader may have missed that an alarm was disarmed.
@@ -173,8 +204,18 @@ void EtcdClient::record_status(std::size_t member_index, const Result<EtcdMember
                    "etcd has the alarm {} and refuses writes, so no match can start or fail over",
                    status->alarms.front());
   }
+  const bool is_disarmed =
+      health.access.is_ok() && health.alarm.is_ok() && check_cluster(member_index).is_ok();
+  const TimePoint now = read_monotonic_clock();
   const std::scoped_lock lock(mutex_);
   member_healths_[member_index] = std::move(health);
+  status_times_[member_index] = now;
+  // An alarm applies to the whole cluster, and a member that has failed cannot report its end.
+  for (std::size_t index = 0; index < member_healths_.size(); ++index) {
+    if (is_disarmed && status_times_[index] + kMaxMemberLag <= now) {
+      member_healths_[index].alarm = {};
+    }
+  }
 }
 
 EtcdHealth EtcdClient::get_health() const {

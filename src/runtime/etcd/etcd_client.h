@@ -7,6 +7,7 @@
 #include "replication/store/config_store.h"
 #include "runtime/etcd/cluster_selector.h"
 #include "runtime/etcd/etcd_protocol.h"
+#include "runtime/etcd/status_refresher.h"
 #include "runtime/process/fault_injector.h"
 
 namespace tickwire {
@@ -61,6 +62,9 @@ class EtcdClient final : public StoreService {
   [[nodiscard]] bool is_selection_pending() const;
   [[nodiscard]] Status check_cluster(std::size_t member_index) const;
   void schedule_probe(std::size_t member_index, TimePoint time);
+  void request_status(std::size_t member_index,
+                      std::function<void(const Result<EtcdMemberStatus>&)> callback);
+  void refresh_alarms(TimePoint now);
   void record_status(std::size_t member_index, const Result<EtcdMemberStatus>& status);
 
   EtcdOptions options_;
@@ -68,6 +72,8 @@ class EtcdClient final : public StoreService {
   const FaultInjector* faults_;
   mutable std::mutex mutex_;
   std::vector<EtcdHealth> member_healths_;
+  std::vector<TimePoint> status_times_;             // When each of `member_healths_` was recorded.
+  std::vector<StatusRefresher> status_refreshers_;  // By member. Only for the client's thread.
   ClusterSelector cluster_selector_;
   HttpClient http_client_;  // Last, so that its thread ends first.
 };
