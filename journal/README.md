@@ -215,6 +215,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Listed standbys could not take over, and no metric said so](bug-standby-cannot-take-over.md)
 - [Healthy matches froze under etcd's NOSPACE alarm](bug-etcd-alarm-freezes-matches.md)
 - [No match failed over for up to 5 s after an etcd alarm](bug-failover-after-alarm.md)
+- [Healthy matches froze in the first seconds of an etcd alarm](bug-start-of-alarm-freezes-matches.md)
 - [A match never ended if only its primary had lost etcd](bug-end-without-etcd-link.md)
 - [Failures that a match still does not survive in time](bug-limits-of-failover.md)
 - [What the fixes cost on the tick path and in a failover](cost-of-fixes-0.4.md)

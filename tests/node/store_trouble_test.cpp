@@ -1,5 +1,6 @@
 // Healthy replicas while the store refuses writes, or while only the primary cannot reach it.
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -60,6 +61,35 @@ TEST_F(StoreTroubleTest, DrainingPrimaryPlaysOnUntilTheAlarmEnds) {
   EXPECT_GE(measure_view_tick_rate(), 59U);
   cluster->get_store().set_alarm(false);
   EXPECT_TRUE(wait_for_primary_change());
+}
+
+class StoreAlarmKnownIssueTest : public StoreTroubleTest {
+ protected:
+  void raise_alarm_after(NodeEventKind kind) {
+    ASSERT_TRUE(cluster->run_until([&] { return count_events(kind) > 0; }, 2s));
+    cluster->get_store().set_alarm(true);
+  }
+
+  void expect_known_stall_until_alarm_ends() {
+    cluster->run_for(2s);
+    expect_known_failure([&] { EXPECT_GT(measure_view_tick_rate(), 0U); });
+    cluster->get_store().set_alarm(false);
+    cluster->run_for(2s);
+    EXPECT_GT(measure_view_tick_rate(), 0U);
+  }
+};
+
+TEST_F(StoreAlarmKnownIssueTest, PlayResumesIfAnAlarmBeginsDuringAHandover) {
+  get_primary_node().start_drain();
+  raise_alarm_after(NodeEventKind::kHandoverStarted);
+  expect_known_stall_until_alarm_ends();
+}
+
+TEST_F(StoreAlarmKnownIssueTest, PlayResumesIfAnAlarmBeginsDuringATakeoverFromAPausedPrimary) {
+  get_primary_node().set_conditions({.is_paused = true});
+  raise_alarm_after(NodeEventKind::kTakeoverStarted);
+  get_primary_node().set_conditions({});
+  expect_known_stall_until_alarm_ends();
 }
 
 TEST_F(StoreTroubleTest, StandbyRecordsTheEndIfOnlyThePrimaryHasLostTheStore) {

@@ -201,6 +201,10 @@ class EtcdAlarmTest : public EtcdClientTest {
   }
 };
 
+TEST_F(EtcdAlarmTest, FailoverReadsRevealTheStartOfAnAlarm) {
+  EXPECT_TRUE(wait_for_alarm_state(true, StorePriority::kFailover));
+}
+
 TEST_F(EtcdAlarmTest, ReadsRevealTheEndOfAnAlarm) {
   send_refused_writes();
   first.has_alarm = second.has_alarm = false;

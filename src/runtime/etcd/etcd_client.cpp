@@ -14,6 +14,12 @@ constexpr Duration kSelectionPollInterval = 2ms;
 // status of another does not clear it.
 constexpr Duration kMaxMemberLag = 500ms;
 
+// Standbys seal, and a primary stops for a handover, after such a read. Only a write undoes that,
+// and the answer to a read does not show an alarm.
+bool needs_alarm_check(const StoreRequest& request) {
+  return request.kind == StoreRequest::Kind::kGet && request.priority == StorePriority::kFailover;
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(EtcdOptions options, Observer observer, const FaultInjector* faults)
@@ -66,7 +72,7 @@ void EtcdClient::send_attempt(const StoreAttempt& attempt, TimePoint deadline,
     finish(status);
     return;
   }
-  refresh_alarms(now);
+  refresh_alarms(attempt, now);
   const std::string& endpoint = options_.endpoints.at(attempt.member_index);
   const EtcdProtocol* const protocol = &select_etcd_protocol(endpoint);
   HttpCall call = protocol->encode_request(attempt.request, options_.key_prefix);
@@ -96,8 +102,16 @@ void EtcdClient::send_attempt(const StoreAttempt& attempt, TimePoint deadline,
     StoreResponse response = make_response(attempt.request, std::move(reply->entries));
     response.store_revision = reply->store_revision;
     response.cluster_id = reply->cluster_id;
-    response.has_alarm = !get_health().alarm.is_ok();
-    finish(std::move(response));
+    auto deliver_response = [this, finish, response = std::move(response)]() mutable {
+      response.has_alarm = !get_health().alarm.is_ok();
+      finish(std::move(response));
+    };
+    if (needs_alarm_check(attempt.request)) {
+      status_refreshers_[attempt.member_index].wait_for_request(std::move(deliver_response),
+                                                                read_monotonic_clock());
+    } else {
+      deliver_response();
+    }
   });
 }
 
@@ -172,12 +186,17 @@ void EtcdClient::request_status(std::size_t member_index,
 }
 
 // No match fails over while an alarm is recorded, so its end must not wait for the next probe.
-void EtcdClient::refresh_alarms(TimePoint now) {
+void EtcdClient::refresh_alarms(const StoreAttempt& attempt, TimePoint now) {
   const bool has_alarm = !get_health().alarm.is_ok();
   for (std::size_t index = 0; index < options_.endpoints.size(); ++index) {
-    if (!has_alarm || !status_refreshers_[index].start_request_if_due(now)) {
+    const bool needs_status =
+        has_alarm || (index == attempt.member_index && needs_alarm_check(attempt.request));
+    if (!needs_status || !status_refreshers_[index].start_request_if_due(now)) {
       continue;
     }
+    http_client_.schedule_task(now + StatusRefresher::kWaitTimeout, [this, index] {
+      status_refreshers_[index].run_due_callbacks(read_monotonic_clock());
+    });
     request_status(index, [this, index](const Result<EtcdMemberStatus>& status) {
       // An error, as during an election, would stay in EtcdHealth::access until the next probe.
       if (status.is_ok() && status->has_leader) {

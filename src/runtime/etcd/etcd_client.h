@@ -64,7 +64,7 @@ class EtcdClient final : public StoreService {
   void schedule_probe(std::size_t member_index, TimePoint time);
   void request_status(std::size_t member_index,
                       std::function<void(const Result<EtcdMemberStatus>&)> callback);
-  void refresh_alarms(TimePoint now);
+  void refresh_alarms(const StoreAttempt& attempt, TimePoint now);
   void record_status(std::size_t member_index, const Result<EtcdMemberStatus>& status);
 
   EtcdOptions options_;
