@@ -17,6 +17,7 @@ void SimulatedNetwork::send_datagram(const Address& source, const Address& desti
   const auto socket = sockets_.find(make_key(destination));
   if (socket == sockets_.end() ||
       partitioned_keys_.contains(make_key(source)) != partitioned_keys_.contains(socket->first) ||
+      blocked_paths_.contains({make_key(source), socket->first}) ||
       random_.draw_bool(path.loss_share)) {
     return;
   }
@@ -32,6 +33,10 @@ void SimulatedNetwork::set_partitioned(const Address& address, bool is_partition
   } else {
     partitioned_keys_.erase(make_key(address));
   }
+}
+
+void SimulatedNetwork::block_path(const Address& source, const Address& destination) {
+  blocked_paths_.emplace(make_key(source), make_key(destination));
 }
 
 std::uint64_t SimulatedNetwork::make_key(const Address& address) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -36,6 +37,8 @@ class SimulatedNetwork {
                      TimePoint send_time, const PathOptions& path);
   // Datagrams between a partitioned address and one that is not are lost.
   void set_partitioned(const Address& address, bool is_partitioned);
+  // From now on, datagrams from `source` to `destination` are lost.
+  void block_path(const Address& source, const Address& destination);
 
  private:
   friend class SimulatedSocket;
@@ -46,6 +49,7 @@ class SimulatedNetwork {
   Random random_;
   std::unordered_map<std::uint64_t, SimulatedSocket*> sockets_;  // Never iterated.
   std::unordered_set<std::uint64_t> partitioned_keys_;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> blocked_paths_;
 };
 
 class SimulatedSocket {

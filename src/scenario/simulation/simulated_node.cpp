@@ -115,6 +115,18 @@ void SimulatedNode::set_conditions(const NodeConditions& conditions) {
   }
 }
 
+void SimulatedNode::block_output_to(const SimulatedNode& destination) {
+  const int worker_count = environment_.options.cluster.threads_per_node;
+  for (int source_index = 0; source_index < worker_count; ++source_index) {
+    for (int index = 0; index < worker_count; ++index) {
+      environment_.network.block_path(
+          Address::from_ipv4(kFirstNodeIp + process_.node_index, kFirstPeerPort + source_index),
+          Address::from_ipv4(kFirstNodeIp + destination.process_.node_index,
+                             kFirstPeerPort + index));
+    }
+  }
+}
+
 void SimulatedNode::kill() {
   is_restart_pending_ = false;
   if (is_running()) {

@@ -33,6 +33,8 @@ class SimulatedNode {
   // Runs `message` on every worker, such as a call of Worker::set_keyring.
   void post_to_workers(const SimulatedWorker::Message& message);
   void set_conditions(const NodeConditions& conditions);
+  // From now on, this node's datagrams to the workers of `destination` are lost.
+  void block_output_to(const SimulatedNode& destination);
 
   // These do nothing to a process that is not running.
   void kill();
