@@ -289,5 +289,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A resimulated input saw its player's projectile standing still](bug-resimulated-spawn-motion.md)
 - [The drawn time left its speed limits](bug-drawn-time-speed.md)
 - [A replaced client was told that it had been kicked](bug-kick-in-tick-of-rejoin.md)
+- [A drain with a corrupt copy left a result on one machine](bug-drain-with-corrupt-copy.md)
+- [An interrupted creation left an orphaned file and a false alert](bug-interrupted-creation-orphan.md)
+- [The last page of an aborted match ended before the result's last tick](bug-short-last-page.md)
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
 - [An input that got its process killed ended every node](bug-killed-primary.md)

@@ -81,6 +81,15 @@ TEST_F(DrainVerificationTest, OnlyLogIsUsedIfEveryCopyIsCorrupt) {
   expect_complete_archive();
 }
 
+TEST_F(DrainVerificationTest, CorruptCopyIsRebuiltIfOnlyOneOtherMachineHasTheResult) {
+  create_result(5);
+  holders[2]->kill();
+  holders[0]->get_disk().corrupt_byte(archive_name, kPageOffset);
+  EXPECT_TRUE(drain_node(*holders[0]));
+  EXPECT_EQ(count_intact_copies(), 2);
+  expect_complete_archive();
+}
+
 TEST_F(DrainVerificationTest, OnlyCopyThatCannotBeRebuiltRemains) {
   create_result(4);
   holders[1]->kill();

@@ -501,7 +501,7 @@ void ArchiveManager::verify_file(const Check& check,
           report_error(check.match_id, summary.get_status().get_message());
         }
         if (code == StatusCode::kNotFound || code == StatusCode::kDataLoss) {
-          rebuild_only_copy(context_, check.match_id,
+          rebuild_only_copy(context_, check.match_id, is_evacuating() ? 2 : 1,
                             std::bind_front(&ArchiveManager::handle_rebuild, this, check));
         } else if (code != StatusCode::kOk) {
           mark_checked(check.match_id);
@@ -589,9 +589,6 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
     case ListingOutcome::Kind::kOrphaned:
       orphan_copy(check, summary, outcome.reason);
       break;
-    case ListingOutcome::Kind::kUnstarted:
-      remove_copy_if_empty(check, summary, outcome.reason);
-      break;
     case ListingOutcome::Kind::kForeign:
       abandon_foreign_copy(check);
       break;
@@ -673,18 +670,6 @@ void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summa
         }
         // The corrupt file of an earlier match with the id must not outlast the acknowledgement.
         context_.options.is_standalone ? repeat_check(check, {}) : stop_tracking_copy(check);
-      });
-}
-
-void ArchiveManager::remove_copy_if_empty(const Check& check, const ArchiveSummary& summary,
-                                          std::string_view reason) {
-  context_.archive.submit(
-      [match_id = check.match_id](ArchiveStore& store) {
-        const Result<ArchiveReader> reader = store.open_copy(match_id);
-        return reader.is_ok() && reader->get_event_count() == 0;
-      },
-      [=, this](bool is_empty) {
-        is_empty ? remove_copy(check, summary, reason) : orphan_copy(check, summary, reason);
       });
 }
 

@@ -149,8 +149,6 @@ class ArchiveManager {
   void repair_copies(const Check& check, const ArchiveSummary& summary, const StoredConfig& record,
                      const std::shared_ptr<CopySurvey>& survey);
   void remove_copy(const Check& check, const ArchiveSummary& summary, std::string_view proof);
-  void remove_copy_if_empty(const Check& check, const ArchiveSummary& summary,
-                            std::string_view reason);
   void orphan_copy(const Check& check, const ArchiveSummary& summary, std::string_view reason);
   void abandon_foreign_copy(const Check& check);
 

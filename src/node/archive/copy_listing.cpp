@@ -171,6 +171,12 @@ class Listing : public std::enable_shared_from_this<Listing> {
     callback_({.kind = Kind::kOrphaned, .reason = reason});
   }
 
+  // The events of tick 0 are saved only once two disks have tick 1.
+  void discard_unstarted_copy() {
+    callback_(
+        {.kind = Kind::kObsolete, .reason = "the match has no record, and the copy has no tick"});
+  }
+
   // Calls `next` unless the ledger proves the match's acknowledgement.
   void read_evidence(void (Listing::*next)()) {
     read_expiry_evidence(
@@ -201,6 +207,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
     } else if (!may_restore_unfinished_ && is_of_earlier_match(record_.config, summary_)) {
       // Such a record expires once a node has repeated the acknowledgement that the backup lacks.
       callback_({.kind = Kind::kReserved, .retry_delay = kRetryDelay, .is_record_missing = true});
+    } else if (copy_.origin == CopyOrigin::kThisStore && summary_.position.tick == 0) {
+      discard_unstarted_copy();
     } else if (copy_.origin == CopyOrigin::kThisStore) {
       orphan_copy("another match has taken this match's id");
     } else {
@@ -350,8 +358,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
     } else if (evidence_.claim_revision != 0) {
       read_claim();
     } else if (summary_.position.tick == 0) {
-      callback_({.kind = Kind::kUnstarted,
-                 .reason = "the match has no record, and the copy has no tick"});
+      discard_unstarted_copy();
     } else if (evidence_.has_expired_id || evidence_.may_be_evicted) {
       handle_probable_expiry();
     } else if (context_.options.is_standalone ||

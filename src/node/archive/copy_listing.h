@@ -26,19 +26,19 @@ struct ListingOutcome {
     kListed,   // `record` lists the copy, or enough others that contain it.
     kWritten,  // `record` is the one after a write, whether or not its comparison held.
     // It is proven that this match was acknowledged, and that the backend could read all of the
-    // copy, or that two current replicas of this match have every saved event on disk.
+    // copy, or that two current replicas of this match have every saved event on disk. Or
+    // the copy has no tick, and so no saved event, and its match has no record.
     kObsolete,
-    kOrphaned,   // The copy must not be served, but nothing proves that it is obsolete.
-    kUnstarted,  // The copy has no tick, and its match has neither a record nor a claim.
-    kForeign,    // The copy's match belongs to another store.
-    kReserved,   // A running record or a claim has the id. Ask again after `retry_delay`.
-    kUnknown,    // Ask again after `retry_delay`.
+    kOrphaned,  // The copy must not be served, but nothing proves that it is obsolete.
+    kForeign,   // The copy's match belongs to another store.
+    kReserved,  // A running record or a claim has the id. Ask again after `retry_delay`.
+    kUnknown,   // Ask again after `retry_delay`.
   };
 
   Kind kind = Kind::kUnknown;
   StoredConfig record;
   Duration retry_delay{};
-  std::string_view reason;  // For kObsolete, kOrphaned and kUnstarted: a string literal.
+  std::string_view reason;  // For kObsolete and kOrphaned: a string literal.
   // For kReserved: the copy's own match has no record, and the wait ends once
   // `may_restore_unfinished` is set.
   bool is_record_missing = false;

@@ -25,7 +25,7 @@ std::vector<ArchiveCopy> list_replacements(const MatchConfig& config, const std:
 // The scan of the journal blocks the archive thread, so a transfer is preferred.
 void rebuild_unless_held(WorkerContext& context, const std::string& match_id,
                          Incarnation incarnation, std::vector<ArchiveCopy> replacements,
-                         const Callback<Result<bool>>& callback) {
+                         int holder_count, const Callback<Result<bool>>& callback) {
   if (replacements.empty()) {
     context.archive.submit([match_id](ArchiveStore& store) { return store.rebuild_copy(match_id); },
                            [callback](const Status& status) {
@@ -41,10 +41,13 @@ void rebuild_unless_held(WorkerContext& context, const std::string& match_id,
   request_verified_copy_state(
       context.rpc, copy.worker, match_id, incarnation,
       [=, &context](const Result<CopyState>& state) {
-        if (holds_copy(state, copy.position) && state->first_event <= copy.first_event) {
+        const bool is_held =
+            holds_copy(state, copy.position) && state->first_event <= copy.first_event;
+        if (const int remaining_count = holder_count - (is_held ? 1 : 0); remaining_count == 0) {
           callback(false);
         } else {
-          rebuild_unless_held(context, match_id, incarnation, replacements, callback);
+          rebuild_unless_held(context, match_id, incarnation, replacements, remaining_count,
+                              callback);
         }
       });
 }
@@ -64,12 +67,12 @@ void rebuild_without_record(WorkerContext& context, const std::string& match_id,
                           "the match has no record, and the file has lost the creation time that "
                           "would show whether it was acknowledged"));
         } else {
-          rebuild_unless_held(context, match_id, 0, {}, callback);
+          rebuild_unless_held(context, match_id, 0, {}, 1, callback);
         }
       });
 }
 
-void read_record(WorkerContext& context, const std::string& match_id,
+void read_record(WorkerContext& context, const std::string& match_id, int holder_count,
                  const Callback<Result<bool>>& callback) {
   context.store.submit(
       {.key = get_match_key(match_id), .priority = StorePriority::kBackground},
@@ -78,29 +81,31 @@ void read_record(WorkerContext& context, const std::string& match_id,
         if (!response.is_answered) {
           callback(response.get_status());
         } else if (!record.is_ok() && context.options.is_standalone) {
-          rebuild_unless_held(context, match_id, 0, {}, callback);
+          rebuild_unless_held(context, match_id, 0, {}, 1, callback);
         } else if (!record.is_ok()) {
           rebuild_without_record(context, match_id, callback);
         } else if (const MatchConfig& config = record->config;
                    config.is_result_acknowledged && context.options.is_standalone) {
           // Its next run would rebuild the copy, and not know of the acknowledgement. The rebuilt
           // copy is deleted like any other.
-          rebuild_unless_held(context, match_id, 0, {}, [callback](const Result<bool>& is_rebuilt) {
-            callback(is_rebuilt.get_status().get_code() == StatusCode::kDataLoss ? false
-                                                                                 : is_rebuilt);
-          });
+          rebuild_unless_held(
+              context, match_id, 0, {}, 1, [callback](const Result<bool>& is_rebuilt) {
+                callback(is_rebuilt.get_status().get_code() == StatusCode::kDataLoss ? false
+                                                                                     : is_rebuilt);
+              });
         } else if (config.is_result_acknowledged || config.phase == MatchPhase::kRunning) {
           callback(false);
         } else {
           rebuild_unless_held(context, match_id, config.incarnation,
-                              list_replacements(config, context.options.endpoint.node), callback);
+                              list_replacements(config, context.options.endpoint.node),
+                              holder_count, callback);
         }
       });
 }
 
 }  // namespace
 
-void rebuild_only_copy(WorkerContext& context, const std::string& match_id,
+void rebuild_only_copy(WorkerContext& context, const std::string& match_id, int holder_count,
                        const Callback<Result<bool>>& callback) {
   context.archive.submit(
       [match_id](ArchiveStore& store) {
@@ -113,7 +118,7 @@ void rebuild_only_copy(WorkerContext& context, const std::string& match_id,
         // A transfer or an earlier call may have written a copy meanwhile.
         const auto [has_copy, has_corrupt_file] = files;
         has_copy || !has_corrupt_file ? callback(has_copy)
-                                      : read_record(context, match_id, callback);
+                                      : read_record(context, match_id, holder_count, callback);
       });
 }
 

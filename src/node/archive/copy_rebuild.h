@@ -6,9 +6,9 @@
 namespace tickwire {
 
 // Passes true if the match has a copy on this node again. Passes false if it has no corrupt file,
-// or if the file is not needed. After an error, repeat the call: even after kDataLoss, another
-// holder may return.
-void rebuild_only_copy(WorkerContext& context, const std::string& match_id,
+// or if the file is not needed, as when `holder_count` other nodes have an intact copy. After an
+// error, repeat the call: even after kDataLoss, another holder may return.
+void rebuild_only_copy(WorkerContext& context, const std::string& match_id, int holder_count,
                        const Callback<Result<bool>>& callback);
 
 }  // namespace tickwire
