@@ -65,3 +65,22 @@ causes is fixed. All counts are simulated.
 | `JunkDatagramsTest` | It allows a handover, and has a failure timeout of 1 s. | `FloodKnownIssueTest.JunkDatagramsMoveNoMatch`, with the default timeout |
 | `EventLaneTest.EventLostInAnOutageArrivesWithTheFirstTickAfterIt` | The event takes 88 ms, and the old limit was 80. | `EventLaneKnownIssueTest` |
 | `GameLoadTest.BurstOnAFreshClusterWaitsForTheFirstLoads` | Its first limit was two load times. | `CreationTimeKnownIssueTest`, which already fails with three |
+
+## The commits after 0de66d6
+
+Another independent, model-run review covered the commits up to ca6164c. Those that are not listed only add tests, or leave them
+unchanged. No limit, seed count or waiver is weaker than before.
+
+| Commit | Change to an existing test or check | Verdict |
+| --- | --- | --- |
+| a9aa0aa | `EntriesOfEarlierRunsAreKeptForADay` appends in every hour, instead of skipping from hour 1 to hour 25. | Rightly replaced. The skip cannot be told from [a step of the clock](bug-acknowledgement-log-clock.md), and both sides of the boundary are still asserted. It left no test that a quiet node deletes its files, so `LogWithOneEntryPerDayStaysBounded` was added. |
+| 4bc364e | `RateReturnsWithinASecondOfARefusal` checks the node that the error names, instead of node 0. | As strict. The refusing node must be at 20 snapshots per second, and all nodes must recover in 1 s. |
+| 4bc364e | `MatchOutlivesTheLossOfTheStoresRevisions` starts at a higher revision, and had five nodes instead of six. | The higher revision is right: the bug is open, and the assertion is unchanged. The smaller cluster had no stated reason, and has six nodes again. |
+| 4bc364e | Two expected failures are normal tests in `UnnoticedRestoreTest`. One starts after 5 s instead of 1 s. | Stricter. A new node denies no match in its first 3 s, which could have hidden the bug. |
+| 4bc364e | The sweep has no mark for `not_found` after a restore. | Stricter. |
+| 9f21f99 | The mark for a takeover that waits for etcd has one more condition. | Narrower. It removes the exception noted above. |
+| be9492e | `CrashingPlayersTest` wraps its game, and the test server has one more command. | As strict. The new test accepts four lost nodes, and the limit of three remains as an expected failure. |
+| 5d6c50f | `ServedRangeAfterRestoreTest` also runs with an alarm. `ResultThatMayLackEventsIsReadableDuringAnAlarm` is a normal test. | Stricter. The latter now reads the whole archive during the alarm. |
+| 8066456 | `LaterMatchWithTheSameIdIsServedAfterARestore` is a normal test. | Stricter. The new expected failure uses an earlier backup. |
+| 117724f, 7aa3dcd, 20bd64a, 6619c38 | Fixtures have a list of stopped nodes, a second motion, a clock speed that defaults to 1, and a count of read bytes. | As strict. |
+| 8bdc5a5, cc1afb8 | A scripted etcd member can have an alarm, and the simulator can block one path. | As strict. Both are off by default. |

@@ -34,6 +34,15 @@ TEST_F(AcknowledgementLogTest, EntriesOfEarlierRunsAreKeptForADay) {
   EXPECT_EQ(second_run.read_entries(), expected_entries);
 }
 
+TEST_F(AcknowledgementLogTest, LogWithOneEntryPerDayStaysBounded) {
+  AcknowledgementLog log(files);
+  for (int day = 0; day < 40; ++day) {
+    append_entry(log, day + 1, day * 24h);
+  }
+  ASSERT_EQ(log.read_entries().size(), 25U);
+  EXPECT_EQ(log.read_entries().front(), make_entry(16));
+}
+
 TEST_F(AcknowledgementLogTest, StepOfTheWallClockDeletesNoRecentEntry) {
   AcknowledgementLog log(files);
   append_entry(log, 1, 0h);

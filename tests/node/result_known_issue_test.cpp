@@ -71,7 +71,7 @@ TEST_F(ResultKnownIssueTest, AcknowledgedCommandOutlivesAPowerLossOfTheCluster) 
 }
 
 TEST_F(ResultKnownIssueTest, MatchOutlivesTheLossOfTheStoresRevisions) {
-  start_cluster({.cluster = {.node_count = 5}});
+  start_cluster({.cluster = {.node_count = 6}});
   // The writes of the recovery must not reach the record's revision.
   for (int index = 0; index < 100; ++index) {
     get_store_data().execute(
