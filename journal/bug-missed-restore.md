@@ -55,7 +55,28 @@ The new calls change the simulator's random draws, which exposed four tests that
 | --- | --- |
 | `RateReturnsWithinASecondOfARefusal` | It assumed which of three equal nodes refuses. It now checks the one that the error names. |
 | `MatchOutlivesTheLossOfTheStoresRevisions` | Its match survived, with a record at one of the store's first revisions. The store now starts at a higher one. |
-| `MatchesOfAFailedMachineSpreadEvenly` | Seed 3 failed with two earlier versions of the fix. Of 120 seeds, 1 failed without the fix and 2 with its first version. The cause is not fixed. |
-| Seed 181 of the sweep | It had 18 snapshots in a second of overload with the first version. Its reduced scenario failed on 7 of 200 seeds without the fix, and on 11 with that version. The cause is not fixed. |
+| `MatchesOfAFailedMachineSpreadEvenly` | Seed 3 failed with two earlier versions of the fix. Of 120 seeds, 1 failed without the fix and 2 with its first version. |
+| Seed 181 of the sweep | It had 18 snapshots in a second of overload with the first version. Its reduced scenario failed on 7 of 200 seeds without the fix, and on 11 with that version. |
 
 The last two pass because later versions draw differently: a worker does not call itself, and does not shuffle a sample that it has.
+
+## Tests that passed by their seeds
+
+An independent, model-run review then looked for the causes of those two. All counts are simulated.
+
+**`MatchesOfAFailedMachineSpreadEvenly`** failed with 1 of seeds 1 to 240. With seed 178 the survivors had 13, 13, 12 and 10
+primaries, and the test allows 11 to 13. Each match goes to the less loaded of its two standbys, without regard to the takeovers that
+follow. The last node was a standby of four of the ten matches. It got one, lost one to a node with fewer primaries, and lost two
+to nodes with as many. No load exceeded 0.25 and no rate was lowered, so no promise is broken. The test's bound is one that this rule
+usually meets but does not guarantee, and it is unchanged. For a full cluster, uneven takeovers are a known issue
+(`FullClusterKnownIssueTest`).
+
+**The scenario of seed 181** failed with 13 of seeds 1 to 200, always with fewer than 20 snapshots in a second.
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 11 | The restarted worker filled up with spectators, and [dropped snapshots whose ticks were replicated together](bug-superseded-snapshots.md). No known issue covered that. | Fixed |
+| 2 | After the kill in a full cluster, a survivor could not keep the minimum rate and handed a match over. Its two players missed the rate once. | A known issue: `FullClusterKeepsTheMinimumRateAfterAFault` and `HandoverThroughASlowStoreKeepsTheMinimumRate` |
+
+With that fix, and two unrelated changes to admission, 3 of the 200 seeds fail. All three are of the second kind, with handovers
+of 100 to 200 ms. Seed 181 therefore still passes by its draws.

@@ -56,6 +56,22 @@ TEST(SnapshotPacingTest, ClientsOfAMatchSkipTheSameTicks) {
   EXPECT_EQ(counts.count(0) + counts.count(3), counts.size());
 }
 
+TEST(SnapshotPacingTest, TicksThatAreReplicatedTogetherKeepTheMinimumRate) {
+  for (const int rate_limit : {20, 24}) {
+    SessionCluster cluster;
+    cluster.join_client("alice");
+    cluster.get_primary().sessions.set_snapshot_rate_limit(rate_limit);
+    cluster.run_for(2s);
+    const GatewayStats& stats = cluster.get_primary().gateway.get_stats();
+    const std::uint64_t previous_count = stats.snapshot_count;
+    for (int index = 0; index < 10; ++index) {
+      cluster.is_replicating = index % 2 == 1;
+      cluster.run_for(100ms);
+    }
+    EXPECT_GE(stats.snapshot_count - previous_count, 20U) << rate_limit;
+  }
+}
+
 TEST(SnapshotPacingTest, FirstSecondAfterTheFirstViewHasTheMinimumRate) {
   for (int seed = 0; seed < 8; ++seed) {
     SessionCluster cluster(make_spec(kBallCount), 1);

@@ -118,6 +118,17 @@ TEST(OverloadKnownIssueTest, HeavyGameKeepsTheMinimumRateAfterTheLossOfANode) {
   expect_known_scenario_failure(read_open_fault("heavy_game_with_node_loss"), kLowRate);
 }
 
+TEST(OverloadKnownIssueTest, FullWorkerKeepsTheMinimumRateWithHeavyLossToItsOnlyStandby) {
+  Scenario scenario = make_small_scenario();
+  scenario.cluster.node_count = 3;
+  scenario.cluster.standby_count = 1;
+  scenario.cluster.link_rtt_ms = 9;
+  scenario.cluster.link_loss_percent = 20;
+  scenario.simulation.extra_snapshot_cost_us = 2800;
+  scenario.faults = {{.at_s = 0.2, .action = FaultAction::kJoinStorm, .count = 1}};
+  expect_known_scenario_failure(scenario, kLowRate);
+}
+
 TEST(OverloadKnownIssueTest, NoJoinIsRefusedAboveTheMinimumRate) {
   expect_known_scenario_failure(
       read_scenario("journal/open-faults/sweep_9080033", {"duration_s=0.1"}),

@@ -55,6 +55,20 @@ TEST_P(CreationBurstTest, EarlierHandoversDoNotReduceTheReserve) {
   expect_no_failure();
 }
 
+// The spectators of the storm fill two workers.
+TEST_P(CreationBurstTest, LossOnTheLinkToTheOnlyStandbyKeepsTheMinimumRate) {
+  scenario.warmup_s = 2;
+  scenario.duration_s = 8;
+  scenario.cluster.node_count = 3;
+  scenario.cluster.standby_count = 1;
+  scenario.cluster.link_rtt_ms = 9;
+  scenario.cluster.link_loss_percent = 6;
+  scenario.simulation.extra_snapshot_cost_us = 2800;
+  scenario.match = {.count = 1, .player_count = 2};
+  scenario.faults.push_back({.at_s = 0.2, .action = FaultAction::kJoinStorm, .count = 1});
+  expect_no_failure();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CreationBurstTest, testing::Range<std::uint64_t>(1, 21));
 
 }  // namespace

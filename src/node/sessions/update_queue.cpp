@@ -9,6 +9,8 @@ namespace {
 
 // When replication stalls for longer, each new tick replaces the newest that is waiting.
 constexpr std::size_t kMaxBatchCount = 12;
+// Below this rate limit, dropping superseded snapshots can take a client below kMinSnapshotRate.
+constexpr int kMinCoalescingRate = 30;
 
 }  // namespace
 
@@ -98,6 +100,12 @@ bool UpdateQueue::release_ticks(TimePoint now) {
 void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
   const auto sessions = table_.get_sessions();
   const Batch& newest = batches_[count - 1];
+  // SendPolicy counts every encoded snapshot as sent. At the lowest rate limit it has no surplus,
+  // so a recent snapshot is sent even if a newer one is released with it.
+  const Tick max_late_tick_count =
+      context_.tick_rate > kMinSnapshotRate && context_.snapshot_rate_limit < kMinCoalescingRate
+          ? kMaxLateSnapshotCount * context_.tick_rate / kMinSnapshotRate
+          : 0;
   prefetch_elements(newest.entries);
   for (std::size_t player = 0; player < sessions.size(); ++player) {
     prefetch_ahead(sessions, player, [&](std::size_t next) {
@@ -108,11 +116,19 @@ void UpdateQueue::send_batches(std::size_t count, TimePoint now) {
       }
     });
     Session* const session = sessions[player].get();
-    if (const Batch* const batch =
-            session != nullptr ? select_batch(player, session->get_join_tick(), count) : nullptr) {
-      const Entry& entry = batch->entries[player];
-      session->send_update(
-          {batch->tick, entry.applied_input, entry.plan, batch->get_snapshot(player)}, now);
+    const Batch* const selected =
+        session != nullptr ? select_batch(player, session->get_join_tick(), count) : nullptr;
+    if (selected == nullptr) {
+      continue;
+    }
+    for (const Batch* batch = batches_.data(); batch <= selected; ++batch) {
+      if (batch == selected ||
+          (batch->tick + max_late_tick_count > newest.tick &&
+           batch->tick >= session->get_join_tick() && batch->entries[player].plan.snapshot)) {
+        const Entry& entry = batch->entries[player];
+        session->send_update(
+            {batch->tick, entry.applied_input, entry.plan, batch->get_snapshot(player)}, now);
+      }
     }
   }
   const auto waiting = std::span(batches_).first(batch_count_);

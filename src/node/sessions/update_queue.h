@@ -15,7 +15,8 @@ class UpdateQueue {
   // Queues the match's current tick, and returns the number of snapshots that it encoded.
   // Once the game's relevance rule has thrown, it queues nothing and returns that error.
   Result<std::size_t> encode_tick(TimePoint now);
-  // Sends each client its newest replicated update. Returns false if no tick was waiting.
+  // Sends each client its newest replicated update, after its recent superseded snapshots if the
+  // rate limit is low. Returns false if no tick was waiting.
   bool release_ticks(TimePoint now);
 
  private:
@@ -40,7 +41,7 @@ class UpdateQueue {
   // otherwise the newest. Null if all precede its session.
   [[nodiscard]] const Batch* select_batch(std::size_t player, Tick join_tick,
                                           std::size_t batch_count) const;
-  // Sends one update for the oldest `count` batches, and removes them.
+  // Sends the updates for the oldest `count` batches, and removes them.
   void send_batches(std::size_t count, TimePoint now);
 
   const SessionContext& context_;
