@@ -1,4 +1,4 @@
-# A node without a link to the primary answers 503 for a healthy match
+# A node without a link to the primary answered 503 for a healthy match
 
 **Found by** an independent, model-run test of the core.
 
@@ -7,9 +7,14 @@ token, events, command, kick and end request got 503 for as long as the cut last
 
 **Cause.** `RequestRouter` called the primary only directly.
 
-**Not fixed.** One attempt also sent the retransmissions of that call through the other members, under the same call id. It passed
-this case on real processes. But it changed the timing of sweep seed 955, which then hit another bug: a primary that resumes from a
-pause of 13.5 s lists its old spare, and when it fails 21 ms later, no replica is left to take over. Without the attempt,
-the same scenario file fails in this way for 4 of the seeds 1 to 60.
+**Fix.** From 60 ms on, each retransmission of that call also goes through another member of the match. The relay is below the
+deduplication of calls, so a command that arrives on both routes is applied once. A second call through a standby would not do: after
+a timeout, the first may have been applied. A relayed command must repeat a recent time of the primary's clock, so a relay that was
+paused cannot deliver it after the primary has forgotten the call. The direct call is unchanged, and a record of 0.3.0 gets no relay.
 
-**Test.** `CutLinkKnownIssueTest`.
+**Cost.** Such a request takes 60 ms longer, or 140 ms if the first relay is unreachable too, plus the round trips through the relay.
+
+**What remains.** A node that reaches no member of the match answers 503. Reads of a finished match try each holder of a copy, and
+use no relay either.
+
+**Tests.** `CutLinkTest`, `RpcRelayTest`, and `CutLinkKnownIssueTest` for what remains.

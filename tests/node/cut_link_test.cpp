@@ -5,15 +5,71 @@
 namespace tickwire::test {
 namespace {
 
-using CutLinkKnownIssueTest = ClusterTest;
+class CutLinkTest : public ClusterTest {
+ protected:
+  CutLinkTest() {
+    start_cluster({.cluster = {.node_count = 5}});
+    match = create_match("m");
+    node_index = find_uninvolved_node(match);
+    join_match({"m", "player"});
+  }
 
-TEST_F(CutLinkKnownIssueTest, NodeWithoutALinkToThePrimaryIssuesAToken) {
-  start_cluster({.cluster = {.node_count = 5}});
-  const MatchSummary match = create_match("m");
-  const int node_index = find_uninvolved_node(match);
-  call<IssuedToken>(IssueTokenRequest{"m", "first"}, node_index);
-  cluster->get_node(node_index).block_output_to(cluster->find_node(match.primary.worker.node));
-  const Status status = get_error(IssueTokenRequest{"m", "second"}, node_index);
+  SimulatedNode& get_node(const ReplicaEndpoint& member) {
+    return cluster->find_node(member.worker.node);
+  }
+
+  void cut_link(const ReplicaEndpoint& member) {
+    cluster->get_node(node_index).block_output_to(get_node(member));
+    get_node(member).block_output_to(cluster->get_node(node_index));
+  }
+
+  void expect_all_requests_succeed() {
+    EXPECT_TRUE(call<MatchStatus>(GetMatchRequest{"m"}, node_index).progress.has_value());
+    call<IssuedToken>(IssueTokenRequest{"m", "other"}, node_index);
+    call<EventPage>(ReadEventsRequest{"m"}, node_index);
+    call<AppliedTick>(SendCommandRequest{"m", "hello"}, node_index);
+    // A second execution of the kick would give kNotFound.
+    call<AppliedTick>(KickPlayerRequest{"m", "player"}, node_index);
+    call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+    call<MatchResult>(GetResultRequest{"m"}, node_index);
+    EXPECT_TRUE(get_error(AcknowledgeResultRequest{"m"}, node_index).is_ok());
+    EXPECT_EQ(count_events(NodeEventKind::kPrimaryChanged), 0);
+  }
+
+  MatchSummary match;
+  int node_index = 0;
+};
+
+TEST_F(CutLinkTest, NodeWithoutALinkToThePrimaryAnswersEveryRequest) {
+  cut_link(match.primary);
+  expect_all_requests_succeed();
+}
+
+TEST_F(CutLinkTest, NodeThatReceivesNothingFromThePrimaryAnswersEveryRequest) {
+  get_node(match.primary).block_output_to(cluster->get_node(node_index));
+  expect_all_requests_succeed();
+}
+
+TEST_F(CutLinkTest, NodeThatReachesOnlyTheFirstStandbyAnswersEveryRequest) {
+  cut_link(match.primary);
+  cut_link(match.standbys.at(1));
+  expect_all_requests_succeed();
+}
+
+TEST_F(CutLinkTest, NodeThatReachesOnlyTheSecondStandbyAnswersEveryRequest) {
+  cut_link(match.primary);
+  cut_link(match.standbys.at(0));
+  expect_all_requests_succeed();
+}
+
+using CutLinkKnownIssueTest = CutLinkTest;
+
+TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoMemberIssuesAToken) {
+  for (const ReplicaEndpoint& member :
+       {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
+    cut_link(member);
+  }
+  const Status status = get_error(IssueTokenRequest{"m", "other"}, node_index);
   expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
 }
 

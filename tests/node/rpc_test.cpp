@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <deque>
 
 #include "common/overloaded.h"
+#include "node/services/rpc_relay.h"
 #include "tickwire/random.h"
 
 namespace tickwire {
@@ -34,12 +36,21 @@ class Endpoint final : private DatagramSink, private PeerReceiver {
         rpc(sender, scheduler) {}
 
   void deliver_to(Endpoint& receiver, bool is_lost, TimePoint now) {
-    link.flush(*this);
-    for (Bytes& datagram : std::exchange(datagrams_, {})) {
+    for (auto& [destination, datagram] : take_datagrams()) {
       if (!is_lost && !random_.draw_bool(loss_probability)) {
         receiver.link.handle_datagram(datagram, now, receiver);
       }
     }
+  }
+
+  // Returns the datagrams that this endpoint has sent since the last call, with their destinations.
+  std::deque<std::pair<Address, Bytes>> take_datagrams() {
+    link.flush(*this);
+    return std::exchange(datagrams_, {});
+  }
+
+  void receive_datagram(Bytes datagram, TimePoint now) {
+    link.handle_datagram(datagram, now, *this);
   }
 
   WorkerEndpoint worker;
@@ -50,8 +61,8 @@ class Endpoint final : private DatagramSink, private PeerReceiver {
   std::size_t max_message_size = 0;  // Of those that it has received.
 
  private:
-  std::span<std::byte> add_datagram(const Address& /*destination*/, std::size_t size) override {
-    return datagrams_.emplace_back(size);
+  std::span<std::byte> add_datagram(const Address& destination, std::size_t size) override {
+    return datagrams_.emplace_back(destination, Bytes(size)).second;
   }
   void handle_peer_message(const Peer& source, ByteSpan bytes) override {
     PeerMessage message;
@@ -66,7 +77,7 @@ class Endpoint final : private DatagramSink, private PeerReceiver {
   }
   void handle_peer_gone(const Peer& peer) override { rpc.handle_peer_gone(peer); }
 
-  std::deque<Bytes> datagrams_;
+  std::deque<std::pair<Address, Bytes>> datagrams_;
   Random random_{1};
 };
 
@@ -112,6 +123,62 @@ TEST_F(RpcTest, ExecutesOnceDespiteLostRequestsAndResponses) {
   ASSERT_EQ(outcomes.size(), 1U);
   EXPECT_EQ(*outcomes[0], 5);
   EXPECT_EQ(total, 5);
+}
+
+class RpcRelayTest : public RpcTest {
+ protected:
+  void add_amount_with_relay() {
+    const std::array relays{to_peer(relay.worker)};
+    client.rpc.call(server.worker, AddRequest{5},
+                    {.timeout = 1s, .is_idempotent = false, .relays = relays},
+                    [this](const Result<int>& outcome) { outcomes.push_back(outcome); });
+  }
+
+  // Delivers every datagram, except those from the server to the client.
+  void run_without_direct_responses(Duration duration) {
+    for (const TimePoint end = scheduler.get_now() + duration; scheduler.get_now() < end;) {
+      scheduler.set_now(scheduler.get_now() + 1ms);
+      while (scheduler.get_next_deadline() <= scheduler.get_now()) {
+        scheduler.run_next_timer();
+      }
+      for (Endpoint* const source : {&client, &relay, &server}) {
+        deliver_datagrams(*source);
+      }
+    }
+  }
+
+  void deliver_datagrams(Endpoint& source) {
+    for (const auto& [address, datagram] : source.take_datagrams()) {
+      if (address == relay.worker.peer_address) {
+        relay.receive_datagram(datagram, scheduler.get_now());
+      } else if (address == server.worker.peer_address) {
+        server.receive_datagram(datagram, scheduler.get_now());
+      } else if (&source == &relay) {
+        client.receive_datagram(datagram, scheduler.get_now());
+      }
+    }
+  }
+
+  Endpoint relay{3, 7003, keyring, scheduler};
+};
+
+TEST_F(RpcRelayTest, RequestThatArrivesOnBothRoutesIsExecutedOnce) {
+  add_amount_with_relay();
+  run_without_direct_responses(2s);
+  ASSERT_EQ(outcomes.size(), 1U);
+  ASSERT_TRUE(outcomes[0].is_ok());
+  EXPECT_EQ(*outcomes[0], 5);
+  EXPECT_EQ(total, 5);
+}
+
+TEST_F(RpcRelayTest, RequestThatARelayDelaysBeyondTheRetentionIsNotExecutedAgain) {
+  const Bytes body = serialize(AddRequest{5});
+  const RelayedRequest relayed{{1, AddRequest::kMethod, false, body}, scheduler.get_now()};
+  for (const Duration duration : {70s, 1s}) {
+    send_through_relay(client.sender, to_peer(relay.worker), to_peer(server.worker), relayed);
+    run_without_direct_responses(duration);
+    EXPECT_EQ(total, 5);
+  }
 }
 
 // The first three executions give other bytes than the later ones.

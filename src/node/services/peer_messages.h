@@ -61,6 +61,7 @@ enum class RpcMethod : std::uint8_t {
   kGetStatus,
   kVerifyCopy,
   kListTransfers,
+  kRelayMessage,
 };
 
 struct RpcRequestMessage {

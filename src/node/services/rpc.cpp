@@ -3,11 +3,16 @@
 #include <algorithm>
 #include <vector>
 
+#include "common/overloaded.h"
+#include "node/services/rpc_relay.h"
+
 namespace tickwire {
 namespace {
 
 constexpr Duration kFirstRetransmissionInterval = 20ms;
 constexpr Duration kMaxRetransmissionInterval = 160ms;
+// Relays are used from the third transmission on, so one lost datagram does not involve them.
+constexpr Duration kFirstRelayedInterval = 4 * kFirstRetransmissionInterval;
 // Far longer than any call's timeout, so that no retransmission arrives afterwards.
 constexpr Duration kResponseRetention = 60s;
 
@@ -18,7 +23,8 @@ void Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
   calls_.emplace(
       ++last_call_id_,
       Call{to_peer(server), method, std::move(body), options.is_idempotent,
-           scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(callback)});
+           scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(callback),
+           std::vector(options.relays.begin(), options.relays.end())});
   transmit_request(last_call_id_, kFirstRetransmissionInterval);
 }
 
@@ -27,14 +33,19 @@ void Rpc::transmit_request(std::uint64_t call_id, Duration interval) {
   if (entry == calls_.end()) {
     return;
   }
-  const Call& call = entry->second;
+  Call& call = entry->second;
   const Duration remaining = call.deadline - scheduler_.get_now();
   if (remaining <= 0s) {
     finish_call(call_id, make_error(StatusCode::kUnavailable, "the worker at {} did not answer",
                                     to_string(call.server.address)));
     return;
   }
-  sender_.send(call.server, RpcRequestMessage{call_id, call.method, call.is_idempotent, call.body});
+  const RpcRequestMessage request{call_id, call.method, call.is_idempotent, call.body};
+  sender_.send(call.server, request);
+  if (interval >= kFirstRelayedInterval && !call.relays.empty()) {
+    send_through_relay(sender_, call.relays.front(), call.server, RelayedRequest{request});
+    std::ranges::rotate(call.relays, call.relays.begin() + 1);
+  }
   scheduler_.run_after(std::min(interval, remaining), [this, call_id, interval] {
     transmit_request(call_id, std::min(2 * interval, kMaxRetransmissionInterval));
   });
@@ -73,14 +84,66 @@ void Rpc::handle_peer_gone(const Peer& server) {
 }
 
 bool Rpc::handle_request(const Peer& client, const RpcRequestMessage& request) {
+  return request.method == RpcMethod::kRelayMessage
+             ? handle_relay_envelope(client, request.body)
+             : execute_request(client, {.is_direct = true}, request);
+}
+
+bool Rpc::handle_relay_envelope(const Peer& source, ByteSpan body) {
+  RelayEnvelope envelope;
+  if (!deserialize(body, envelope)) {
+    return false;
+  }
+  if (!envelope.is_forwarded) {
+    forward_envelope(sender_, source, envelope);
+    return true;
+  }
+  const Peer origin{envelope.peer_id, envelope.peer_address};
+  const TimePoint now = scheduler_.get_now();
+  bool is_valid = true;
+  std::visit(
+      Overloaded{[&](const RelayedRequest& relayed) {
+                   if (needs_challenge(relayed, now)) {
+                     send_through_relay(sender_, source, origin,
+                                        RelayChallenge{relayed.request.call_id, now});
+                   } else {
+                     is_valid = execute_request(origin, {.relay = source}, relayed.request);
+                   }
+                 },
+                 [&](const RelayChallenge& challenge) {
+                   answer_challenge(source, origin, challenge.call_id, challenge.server_time);
+                 },
+                 [&](const RpcResponseMessage& response) { handle_response(origin, response); }},
+      envelope.payload);
+  return is_valid;
+}
+
+void Rpc::answer_challenge(const Peer& relay, const Peer& server, std::uint64_t call_id,
+                           TimePoint server_time) {
+  if (const auto entry = calls_.find(call_id);
+      entry != calls_.end() && entry->second.server.id == server.id) {
+    const Call& call = entry->second;
+    send_through_relay(
+        sender_, relay, server,
+        RelayedRequest{{call_id, call.method, call.is_idempotent, call.body}, server_time});
+  }
+}
+
+bool Rpc::execute_request(const Peer& client, const Routes& routes,
+                          const RpcRequestMessage& request) {
   const auto handler = handlers_.find(request.method);
   if (handler == handlers_.end()) {
     return false;
   }
   const ExecutionKey key{client.id, request.call_id};
-  if (const auto [execution, is_new] = executions_.try_emplace(key); !is_new) {
-    if (execution->second) {
-      send_response(client, request.call_id, *execution->second);
+  if (const auto [entry, is_new] = executions_.try_emplace(key, Execution{routes}); !is_new) {
+    Execution& execution = entry->second;
+    if (execution.response) {
+      send_response(client, routes, request.call_id, *execution.response);
+    } else if (routes.relay) {
+      execution.routes.relay = routes.relay;
+    } else {
+      execution.routes.is_direct = true;
     }
     return true;
   }
@@ -97,23 +160,33 @@ bool Rpc::handle_request(const Peer& client, const RpcRequestMessage& request) {
 
 void Rpc::finish_execution(const Peer& client, std::uint64_t call_id, bool is_idempotent,
                            Bytes response) {
-  send_response(client, call_id, response);
   const ExecutionKey key{client.id, call_id};
+  Execution& execution = executions_[key];
+  send_response(client, execution.routes, call_id, response);
   if (is_idempotent) {
     executions_.erase(key);
     return;
   }
-  executions_[key] = std::move(response);
+  execution.response = std::move(response);
   scheduler_.run_after(kResponseRetention, [this, key] { executions_.erase(key); });
 }
 
-void Rpc::send_response(const Peer& client, std::uint64_t call_id, ByteSpan response) {
+void Rpc::send_response(const Peer& client, const Routes& routes, std::uint64_t call_id,
+                        ByteSpan response) {
+  const auto send_message = [&](const RpcResponseMessage& message) {
+    if (routes.is_direct) {
+      sender_.send(client, message);
+    }
+    if (routes.relay) {
+      send_through_relay(sender_, *routes.relay, client, message);
+    }
+  };
   if ((call_id & kAcceptsShardsFlag) == 0 || response.size() <= kMaxResponseShardBytes) {
-    sender_.send(client, RpcResponseMessage{call_id, response});
+    send_message({call_id, response});
     return;
   }
   for (const Bytes& shard : split_response(response)) {
-    sender_.send(client, RpcResponseMessage{call_id | kShardFlag, shard});
+    send_message({call_id | kShardFlag, shard});
   }
 }
 

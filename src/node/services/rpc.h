@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "common/error.h"
 #include "node/services/peer_messages.h"
@@ -18,6 +20,9 @@ struct CallOptions {
   Duration timeout{};
   // Lets the server execute a retransmitted request again instead of retaining the response.
   bool is_idempotent = true;
+  // If the server is silent, each retransmission also goes through the next of these workers. They
+  // and the server must be of 0.4.0 or later. Rpc::call copies the list.
+  std::span<const Peer> relays{};
 };
 
 // A request type has TICKWIRE_FIELDS, `static constexpr RpcMethod kMethod` and `using Response`.
@@ -72,7 +77,17 @@ class Rpc {
     bool is_idempotent = false;
     TimePoint deadline;
     Callback<const Result<ByteSpan>&> callback;
+    std::vector<Peer> relays;
     std::optional<ResponseAssembler> assembler{};
+  };
+  // How a request has arrived. Its response takes the same routes.
+  struct Routes {
+    bool is_direct = false;
+    std::optional<Peer> relay{};
+  };
+  struct Execution {
+    Routes routes;
+    std::optional<Bytes> response{};
   };
   using ExecutionKey = std::pair<WorkerId, std::uint64_t>;
 
@@ -80,9 +95,14 @@ class Rpc {
                   Callback<const Result<ByteSpan>&> callback);
   void transmit_request(std::uint64_t call_id, Duration interval);
   void finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome);
+  bool handle_relay_envelope(const Peer& source, ByteSpan body);
+  void answer_challenge(const Peer& relay, const Peer& server, std::uint64_t call_id,
+                        TimePoint server_time);
+  bool execute_request(const Peer& client, const Routes& routes, const RpcRequestMessage& request);
   void finish_execution(const Peer& client, std::uint64_t call_id, bool is_idempotent,
                         Bytes response);
-  void send_response(const Peer& client, std::uint64_t call_id, ByteSpan response);
+  void send_response(const Peer& client, const Routes& routes, std::uint64_t call_id,
+                     ByteSpan response);
 
   // Set in the id of each call since 0.4.0. Earlier releases count their calls from 1, accept no
   // shards, and return the id of a call unchanged.
@@ -96,7 +116,7 @@ class Rpc {
   std::map<std::uint64_t, Call> calls_;
   std::map<RpcMethod, std::function<bool(ByteSpan, Callback<Bytes>)>> handlers_;
   // Requests in progress, and the retained responses of those that are not idempotent.
-  std::map<ExecutionKey, std::optional<Bytes>> executions_;
+  std::map<ExecutionKey, Execution> executions_;
 };
 
 }  // namespace tickwire

@@ -279,8 +279,8 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
 }
 
 void fetch_match_status(Rpc& rpc, const WorkerEndpoint& worker, const std::string& match_id,
-                        Duration timeout, Callback<Result<ServeRequest::Response>> callback) {
-  rpc.call(worker, GetStatusRequest{match_id}, {timeout},
+                        CallOptions options, Callback<Result<ServeRequest::Response>> callback) {
+  rpc.call(worker, GetStatusRequest{match_id}, options,
            [callback = std::move(callback)](Result<GetStatusRequest::Response> answer) {
              if (!answer.is_ok()) {
                callback(answer.get_status());

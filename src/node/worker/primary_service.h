@@ -28,6 +28,6 @@ void serve_primary_requests(WorkerContext& context, const WorkerDirectory& direc
 // Like a ServeRequest with a GetMatchRequest, but also sets MatchProgress::ready_standby_nodes.
 // Requires a `worker` of 0.4.0 or later.
 void fetch_match_status(Rpc& rpc, const WorkerEndpoint& worker, const std::string& match_id,
-                        Duration timeout, Callback<Result<ServeRequest::Response>> callback);
+                        CallOptions options, Callback<Result<ServeRequest::Response>> callback);
 
 }  // namespace tickwire

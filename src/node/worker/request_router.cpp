@@ -35,6 +35,25 @@ struct FindMembersRequest {
   TICKWIRE_FIELDS(match_id)
 };
 
+// Returns the members that can relay a call from `caller` to `server`. Each attempt starts with
+// another one. A match without an incarnation may run on a release that does not relay.
+std::vector<Peer> list_relays(const MatchConfig* config, const WorkerEndpoint& caller,
+                              const WorkerEndpoint& server, std::size_t attempt_count) {
+  std::vector<Peer> relays;
+  if (config == nullptr || config->incarnation == 0) {
+    return relays;
+  }
+  for (const ReplicaEndpoint& member : get_members(*config)) {
+    if (member.worker.machine != caller.machine && member.worker.machine != server.machine) {
+      relays.push_back(to_peer(member.worker));
+    }
+  }
+  if (attempt_count % 2 == 0) {
+    std::ranges::reverse(relays);
+  }
+  return relays;
+}
+
 }  // namespace
 
 struct RequestRouter::Operation {
@@ -461,17 +480,21 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
       std::bind_front(&RequestRouter::handle_replica_response, this, operation, worker);
   const std::string& match_id = get_match_id(operation->request);
   const MatchConfig* const cached = configs_.find_config(match_id);
+  const std::vector<Peer> relays =
+      list_relays(cached, context_.options.endpoint, worker, operation->attempt_count);
   if (std::holds_alternative<GetMatchRequest>(operation->request) && cached != nullptr &&
       cached->incarnation != 0) {
-    fetch_match_status(context_.rpc, worker, match_id, kQueryTimeout, callback);
+    fetch_match_status(context_.rpc, worker, match_id, {.timeout = kQueryTimeout, .relays = relays},
+                       callback);
     return;
   }
   // A retransmission of `end` must not be queued while the refusal of its first copy is in transit.
   const bool is_repeatable = !is_command(operation->request);
-  context_.rpc.call(worker, ServeRequest{operation->request},
-                    {is_repeatable ? kQueryTimeout : kCommandTimeout,
-                     is_repeatable && !std::holds_alternative<EndMatchRequest>(operation->request)},
-                    callback);
+  context_.rpc.call(
+      worker, ServeRequest{operation->request},
+      {is_repeatable ? kQueryTimeout : kCommandTimeout,
+       is_repeatable && !std::holds_alternative<EndMatchRequest>(operation->request), relays},
+      callback);
 }
 
 void RequestRouter::handle_replica_response(const OperationPointer& operation,
