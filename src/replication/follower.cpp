@@ -357,6 +357,10 @@ bool Follower::is_responsive(TimePoint now) const {
          now - *progress_.ack_time <= state_->options.failure_timeout / 2 + smoothed_round_trip_;
 }
 
+bool Follower::is_responsive_after_pause(TimePoint now) const {
+  return is_responsive(now) && progress_.ack_time >= state_->pause_detector.get_grace_end();
+}
+
 std::string_view Follower::describe_condition() const {
   if (is_gone_) {
     return has_crashed_ ? "has crashed" : "is gone";

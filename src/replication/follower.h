@@ -110,6 +110,9 @@ class Follower {
   [[nodiscard]] bool is_fit() const { return is_working() && !progress_.health.is_leaving; }
   // True if it has acknowledged its seed, and is answering now.
   [[nodiscard]] bool is_responsive(TimePoint now) const;
+  // Like `is_responsive`, but ignores an answer that has waited during a pause of this replica. A
+  // spare gives up if that pause is long.
+  [[nodiscard]] bool is_responsive_after_pause(TimePoint now) const;
   // Says why it is not fit.
   [[nodiscard]] std::string_view describe_condition() const;
 

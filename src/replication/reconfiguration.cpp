@@ -231,7 +231,7 @@ bool Reconfiguration::is_ready_spare(const Follower& follower, TimePoint now) co
            other.get_progress().held_tick < follower.get_seed_tick();
   };
   return !followers_.is_listed(follower) && is_usable_spare(follower) &&
-         follower.is_responsive(now) &&
+         follower.is_responsive_after_pause(now) &&
          follower.get_progress().held_tick + state_.count_ticks(kMaxSpareLag) >=
              state_.replicated_tick &&
          std::ranges::none_of(followers_, precedes_seed);

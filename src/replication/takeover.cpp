@@ -270,7 +270,7 @@ const Follower* Takeover::prepare_spare(TimePoint now) {
   if (!peer_) {
     spare.skip_game_load();
   }
-  return spare.is_responsive(now) ? &spare : nullptr;
+  return spare.is_responsive_after_pause(now) ? &spare : nullptr;
 }
 
 void Takeover::append_fetched_frames() {

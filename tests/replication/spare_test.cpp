@@ -1,4 +1,5 @@
 // Spares that are lost while they load, or that need long for their seed.
+#include "replication/messages.h"
 #include "replication/replica_fixture.h"
 #include "support/known_failure.h"
 
@@ -41,6 +42,27 @@ TEST(SpareTest, LoadThatKillsItsProcessWithoutANoticeCostsThreeNodes) {
   match.kill_machine(match.get_standby_machine(0));
   match.run_for(11s);
   EXPECT_EQ(match.config.phase, MatchPhase::kAborted);
+}
+
+TEST(SpareTest, AcknowledgementFromBeforeAPauseOfThePrimaryListsNoSpare) {
+  RunningMatch match({.standby_count = 1});
+  ReplicaId spare_id = 0;
+  match.message_hook = [&](const ReplicaCluster::Host& sender, const ReplicaEndpoint&,
+                           Bytes& bytes) {
+    replication::ReplicaMessage message;
+    if (spare_id == 0 && !match.config.has_member(sender.endpoint.id) &&
+        replication::decode_message(bytes, message) &&
+        std::holds_alternative<replication::AckMessage>(message.body)) {
+      spare_id = sender.endpoint.id;
+      match.machines[match.get_primary_machine()].resume_time = match.now + 5s;
+      match.schedule(1s, [&match, machine = sender.machine] { match.kill_machine(machine); });
+    }
+    return true;
+  };
+  match.kill_machine(match.get_standby_machine(0));
+  EXPECT_FALSE(match.run_until([&] { return match.config.has_member(spare_id); }, 7s));
+  EXPECT_NE(spare_id, 0U);
+  EXPECT_TRUE(match.is_steady());
 }
 
 TEST(SpareKnownIssueTest, StandbyIsReplacedAfterUnrelatedFailuresOfThreeLoadingSpares) {
