@@ -178,7 +178,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A healthy primary waited for the takeover of its throttled standby](bug-primary-yields-to-throttled-standby.md)
 - [A primary that was cut off reported `running` after the end](bug-running-after-end.md)
 - [A deposed primary answered as if its ended match were running](bug-deposed-primary-answers.md)
-- [A node without a link to the primary answers 503 for a healthy match](bug-cut-link-requests.md)
+- [A node without a link to the primary answered 503 for a healthy match](bug-cut-link-requests.md)
+- [A primary that resumed from a pause listed a spare that was gone](bug-spare-listed-after-pause.md)
 - [Replicas shared a zone for 30 s after another had returned](bug-late-zone-repair.md)
 - [A node that reached only etcd deleted registrations and delayed aborts forever](bug-isolated-node.md)
 - [A primary without etcd kept its match through drains](bug-drain-with-primary-without-etcd.md)
