@@ -68,7 +68,7 @@ causes is fixed. All counts are simulated.
 
 ## The commits after 0de66d6
 
-Another independent, model-run review covered the commits up to ca6164c. Those that are not listed only add tests, or leave them
+Another independent, model-run review covered the commits up to eb203e4. Those that are not listed only add tests, or leave them
 unchanged. No limit, seed count or waiver is weaker than before.
 
 | Commit | Change to an existing test or check | Verdict |
@@ -84,3 +84,4 @@ unchanged. No limit, seed count or waiver is weaker than before.
 | 8066456 | `LaterMatchWithTheSameIdIsServedAfterARestore` is a normal test. | Stricter. The new expected failure uses an earlier backup. |
 | 117724f, 7aa3dcd, 20bd64a, 6619c38 | Fixtures have a list of stopped nodes, a second motion, a clock speed that defaults to 1, and a count of read bytes. | As strict. |
 | 8bdc5a5, cc1afb8 | A scripted etcd member can have an alarm, and the simulator can block one path. | As strict. Both are off by default. |
+| f1a1afb | `CutLinkTest` replaces the expected failure for a node without a link to the primary. | Stricter in its requests, but it lost the old case: a route that the test caches, and then blocked output. `NodeWithACachedRouteAndBlockedOutputIssuesAToken` restores it. |

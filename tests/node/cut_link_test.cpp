@@ -62,6 +62,12 @@ TEST_F(CutLinkTest, NodeThatReachesOnlyTheSecondStandbyAnswersEveryRequest) {
   expect_all_requests_succeed();
 }
 
+TEST_F(CutLinkTest, NodeWithACachedRouteAndBlockedOutputIssuesAToken) {
+  call<IssuedToken>(IssueTokenRequest{"m", "first"}, node_index);
+  cluster->get_node(node_index).block_output_to(get_node(match.primary));
+  EXPECT_TRUE(get_error(IssueTokenRequest{"m", "second"}, node_index).is_ok());
+}
+
 using CutLinkKnownIssueTest = CutLinkTest;
 
 TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoMemberIssuesAToken) {
