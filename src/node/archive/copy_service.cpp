@@ -1,12 +1,12 @@
 #include "node/archive/copy_service.h"
 
+#include "node/archive/copy_chunk_fetch.h"
 #include "node/control/event_page.h"
 
 namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxTransferCount = 8;
-constexpr Duration kChunkTimeout = 2s;
 constexpr std::size_t kMaxUnwrittenBytes = 8 * kCopyChunkBytes;
 
 // A match id becomes part of a file name, so one from the network is validated first. An
@@ -213,9 +213,10 @@ void CopyService::start_transfer(const FetchCopyRequest& request, const Callback
 
 void CopyService::fetch_next_chunk(const std::shared_ptr<Transfer>& transfer) {
   const auto& [match_id, source] = transfer->request;
-  context_.rpc.call(
-      source.worker, ReadCopyChunkRequest{match_id, source.position, transfer->offset},
-      {kChunkTimeout}, [this, transfer](const Result<CopyChunk>& chunk) {
+  fetch_copy_chunk(
+      context_.rpc, source.worker,
+      ReadCopyChunkRequest{match_id, source.position, transfer->offset},
+      [this, transfer](const Result<CopyChunk>& chunk) {
         if (!chunk.is_ok() || !chunk->status.is_ok() || !accepts_copy(transfer->request.match_id)) {
           abandon_transfer(transfer);
           return;

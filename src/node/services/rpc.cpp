@@ -19,12 +19,13 @@ constexpr Duration kResponseRetention = 60s;
 }  // namespace
 
 void Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
-                     CallOptions options, Callback<const Result<ByteSpan>&> callback) {
+                     CallOptions options, ServerProbe probe_server,
+                     Callback<const Result<ByteSpan>&> callback) {
   calls_.emplace(
       ++last_call_id_,
       Call{to_peer(server), method, std::move(body), options.is_idempotent,
-           scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(callback),
-           std::vector(options.relays.begin(), options.relays.end())});
+           scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(probe_server),
+           std::move(callback), std::vector(options.relays.begin(), options.relays.end())});
   transmit_request(last_call_id_, kFirstRetransmissionInterval);
 }
 
@@ -46,9 +47,26 @@ void Rpc::transmit_request(std::uint64_t call_id, Duration interval) {
     send_through_relay(sender_, call.relays.front(), call.server, RelayedRequest{request});
     std::ranges::rotate(call.relays, call.relays.begin() + 1);
   }
-  scheduler_.run_after(std::min(interval, remaining), [this, call_id, interval] {
-    transmit_request(call_id, std::min(2 * interval, kMaxRetransmissionInterval));
-  });
+  const auto schedule_retransmission =
+      [this, call_id, interval, time = scheduler_.get_now() + std::min(interval, remaining)] {
+        scheduler_.run_after(
+            std::max<Duration>(time - scheduler_.get_now(), 0s), [this, call_id, interval] {
+              transmit_request(call_id, std::min(2 * interval, kMaxRetransmissionInterval));
+            });
+      };
+  if (!call.probe_server) {
+    schedule_retransmission();
+    return;
+  }
+  scheduler_.run_after(
+      std::min(kFirstRetransmissionInterval, remaining),
+      [this, call_id, schedule_retransmission] { start_probe(call_id, schedule_retransmission); });
+}
+
+void Rpc::start_probe(std::uint64_t call_id, const std::function<void()>& finish) {
+  if (const auto entry = calls_.find(call_id); entry != calls_.end()) {
+    entry->second.probe_server(entry->second.deadline - scheduler_.get_now(), finish);
+  }
 }
 
 void Rpc::finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome) {

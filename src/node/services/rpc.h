@@ -16,6 +16,9 @@ namespace tickwire {
 template <class Value>
 using Callback = std::function<void(Value)>;
 
+// Makes a call with a small response, and calls `finish` once that has ended in any way.
+using ServerProbe = std::function<void(Duration timeout, const std::function<void()>& finish)>;
+
 struct CallOptions {
   Duration timeout{};
   // Lets the server execute a retransmitted request again instead of retaining the response.
@@ -32,10 +35,12 @@ class Rpc {
 
   // Calls `callback` once, after returning: with the response, with kUnavailable after the timeout,
   // or with kNotFound if `server` has restarted. After an error the request may have been executed.
+  // With `probe_server`, each retransmission waits for a probe that starts after the previous
+  // transmission. Its response follows this call's, which is thus not requested again while queued.
   template <class Request>
   void call(const WorkerEndpoint& server, const Request& request, CallOptions options,
-            Callback<Result<typename Request::Response>> callback) {
-    start_call(server, Request::kMethod, serialize(request), options,
+            Callback<Result<typename Request::Response>> callback, ServerProbe probe_server = {}) {
+    start_call(server, Request::kMethod, serialize(request), options, std::move(probe_server),
                [callback = std::move(callback)](const Result<ByteSpan>& body) {
                  typename Request::Response response{};
                  if (!body.is_ok()) {
@@ -76,6 +81,7 @@ class Rpc {
     Bytes body;
     bool is_idempotent = false;
     TimePoint deadline;
+    ServerProbe probe_server;
     Callback<const Result<ByteSpan>&> callback;
     std::vector<Peer> relays;
     std::optional<ResponseAssembler> assembler{};
@@ -92,8 +98,9 @@ class Rpc {
   using ExecutionKey = std::pair<WorkerId, std::uint64_t>;
 
   void start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body, CallOptions options,
-                  Callback<const Result<ByteSpan>&> callback);
+                  ServerProbe probe_server, Callback<const Result<ByteSpan>&> callback);
   void transmit_request(std::uint64_t call_id, Duration interval);
+  void start_probe(std::uint64_t call_id, const std::function<void()>& finish);
   void finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome);
   bool handle_relay_envelope(const Peer& source, ByteSpan body);
   void answer_challenge(const Peer& relay, const Peer& server, std::uint64_t call_id,
