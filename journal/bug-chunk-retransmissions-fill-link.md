@@ -14,7 +14,7 @@ only after the answer. That answer queues behind the chunk, so whatever is still
 one that earlier releases answer too. The fetch of a standby's older events has responses of the same size, but reduces that size
 after a timeout, and is unchanged. So are the reads of event pages.
 
-**Result.** The same drain exits with 0 after 23 to 46 s, in three of three runs. With 9 MB at 5 Mbit/s, one run took 34 to 51 s.
+**Result.** Both copies arrived in six of six runs of the same drain. Two of them showed [a second bug](bug-repeated-fetch-request.md).
 
 **Cost.** A lost datagram is repeated only after a round trip. In the link model of the tests, with 10% loss, concurrent transfers
 of 3.3 MB each take:
@@ -33,7 +33,7 @@ None of them failed, but a longer round trip leaves fewer attempts within a chun
 
 - A target of 0.3.0 still repeats its requests, and the source cannot tell them from those for lost chunks
   (`CopyChunkFetchKnownIssueTest`). With 9 MB at 20 Mbit/s, the holders exited with 3 after 71 to 86 s, although both targets
-  had a copy by then.
+  had a copy by then (one run, before the second bug's fix).
 - A queue that is smaller than a chunk drops the end of every transmission, so the chunk never arrives
   (`ThrottledDrainKnownIssueTest`, in the simulator only). A fix needs paced shards, or requests that name the missing ones. Neither
   has been attempted.

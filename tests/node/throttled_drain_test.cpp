@@ -1,4 +1,6 @@
 // A drain whose transfers pass a simulated node's bottleneck, which queues 40 ms of datagrams.
+#include <set>
+
 #include "node/archive/evacuation_progress.h"
 #include "node/result_fixture.h"
 #include "support/known_failure.h"
@@ -9,30 +11,66 @@ namespace {
 class ThrottledDrainTest : public ResultTest {
  protected:
   // Returns true if the only running holder has exited with no remaining copy.
-  bool drain_holder(double egress_kbit_s) {
-    play_match({.cluster = {.node_count = 5}});
+  bool drain_holder(const NodeConditions& conditions) {
     end_match();
     for (const ReplicaEndpoint& standby : match.standbys) {
       get_node(standby).kill();
     }
     SimulatedNode& node = get_node(match.primary);
-    node.set_conditions({.egress_kbit_s = egress_kbit_s});
+    node.set_conditions(conditions);
     node.start_drain();
-    EXPECT_TRUE(cluster->run_until([&] { return !node.is_running(); }, 120s));
+    EXPECT_TRUE(cluster->run_until(
+        [&] {
+          record_scratch_files();
+          return !node.is_running();
+        },
+        120s));
     cluster->run_for(1ms);
     return std::ranges::count(events, describe_remaining_copies(1), &NodeEvent::detail) == 0;
   }
+
+  // Each transfer writes a scratch file of its own on its target.
+  void record_scratch_files() {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      SimulatedNode& node = cluster->get_node(index);
+      if (!node.is_running() || &node == &get_node(match.primary)) {
+        continue;
+      }
+      const Result<std::vector<FileInfo>> files = node.get_disk().list_files();
+      for (const FileInfo& file : *files) {
+        if (file.name.ends_with(".tmp")) {
+          scratch_file_names.insert(file.name);
+        }
+      }
+    }
+  }
+
+  std::set<std::string> scratch_file_names;
 };
 
 TEST_F(ThrottledDrainTest, ResultIsCopiedThroughAQueueThatHoldsAChunk) {
-  EXPECT_TRUE(drain_holder(10'000));
+  play_match({.cluster = {.node_count = 5}});
+  EXPECT_TRUE(drain_holder({.egress_kbit_s = 10'000}));
+  EXPECT_THAT(find_holders(), testing::SizeIs(2));
+}
+
+// A retransmission of the fetch request is in transit when the first transfer ends.
+TEST_F(ThrottledDrainTest, ResultIsSentOnceToEachTarget) {
+  play_match({.cluster = {.node_count = 5}});
+  for (int storm = 0; storm < 30; ++storm) {
+    call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(2500)});
+    cluster->run_for(100ms);
+  }
+  EXPECT_TRUE(drain_holder({.peer_delay = 300ms}));
+  EXPECT_THAT(scratch_file_names, testing::SizeIs(2));
   EXPECT_THAT(find_holders(), testing::SizeIs(2));
 }
 
 using ThrottledDrainKnownIssueTest = ThrottledDrainTest;
 
 TEST_F(ThrottledDrainKnownIssueTest, ResultIsCopiedThroughAQueueThatIsSmallerThanAChunk) {
-  const bool is_copied = drain_holder(2000);
+  play_match({.cluster = {.node_count = 5}});
+  const bool is_copied = drain_holder({.egress_kbit_s = 2000});
   expect_known_failure([&] { EXPECT_TRUE(is_copied); });
 }
 

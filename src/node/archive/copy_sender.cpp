@@ -96,8 +96,10 @@ void CopySender::handle_target_state(const TransferPointer& transfer,
   transfer->has_answered = true;
   if (!state.is_ok() || !state->accepts_copies || transfer->job->is_cancelled()) {
     finish_transfer(transfer, /*is_copied=*/false);
-  } else if ((transfer->has_lacked_copy || transfer->has_fetch_timed_out) &&
+  } else if (!transfer->is_fetch_pending &&
+             (transfer->has_lacked_copy || transfer->has_fetch_timed_out) &&
              transfer->job->survey->is_covered_by(*state)) {
+    // A pending fetch may start a transfer, whose chunks would be attributed to the next target.
     confirm_incarnation(transfer);
   } else {
     // An older file may have lost its place in the record. Only a transfer has it listed again.
@@ -128,13 +130,14 @@ void CopySender::continue_transfer(const TransferPointer& transfer) {
 }
 
 // The next poll repeats a request that has timed out, or that a busy target has refused.
+// The call is not idempotent: a retransmission that arrives after the transfer would start another.
 void CopySender::request_fetch(const TransferPointer& transfer) {
   const CopySurvey& survey = *transfer->job->survey;
   transfer->is_fetch_pending = true;
   context_.rpc.call(
       transfer->target,
       FetchCopyRequest{survey.get_match_id(), {context_.options.endpoint, survey.get_position()}},
-      {kCopyFetchTimeout},
+      {.timeout = kCopyFetchTimeout, .is_idempotent = false},
       [this, transfer, request_time = context_.get_now()](const Result<bool>& is_copied) {
         transfer->is_fetch_pending = false;
         if (!is_copied.is_ok()) {
