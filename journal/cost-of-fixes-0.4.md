@@ -52,3 +52,24 @@ ebf3861 without and with that change, by the same method.
 
 The medians rise by 3 and 6%, so this change may explain all of the difference above. The runs of one commit differ by up to 22%.
 Page faults are not the cause: a node that replicated one match had at most one in 3 s.
+
+## The late fixes
+
+5491534 against eb203e4, by the same method. That commit has the trace of inputs and the check for etcd's alarms before a takeover.
+
+| Scenario | Figure | Old | New |
+| --- | --- | --- | --- |
+| `peak_failover` | Gap p50, ms | 116.3, 116.3, 116.7 | 115.8, 116.1, 116.8 |
+| | Gap p99, ms | 182, 181, 185 | 169, 183, 183 |
+| | View lag p99.9, ms | 98.6, 100.1, 98.3 | 97.9, 98.3, 98.5 |
+| | CPU per match tick, us | 1,387, 1,461, 1,379 | 1,329, 1,406, 1,403 |
+| `primary_and_etcd_leader` | Gap p50, ms | 751, 717, 778 | 666, 572, 570 |
+| | Gap p99, ms | 854, 840, 865 | 796, 657, 668 |
+| | View lag p99.9, ms | 98.3, 99.1, 99.5 | 101.7, 102.1, 98.2 |
+| | CPU per match tick, us | 2,035, 2,101, 1,960 | 1,967, 2,120, 2,022 |
+| `rolling_drain` | Gap p50, ms | 20.6, 20.4, 20.5 | 20.4, 20.4, 20.5 |
+| | Gap p99, ms | 28.3, 28.2, 28.3 | 28.4, 28.1, 28.3 |
+| | CPU per match tick, us | 2,044, 1,920, 1,876 | 2,110, 2,104, 2,371 |
+
+The second old run of `peak_failover` missed its bound of 100 ms, and every other run passed. The median CPU time of
+`rolling_drain` is 10% higher, and its ranges do not overlap.

@@ -68,7 +68,47 @@ TEST_F(CutLinkTest, NodeWithACachedRouteAndBlockedOutputIssuesAToken) {
   EXPECT_TRUE(get_error(IssueTokenRequest{"m", "second"}, node_index).is_ok());
 }
 
+class DistantReplicasTest : public CutLinkTest {
+ protected:
+  DistantReplicasTest() {
+    delay_all_nodes(/*blocks_store=*/false);
+    cluster->run_for(10s);
+    match = call<MatchStatus>(GetMatchRequest{"m"}).summary;
+    node_index = find_uninvolved_node(match);
+  }
+
+  void delay_all_nodes(bool blocks_store) {
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).set_conditions({.blocks_store = blocks_store, .peer_delay = 55ms});
+    }
+  }
+};
+
+TEST_F(DistantReplicasTest, TokenIsIssuedThroughARelay) {
+  cut_link(match.primary);
+  EXPECT_TRUE(get_error(IssueTokenRequest{"m", "other"}, node_index).is_ok());
+}
+
+TEST_F(DistantReplicasTest, TokensAreIssuedDuringAStoreOutage) {
+  call<IssuedToken>(IssueTokenRequest{"m", "other"}, node_index);
+  delay_all_nodes(/*blocks_store=*/true);
+  for (int index = 0; index < 10; ++index) {
+    cluster->run_for(500ms);
+    EXPECT_TRUE(get_error(IssueTokenRequest{"m", "other"}, node_index).is_ok());
+  }
+}
+
 using CutLinkKnownIssueTest = CutLinkTest;
+
+TEST_F(CutLinkKnownIssueTest, NodeWithoutTheStoreAndThePrimaryReadsEvents) {
+  SimulatedNode& node = cluster->get_node(node_index);
+  node.kill();
+  node.restart();  // Empties its cache of records.
+  cluster->run_for(5s);
+  cut_link(match.primary);
+  node.set_conditions({.blocks_store = true});
+  expect_known_failure([&] { EXPECT_TRUE(get_error(ReadEventsRequest{"m"}, node_index).is_ok()); });
+}
 
 TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoMemberIssuesAToken) {
   for (const ReplicaEndpoint& member :

@@ -193,9 +193,9 @@ class EtcdAlarmTest : public EtcdClientTest {
     EXPECT_TRUE(execute_request(0, {.key = "k"}).has_alarm);
   }
 
-  bool wait_for_alarm_state(bool has_alarm, StorePriority priority) {
+  bool wait_for_alarm_state(bool has_alarm, StorePriority priority, const char* key = "k") {
     return wait_until([&] {
-      const StoreResponse response = execute_request(0, {.key = "k", .priority = priority});
+      const StoreResponse response = execute_request(0, {.key = key, .priority = priority});
       return response.is_answered && response.has_alarm == has_alarm;
     });
   }
@@ -203,6 +203,10 @@ class EtcdAlarmTest : public EtcdClientTest {
 
 TEST_F(EtcdAlarmTest, FailoverReadsRevealTheStartOfAnAlarm) {
   EXPECT_TRUE(wait_for_alarm_state(true, StorePriority::kFailover));
+}
+
+TEST_F(EtcdAlarmTest, ReadBeforeTheRemovalOfAStandbyRevealsTheStartOfAnAlarm) {
+  EXPECT_TRUE(wait_for_alarm_state(true, StorePriority::kMembership, kAvailabilityKey));
 }
 
 TEST_F(EtcdAlarmTest, ReadsRevealTheEndOfAnAlarm) {

@@ -92,7 +92,7 @@ void StoreDispatcher::submit(StoreRequest request, Callback callback) {
 bool StoreDispatcher::poll_availability(Duration max_age) {
   const bool is_available = answer_time_ >= scheduler_.get_now() - max_age;
   if (!is_available && !std::exchange(is_polling_availability_, true)) {
-    submit({.key = "availability", .priority = StorePriority::kMembership},
+    submit({.key = kAvailabilityKey, .priority = StorePriority::kMembership},
            [this](const StoreResponse&, TimePoint) { is_polling_availability_ = false; });
   }
   return is_available;

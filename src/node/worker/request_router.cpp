@@ -14,6 +14,9 @@ constexpr Duration kRequestTimeout = 4500ms;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 400ms;
 constexpr Duration kQueryTimeout = 200ms;
+// A relay, or a primary that asks its standbys first, needs two round trips. So a request that is
+// this old gives its replica twice kQueryTimeout.
+constexpr Duration kLongQueryDelay = 600ms;
 // A request for a known match does not wait out an election of the store.
 constexpr Duration kCachedRouteDelay = 100ms;
 constexpr Duration kCommandTimeout = 2s;
@@ -482,9 +485,12 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
   const MatchConfig* const cached = configs_.find_config(match_id);
   const std::vector<Peer> relays =
       list_relays(cached, context_.options.endpoint, worker, operation->attempt_count);
+  const Duration timeout = context_.get_now() < operation->start_time + kLongQueryDelay
+                               ? kQueryTimeout
+                               : 2 * kQueryTimeout;
   if (std::holds_alternative<GetMatchRequest>(operation->request) && cached != nullptr &&
       cached->incarnation != 0) {
-    fetch_match_status(context_.rpc, worker, match_id, {.timeout = kQueryTimeout, .relays = relays},
+    fetch_match_status(context_.rpc, worker, match_id, {.timeout = timeout, .relays = relays},
                        callback);
     return;
   }
@@ -492,7 +498,7 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
   const bool is_repeatable = !is_command(operation->request);
   context_.rpc.call(
       worker, ServeRequest{operation->request},
-      {is_repeatable ? kQueryTimeout : kCommandTimeout,
+      {is_repeatable ? timeout : kCommandTimeout,
        is_repeatable && !std::holds_alternative<EndMatchRequest>(operation->request), relays},
       callback);
 }

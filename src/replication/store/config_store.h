@@ -25,6 +25,9 @@ enum class StorePriority : std::uint8_t {
 };
 inline constexpr std::size_t kStorePriorityCount = 5;
 
+// No node writes this key. A primary reads it to test the store before it removes a standby.
+inline constexpr const char* kAvailabilityKey = "availability";
+
 struct KeyRevision {
   std::string key;
   Revision revision = 0;

@@ -14,10 +14,11 @@ constexpr Duration kSelectionPollInterval = 2ms;
 // status of another does not clear it.
 constexpr Duration kMaxMemberLag = 500ms;
 
-// Standbys seal, and a primary stops for a handover, after such a read. Only a write undoes that,
-// and the answer to a read does not show an alarm.
+// Standbys seal, and a primary stops for a handover or removes a standby, after such a read. Only a
+// write undoes that, and the answer to a read does not show an alarm.
 bool needs_alarm_check(const StoreRequest& request) {
-  return request.kind == StoreRequest::Kind::kGet && request.priority == StorePriority::kFailover;
+  return request.kind == StoreRequest::Kind::kGet &&
+         (request.priority == StorePriority::kFailover || request.key == kAvailabilityKey);
 }
 
 }  // namespace
