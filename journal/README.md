@@ -296,5 +296,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A drain with a corrupt copy left a result on one machine](bug-drain-with-corrupt-copy.md)
 - [An interrupted creation left an orphaned file and a false alert](bug-interrupted-creation-orphan.md)
 - [The last page of an aborted match ended before the result's last tick](bug-short-last-page.md)
+- [Requests that need two round trips always timed out between distant machines](bug-query-timeout-with-distant-replicas.md)
+- [A refused removal of a standby froze a match for the rest of an alarm](bug-standby-removal-during-alarm.md)
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
 - [An input that got its process killed ended every node](bug-killed-primary.md)
