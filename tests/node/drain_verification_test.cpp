@@ -90,6 +90,14 @@ TEST_F(DrainVerificationTest, CorruptCopyIsRebuiltIfOnlyOneOtherMachineHasTheRes
   expect_complete_archive();
 }
 
+TEST_F(DrainVerificationTest, DrainSucceedsOnceTheOnlyIntactHolderHasSentItsCopy) {
+  create_result(5);
+  holders[2]->kill();
+  corrupt_copy_and_remove_log(*holders[0], kHeaderOffset);
+  EXPECT_TRUE(drain_node(*holders[0]));
+  EXPECT_EQ(count_intact_copies(), 2);
+}
+
 TEST_F(DrainVerificationTest, OnlyCopyThatCannotBeRebuiltRemains) {
   create_result(4);
   holders[1]->kill();

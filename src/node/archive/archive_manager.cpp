@@ -537,6 +537,10 @@ void ArchiveManager::handle_rebuild(const Check& check, const Result<bool>& is_r
     if (code == StatusCode::kInternal || code == StatusCode::kDataLoss) {
       mark_checked(check.match_id);
     }
+    if (is_evacuating()) {
+      finish_check(check, /*has_enough_copies=*/false);  // A partner may replace the copy soon.
+      return;
+    }
     copy->rebuild_retry_delay =
         std::clamp(2 * copy->rebuild_retry_delay, kMinProbeInterval, kMaxRebuildRetryDelay);
     const bool is_store_down = code == StatusCode::kUnavailable;
