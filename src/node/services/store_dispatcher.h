@@ -47,6 +47,7 @@ class StoreDispatcher final : public StoreClient {
   // Until the next `set_creation_guard`, a missing record does not justify kNotFound.
   void mark_absence_uncertain() { is_absence_uncertain_ = true; }
   [[nodiscard]] bool is_absence_uncertain() const { return is_absence_uncertain_; }
+  [[nodiscard]] Duration get_latency() const { return latency_.value_or(Duration()); }
   // Sets a guard that holds in no store.
   void suspend_creations() { creation_guard_.revision = kUnreachableRevision; }
   [[nodiscard]] bool are_creations_suspended() const {
@@ -103,7 +104,6 @@ class StoreDispatcher final : public StoreClient {
   [[nodiscard]] std::size_t select_next_member(const Call& call, std::size_t failed_index) const;
   [[nodiscard]] Duration get_resend_delay(const Call& call) const;
   [[nodiscard]] std::size_t get_call_limit(StorePriority priority) const;
-  [[nodiscard]] Duration get_latency() const { return latency_.value_or(Duration()); }
   [[nodiscard]] Duration get_queueing_delay(Duration latency) const;
   [[nodiscard]] Duration get_silence() const;
   Duration draw_duration(Duration min, Duration max);

@@ -43,22 +43,26 @@ void CreationBarrier::search_running_match(WorkerDirectory& directory) {
 
 void CreationBarrier::suspend_creations(Duration notice_delay) {
   context_.store.suspend_creations();
-  start_wait(notice_delay);
-}
-
-void CreationBarrier::suspend_denials(Duration notice_delay) {
-  resume_creations();
-  context_.store.mark_absence_uncertain();
-  start_wait(notice_delay);
-}
-
-void CreationBarrier::start_wait(Duration notice_delay) {
   notice_delay_ = notice_delay;
   suspension_time_ = context_.get_now();
   quiet_end_time_ = suspension_time_ + notice_delay;
   is_recovering_ = false;
   recovery_revision_.reset();
   schedule_poll({});
+}
+
+// This sends no request, because every worker of a new fleet runs it at once. After the wait, the
+// key kRollbackKey of a worker that has noticed the loss prevents a denial.
+void CreationBarrier::suspend_denials(Duration notice_delay) {
+  resume_creations();
+  context_.store.mark_absence_uncertain();
+  context_.scheduler.run_after(notice_delay, [this, id = ++poll_id_] {
+    context_.scheduler.run_after(kNoticeRequestCount * context_.store.get_latency(), [this, id] {
+      if (id == poll_id_) {
+        resume_creations();
+      }
+    });
+  });
 }
 
 void CreationBarrier::resume_creations() {

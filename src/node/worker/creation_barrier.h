@@ -26,7 +26,7 @@ class CreationBarrier {
   // the store is fast, and then until no worker has a record to restore.
   void suspend_creations(Duration notice_delay);
   // On a node without an earlier run, for which an emptied store looks like a new one: allows
-  // creations at once, but kNotFound only after the same wait.
+  // creations at once, but kNotFound only once the other workers have had time to notice a loss.
   void suspend_denials(Duration notice_delay);
   // After a restart that has found the earlier run's registration: ends the suspension early if a
   // worker in `directory` hosts a running match. A restore of the store stops them all.
@@ -36,7 +36,6 @@ class CreationBarrier {
   void resume_creations();
 
  private:
-  void start_wait(Duration notice_delay);
   void schedule_poll(Duration delay);
   void handle_poll(const StoreRequest& request, const StoreResponse& response, Duration latency);
   void write_recovery_key(Revision revision);
