@@ -80,3 +80,13 @@ usually meets but does not guarantee, and it is unchanged. For a full cluster, u
 
 With that fix, and two unrelated changes to admission, 3 of the 200 seeds fail. All three are of the second kind, with handovers
 of 100 to 200 ms. Seed 181 therefore still passes by its draws.
+
+## Restarted holders and undeletable copies
+
+An independent, model-run test of this fix found two bugs on real processes. Their fixes are tested only in the simulator.
+
+- A backup lists the old worker ids of holders that have restarted since, and "has restarted" counted as "no copy". The query now
+  goes to the worker that owns the address (`HoldersThatRestartedAfterTheBackupKeepTheId`).
+- An obsolete copy that could not be deleted kept its expired id taken. It no longer counts (`UndeletableCopyDoesNotReserveAnExpiredId`).
+
+Holders that joined after the backup, and two nodes with empty disks after a restore, remain in `UnnoticedRestoreKnownIssueTest`.

@@ -125,6 +125,9 @@ Status MemoryFileSystem::rename_file(const std::string& name, const std::string&
 }
 
 Status MemoryFileSystem::remove_file(const std::string& name) {
+  if (is_removal_failing_) {
+    return {StatusCode::kUnavailable, "cannot remove " + get_path(name)};
+  }
   if (unlink_observer_ && files_.contains(name)) {
     unlink_observer_(name, {});
   }

@@ -1,5 +1,6 @@
 // A node that cannot tell from etcd's revisions that keys were lost denies no match, and gives no
 // id away.
+#include "node/control/worker_record.h"
 #include "node/result_fixture.h"
 #include "support/known_failure.h"
 
@@ -152,7 +153,87 @@ TEST_F(UnnoticedRestoreTest, NodeWithAnEmptyDiskDoesNotDenyAResultThatIsAboutToB
   EXPECT_NE(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kNotFound);
 }
 
+TEST_F(UnnoticedRestoreTest, HoldersThatRestartedAfterTheBackupKeepTheId) {
+  play_match_after_backup(12);
+  end_match();
+  for (SimulatedNode* holder : find_holders()) {
+    holder->kill();
+    holder->restart();
+  }
+  cluster->get_node(kNodeIndex).set_conditions({});
+  cluster->run_for(15s);
+  for (SimulatedNode* holder : find_holders()) {
+    holder->set_conditions({.blocks_store = true});
+  }
+  advance_revision(backup);
+  restore_backup();
+  cluster->run_for(2s);
+  EXPECT_EQ(get_result_code(), StatusCode::kUnavailable);
+  EXPECT_EQ(get_error(CreateMatchRequest{make_test_spec("m")}, kNodeIndex).get_code(),
+            StatusCode::kUnavailable);
+  EXPECT_EQ(get_result_code("other"), StatusCode::kNotFound);
+}
+
+TEST_F(UnnoticedRestoreTest, UndeletableCopyDoesNotReserveAnExpiredId) {
+  play_match({.cluster = {.node_count = 6}, .record_retention = 1min});
+  end_match();
+  find_holders().at(0)->get_disk().set_removal_failing(true);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 120s));
+  cluster->run_for(20s);
+  ASSERT_EQ(find_holders().size(), 1U);
+  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+  create_match("m");
+}
+
 using UnnoticedRestoreKnownIssueTest = UnnoticedRestoreTest;
+
+TEST_F(UnnoticedRestoreKnownIssueTest, ResultOfHoldersThatTheBackupDoesNotListIsNotDenied) {
+  play_match_after_backup(kSmallNodeCount);
+  end_match();
+  advance_revision(backup);
+  restore_backup();
+  for (const StoreEntry& entry : list_keys("workers/")) {
+    if (&cluster->find_node(parse_worker_record(entry.value)->endpoint.node) !=
+        &cluster->get_node(kNodeIndex)) {
+      delete_key(entry.key);
+    }
+  }
+  const StatusCode code = get_result_code();
+  expect_known_failure([&] { EXPECT_NE(code, StatusCode::kNotFound); });
+}
+
+TEST_F(UnnoticedRestoreKnownIssueTest, ResultOfUnresponsiveHoldersIsNotDenied) {
+  play_match_after_backup(kSmallNodeCount);
+  end_match();
+  for (SimulatedNode* holder : find_holders()) {
+    holder->set_conditions({.is_paused = true});
+  }
+  advance_revision(backup);
+  restore_backup();
+  const StatusCode code = get_result_code();
+  expect_known_failure([&] { EXPECT_NE(code, StatusCode::kNotFound); });
+}
+
+TEST_F(UnnoticedRestoreKnownIssueTest, TwoNodesWithEmptyDisksDoNotReuseAnId) {
+  play_match_after_backup(kSmallNodeCount);
+  end_match();
+  const std::vector<SimulatedNode*> holders = find_holders();
+  ASSERT_EQ(holders.size(), 3U);
+  stop_cluster();
+  restore_backup();
+  for (int index = 0; index < kSmallNodeCount; ++index) {
+    if (SimulatedNode& node = cluster->get_node(index); std::ranges::count(holders, &node) == 0) {
+      node.wipe_disk();
+      node.restart();
+    }
+  }
+  cluster->run_for(500ms);
+  cluster->submit_request(kNodeIndex, CreateMatchRequest{make_test_spec("m")},
+                          [](const ControlResponse&) {});
+  const bool is_created = cluster->run_until([&] { return has_record(); }, 2s);
+  expect_known_failure([&] { EXPECT_FALSE(is_created); });
+}
 
 TEST_F(UnnoticedRestoreKnownIssueTest, LargeFleetDeniesNoResultBeforeAnyWorkerHasNoticed) {
   play_match_after_backup(kLargeNodeCount);

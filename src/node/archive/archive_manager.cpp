@@ -314,6 +314,7 @@ void ArchiveManager::handle_replica_copy(const ReplicaCopy& copy) {
                 {config.phase == MatchPhase::kEnded ? CloseKind::kEnded : CloseKind::kAborted,
                  config.end_reason});
   copies_[match_id].partner.reset();
+  copies_[match_id].has_failed_removal = false;
   if (config.primary.id == copy.replica_id) {
     schedule_check(match_id, kPrimaryListingDelay, copy.record);
     copies_[match_id].is_listing_members = true;
@@ -348,7 +349,8 @@ bool ArchiveManager::is_listing_copies(const std::string& match_id) const {
 }
 
 bool ArchiveManager::has_usable_copy(const std::string& match_id) const {
-  return (is_managing_copy(match_id) && !is_copy_unreadable(match_id)) ||
+  return (is_managing_copy(match_id) && !is_copy_unreadable(match_id) &&
+          !copies_.at(match_id).has_failed_removal) ||
          (unchecked_match_ids_ && unchecked_match_ids_->contains(match_id)) ||
          std::ranges::any_of(pending_copies_, [&](const auto& pending) {
            const auto copy = pending.lock();
@@ -358,7 +360,7 @@ bool ArchiveManager::has_usable_copy(const std::string& match_id) const {
 
 void ArchiveManager::add_copy(const std::string& match_id, const Status& write_status) {
   if (write_status.is_ok()) {
-    copies_.try_emplace(match_id);
+    copies_[match_id].has_failed_removal = false;
     request_check(match_id);
   } else {
     report_error(match_id, write_status.get_message());
@@ -565,6 +567,8 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
   if (copy == nullptr) {
     return;
   }
+  copy->has_failed_removal &= outcome.kind == ListingOutcome::Kind::kObsolete ||
+                              outcome.kind == ListingOutcome::Kind::kUnknown;
   if (outcome.is_record_missing) {
     copy->record_loss_time = copy->record_loss_time.value_or(context_.get_now());
   } else if (outcome.kind != ListingOutcome::Kind::kUnknown) {
@@ -664,6 +668,9 @@ void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summa
       [summary](ArchiveStore& store) { return store.remove_copy(summary); },
       [=, this](const Result<bool>& is_removed) {
         if (!is_removed.is_ok()) {
+          if (Copy* const remaining = find_copy(check)) {
+            remaining->has_failed_removal = true;
+          }
           finish_check(check, /*has_enough_copies=*/true);
           return;
         }

@@ -15,6 +15,7 @@ constexpr Duration kMaxRetransmissionInterval = 160ms;
 constexpr Duration kFirstRelayedInterval = 4 * kFirstRetransmissionInterval;
 // Far longer than any call's timeout, so that no retransmission arrives afterwards.
 constexpr Duration kResponseRetention = 60s;
+constexpr std::size_t kMaxSuccessorCount = 256;
 
 }  // namespace
 
@@ -99,6 +100,21 @@ void Rpc::handle_peer_gone(const Peer& server) {
     finish_call(call_id, make_error(StatusCode::kNotFound, "the worker at {} has restarted",
                                     to_string(server.address)));
   }
+}
+
+void Rpc::record_successor(WorkerId worker, WorkerId successor) {
+  if (successor_ids_.size() >= kMaxSuccessorCount) {
+    successor_ids_.clear();
+  }
+  for (auto& [id, known_successor] : successor_ids_) {
+    known_successor = known_successor == worker ? successor : known_successor;
+  }
+  successor_ids_[worker] = successor;
+}
+
+WorkerId Rpc::resolve_worker_id(WorkerId worker) const {
+  const auto entry = successor_ids_.find(worker);
+  return entry == successor_ids_.end() ? worker : entry->second;
 }
 
 bool Rpc::handle_request(const Peer& client, const RpcRequestMessage& request) {

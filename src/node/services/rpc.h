@@ -73,6 +73,9 @@ class Rpc {
   bool handle_request(const Peer& client, const RpcRequestMessage& request);
   void handle_response(const Peer& server, const RpcResponseMessage& response);
   void handle_peer_gone(const Peer& server);
+  void record_successor(WorkerId worker, WorkerId successor);
+  // Returns the id of the last known owner of the address of `worker`, which may be `worker`.
+  [[nodiscard]] WorkerId resolve_worker_id(WorkerId worker) const;
 
  private:
   struct Call {
@@ -121,6 +124,7 @@ class Rpc {
   Scheduler& scheduler_;
   std::uint64_t last_call_id_ = kAcceptsShardsFlag;
   std::map<std::uint64_t, Call> calls_;
+  std::map<WorkerId, WorkerId> successor_ids_;
   std::map<RpcMethod, std::function<bool(ByteSpan, Callback<Bytes>)>> handlers_;
   // Requests in progress, and the retained responses of those that are not idempotent.
   std::map<ExecutionKey, Execution> executions_;

@@ -68,6 +68,22 @@ void HolderSearch::list_workers(const Callback<WorkerDirectory::Sample>& callbac
   }
 }
 
+// A restored store lists the ids of earlier runs, whose successors have the copies.
+void HolderSearch::query_address(const std::string& match_id, WorkerEndpoint worker,
+                                 TimePoint deadline,
+                                 const Callback<Result<FindPrimaryRequest::Response>>& callback) {
+  worker.id = context_.rpc.resolve_worker_id(worker.id);
+  context_.rpc.call(worker, FindPrimaryRequest{match_id}, {deadline - context_.get_now()},
+                    [=, this](const Result<FindPrimaryRequest::Response>& holder) {
+                      if (holder.get_status().get_code() == StatusCode::kNotFound &&
+                          context_.get_now() < deadline) {
+                        query_address(match_id, worker, deadline, callback);
+                      } else {
+                        callback(holder);
+                      }
+                    });
+}
+
 void HolderSearch::query_workers(const std::string& match_id, WorkerDirectory::Sample workers,
                                  Duration silent_worker_timeout, const HolderCallback& callback) {
   std::erase_if(workers, [&](const WorkerEndpoint& worker) {
@@ -94,15 +110,15 @@ void HolderSearch::query_workers(const std::string& match_id, WorkerDirectory::S
   for (const WorkerEndpoint& worker : workers) {
     const WorkerId id = worker.id;
     pending_ids->insert(id);
-    context_.rpc.call(worker, FindPrimaryRequest{match_id}, {kQueryTimeout},
-                      [=, this](const Result<FindPrimaryRequest::Response>& holder) {
-                        if (holder.is_ok()) {
-                          silent_worker_ids_.erase(id);
-                        } else {
-                          silent_worker_ids_.insert(id);
-                        }
-                        handle_answer(id, holder.is_ok() ? *holder : std::nullopt);
-                      });
+    query_address(match_id, worker, context_.get_now() + kQueryTimeout,
+                  [=, this](const Result<FindPrimaryRequest::Response>& holder) {
+                    if (holder.is_ok()) {
+                      silent_worker_ids_.erase(id);
+                    } else {
+                      silent_worker_ids_.insert(id);
+                    }
+                    handle_answer(id, holder.is_ok() ? *holder : std::nullopt);
+                  });
     if (silent_worker_ids_.contains(id)) {
       context_.scheduler.run_after(silent_worker_timeout, [=] { handle_answer(id, std::nullopt); });
     }

@@ -35,6 +35,8 @@ class HolderSearch {
  private:
   FindPrimaryRequest::Response find_local_holder(const std::string& match_id);
   void list_workers(const Callback<WorkerDirectory::Sample>& callback);
+  void query_address(const std::string& match_id, WorkerEndpoint worker, TimePoint deadline,
+                     const Callback<Result<FindPrimaryRequest::Response>>& callback);
   void query_workers(const std::string& match_id, WorkerDirectory::Sample workers,
                      Duration silent_worker_timeout, const HolderCallback& callback);
 

@@ -179,6 +179,10 @@ class Worker::Implementation final : private PeerReceiver {
     malformed_message_count += is_valid ? 0 : 1;
   }
 
+  void handle_peer_successor(const Peer& peer, WorkerId successor) override {
+    context.rpc.record_successor(peer.id, successor);
+  }
+
   void handle_peer_gone(const Peer& peer) override {
     context.rpc.handle_peer_gone(peer);
     for (const auto& match : matches.get_matches()) {

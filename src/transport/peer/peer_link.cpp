@@ -334,6 +334,7 @@ class PeerLink::Implementation {
     // not the addressee. Only the reply of the worker at the addressee's address proves anything.
     if (const auto entry = peers_.find(gone.id);
         entry != peers_.end() && entry->second.peer == gone) {
+      receiver.handle_peer_successor(gone, source.id);
       receiver.handle_peer_gone(gone);
     }
     return true;

@@ -20,7 +20,7 @@ struct Peer {
   bool operator==(const Peer&) const = default;
 };
 
-// Both functions may call PeerLink::send and PeerLink::flush.
+// All functions may call PeerLink::send and PeerLink::flush.
 class PeerReceiver {
  public:
   virtual ~PeerReceiver() = default;
@@ -30,6 +30,8 @@ class PeerReceiver {
   // Another worker now owns the address of `peer`, so `peer` will never answer again. Repeats while
   // messages are sent to it.
   virtual void handle_peer_gone(const Peer& peer) = 0;
+  // Precedes each `handle_peer_gone`. `successor` is the worker that owns the address.
+  virtual void handle_peer_successor(const Peer& /*peer*/, WorkerId /*successor*/) {}
 };
 
 struct PeerLinkStats {
