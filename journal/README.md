@@ -298,5 +298,6 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The last page of an aborted match ended before the result's last tick](bug-short-last-page.md)
 - [Requests that need two round trips always timed out between distant machines](bug-query-timeout-with-distant-replicas.md)
 - [A refused removal of a standby froze a match for the rest of an alarm](bug-standby-removal-during-alarm.md)
+- [The polls of new workers delayed a fleet's first failovers](bug-new-fleet-polls.md)
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
 - [An input that got its process killed ended every node](bug-killed-primary.md)

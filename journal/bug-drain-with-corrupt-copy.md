@@ -10,3 +10,7 @@ other holder had the only copy until its next check.
 **Fix.** A draining node requires two. With fewer, it rebuilds its copy and hands that over like any other.
 
 **Test.** `DrainVerificationTest.CorruptCopyIsRebuiltIfOnlyOneOtherMachineHasTheResult`.
+
+**A regression of that fix,** found by another independent, model-run test. If the copy could not be rebuilt, the retries came after
+5 and 15 s, so the drain exited with status 3 although the other holder had sent its copy meanwhile. A draining node now retries every
+second (`DrainSucceedsOnceTheOnlyIntactHolderHasSentItsCopy`).
