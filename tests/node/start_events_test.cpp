@@ -32,32 +32,48 @@ TEST_F(StartEventsTest, AreServedOnlyAfterTwoMachinesHaveFsyncedThem) {
 }
 
 // The parameter says whether another node creates the match before the killed nodes return.
-class InterruptedCreationTest : public ClusterTest, public testing::WithParamInterface<bool> {};
+class InterruptedCreationTest : public ClusterTest, public testing::WithParamInterface<bool> {
+ protected:
+  std::vector<SimulatedNode*> list_three_nodes(int first_index) {
+    return {&cluster->get_node(first_index), &cluster->get_node(first_index + 1),
+            &cluster->get_node(first_index + 2)};
+  }
+};
 
 TEST_P(InterruptedCreationTest, LeavesNoFileAndNoError) {
   game = make_test_game<StartEventGame>();
-  start_cluster({.cluster = {.node_count = 4}});
+  start_cluster({.cluster = {.node_count = 6}});
+  const std::vector<SimulatedNode*> replica_nodes = list_three_nodes(0);
+  const std::vector<SimulatedNode*> other_nodes = list_three_nodes(3);
+  std::ranges::for_each(other_nodes, &SimulatedNode::start_drain);
   cluster->run_for(5s);
-  SimulatedNode& creator = cluster->get_node(0);
   cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
                           [](const ControlResponse&) {});
   for (int step = 0; step < 100000 && count_events(NodeEventKind::kStandbySeeded) == 0; ++step) {
     cluster->run_for(10us);
   }
-  creator.set_conditions({.blocks_store = true});
+  for (SimulatedNode* node : replica_nodes) {
+    node->set_conditions({.blocks_store = true});
+  }
   cluster->run_for(1s);
-  creator.kill();
-  creator.set_conditions({});
+  ASSERT_EQ(count_events(NodeEventKind::kMatchStarted), 0);
+  std::ranges::for_each(replica_nodes, &SimulatedNode::kill);
+  std::ranges::for_each(other_nodes, &SimulatedNode::restart);
   cluster->run_for(20s);
   if (GetParam()) {
-    call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, 1);
+    call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, 3);
   }
-  creator.restart();
+  for (SimulatedNode* node : replica_nodes) {
+    node->set_conditions({});
+    node->restart();
+  }
   cluster->run_for(20s);
-  EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), 1);
+  EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), 3);
   EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
-  EXPECT_THAT(*list_archives(creator.get_disk()), testing::IsEmpty());
-  EXPECT_THAT(*list_side_files(creator.get_disk()), testing::IsEmpty());
+  for (SimulatedNode* node : replica_nodes) {
+    EXPECT_THAT(*list_archives(node->get_disk()), testing::IsEmpty());
+    EXPECT_THAT(*list_side_files(node->get_disk()), testing::IsEmpty());
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(IdIsTaken, InterruptedCreationTest, testing::Bool());
