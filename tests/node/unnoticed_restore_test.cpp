@@ -215,6 +215,23 @@ TEST_F(UnnoticedRestoreKnownIssueTest, ResultOfUnresponsiveHoldersIsNotDenied) {
   expect_known_failure([&] { EXPECT_NE(code, StatusCode::kNotFound); });
 }
 
+// Models a saturated store, which answers some workers much later than others.
+TEST_F(UnnoticedRestoreKnownIssueTest, RunningMatchKeepsItsIdWhileItsNodesGetNoAnswer) {
+  play_match_after_backup(kLargeNodeCount);
+  cluster->get_node(kNodeIndex).set_conditions({});
+  for (const ReplicaEndpoint& member : get_members(read_record())) {
+    cluster->find_node(member.worker.node).set_conditions({.blocks_store = true});
+  }
+  delete_all_keys();
+  cluster->run_for(10s);
+  ASSERT_FALSE(has_record());
+  cluster->submit_request(kNodeIndex, CreateMatchRequest{make_test_spec("m")},
+                          [](const ControlResponse&) {});
+  const bool is_created = cluster->run_until(
+      [&] { return has_record() && read_record().incarnation != incarnation; }, 2s);
+  expect_known_failure([&] { EXPECT_FALSE(is_created); });
+}
+
 TEST_F(UnnoticedRestoreKnownIssueTest, TwoNodesWithEmptyDisksDoNotReuseAnId) {
   play_match_after_backup(kSmallNodeCount);
   end_match();
