@@ -31,8 +31,10 @@ TEST_F(StartEventsTest, AreServedOnlyAfterTwoMachinesHaveFsyncedThem) {
   EXPECT_EQ(call<EventPage>(ReadEventsRequest{"m", 1}).events.at(0).event.tick, 0U);
 }
 
-// The parameter says whether another node creates the match before the killed nodes return.
-class InterruptedCreationTest : public ClusterTest, public testing::WithParamInterface<bool> {
+// The parameters say whether another node creates the match before the killed nodes return, and
+// whether the nodes of the spares keep running.
+class InterruptedCreationTest : public ClusterTest,
+                                public testing::WithParamInterface<std::tuple<bool, bool>> {
  protected:
   std::vector<SimulatedNode*> list_three_nodes(int first_index) {
     return {&cluster->get_node(first_index), &cluster->get_node(first_index + 1),
@@ -41,12 +43,20 @@ class InterruptedCreationTest : public ClusterTest, public testing::WithParamInt
 };
 
 TEST_P(InterruptedCreationTest, LeavesNoFileAndNoError) {
+  const auto [is_id_taken, do_spares_survive] = GetParam();
   game = make_test_game<StartEventGame>();
   start_cluster({.cluster = {.node_count = 6}});
   const std::vector<SimulatedNode*> replica_nodes = list_three_nodes(0);
   const std::vector<SimulatedNode*> other_nodes = list_three_nodes(3);
   std::ranges::for_each(other_nodes, &SimulatedNode::start_drain);
   cluster->run_for(5s);
+  std::vector<SimulatedNode*> unseeded_nodes = replica_nodes;
+  cluster->set_observer({.handle_event = [&](int node_index, const NodeEvent& event) {
+    events.push_back(event);
+    if (event.kind == NodeEventKind::kStandbySeeded) {
+      std::erase(unseeded_nodes, &cluster->get_node(node_index));
+    }
+  }});
   cluster->submit_request(0, CreateMatchRequest{make_test_spec("m")},
                           [](const ControlResponse&) {});
   for (int step = 0; step < 100000 && count_events(NodeEventKind::kStandbySeeded) == 0; ++step) {
@@ -57,18 +67,23 @@ TEST_P(InterruptedCreationTest, LeavesNoFileAndNoError) {
   }
   cluster->run_for(1s);
   ASSERT_EQ(count_events(NodeEventKind::kMatchStarted), 0);
-  std::ranges::for_each(replica_nodes, &SimulatedNode::kill);
-  std::ranges::for_each(other_nodes, &SimulatedNode::restart);
-  cluster->run_for(20s);
-  if (GetParam()) {
-    call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, 3);
-  }
+  ASSERT_EQ(unseeded_nodes.size(), 1U);
+  const std::vector<SimulatedNode*> killed_nodes =
+      do_spares_survive ? unseeded_nodes : replica_nodes;
+  std::ranges::for_each(killed_nodes, &SimulatedNode::kill);
   for (SimulatedNode* node : replica_nodes) {
     node->set_conditions({});
+  }
+  std::ranges::for_each(other_nodes, &SimulatedNode::restart);
+  cluster->run_for(20s);
+  if (is_id_taken) {
+    call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, 3);
+  }
+  for (SimulatedNode* node : killed_nodes) {
     node->restart();
   }
   cluster->run_for(20s);
-  EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), 3);
+  EXPECT_EQ(count_events(NodeEventKind::kResultDeleted), std::ssize(killed_nodes));
   EXPECT_EQ(count_events(NodeEventKind::kArchiveError), 0);
   for (SimulatedNode* node : replica_nodes) {
     EXPECT_THAT(*list_archives(node->get_disk()), testing::IsEmpty());
@@ -76,7 +91,8 @@ TEST_P(InterruptedCreationTest, LeavesNoFileAndNoError) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(IdIsTaken, InterruptedCreationTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(All, InterruptedCreationTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 }  // namespace
 }  // namespace tickwire::test
