@@ -104,6 +104,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [What the sweep never drew](old-matches-and-long-faults.md)
 - [The sweep of version 0.3](sweep-0.3.md)
 - [The sweep of version 0.4](sweep-0.4.md)
+- [The check of version 0.4 after its last fixes](release-check-0.4.md)
 - [Scenario files that reproduce faults, open and fixed](open-faults)
 - [Faults on real machines](real-machine-faults.md)
 - [A second check of the promises](promise-check.md)
