@@ -302,3 +302,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The polls of new workers delayed a fleet's first failovers](bug-new-fleet-polls.md)
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
 - [An input that got its process killed ended every node](bug-killed-primary.md)
+- [The upgrade test failed one day after its fixture was written](bug-upgrade-test-depends-on-date.md)

@@ -14,6 +14,7 @@ struct Release {
   const char* ended_match = "";
   const char* acknowledged_match = "";
   const char* running_match = "";
+  WallTime fixture_time;  // Shortly after the nodes were killed.
 };
 
 class UpgradeTest : public ClusterTest, public testing::WithParamInterface<Release> {
@@ -43,11 +44,14 @@ class UpgradeTest : public ClusterTest, public testing::WithParamInterface<Relea
     ASSERT_EQ(reply.status_code, 200) << path;
   }
 
-  void start_cluster_on_fixture() {
-    start_cluster({.node_count = 3});
+  // Records expire, so the nodes' wall clocks start at `fixture_age` after the fixture's time.
+  void start_cluster_on_fixture(Duration fixture_age) {
+    start_cluster({.node_count = 3, .enable_fault_injection = true});
+    const Duration clock_offset = GetParam().fixture_time + fixture_age - read_wall_clock();
     for (std::size_t index = 0; index < 3; ++index) {
       const LocalNode& node = cluster->get_nodes()[index];
       cluster->signal_node(index, SIGKILL);
+      cluster->set_node_conditions(index, {.wall_clock_offset = clock_offset});
       fs::remove_all(node.data_directory);
       fs::create_directories(node.journal_directory);
       fs::copy(get_fixture_path(node.name), node.journal_directory);
@@ -69,36 +73,60 @@ class UpgradeTest : public ClusterTest, public testing::WithParamInterface<Relea
     })) << result.output;
     return result.parse_json();
   }
+
+  void expect_stored_results_and_events() {
+    const Release& release = GetParam();
+    EXPECT_EQ(read_match("result", release.ended_match)["result"],
+              read_fixture("ended_result.json")["result"]);
+    EXPECT_EQ(read_match("events", release.ended_match)["events"],
+              read_fixture("ended_events.json")["events"]);
+
+    EXPECT_EQ(read_match("result", release.running_match)["phase"], "aborted");
+    const Json delivered_events = read_fixture("running_events.json")["events"];
+    const Json events = read_match("events", release.running_match)["events"];
+    ASSERT_GE(events.size(), delivered_events.size());
+    EXPECT_TRUE(std::equal(delivered_events.begin(), delivered_events.end(), events.begin()));
+  }
+
+  void expect_deletion_after_acknowledgement() {
+    const Release& release = GetParam();
+    EXPECT_THAT(run_api_command(1, {"match", "acknowledge", release.ended_match}), exits_with(0));
+    EXPECT_TRUE(wait_until([&] {
+      return !has_file_of(release.ended_match) && !has_file_of(release.acknowledged_match);
+    }));
+  }
 };
 
 TEST_P(UpgradeTest, NodesServeTheResultsAndEventsThatTheReleaseStored) {
   const Release& release = GetParam();
-  start_cluster_on_fixture();
+  start_cluster_on_fixture(/*fixture_age=*/1h);
 
-  EXPECT_EQ(read_match("result", release.ended_match)["result"],
-            read_fixture("ended_result.json")["result"]);
-  EXPECT_EQ(read_match("events", release.ended_match)["events"],
-            read_fixture("ended_events.json")["events"]);
-
-  EXPECT_EQ(read_match("result", release.running_match)["phase"], "aborted");
-  const Json delivered_events = read_fixture("running_events.json")["events"];
-  const Json events = read_match("events", release.running_match)["events"];
-  ASSERT_GE(events.size(), delivered_events.size());
-  EXPECT_TRUE(std::equal(delivered_events.begin(), delivered_events.end(), events.begin()));
-
+  expect_stored_results_and_events();
   EXPECT_THAT(run_api_command(1, {"match", "list"}), exits_with(0, release.acknowledged_match));
-  EXPECT_THAT(run_api_command(1, {"match", "acknowledge", release.ended_match}), exits_with(0));
+  expect_deletion_after_acknowledgement();
+}
+
+TEST_P(UpgradeTest, UnacknowledgedResultsOutliveTheRecordRetention) {
+  start_cluster_on_fixture(/*fixture_age=*/30 * 24h);
+
+  expect_stored_results_and_events();
   EXPECT_TRUE(wait_until([&] {
-    return !has_file_of(release.ended_match) && !has_file_of(release.acknowledged_match);
+    const CommandResult list = run_api_command(1, {"match", "list"});
+    return list.exit_status == 0 &&
+           list.output.find(GetParam().acknowledged_match) == std::string::npos;
   }));
+  expect_stored_results_and_events();
+  expect_deletion_after_acknowledgement();
 }
 
 INSTANTIATE_TEST_SUITE_P(
     All, UpgradeTest,
     testing::Values(Release{"Release020", "cluster-0.2.0", "bots-89dca3ccfe3888d8-0",
-                            "bots-89dca3ccfe3888d8-1", "bots-32c1efcb6f18745c-0"},
+                            "bots-89dca3ccfe3888d8-1", "bots-32c1efcb6f18745c-0",
+                            WallTime(1'799'406'853s)},
                     Release{"Release030", "cluster-0.3.0", "bots-5f5c8812b69fd6d4-0",
-                            "bots-5f5c8812b69fd6d4-1", "bots-aa4d1061427db644-0"}),
+                            "bots-5f5c8812b69fd6d4-1", "bots-aa4d1061427db644-0",
+                            WallTime(1'799'437'403s)}),
     [](const auto& test) { return test.param.name; });
 
 }  // namespace
