@@ -32,8 +32,8 @@ and 179 failures were marked as known issues.
 
 | Seeds | Failure |
 | --- | --- |
-| 330831 | After three takeovers at the last tick, no node reports a complete copy (`LastTickKnownIssueTest`). |
-| 328055 | After a restore of etcd, clients of a deposed primary get `match_aborted` for a match that had ended. |
+| 330831 | After three takeovers at the last tick, no node reports a complete copy ([fixed since](bug-unrecognised-last-frame.md)). |
+| 328055 | After a restore of etcd, clients of a deposed primary get `match_aborted` for a match that had ended ([narrowed since](bug-deposed-primary-reports-abort.md)). |
 | 306071, 310439, 329308, 330512 | Play resumes late. Not analysed. |
 | 304009, 307430, 309040, 310417, 311956, 326392, 331290 | A second has fewer than 20 snapshots. Not analysed. |
 | 303816, 304821, 313968 | A node refuses load before it has lowered its rate to 20 snapshots per second. Not analysed. |

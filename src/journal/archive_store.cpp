@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/error.h"
 #include "journal/archive_builder.h"
@@ -260,8 +261,9 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
     TICKWIRE_RETURN_IF_ERROR(move_aside(files_, name, *existing, kDisplacedSuffix));
     return install_file(file, name);
   }
+  // Of two copies with the same range, only one with the saved end can restore the phase `ended`.
   const auto get_rank = [](const ArchiveSummary& copy) {
-    return std::pair(copy.position, ~copy.first_event);
+    return std::tuple(copy.position, ~copy.first_event, copy.has_saved_end());
   };
   const bool is_newer = get_rank(*existing) < get_rank(*summary);
   const ArchiveSummary& newer = is_newer ? *summary : *existing;

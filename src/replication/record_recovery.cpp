@@ -43,7 +43,11 @@ bool RecordRecovery::handle_missing_key(ReplicaState& state, const FollowerSet& 
     if (!state.config.has_member(state.get_id())) {
       return false;
     }
-    restore_as_finished(MatchPhase::kAborted, kLostRecordEndReason);
+    if (is_end_saved(state)) {
+      restore_as_finished(MatchPhase::kEnded, {});
+    } else {
+      restore_as_finished(MatchPhase::kAborted, kLostRecordEndReason);
+    }
   }
   return true;
 }

@@ -81,6 +81,8 @@ class ReplicaHost {
   // Returns the worker's rank as it will be once its candidates (Replica::is_candidate) lead. Of
   // two standbys with equal logs, the one with the lower rank takes over.
   virtual StandbyRank get_takeover_rank() = 0;
+  // Returns the term of the last frame in the replica's log, or 0 if it is unknown.
+  virtual Term get_last_frame_term() { return 0; }
   // True while this machine's own network has a queue, which may be why a standby is silent.
   virtual bool has_local_queue() { return false; }
   // The interval at which all matches of the cluster can afford to search for an unused zone.

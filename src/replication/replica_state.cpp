@@ -61,6 +61,11 @@ void ReplicaState::propose_finish(MatchPhase phase, std::string reason, TimePoin
   proposal.end_time = host.get_wall_time();
   if (phase == MatchPhase::kEnded) {
     proposal.min_tick = log.get_last_tick();
+    // The holder of a former replica's copy cannot tell a last frame of an earlier term from that
+    // of a deposed primary.
+    if (const Term term = host.get_last_frame_term(); term != 0 && term < config.term) {
+      proposal.complete_position = {term, proposal.min_tick};
+    }
   }
   propose(std::move(proposal), now);
 }

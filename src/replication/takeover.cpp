@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/record_recovery.h"
+
 namespace tickwire::replication {
 namespace {
 
@@ -22,7 +24,19 @@ constexpr Duration kSpareTimeout = 300ms;
 // A suspicion that starts after this much silence is confirmed within kUnreachableTimeout.
 constexpr Duration kSuspicionDelay = kUnreachableTimeout - kVetoTimeout - 500ms;
 
+// is_aborted_by_standby compares these with the `end_reason` of stored records.
+constexpr std::string_view kTwoReplicasGoneReason = "the primary and a standby are both gone";
+constexpr std::string_view kCrashingSparesReason =
+    "the primary is gone, and the game crashes the nodes of new standbys";
+constexpr std::string_view kNoSuccessorReason =
+    "the primary is gone, and no standby can continue the match";
+
 }  // namespace
+
+bool is_aborted_by_standby(const MatchConfig& config) {
+  return config.end_reason == kTwoReplicasGoneReason ||
+         config.end_reason == kCrashingSparesReason || config.end_reason == kNoSuccessorReason;
+}
 
 Takeover::Takeover(ReplicaState& state, FollowerSet& spares, TimePoint now)
     : state_(state),
@@ -61,7 +75,11 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
   }
   const std::string_view reason = find_abort_reason(primary, now - kUnreachableTimeout);
   if (poll_suspicion(primary, now) && !reason.empty()) {
-    state_.propose_finish(MatchPhase::kAborted, std::string(reason), now);
+    if (is_end_saved(state_)) {
+      state_.propose_finish(MatchPhase::kEnded, {}, now);
+    } else {
+      state_.propose_finish(MatchPhase::kAborted, std::string(reason), now);
+    }
   } else if (has_sealed_all()) {
     // A stalled primary's worker may be the only one left for a spare: see Replica::is_yielding.
     if (!spares_.get_search_status().is_ok() && primary.get_message_time() > start_time_) {
@@ -306,17 +324,17 @@ std::string_view Takeover::find_abort_reason(const PrimaryMonitor& primary,
   const bool is_peer_lost =
       peer_ && (peer_->is_gone || is_silent(peer_->message_time, silence_start));
   if (!has_sealed_all()) {
-    return is_peer_lost ? "the primary and a standby are both gone" : "";
+    return is_peer_lost ? kTwoReplicasGoneReason : "";
   }
   if (!peer_ && state_.crash_budget.is_exhausted() &&
       (!dropped_peer_ || is_silent(dropped_peer_->message_time, silence_start))) {
-    return "the primary is gone, and the game crashes the nodes of new standbys";
+    return kCrashingSparesReason;
   }
   const bool has_all_frames = fetched_frames_->get_last_tick() >= get_longest_tick();
   if (is_peer_lost ? can_lead() && has_all_frames : can_lead() || can_peer_lead()) {
     return {};
   }
-  return "the primary is gone, and no standby can continue the match";
+  return kNoSuccessorReason;
 }
 
 }  // namespace tickwire::replication

@@ -7,6 +7,9 @@
 
 namespace tickwire::replication {
 
+// True if `config` is the abort that a Takeover has proposed.
+[[nodiscard]] bool is_aborted_by_standby(const MatchConfig& config);
+
 // One attempt, at one revision of the configuration:
 //   1. Read the key, and ask the other standby whether it has lost the primary too. Until both have
 //      answered nothing is sealed, so a false suspicion or a store outage costs the match nothing.

@@ -106,17 +106,6 @@ TEST(StoreOutageKnownIssueTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage
   expect_known_scenario_failure(scenario, kLateResume);
 }
 
-TEST(LastTickKnownIssueTest, ResultIsServedAfterThreeTakeoversAtTheLastTick) {
-  const Scenario scenario = read_open_fault("sweep_330831");
-  const SimulationResult result = simulate_scenario(scenario, get_arena());
-  const Report report =
-      build_report(scenario, RunMode::kSimulated, result.record, result.check_result);
-  test::expect_known_failure([&] {
-    EXPECT_THAT(report.at("failures").get<std::vector<std::string>>(),
-                testing::Each(testing::Not(testing::HasSubstr("a complete copy"))));
-  });
-}
-
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
   expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate, 20);
 }

@@ -63,6 +63,12 @@ TEST(ResultFaultsTest, DeposedPrimaryDoesNotResumeAfterARestore) {
       IsEmpty());
 }
 
+TEST(ResultFaultsTest, ResultIsServedAfterThreeTakeoversAtTheLastTick) {
+  EXPECT_THAT(
+      find_failures(read_scenario("journal/open-faults/sweep_330831"), "a complete copy", 1),
+      IsEmpty());
+}
+
 TEST(LostRecordKnownIssueTest, EndOutlivesTheLossOfItsRecord) {
   expect_known_symptom(read_scenario("journal/open-faults/end_lost_with_record"),
                        "was told match_ended");

@@ -4,6 +4,7 @@
 
 #include "node/services/control.h"
 #include "replication/record_recovery.h"
+#include "replication/takeover.h"
 
 namespace tickwire {
 namespace {
@@ -18,6 +19,13 @@ bool has_last_frame(const MatchConfig& config, const ArchiveSummary& summary) {
   return summary.position.tick == config.min_tick &&
          (summary.position.term == config.term || summary.has_saved_end() ||
           config.has_member(summary.replica_id));
+}
+
+// The standby has sent the abort to its players. A saved end outside the members and terms of
+// `config` shows instead that the standby acted on a record from a backup.
+bool is_abort_final(const MatchConfig& config, const ArchiveSummary& summary) {
+  return replication::is_aborted_by_standby(config) && config.has_member(summary.replica_id) &&
+         summary.position.term <= config.term;
 }
 
 }  // namespace
@@ -90,7 +98,9 @@ void update_end(MatchConfig& config, const ArchiveSummary& summary, const Worker
   const LogPosition position = summary.position;
   const bool is_later_than_restored = config.end_reason == kRestoredEndReason &&
                                       position > LogPosition{config.term, config.min_tick};
-  if (summary.has_saved_end() && (config.phase == MatchPhase::kAborted || is_later_than_restored)) {
+  const bool is_abort_revocable =
+      config.phase == MatchPhase::kAborted && !is_abort_final(config, summary);
+  if (summary.has_saved_end() && (is_abort_revocable || is_later_than_restored)) {
     // A saved frame is in every later primary's log, so the match has no other history. The abort
     // rests on silence, on a backup, or on an incomplete copy.
     set_saved_end(config, position);

@@ -272,6 +272,17 @@ void HostedMatch::find_standby(const StandbyRequest& request, StandbyCallback ca
           const Result<ReplicaEndpoint>& standby) { callback(standby, context.get_now()); });
 }
 
+Term HostedMatch::get_last_frame_term() {
+  const Tick last_tick = replica_.get_last_tick();
+  if (runner_->get_tick() == last_tick && !follower_->has_failed()) {
+    return runner_->get_match().get_term();
+  }
+  // The log of a diverged replica drops frames that were not applied.
+  return replica_.get_log().get_start().tick < last_tick
+             ? peek_frame(replica_.get_frame(last_tick)).value_or(FrameHeader()).term
+             : 0;
+}
+
 Duration HostedMatch::get_zone_search_interval() {
   constexpr Duration kIntervalPerWorker = 10ms;
   return kIntervalPerWorker * static_cast<int>(directory_.estimate_cached_worker_count());
@@ -508,6 +519,10 @@ void HostedMatch::close() {
     } else {
       runner_->get_sessions().close_without_notice();
     }
+    return;
+  }
+  if (is_abort_uncertain(context_, replica_)) {
+    abort_verifier_.emplace(context_, config, *runner_, [this] { poll_replica(); });
     return;
   }
   runner_->get_sessions().close(

@@ -6,6 +6,7 @@
 #include "node/archive/archive_manager.h"
 #include "node/capacity/cost_model.h"
 #include "node/control/placement.h"
+#include "node/replica/abort_verifier.h"
 #include "node/replica/crash_history.h"
 #include "node/replica/final_frame_fetcher.h"
 #include "node/replica/frame_follower.h"
@@ -132,6 +133,7 @@ class HostedMatch final : private ReplicaHost {
   EntropySource& get_entropy() override { return context_.io.get_entropy(); }
   StandbyRank get_takeover_rank() override { return get_worker_rank_(); }
   bool has_local_queue() override { return context_.peer_delay.has_queue(context_.get_now()); }
+  Term get_last_frame_term() override;
   Duration get_zone_search_interval() override;
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
   Duration measure_send_delay() override { return context_.io.read_clock() - context_.get_now(); }
@@ -179,6 +181,7 @@ class HostedMatch final : private ReplicaHost {
   std::optional<LogTrimmer> trimmer_;              // From the seed until the close.
   std::optional<HistoryFetcher> history_fetcher_;  // Until the older events are durable.
   std::optional<FinalFrameFetcher> final_frame_fetcher_;
+  std::optional<AbortVerifier> abort_verifier_;
   std::function<TimePoint()> choose_start_time_;  // Set during the creation.
   std::vector<Callback<HostReplicaResponse>> creation_callbacks_;
   bool has_load_failed_ = false;
