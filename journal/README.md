@@ -300,6 +300,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A drain with a corrupt copy left a result on one machine](bug-drain-with-corrupt-copy.md)
 - [An interrupted creation left an orphaned file and a false alert](bug-interrupted-creation-orphan.md)
 - [The last page of an aborted match ended before the result's last tick](bug-short-last-page.md)
+- [Pages of events were short after timeouts](bug-short-pages-after-timeouts.md)
 - [Requests that need two round trips always timed out between distant machines](bug-query-timeout-with-distant-replicas.md)
 - [A refused removal of a standby froze a match for the rest of an alarm](bug-standby-removal-during-alarm.md)
 - [The polls of new workers delayed a fleet's first failovers](bug-new-fleet-polls.md)

@@ -139,19 +139,28 @@ bool may_miss_copy(const MatchConfig& config, const CopySelection& selection) {
 }
 
 // Every saved event is on two disks. So a copy that stands in for a more complete one has them all
-// unless two nodes are missing, and otherwise its end must not be taken for the match's.
+// unless two nodes are missing, and otherwise its end must not be taken for the match's. Nor must
+// it be while the last served result is that of a longer copy, and so names no missing holder.
 void mark_uncertain_end(const MatchConfig& config, const CopySelection& selection,
                         ControlResponse& response) {
   auto* const page = std::get_if<EventPage>(&response.body);
   const std::vector<std::string> missing_nodes = list_missing_nodes(config, selection);
-  if (page == nullptr || selection.unreachable_nodes.empty() || missing_nodes.size() < 2) {
+  if (page == nullptr || selection.unreachable_nodes.empty()) {
+    return;
+  }
+  const bool has_saved_events = missing_nodes.size() < 2;
+  const bool ends_before_result =
+      config.served_result_range &&
+      get_selected_range(selection).position < config.served_result_range->position;
+  if (has_saved_events && !ends_before_result) {
     return;
   }
   page->is_last_page = false;
   if (page->events.empty()) {
-    response = {make_error(StatusCode::kUnavailable,
-                           "any further events are only on {}, which cannot be reached",
-                           fmt::join(missing_nodes, ", "))};
+    response = {make_error(
+        StatusCode::kUnavailable, "any further events are only on {}, which cannot be reached{}",
+        fmt::join(missing_nodes, ", "),
+        has_saved_events ? "; to continue without them, read the result again" : "")};
   }
 }
 
@@ -286,7 +295,9 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
             context, stored.config,
             std::bind_front(acknowledge_result, std::ref(context), get_match_id(request), stored,
                             selection, respond));
-      } else if (stored.config.acknowledged_range || may_miss_copy(stored.config, selection)) {
+      } else if (stored.config.acknowledged_range || may_miss_copy(stored.config, selection) ||
+                 (std::holds_alternative<GetResultRequest>(request) &&
+                  must_record_result(context, stored.config))) {
         read_selection(context, request, stored.config, selection, attempt_index,
                        [=, &context](ControlResponse response) {
                          record_served_range(context, get_match_id(request), stored,

@@ -39,6 +39,12 @@ MatchConfig preserve_implied_range(const MatchConfig& previous, const MatchConfi
   return range == get_implied_range(next) ? next : fill_served_ranges(next, range);
 }
 
+bool must_record_result(const WorkerContext& context, const MatchConfig& config) {
+  const std::vector<ArchiveCopy> copies = list_readable_copies(config);
+  return config.phase == MatchPhase::kAborted && !config.served_result_range && !copies.empty() &&
+         copies.back().position < copies.front().position && context.store.accepts_writes();
+}
+
 void record_served_range(WorkerContext& context, const std::string& match_id,
                          const StoredConfig& stored, const CopyRange& range,
                          ControlResponse response, const Callback<ControlResponse>& respond) {
@@ -53,10 +59,17 @@ void record_served_range(WorkerContext& context, const std::string& match_id,
   if (may_replace) {
     config.acknowledged_range = range;
   }
-  if (std::holds_alternative<MatchResult>(response.body)) {
+  const bool is_result = std::holds_alternative<MatchResult>(response.body);
+  // An implied range is no evidence that a result was read, so it must not withhold a last page.
+  const bool narrows_implied_range = page != nullptr && !stored.config.served_result_range &&
+                                     current.served_result_range &&
+                                     current.served_result_range->contains(range);
+  if (is_result || narrows_implied_range) {
     config.served_result_range = range;
   }
-  if (has_read_failed || config == current) {
+  const bool must_write =
+      config != current || (is_result && must_record_result(context, stored.config));
+  if (has_read_failed || !must_write) {
     respond(std::move(response));
     return;
   }

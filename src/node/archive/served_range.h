@@ -15,6 +15,11 @@ namespace tickwire {
 [[nodiscard]] MatchConfig preserve_implied_range(const MatchConfig& previous,
                                                  const MatchConfig& next);
 
+// True if the next read of a result must set `served_result_range`, because the match was aborted
+// and its events could later be read from a shorter copy. False while the store refuses writes, so
+// that the result stays readable.
+[[nodiscard]] bool must_record_result(const WorkerContext& context, const MatchConfig& config);
+
 // `response` was read from a copy with `range`, which is empty if no copy is listed. Passes it to
 // `respond` once `acknowledged_range` in the record accounts for it, or passes kUnavailable if the
 // store does not confirm that.

@@ -27,8 +27,6 @@ constexpr std::size_t kAttemptsPerRead = 16;
 // A load that gets its process killed would end every node in turn. One loss can be a node's fault.
 constexpr std::size_t kMaxSilentCreatorCount = 2;
 constexpr std::size_t kMaxOperationCount = 4096;
-// The loss of one datagram loses a whole page of events. These limits apply after 1 to 4 timeouts.
-constexpr std::array<std::size_t, 4> kRetryPageSizes{500, 16, 4, 1};
 
 // Asks a worker for the members of a running match that it hosts or has cached.
 struct FindMembersRequest {
@@ -65,13 +63,6 @@ struct RequestRouter::Operation {
     request = GetMatchRequest{creation->spec.match_id};
   }
 
-  void shrink_page() {
-    if (auto* const events = std::get_if<ReadEventsRequest>(&request);
-        events != nullptr && page_timeout_count < kRetryPageSizes.size()) {
-      events->limit = std::min(events->limit, kRetryPageSizes.at(page_timeout_count++));
-    }
-  }
-
   std::uint64_t request_id = 0;
   ControlRequest request;
   TimePoint start_time;
@@ -83,7 +74,6 @@ struct RequestRouter::Operation {
   std::vector<ReplicaEndpoint> cached_members;  // Of a running match, before its record was read.
   std::optional<CreateMatchRequest> creation;   // The original request, once its match exists.
   std::map<WorkerId, WorkerEndpoint> silent_creators;  // They gave no outcome of the creation.
-  std::size_t page_timeout_count = 0;
   bool may_take_effect = false;      // An attempt may have been applied, or may still be.
   bool is_of_older_release = false;  // The match has another build, and no incarnation.
   bool is_finished = false;
@@ -496,11 +486,15 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
   }
   // A retransmission of `end` must not be queued while the refusal of its first copy is in transit.
   const bool is_repeatable = !is_command(operation->request);
-  context_.rpc.call(
-      worker, ServeRequest{operation->request},
-      {is_repeatable ? timeout : kCommandTimeout,
-       is_repeatable && !std::holds_alternative<EndMatchRequest>(operation->request), relays},
-      callback);
+  const bool is_end = std::holds_alternative<EndMatchRequest>(operation->request);
+  // A page of events can grow between executions, and only the shards of equal responses add up.
+  // So every second attempt has the replica retain its response, which costs a relay a round trip.
+  const bool retains_page = std::holds_alternative<ReadEventsRequest>(operation->request) &&
+                            operation->attempt_count % 2 == 0;
+  context_.rpc.call(worker, ServeRequest{operation->request},
+                    {is_repeatable ? timeout : kCommandTimeout,
+                     is_repeatable && !is_end && !retains_page, relays},
+                    callback);
 }
 
 void RequestRouter::handle_replica_response(const OperationPointer& operation,
@@ -522,7 +516,6 @@ void RequestRouter::handle_replica_response(const OperationPointer& operation,
                                 get_match_id(operation->request)));
   } else if (is_repeatable) {
     operation->may_take_effect |= is_end;
-    operation->shrink_page();
     retry(operation, response.get_status());
   } else {
     finish(operation,
@@ -540,14 +533,8 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
              stored.config.phase == MatchPhase::kEnded) {
     finish(operation, {.body = AppliedTick{stored.config.min_tick}});
   } else if (is_archive_request(operation->request)) {
-    serve_archive_request(
-        context_, operation->request, stored, operation->attempt_count,
-        [this, operation, send_time = context_.get_now()](ControlResponse response) {
-          if (context_.get_now() - send_time >= kQueryTimeout) {
-            operation->shrink_page();
-          }
-          finish_or_retry(operation, std::move(response));
-        });
+    serve_archive_request(context_, operation->request, stored, operation->attempt_count,
+                          std::bind_front(&RequestRouter::finish_or_retry, this, operation));
   } else {
     finish(operation, {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is over ({}))",
                                   match_id, to_string(stored.config.phase))});

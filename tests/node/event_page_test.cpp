@@ -1,0 +1,176 @@
+// A page of events must not suggest that the events end earlier than they do.
+#include "node/result_fixture.h"
+#include "support/known_failure.h"
+
+namespace tickwire::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class EventPageTest : public ResultTest {
+ protected:
+  // They need many datagrams, but fit in one page.
+  static constexpr std::size_t kEventCount = 700;
+
+  void start_match(const SimulatedClusterOptions& options) {
+    start_cluster(options);
+    MatchSpec spec = make_test_spec("m");
+    spec.allows_fault_injection = true;
+    spec.parameters["event_interval_ticks"] = 0.0;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    node_index = find_uninvolved_node(match);
+  }
+
+  EventPage read_page_across_partition(Duration partition_duration) {
+    SimulatedNode& node = cluster->get_node(node_index);
+    node.set_conditions({.is_partitioned_from_peers = true});
+    cluster->get_queue().post(cluster->get_time() + partition_duration,
+                              [&node] { node.set_conditions({}); });
+    return read_page(1, node_index);
+  }
+
+  void expect_full_pages_after_timeouts(bool is_last_page) {
+    for (const Duration partition_duration : {600ms, 1500ms, 3000ms}) {
+      const EventPage page = read_page_across_partition(partition_duration);
+      EXPECT_EQ(page.events.size(), kEventCount);
+      EXPECT_EQ(page.is_last_page, is_last_page);
+    }
+  }
+
+  int node_index = 0;
+};
+
+TEST_F(EventPageTest, PageIsFullAfterTimeouts) {
+  start_match({});
+  call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(kEventCount)});
+  cluster->run_for(1s);
+  expect_full_pages_after_timeouts(false);
+  end_match();
+  expect_full_pages_after_timeouts(true);
+}
+
+// Emits an event of 40 bytes in every tick.
+class FrequentEventGame : public TestGame {
+ public:
+  using TestGame::TestGame;
+
+  void step(TickContext& context) override {
+    TestGame::step(context);
+    context.emit_event(get_test_schema().echo_event, to_byte_span(std::string(40, 'e')), {});
+  }
+};
+
+// Each execution of such a read has another response, so their shards cannot be combined.
+TEST_F(EventPageTest, GrowingPageIsFullDespiteLossBetweenNodes) {
+  constexpr std::size_t kBacklogCount = 600;
+  game = make_test_game<FrequentEventGame>();
+  start_match({.cluster = {.link_rtt_ms = 30, .link_loss_percent = 15}});
+  cluster->run_for(30s);
+  for (int index = 0; index < 20; ++index) {
+    const Tick tick = call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(1)}).tick;
+    cluster->run_for(500ms);
+    EXPECT_GE(read_page(tick - kBacklogCount, node_index).events.size(), kBacklogCount);
+  }
+}
+
+class LastPageTest : public ResultTest {
+ protected:
+  // Aborts the match, so that only the primary's copy has its last events.
+  void SetUp() override {
+    play_match({.cluster = {.node_count = 3}});
+    node_index = get_node_index(match.standbys.at(0));
+    for (const ReplicaEndpoint& standby : match.standbys) {
+      get_node(standby).kill();
+    }
+    cluster->run_for(600ms);
+    get_node(match.primary).kill();
+    for (const ReplicaEndpoint& member :
+         {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
+      get_node(member).restart();
+    }
+    // The longest copy would be duplicated a few seconds later.
+    ASSERT_TRUE(cluster->run_until([&] { return read_record().archive_copies.size() == 3; }, 30s));
+    event_count = count_readable_events();
+  }
+
+  // Returns std::nullopt if a read fails before the last page.
+  std::optional<std::size_t> count_readable_events() {
+    for (std::size_t count = 0;;) {
+      const ControlResponse response =
+          cluster->call_node(node_index, ReadEventsRequest{"m", count + 1});
+      const auto* const page = std::get_if<EventPage>(&response.body);
+      if (page == nullptr || (page->events.empty() && !page->is_last_page)) {
+        EXPECT_THAT(response.status, is_error(StatusCode::kUnavailable, "read the result again"));
+        EXPECT_GE(count, live_events.size());
+        return std::nullopt;
+      }
+      count += page->events.size();
+      if (page->is_last_page) {
+        return count;
+      }
+    }
+  }
+
+  std::vector<std::string> read_missing_nodes() {
+    return call<MatchResult>(GetResultRequest{"m"}, node_index).missing_nodes;
+  }
+
+  void restart_primary() {
+    get_node(match.primary).restart();
+    cluster->run_for(10s);
+  }
+
+  int node_index = 0;
+  std::optional<std::size_t> event_count;
+};
+
+TEST_F(LastPageTest, LastPageWaitsForTheCopyWhoseResultWasRead) {
+  ASSERT_THAT(read_missing_nodes(), IsEmpty());
+  get_node(match.primary).kill();
+  EXPECT_EQ(count_readable_events(), std::nullopt);
+  restart_primary();
+  EXPECT_EQ(count_readable_events(), event_count);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  cluster->run_for(10s);
+  EXPECT_EQ(count_files(""), 0);
+}
+
+TEST_F(LastPageTest, ShorterCopyHasALastPageOnceAResultHasNamedTheMissingNode) {
+  ASSERT_THAT(read_missing_nodes(), IsEmpty());
+  get_node(match.primary).kill();
+  EXPECT_EQ(count_readable_events(), std::nullopt);
+  EXPECT_THAT(read_missing_nodes(), ElementsAre(match.primary.worker.node));
+  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
+}
+
+TEST_F(LastPageTest, BackendThatReadsTheEventsFirstDoesNotWaitForALostNode) {
+  get_node(match.primary).kill();
+  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
+  EXPECT_THAT(read_missing_nodes(), ElementsAre(match.primary.worker.node));
+}
+
+using LastPageKnownIssueTest = LastPageTest;
+
+TEST_F(LastPageKnownIssueTest, LastPageBeforeTheFirstReadOfTheResultHasAllUnconfirmedEvents) {
+  get_node(match.primary).kill();
+  const std::optional<std::size_t> count = count_readable_events();
+  expect_known_failure([&] { EXPECT_TRUE(!count || count == event_count); });
+  restart_primary();
+  EXPECT_THAT(read_missing_nodes(), IsEmpty());
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  cluster->run_for(10s);
+  EXPECT_GT(count_files(".orphaned"), 0);
+}
+
+TEST_F(LastPageKnownIssueTest, LastPageWaitsForTheCopyWhoseResultWasReadDuringAnAlarm) {
+  cluster->get_store().set_alarm(true);
+  ASSERT_THAT(read_missing_nodes(), IsEmpty());
+  cluster->get_store().set_alarm(false);
+  get_node(match.primary).kill();
+  const std::optional<std::size_t> count = count_readable_events();
+  expect_known_failure([&] { EXPECT_EQ(count, std::nullopt); });
+}
+
+}  // namespace
+}  // namespace tickwire::test
