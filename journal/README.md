@@ -260,6 +260,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [One wrong clock still freed match ids early](bug-unconfirmed-acknowledgement-time.md)
 - [Retransmissions of a result's chunks filled a slow link](bug-chunk-retransmissions-fill-link.md)
 - [A repeated fetch request started a second transfer](bug-repeated-fetch-request.md)
+- [A drain ended during a long transfer](bug-long-transfer-ends-drain.md)
 - [The drain's timeout ended a transfer that was progressing](bug-drain-timeout-ends-transfer.md)
 - [A drain waited without limit for a busy target](bug-drain-waits-for-stalled-target.md)
 - [The rebuild of a corrupt file offered an acknowledged result again](bug-rebuild-offers-acknowledged.md)

@@ -66,6 +66,18 @@ TEST_F(ThrottledDrainTest, ResultIsSentOnceToEachTarget) {
   EXPECT_THAT(find_holders(), testing::SizeIs(2));
 }
 
+// One transfer takes longer than kCopyFetchTimeout.
+TEST_F(ThrottledDrainTest, LargeResultIsSentOnceToEachTarget) {
+  play_match({.cluster = {.node_count = 5}});
+  for (int storm = 0; storm < 30; ++storm) {
+    call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(2500)});
+    cluster->run_for(100ms);
+  }
+  EXPECT_TRUE(drain_holder({.peer_delay = 700ms}));
+  EXPECT_THAT(scratch_file_names, testing::SizeIs(2));
+  EXPECT_THAT(find_holders(), testing::SizeIs(2));
+}
+
 using ThrottledDrainKnownIssueTest = ThrottledDrainTest;
 
 TEST_F(ThrottledDrainKnownIssueTest, ResultIsCopiedThroughAQueueThatIsSmallerThanAChunk) {

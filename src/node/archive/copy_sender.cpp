@@ -60,6 +60,8 @@ void CopySender::record_chunk(const std::string& match_id, std::uint64_t offset)
   for (const TransferPointer& transfer : transfers_) {
     if (transfer->job->survey->get_match_id() == match_id) {
       transfer->last_chunk_time = context_.get_now();
+      // Only the response to this call reports the end of the transfer.
+      context_.rpc.extend_deadline(transfer->fetch_call_id, kCopyFetchTimeout);
       if (offset > 0 || !failed_targets_.contains(transfer->target.id)) {
         is_progress |= progress_.record_attempt(match_id, transfer->target.id, offset);
       }
@@ -134,7 +136,7 @@ void CopySender::continue_transfer(const TransferPointer& transfer) {
 void CopySender::request_fetch(const TransferPointer& transfer) {
   const CopySurvey& survey = *transfer->job->survey;
   transfer->is_fetch_pending = true;
-  context_.rpc.call(
+  transfer->fetch_call_id = context_.rpc.call(
       transfer->target,
       FetchCopyRequest{survey.get_match_id(), {context_.options.endpoint, survey.get_position()}},
       {.timeout = kCopyFetchTimeout, .is_idempotent = false},
@@ -146,7 +148,7 @@ void CopySender::request_fetch(const TransferPointer& transfer) {
         }
         if (*is_copied || transfer->last_chunk_time >= request_time) {
           finish_transfer(transfer, *is_copied);
-        } else if (progress_.is_started() && !failed_targets_.contains(transfer->target.id)) {
+        } else if (progress_.is_started()) {
           record_target_progress(transfer->target);
         }
       });
@@ -161,7 +163,8 @@ void CopySender::record_target_progress(const WorkerEndpoint& target) {
           return;
         }
         for (const TransferState& transfer : *transfers) {
-          if (progress_.record_attempt(transfer.match_id, target_id, transfer.offset,
+          if ((transfer.offset > 0 || !failed_targets_.contains(target_id)) &&
+              progress_.record_attempt(transfer.match_id, target_id, transfer.offset,
                                        transfer.source_id)) {
             context_.io.record_transfer_progress();
           }

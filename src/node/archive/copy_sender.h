@@ -33,6 +33,7 @@ class CopySender {
     std::shared_ptr<Job> job;
     WorkerEndpoint target;
     TimePoint last_chunk_time = TimePoint::min();
+    std::uint64_t fetch_call_id = 0;
     bool has_answered = false;
     bool is_fetch_pending = false;
     bool has_lacked_copy = false;  // Another holder may be sending it.
@@ -59,8 +60,8 @@ class CopySender {
   std::deque<std::shared_ptr<Job>> queued_jobs_;
   std::size_t running_job_count_ = 0;
   std::vector<TransferPointer> transfers_;
-  // Targets that have failed a transfer during the evacuation. Their refusals and first chunks are
-  // not progress, or the retries with a broken disk would keep the senders running.
+  // Targets that have failed a transfer during the evacuation. Their first chunks are not
+  // progress, or the retries with a broken disk would keep the senders running.
   std::set<WorkerId> failed_targets_;
 };
 

@@ -19,15 +19,22 @@ constexpr std::size_t kMaxSuccessorCount = 256;
 
 }  // namespace
 
-void Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
-                     CallOptions options, ServerProbe probe_server,
-                     Callback<const Result<ByteSpan>&> callback) {
+std::uint64_t Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
+                              CallOptions options, ServerProbe probe_server,
+                              Callback<const Result<ByteSpan>&> callback) {
   calls_.emplace(
       ++last_call_id_,
       Call{to_peer(server), method, std::move(body), options.is_idempotent,
            scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(probe_server),
            std::move(callback), std::vector(options.relays.begin(), options.relays.end())});
   transmit_request(last_call_id_, kFirstRetransmissionInterval);
+  return last_call_id_;
+}
+
+void Rpc::extend_deadline(std::uint64_t call_id, Duration timeout) {
+  if (const auto entry = calls_.find(call_id); entry != calls_.end()) {
+    entry->second.deadline = std::max(entry->second.deadline, scheduler_.get_now() + timeout);
+  }
 }
 
 void Rpc::transmit_request(std::uint64_t call_id, Duration interval) {

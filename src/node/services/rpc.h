@@ -37,21 +37,27 @@ class Rpc {
   // or with kNotFound if `server` has restarted. After an error the request may have been executed.
   // With `probe_server`, each retransmission waits for a probe that starts after the previous
   // transmission. Its response follows this call's, which is thus not requested again while queued.
+  // Returns the id of the call.
   template <class Request>
-  void call(const WorkerEndpoint& server, const Request& request, CallOptions options,
-            Callback<Result<typename Request::Response>> callback, ServerProbe probe_server = {}) {
-    start_call(server, Request::kMethod, serialize(request), options, std::move(probe_server),
-               [callback = std::move(callback)](const Result<ByteSpan>& body) {
-                 typename Request::Response response{};
-                 if (!body.is_ok()) {
-                   callback(body.get_status());
-                 } else if (!deserialize(*body, response)) {
-                   callback(Status(StatusCode::kDataLoss, "a worker sent a malformed response"));
-                 } else {
-                   callback(std::move(response));
-                 }
-               });
+  std::uint64_t call(const WorkerEndpoint& server, const Request& request, CallOptions options,
+                     Callback<Result<typename Request::Response>> callback,
+                     ServerProbe probe_server = {}) {
+    return start_call(
+        server, Request::kMethod, serialize(request), options, std::move(probe_server),
+        [callback = std::move(callback)](const Result<ByteSpan>& body) {
+          typename Request::Response response{};
+          if (!body.is_ok()) {
+            callback(body.get_status());
+          } else if (!deserialize(*body, response)) {
+            callback(Status(StatusCode::kDataLoss, "a worker sent a malformed response"));
+          } else {
+            callback(std::move(response));
+          }
+        });
   }
+
+  // The call times out after `timeout` from now at the earliest. Does nothing if it has ended.
+  void extend_deadline(std::uint64_t call_id, Duration timeout);
 
   // `handler` must call the callback that it is given exactly once, at any time.
   template <class Request>
@@ -100,8 +106,9 @@ class Rpc {
   };
   using ExecutionKey = std::pair<WorkerId, std::uint64_t>;
 
-  void start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body, CallOptions options,
-                  ServerProbe probe_server, Callback<const Result<ByteSpan>&> callback);
+  std::uint64_t start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
+                           CallOptions options, ServerProbe probe_server,
+                           Callback<const Result<ByteSpan>&> callback);
   void transmit_request(std::uint64_t call_id, Duration interval);
   void start_probe(std::uint64_t call_id, const std::function<void()>& finish);
   void finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome);

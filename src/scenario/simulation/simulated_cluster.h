@@ -36,6 +36,8 @@ class SimulatedCluster {
   // Requires the name of a node, as in WorkerEndpoint::node.
   SimulatedNode& find_node(std::string_view name);
   SimulatedStore& get_store() { return environment_.store; }
+  // Applies to the datagrams that nodes send to each other from now on.
+  void set_peer_path(const PathOptions& path) { environment_.peer_path = path; }
 
   // Sends a backend request to a node. The times in a MatchProgress are converted from the
   // primary's clock to the simulation's.
