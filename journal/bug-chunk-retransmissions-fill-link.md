@@ -37,4 +37,6 @@ None of them failed, but a longer round trip leaves fewer attempts within a chun
 - A queue that is smaller than a chunk drops the end of every transmission, so the chunk never arrives
   (`ThrottledDrainKnownIssueTest`, in the simulator only). A fix needs paced shards, or requests that name the missing ones. Neither
   has been attempted.
-- A chunk must still arrive within 2 s. By calculation, each concurrent transfer needs about 150 kbit/s.
+- A chunk must still arrive within 2 s. By calculation, each concurrent transfer needs about 150 kbit/s
+  (`ChunkArrivesAt100KilobitsPerSecond`). In one real drain at 100 kbit/s, no copy arrived. A fix has not been attempted. It needs more
+  than a longer timeout: the holder's polls of 1 and 5 s wait in the same queue, and a dead source would occupy its target for longer.

@@ -12,3 +12,4 @@ so the match depended on the second standby alone.
 within the failure timeout, that read is skipped, so the window is narrower but not closed.
 
 **Test.** `EtcdAlarmTest.ReadBeforeTheRemovalOfAStandbyRevealsTheStartOfAnAlarm`.
+`StoreAlarmKnownIssueTest.PlayOutlivesAStandbyIfAnAlarmBeginsDuringTheRemovalOfTheOther` shows the remaining window.

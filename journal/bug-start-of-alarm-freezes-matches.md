@@ -29,4 +29,4 @@ too late. Two ways to resume such a match were examined by reading, and not buil
   exchange between them.
 
 **Tests.** `EtcdAlarmTest.FailoverReadsRevealTheStartOfAnAlarm` fails without the fix, and `StatusRefresherTest` covers the wait.
-Both tests of `StoreAlarmKnownIssueTest` are expected to fail.
+The tests of `StoreAlarmKnownIssueTest` are expected to fail. One models a late status with reads that omit the alarm.

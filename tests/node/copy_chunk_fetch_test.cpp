@@ -148,5 +148,17 @@ TEST_F(CopyChunkFetchKnownIssueTest, SlowLinkCarriesAChunkOnceToATargetThatDoesN
   test::expect_known_failure([&] { EXPECT_LT(source.sent_bytes, 2 * kCopyChunkBytes); });
 }
 
+// The chunk needs about 3 s on this link, which exceeds the timeout of its call.
+TEST_F(CopyChunkFetchKnownIssueTest, ChunkArrivesAt100KilobitsPerSecond) {
+  Status status;
+  fetch_copy_chunk(target.rpc, source.worker, {"m", {}, 0}, [&](const Result<CopyChunk>& chunk) {
+    status = chunk.get_status();
+    ++finished_count;
+  });
+  run_until_finished(1, {.kbit_s = 100});
+  ASSERT_GE(source.sent_bytes, kCopyChunkBytes);
+  test::expect_known_failure([&] { EXPECT_TRUE(status.is_ok()) << status.get_message(); });
+}
+
 }  // namespace
 }  // namespace tickwire

@@ -119,5 +119,22 @@ TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoMemberIssuesAToken) {
   expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
 }
 
+TEST_F(CutLinkKnownIssueTest, NodeThatReachesNoCopyServesTheResult) {
+  call<AppliedTick>(EndMatchRequest{"m"});
+  cluster->run_for(1s);
+  for (const ReplicaEndpoint& member :
+       {match.primary, match.standbys.at(0), match.standbys.at(1)}) {
+    cut_link(member);
+  }
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    if (index != node_index) {
+      call<MatchResult>(GetResultRequest{"m"}, index);
+    }
+  }
+  const StatusCode code = get_error(GetResultRequest{"m"}, node_index).get_code();
+  ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kUnavailable));
+  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
+}
+
 }  // namespace
 }  // namespace tickwire::test

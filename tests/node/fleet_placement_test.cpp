@@ -172,9 +172,11 @@ class ZoneReturnTest : public FleetPlacementTest {
 
   // Stops the third zone for `outage`, and returns the time from its restart until every match uses
   // it.
-  Duration measure_repair_time(int node_count, void (SimulatedNode::*stop_node)(),
-                               Duration outage) {
-    start_cluster({.cluster = {.node_count = node_count, .zone_count = 3}});
+  Duration measure_repair_time(int node_count, void (SimulatedNode::*stop_node)(), Duration outage,
+                               int threads_per_node = 1) {
+    start_cluster(
+        {.cluster = {
+             .node_count = node_count, .threads_per_node = threads_per_node, .zone_count = 3}});
     for (int index = 2; index < node_count; index += 3) {
       (cluster->get_node(index).*stop_node)();
     }
@@ -208,6 +210,16 @@ TEST_F(ZoneReturnKnownIssueTest, MatchesUseADrainedZoneSoonAfterItsReturn) {
   ASSERT_LT(repair_time, 5min);
   expect_known_failure([&] { EXPECT_LT(to_seconds(repair_time), 5); });
 }
+
+#ifdef NDEBUG  // This fleet is too costly for the sanitizer presets.
+// The interval between searches for an unused zone grows by 10 ms per worker.
+TEST_F(ZoneReturnKnownIssueTest, MatchesOfALargeFleetUseAFailedZoneSoonAfterItsReturn) {
+  const Duration repair_time =
+      measure_repair_time(90, &SimulatedNode::kill, 1min, /*threads_per_node=*/10);
+  ASSERT_LT(repair_time, 5min);
+  expect_known_failure([&] { EXPECT_LT(to_seconds(repair_time), 5); });
+}
+#endif
 
 }  // namespace
 }  // namespace tickwire::test

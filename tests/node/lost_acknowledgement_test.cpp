@@ -192,6 +192,39 @@ TEST_F(ExpiredAcknowledgementKnownIssueTest, LaterMatchIsServedIfTheEarlierOneRa
   expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
 }
 
+TEST_F(ExpiredAcknowledgementKnownIssueTest, NoCopyIsOrphanedIfTheEarlierMatchIsOfAnOlderRelease) {
+  std::swap(get_store_data(), backup);
+  MatchConfig config = read_record();
+  config.build = "old";
+  config.incarnation = 0;
+  write_record(config);
+  std::swap(get_store_data(), backup);
+  live_events.clear();
+  play_match_on_cluster();
+  end_match();
+  restore_backup();
+  ASSERT_GE(count_files(""), 2);
+  expect_known_failure([&] { EXPECT_EQ(count_files(kOrphanedSuffix), 0); });
+}
+
+TEST_F(ExpiredAcknowledgementKnownIssueTest, NoCopyIsOrphanedIfTheAcknowledgementIsRepeatedLate) {
+  const std::array earlier_members{match.primary, match.standbys.at(0), match.standbys.at(1)};
+  const int node_index = find_uninvolved_node(match);
+  for (const ReplicaEndpoint& member : earlier_members) {
+    get_node(member).set_conditions({.is_partitioned = true});
+  }
+  call<MatchStatus>(CreateMatchRequest{make_test_spec("m")}, node_index);
+  call<AppliedTick>(EndMatchRequest{"m"}, node_index);
+  cluster->run_for(1s);
+  restore_backup();
+  for (const ReplicaEndpoint& member : earlier_members) {
+    get_node(member).set_conditions({});
+  }
+  cluster->run_for(20s);
+  ASSERT_GE(count_files(""), 2);
+  expect_known_failure([&] { EXPECT_EQ(count_files(kOrphanedSuffix), 0); });
+}
+
 using LostAcknowledgementKnownIssueTest = LostAcknowledgementTest;
 
 TEST_F(LostAcknowledgementKnownIssueTest, ResultIsNotOfferedWhileTheOtherHoldersAreDown) {
@@ -204,6 +237,23 @@ TEST_F(LostAcknowledgementKnownIssueTest, ResultIsNotOfferedWhileTheOtherHolders
   cluster->run_for(10s);
   const StatusCode code = get_result_code();
   expect_known_failure([&] { EXPECT_NE(code, StatusCode::kOk); });
+}
+
+TEST_F(LostAcknowledgementKnownIssueTest, DeletedResultGetsAFinalAnswerWhileItsHoldersAreDown) {
+  end_match();
+  const MemoryStore backup = get_store_data();
+  const std::vector<SimulatedNode*> holders = find_holders();
+  acknowledge_result();
+  ASSERT_EQ(count_files(""), 0);
+  std::ranges::for_each(holders, &SimulatedNode::kill);
+  get_store_data() = backup;
+  cluster->run_for(30s);
+  const StatusCode code = get_result_code();
+  ASSERT_THAT(code, testing::AnyOf(StatusCode::kNotFound, StatusCode::kUnavailable));
+  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kNotFound); });
+  holders.front()->restart();
+  cluster->run_for(10s);
+  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
 }
 
 }  // namespace

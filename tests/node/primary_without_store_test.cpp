@@ -148,5 +148,13 @@ TEST_F(PrimaryWithoutStoreKnownIssueTest, DrainFinishesIfAStandbyLacksTheStoreTo
   expect_known_failure([&] { EXPECT_FALSE(get_node(match.standbys[0]).is_running()); });
 }
 
+TEST_F(PrimaryWithoutStoreKnownIssueTest, DrainFinishesIfAStandbyHasFailed) {
+  start_playing(/*node_count=*/5, /*standby_count=*/2);
+  get_node(match.standbys[1]).kill();
+  get_node(match.standbys[0]).start_drain();
+  expect_play(25s);
+  expect_known_failure([&] { EXPECT_FALSE(get_node(match.standbys[0]).is_running()); });
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -92,6 +92,48 @@ TEST_F(StoreAlarmKnownIssueTest, PlayResumesIfAnAlarmBeginsDuringATakeoverFromAP
   expect_known_stall_until_alarm_ends();
 }
 
+// The read before the handover returns without the alarm, because its status request is late.
+TEST_F(StoreAlarmKnownIssueTest, DrainStopsNoPlayIfTheAlarmIsReportedLate) {
+  cluster->get_store().set_alarm(true, /*report_delay=*/5s);
+  cluster->run_for(3s);
+  get_primary_node().start_drain();
+  expect_known_stall_until_alarm_ends();
+}
+
+// The refused removal stays pending, so the first standby does not count after it has resumed.
+TEST_F(StoreAlarmKnownIssueTest, PlayOutlivesAStandbyIfAnAlarmBeginsDuringTheRemovalOfTheOther) {
+  SimulatedNode& first_standby = cluster->find_node(match.standbys.at(0).worker.node);
+  bool is_removal_proposed = false;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    if (request.kind == StoreRequest::Kind::kCompareAndSwap && request.key == get_match_key("m") &&
+        !parse_match_config(request.value)->has_member(match.standbys.at(0).id)) {
+      is_removal_proposed = true;
+      cluster->get_store().set_alarm(true);
+    }
+  });
+  first_standby.set_conditions({.is_paused = true});
+  cluster->run_until([&] { return is_removal_proposed; }, 2s);
+  cluster->get_store().set_observer({});
+  ASSERT_TRUE(is_removal_proposed);
+  first_standby.set_conditions({});
+  cluster->run_for(2s);
+  ASSERT_GE(measure_view_tick_rate(), 59U);
+  cluster->find_node(match.standbys.at(1).worker.node).kill();
+  expect_known_stall_until_alarm_ends();
+}
+
+TEST_F(StoreTroubleTest, PlayOutlivesAStandbyIfTheOtherWasPausedDuringAnAlarm) {
+  SimulatedNode& first_standby = cluster->find_node(match.standbys.at(0).worker.node);
+  cluster->get_store().set_alarm(true);
+  first_standby.set_conditions({.is_paused = true});
+  cluster->run_for(300ms);
+  first_standby.set_conditions({});
+  cluster->run_for(3s);
+  cluster->find_node(match.standbys.at(1).worker.node).kill();
+  cluster->run_for(2s);
+  EXPECT_GE(measure_view_tick_rate(), 59U);
+}
+
 TEST_F(StoreTroubleTest, StandbyRecordsTheEndIfOnlyThePrimaryHasLostTheStore) {
   const int api_node = find_uninvolved_node(match);
   get_primary_node().set_conditions({.blocks_store = true});

@@ -83,5 +83,15 @@ TEST_F(UnrecordedDefaultsKnownIssueTest, RepeatedCreationMayOmitManyOfManyDefaul
   expect_known_failure([&] { EXPECT_EQ(repeat_creation(omitting), StatusCode::kOk); });
 }
 
+TEST_F(UnrecordedDefaultsKnownIssueTest, RepeatedCreationThatNamesAnOlderBuildMayOmitADefault) {
+  create_result(4, 2);
+  rewrite_record_as_older_release("old");
+  stating.build = omitting.build = "old";
+  ASSERT_EQ(get_error(CreateMatchRequest{stating}).get_code(), StatusCode::kOk);
+  const StatusCode code = get_error(CreateMatchRequest{omitting}).get_code();
+  ASSERT_THAT(code, testing::AnyOf(StatusCode::kOk, StatusCode::kAlreadyExists));
+  expect_known_failure([&] { EXPECT_EQ(code, StatusCode::kOk); });
+}
+
 }  // namespace
 }  // namespace tickwire::test

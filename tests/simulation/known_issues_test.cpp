@@ -110,6 +110,12 @@ TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
   expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate, 20);
 }
 
+#ifdef NDEBUG  // These seeds are too costly for the sanitizer presets.
+TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterADrain) {
+  expect_known_scenario_failure(read_open_fault("sweep_9005119"), kLowRate, 40);
+}
+#endif
+
 TEST(OverloadKnownIssueTest, HandoverThroughASlowStoreKeepsTheMinimumRate) {
   expect_known_scenario_failure(read_open_fault("slow_store_handover"), kLowRate);
 }

@@ -97,7 +97,7 @@ void SimulatedStore::execute_attempt(const AttemptPointer& attempt) {
   const bool is_refused =
       has_alarm_ && attempt->request.kind == StoreRequest::Kind::kCompareAndSwap;
   StoreResponse response = is_refused ? StoreResponse() : data_.execute(attempt->request);
-  response.has_alarm = has_alarm_;
+  response.has_alarm = is_refused || (has_alarm_ && queue_.get_time() >= alarm_report_time_);
   // A leader that has failed since it proposed the write leaves it committed and unanswered.
   if (is_available_) {
     answer_attempt(attempt, std::move(response),

@@ -24,7 +24,11 @@ class SimulatedStore {
 
   void set_member_state(int member_index, StoreMemberState state);
   // During an alarm, reads are answered and compare-and-swaps fail.
-  void set_alarm(bool has_alarm) { has_alarm_ = has_alarm; }
+  // For `report_delay`, only a failed write reports the alarm, as if status requests were slow.
+  void set_alarm(bool has_alarm, Duration report_delay = {}) {
+    has_alarm_ = has_alarm;
+    alarm_report_time_ = queue_.get_time() + report_delay;
+  }
   // Returns the member that leads, or led last.
   [[nodiscard]] int get_leader_index() const { return leader_index_; }
   // `observer` sees each attempt when it is submitted.
@@ -64,6 +68,7 @@ class SimulatedStore {
   bool is_available_ = true;
   bool has_leader_crashed_ = false;
   bool has_alarm_ = false;
+  TimePoint alarm_report_time_;
   TimePoint election_end_time_ = kNever;
   Timer election_timer_;
   TimePoint busy_until_;
