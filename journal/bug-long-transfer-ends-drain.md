@@ -33,3 +33,7 @@ since the holder read the record, so joint drains transfer more than they need.
 
 **Tests.** `ThrottledDrainTest.LargeResultIsSentOnceToEachTarget` fails without the first change. `LongTransferTest` has a test for
 each of the other two, for the bound on restarts, and for the lossy path.
+
+**What remains.** In one real drain of three holders at 300 kbit/s per target, one holder exited with 3 after 10 s, and the other two
+delivered both copies. By calculation, a chunk occupies that link for about 1 s, which is the timeout of a holder's first calls to a target.
+That cause is not confirmed.
