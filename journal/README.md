@@ -308,3 +308,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A full event queue returned events before their view](bug-events-before-their-view.md)
 - [An input that got its process killed ended every node](bug-killed-primary.md)
 - [The upgrade test failed one day after its fixture was written](bug-upgrade-test-depends-on-date.md)
+- [A throttled uplink ended a session with `kProtocolError`](bug-input-gap-reason.md)
+- [The client did not wrap the fields of a predicted spawn](bug-wrapped-field-of-spawn.md)
+- [A game that cached its initial world could not create a second match](bug-cached-initial-world.md)
+- [The last events of a match waited for etcd](bug-last-events-wait-for-store.md)

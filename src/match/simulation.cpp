@@ -40,6 +40,8 @@ Simulation::Simulation(MatchState& state, MatchSetup setup)
 Status Simulation::start_game() {
   outputs_.first_event = state_.events.get_next_sequence();
   setup_.game->start(*this);
+  // A game may assign a copy of the initial world of another match.
+  WorldAccess::adopt_equal_layout(state_.world, layout_);
   verify_world();
   if (outputs_.is_last) {
     record_error("the game called finish in Game::start");

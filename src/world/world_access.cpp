@@ -78,6 +78,16 @@ void WorldAccess::canonicalize(World& world) {
   }
 }
 
+void WorldAccess::adopt_equal_layout(World& world, std::shared_ptr<const WorldLayout> layout) {
+  const WorldLayout* const current = world.layout_.get();  // Null in a moved-from world.
+  if (current != nullptr && current->schema == layout->schema &&
+      current->viewer_capacity == layout->viewer_capacity &&
+      std::ranges::equal(current->ranges, layout->ranges, {}, &TypeRange::capacity,
+                         &TypeRange::capacity)) {
+    world.layout_ = std::move(layout);
+  }
+}
+
 std::uint64_t WorldAccess::compute_hash(const World& world) {
   std::uint64_t hash = world.tick_;
   for (const ByteSpan array : get_arrays(world)) {

@@ -8,6 +8,8 @@ namespace tickwire {
 
 struct WorldAccess {
   static void set_tick(World& world, Tick tick) { world.tick_ = tick; }
+  // Replaces the layout of `world` with `layout` if both have the same schema and capacities.
+  static void adopt_equal_layout(World& world, std::shared_ptr<const WorldLayout> layout);
 
   // Zeroes the fields of free slots and reduces wrapped fields to their range. Call it at the end
   // of a tick: hashing, saving and the tick history require a canonical world.

@@ -173,6 +173,24 @@ TEST_F(PredictorTest, AResimulatedInputReadsAndChangesTheMotionOfAnEarlierSpawn)
   EXPECT_EQ(predictor.get_world().get_column(rocket_x)[0], 10);
 }
 
+TEST_F(PredictorTest, WrappedFieldOfASpawnIsInItsRangeForEachInput) {
+  std::vector<std::int32_t> angles;
+  options.predict_input = [&](InputContext& context) {
+    apply_input(context);
+    std::int32_t& value = context.world.get_column(rocket_angle)[0];
+    angles.push_back(std::exchange(value, value + 300));
+  };
+  for (const int fire_value : {1, 0, 0}) {
+    submit(0, 0, fire_value);
+  }
+  EXPECT_THAT(std::exchange(angles, {}), ElementsAre(0, 44, 88));
+
+  apply_on_server(1);
+  EXPECT_CALL(listener, handle_spawn_confirmed);
+  reconcile();
+  EXPECT_THAT(angles, ElementsAre(0, 44));
+}
+
 TEST_F(PredictorTest, FractionsOfASpawnsTravelAddUp) {
   for (const int fire_value : {1, 0, 0, 0, 0}) {
     submit(0, 0, fire_value);

@@ -21,6 +21,7 @@ struct RunnerSchema {
   IntField rocket_velocity = schema->add_int(rocket, "velocity");
   IntField rocket_height = schema->add_int(rocket, "height");
   IntField rocket_vertical_velocity = schema->add_int(rocket, "vertical_velocity");
+  IntField rocket_angle = schema->add_int(rocket, "angle", {.predicted = true, .wrap_bits = 8});
 
   InputField move = schema->add_input("move", -10, 10);
   InputField turn = schema->add_input("turn", -100, 100);

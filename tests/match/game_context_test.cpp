@@ -43,6 +43,30 @@ TEST(GameContextTest, AssigningTheWorldOfAnEarlierTickAbortsTheMatch) {
               testing::HasSubstr("tick 2: the game assigned a World of another tick"));
 }
 
+TEST(GameContextTest, StartAcceptsTheInitialWorldOfAnotherMatchWithEqualCapacities) {
+  static std::optional<World> initial_world;
+  initial_world.reset();
+  struct CachingGame : test::TestGame {
+    using TestGame::TestGame;
+    void start(TickContext& context) override {
+      TestGame::start(context);
+      initial_world = initial_world.value_or(context.get_world());
+      context.get_world() = *initial_world;
+    }
+  };
+  const GameDefinition game = make_test_game<CachingGame>();
+  test::ScriptedMatch primary(game);
+  MatchSpec spec = test::make_test_spec();
+  const Result<std::unique_ptr<Match>> standby = Match::create(game, spec);
+  ASSERT_TRUE(standby.is_ok()) << standby.get_status().get_message();
+  primary.run_tick();
+  EXPECT_TRUE((*standby)->apply_frame(primary.get_last_frame()).is_ok());
+
+  ++spec.player_capacity;
+  EXPECT_THAT(Match::create(game, spec).get_status().get_message(),
+              testing::HasSubstr("another tick or layout"));
+}
+
 TEST(GameContextTest, NoTwoObjectsOfAPlayerShareASpawnKey) {
   const test::TestSchema& schema = test::get_test_schema();
   const IntField key_field = *schema.schema->get_type(schema.bullet).spawn_key_field;

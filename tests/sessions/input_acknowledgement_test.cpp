@@ -69,7 +69,8 @@ TEST(InputAcknowledgementTest, PermanentGapInTheInputsEndsTheSessionWithAReason)
   send_blocks(3, 50);
   EXPECT_EQ(seat.state, SeatState::kConnected);
   send_blocks(3, 50);
-  EXPECT_EQ(reason, DisconnectReason::kProtocolError);
+  // A link that drops only the first datagram of each backlog looks the same.
+  EXPECT_EQ(reason, DisconnectReason::kTimedOut);
   EXPECT_EQ(seat.state, SeatState::kDisconnected);
   EXPECT_EQ(seat.next_input_sequence, 2);
 }

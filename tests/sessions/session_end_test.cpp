@@ -55,6 +55,33 @@ TEST_F(SessionEndTest, NewPrimaryDoesNotAssumeThatADroppedClientHasEveryEvent) {
   EXPECT_EQ(client.events.size(), cluster.list_expected_events(client).size());
 }
 
+// The replicas close their sessions only when the store has recorded the end.
+TEST_F(SessionEndTest, LastEventsArriveBeforeTheEndIsRecorded) {
+  SessionClient& client = cluster.join_client("alice");
+  client.drops_downlink = drop_all;
+  cluster.backend_commands = {make_event_storm_command(1000), "finish"};
+  cluster.run_for(500ms);
+  client.drops_downlink = nullptr;
+  cluster.run_for(2s);
+  ASSERT_GE(cluster.list_expected_events(client).size(), 1000);
+  EXPECT_EQ(client.events.size(), cluster.list_expected_events(client).size());
+  EXPECT_EQ(wait_for_disconnect(cluster, client, 15s), Reason::kNone);
+  cluster.close(Reason::kMatchEnded);
+  EXPECT_EQ(wait_for_disconnect(cluster, client), Reason::kMatchEnded);
+}
+
+TEST_F(SessionEndTest, LastSnapshotAndKickAreRepeatedBeforeTheEndIsRecorded) {
+  SessionClient& kicked_client = cluster.join_client("alice");
+  SessionClient& client = cluster.join_client("bob");
+  client.drops_downlink = kicked_client.drops_downlink = drop_all;
+  cluster.backend_commands = {"kick 0", "finish"};
+  cluster.run_for(80ms);
+  client.drops_downlink = kicked_client.drops_downlink = nullptr;
+  EXPECT_EQ(wait_for_disconnect(cluster, kicked_client), Reason::kKicked);
+  cluster.run_for(1s);
+  EXPECT_EQ(client.views.back().tick, cluster.get_match().get_tick());
+}
+
 TEST_F(SessionEndTest, KickedClientGetsItsLastEventsAfterAnOutageAndAFailover) {
   SessionClient& client = cluster.join_client("alice");
   cluster.run_for(1200ms);  // The standbys' last keep-alive is now about 2 s old.

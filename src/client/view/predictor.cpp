@@ -264,6 +264,7 @@ void InputPredictor::apply_input(PendingInput& pending) {
   pending.spawn_count = std::max(pending.spawn_count, context.spawn_count);
   if (context.spawn_count > 0) {
     find_new_spawns();
+    find_wrapped_words();
   }
   ++applied_count_;
   advance_spawned_objects();
@@ -310,7 +311,7 @@ void InputPredictor::advance_spawned_objects() {
 
 void InputPredictor::find_wrapped_words() {
   wrapped_words_.clear();
-  for (const ObjectId id : controlled_objects_) {
+  const auto add_words = [&](ObjectId id) {
     for_each_predicted_column(world_, id, [&](const FieldInfo& field, Column column) {
       if (field.options.wrap_bits != 0) {
         const auto index =
@@ -319,7 +320,9 @@ void InputPredictor::find_wrapped_words() {
             {static_cast<std::size_t>(index), static_cast<std::int32_t>(get_value_mask(field))});
       }
     });
-  }
+  };
+  std::ranges::for_each(controlled_objects_, add_words);
+  std::ranges::for_each(spawned_objects_, add_words, &SpawnedObject::id);
 }
 
 }  // namespace tickwire

@@ -39,6 +39,40 @@ class MatchSessions::Implementation {
     history.finish_step(match.get_world());
   }
 
+  // Returns false if all repeats have been sent.
+  bool repeat_final_snapshot(TimePoint now) {
+    if (final_snapshot_count == kFinalSnapshotRepeatCount) {
+      return false;
+    }
+    ++final_snapshot_count;
+    for (const std::unique_ptr<Session>& session : table.get_sessions()) {
+      if (session) {
+        session->allow_repeated_snapshot();
+      }
+    }
+    std::ignore = updates->encode_tick(now);
+    updates->release_ticks(now);
+    return true;
+  }
+
+  // No tick repeats lost datagrams between the last frame and `close`, which waits for the store.
+  void repeat_final_output(TimePoint now) {
+    if (!context.is_primary()) {
+      closing_time = kNever;
+      return;
+    }
+    closing_time = now + kClosingInterval;
+    if (repeat_final_snapshot(now)) {
+      return;
+    }
+    for (const std::unique_ptr<Session>& session : table.get_sessions()) {
+      if (session) {
+        session->repeat_saved_events(now);
+      }
+    }
+    table.serve_ended_sessions(now);
+  }
+
   void continue_closing(TimePoint now) {
     closing_time = now + kClosingInterval;
     const bool is_complete = closing_reason == DisconnectReason::kMatchEnded;
@@ -47,14 +81,7 @@ class MatchSessions::Implementation {
       closing_time = kNever;  // The last events cannot be sent, so another replica has to.
       return;
     }
-    if (is_complete && context.is_primary() && final_snapshot_count++ < kFinalSnapshotRepeatCount) {
-      for (const std::unique_ptr<Session>& session : table.get_sessions()) {
-        if (session) {
-          session->allow_repeated_snapshot();
-        }
-      }
-      std::ignore = updates->encode_tick(now);
-      updates->release_ticks(now);
+    if (is_complete && context.is_primary() && repeat_final_snapshot(now)) {
       return;
     }
     table.end_sessions(closing_reason, !is_complete, now);
@@ -143,6 +170,11 @@ void MatchSessions::release(Tick replicated_tick, Tick saved_tick, TimePoint now
     self.saved_tick = saved_tick;
     context.saved_event_end = context.event_log.count_events_through(saved_tick) + 1;
   }
+  if (context.is_primary() && context.match.is_over() &&
+      context.replicated_tick >= context.match.get_tick() &&
+      self.closing_reason == DisconnectReason::kNone) {
+    self.closing_time = std::min(self.closing_time, now + kClosingInterval);
+  }
   if (!context.is_primary() || self.updates->release_ticks(now) ||
       context.saved_event_end == previous_end || context.gateway.is_highly_loaded) {
     return;
@@ -182,8 +214,14 @@ void MatchSessions::assume_hinted_progress() {
 TimePoint MatchSessions::get_next_deadline() const { return implementation_->closing_time; }
 
 void MatchSessions::handle_timeout(TimePoint now) {
-  if (now >= implementation_->closing_time) {
-    implementation_->continue_closing(now);
+  Implementation& self = *implementation_;
+  if (now < self.closing_time) {
+    return;
+  }
+  if (self.closing_reason == DisconnectReason::kNone) {
+    self.repeat_final_output(now);
+  } else {
+    self.continue_closing(now);
   }
 }
 

@@ -24,7 +24,8 @@ constexpr Duration kOtherSenderTimeout = 500ms;
 // A client that still asks to join this long after it got its seat does not hear the primary.
 constexpr Duration kMaxAdmissionDelay = 500ms;
 // A client splits a large backlog of inputs into a few blocks, so a loss causes a short run of
-// blocks that start after the next input. After this many, the client no longer has that input.
+// blocks that start after the next input. After this many, either the client no longer has that
+// input, or its link keeps dropping the first block.
 constexpr int kMaxInputGapCount = 64;
 
 // True if `reason` tells a client that it has every event of its session.
@@ -164,7 +165,7 @@ void Session::check_input_gap(ByteSpan input_block, TimePoint now) {
   const bool has_gap = peek_first_sequence(input_block) > inputs_.get_next_sequence();
   input_gap_count_ = has_gap ? input_gap_count_ + 1 : 0;
   if (input_gap_count_ == kMaxInputGapCount) {
-    end(DisconnectReason::kProtocolError, true, now);
+    end(DisconnectReason::kTimedOut, true, now);
   }
 }
 
@@ -533,19 +534,30 @@ void Session::send_ending_messages(TimePoint now) {
         ending_->event_end, context_.event_log.count_events_through(ending_->position->tick) + 1);
   }
   if (!events_.is_delivered(ending_->event_end)) {
-    // Without a block, the message only makes the client report what it has received.
-    const LinkState link = get_link_state(now);
-    const EventPlan plan = SendPolicy::plan_final_events(link);
-    const bool is_client_heard = now - receive_time_ < kLinkStatusInterval;
-    send_events(write_event_tail(plan), now,
-                is_client_heard ? std::optional(policy_.get_link_status(link)) : std::nullopt);
-    send_event_blocks(plan, kEndingBlockInterval, now);
-    link_.send_path_probe(/*is_search_allowed=*/false, now);
+    send_final_events(now);
     return;
   }
   ServerMessage message = make_message();
   message.disconnect_reason = ending_->reason;
   link_.send_message(message, now);
+}
+
+void Session::send_final_events(TimePoint now) {
+  // Without a block, the message only makes the client report what it has received.
+  const LinkState link = get_link_state(now);
+  const EventPlan plan = SendPolicy::plan_final_events(link);
+  const bool is_client_heard = now - receive_time_ < kLinkStatusInterval;
+  send_events(write_event_tail(plan), now,
+              is_client_heard ? std::optional(policy_.get_link_status(link)) : std::nullopt);
+  send_event_blocks(plan, kEndingBlockInterval, now);
+  link_.send_path_probe(/*is_search_allowed=*/false, now);
+}
+
+void Session::repeat_saved_events(TimePoint now) {
+  if (!ending_ && can_send() && now - receive_time_ < kSessionTimeout &&
+      events_.find_oldest_tick(get_event_end())) {
+    send_final_events(now);
+  }
 }
 
 bool Session::is_finished(TimePoint now) const {

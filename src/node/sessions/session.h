@@ -53,6 +53,8 @@ class Session {
   void allow_repeated_snapshot() { policy_.reset_sent_tick(); }
   void send_update(const TickUpdate& update, TimePoint now);
   void send_new_events(TimePoint now);
+  // Sends the saved events that the client lacks. For use after the match's last tick.
+  void repeat_saved_events(TimePoint now);
 
   // Ends the session with the tick in which it lost its seat, or else the match's current tick. The
   // client is told once that tick is replicated and it has all its events up to there, or just the
@@ -132,6 +134,7 @@ class Session {
   [[nodiscard]] bool is_ending_replicated() const;
   [[nodiscard]] bool is_ending_released() const;
   void send_ending_messages(TimePoint now);
+  void send_final_events(TimePoint now);
 
   SessionContext& context_;
   PlayerIndex player_;
