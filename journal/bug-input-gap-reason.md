@@ -8,7 +8,13 @@
 **Cause.** The backlog of inputs needed two datagrams, and the link always dropped the larger first one. The
 [check for gaps](bug-false-input-acknowledgement.md) took that for a client that no longer has the input.
 
-**Fix.** The server cannot tell the two apart, and a new session with an empty backlog cures both. So the reason is now `kTimedOut`.
-No other code on the server gives `kProtocolError`.
+**First attempt.** The server cannot tell the two apart, so it now gives `kTimedOut`, after which a client reconnects. That still
+helps clients of 0.3.0, but three of eight sessions were dropped in the case.
 
-**Test.** `InputAcknowledgementTest.PermanentGapInTheInputsEndsTheSessionWithAReason`.
+**Fix.** A stalled client sends only the first datagram of its backlog. The case then held three times of three, and once each at
+32 and 40 kbit/s.
+
+**Cost.** After an outage, the rest of a large backlog leaves one round trip later.
+
+**Tests.** `InputAcknowledgementTest.SessionSurvivesAnUplinkThatDropsOnlyFullDatagrams` and
+`PermanentGapInTheInputsEndsTheSessionWithAReason`.

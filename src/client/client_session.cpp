@@ -234,6 +234,8 @@ void ClientSession::send_with_inputs(ReplicaPath& path, ClientMessage message, D
                                      TimePoint now) {
   const std::size_t max_block_size =
       kMaxClientBodyBytes - get_max_client_header_size(message.event_ranges.size());
+  // The server needs the first block, and later ones could use up the rate of a policed link.
+  const std::size_t max_datagram_count = is_stalled_ ? 1 : kMaxInputDatagramCount;
   std::size_t offset = 0;
   std::size_t datagram_count = 0;
   do {
@@ -242,7 +244,7 @@ void ClientSession::send_with_inputs(ReplicaPath& path, ClientMessage message, D
       message.input_block = input_block_;
     }
     path.send(message, sink, now);
-  } while (offset < inputs_.get_pending_count() && ++datagram_count < kMaxInputDatagramCount);
+  } while (offset < inputs_.get_pending_count() && ++datagram_count < max_datagram_count);
 }
 
 void ClientSession::send_closing_messages(DatagramSink& sink, TimePoint now) {

@@ -44,6 +44,24 @@ TEST(InputAcknowledgementTest, NewPrimaryTellsAReplacedClientItsLastAppliedInput
             successor.connection.get_admission()->first_input - 1);
 }
 
+// A policed link does this while the smaller second datagram of a backlog uses up its rate.
+TEST(InputAcknowledgementTest, SessionSurvivesAnUplinkThatDropsOnlyFullDatagrams) {
+  SessionCluster cluster(make_spec(0, 0));
+  SessionClient& client = cluster.join_client("alice");
+  client.drops_uplink = [](const Address& /*server*/, ByteSpan datagram) {
+    return datagram.size() > 400;
+  };
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(client.connection.submit_command(Bytes(200), cluster.now).is_ok());
+  }
+  cluster.run_for(1s);
+  client.submits_inputs = false;
+  cluster.run_for(5s);
+  client.drops_uplink = nullptr;
+  cluster.run_for(2s);
+  expect_complete_history(cluster, client);
+}
+
 TEST(InputAcknowledgementTest, PermanentGapInTheInputsEndsTheSessionWithAReason) {
   SessionCluster cluster(make_spec(0, 0));
   RawClient client(cluster, cluster.make_claims("alice"));
