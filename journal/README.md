@@ -283,7 +283,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A backup of etcd from 0.2.0 hid every later result](bug-backup-without-identity.md)
 - [A corrupt only copy was denied, and a full disk hid intact results](bug-corrupt-only-copy.md)
 - [The upgrade steps made matches and results unreachable](bug-upgrade-steps.md)
-- [Open: the quota is exceeded, and `missing_nodes` names running nodes](bug-open-storage.md)
+- [Open: the quota is exceeded](bug-open-storage.md)
 - [A predicted spawn was confirmed with another player's object](bug-spawn-key-after-owner-change.md)
 - [A predicted spawn was confirmed with an object of the seat's previous holder](bug-spawn-key-of-previous-seat-holder.md)
 - [`disconnect` left the seat taken after a change of the client's address](bug-lost-disconnect.md)
@@ -312,3 +312,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The client did not wrap the fields of a predicted spawn](bug-wrapped-field-of-spawn.md)
 - [A game that cached its initial world could not create a second match](bug-cached-initial-world.md)
 - [The last events of a match waited for etcd](bug-last-events-wait-for-store.md)
+- [A stale copy was served while the complete ones were on nodes that the backup lacks](bug-stale-member-hides-later-copies.md)
+- [A match stayed `running` after its clients were told of the abort](bug-running-after-restore.md)
+- [`missing_nodes` named a running node after a restore](bug-former-member-stays-missing.md)
+- [A corrupt file reserved the id of an expired match](bug-corrupt-file-reserves-id.md)

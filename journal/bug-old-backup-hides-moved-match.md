@@ -15,7 +15,7 @@ replica id into the record, which then identifies it after transfers and restart
 
 **Tests.** `MovedMatchTest`. The three tests that expect a result fail without the fix.
 
-**Limits.** A holder on any other node still keeps its file unserved, and logs it as that of another match or cluster.
+**Limits.** A holder on any other node needs [a later fix](bug-stale-member-hides-later-copies.md).
 If no node of the record has a copy, the result stays `unavailable`, and the files are kept. The rule is no proof if
 such a node's disk was restored from before the expiry of an earlier match with the same id, or if two clusters of releases
 before 0.4.0 share their keys, build, match id, node name and machine.

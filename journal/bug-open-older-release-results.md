@@ -9,7 +9,7 @@ for good. The simulator cannot run 0.3.0, so the test cuts the holders off from 
 `OlderReleaseKnownIssueTest.ResultIsNotDeniedWhileItsHoldersMissTheLossOfAllKeys`.
 
 **After a backup of 0.2.0 or 0.3.0, a result is `unavailable` if no node of the backup's record has a copy.**
-[The fix for the other cases](bug-old-backup-hides-moved-match.md) says why. The test is
+[The fix for the other cases](bug-stale-member-hides-later-copies.md) says why. The test is
 `MovedMatchKnownIssueTest.ResultIsServedAfterABackupThatNamesNoneOfItsNodes`.
 
 **In a cluster, an only copy without header and log gives 503 or 404 instead of `data_loss`.**
@@ -17,3 +17,8 @@ for good. The simulator cannot run 0.3.0, so the test cuts the holders off from 
 the incarnation is unknown and a returning holder would orphan its intact copy. A marked claim would work, but only if such
 files are first set aside at each acknowledgement: otherwise they would block the ids of expired matches. The test is
 `DamagedCopyKnownIssueTest.OnlyCopyWithoutHeaderAndLogIsReportedAsDataLoss`.
+
+While another holder is down, no fix of the 503 is possible. A destroyed machine and one that will return with an intact copy are
+equally silent, and `data_loss` would make the backend give that copy up
+(`CorruptOnlyCopyTest.ResultWithoutHeaderAndLogIsUnavailableUntilAnotherHolderReturns`). If every holder runs and has lost its
+copy, `data_loss` is possible, and was not tried. The 404 remains only where a node does not ask all workers before a denial.

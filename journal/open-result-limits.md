@@ -13,3 +13,4 @@ The README's [known issues](../README.md#results-and-stored-data) name their tes
 | A power loss of the cluster loses the last acknowledged inputs and commands. | They are acknowledged from two memories. An fsync per tick would add its time to every view. |
 | Matches are aborted when etcd's revisions go back under running nodes. | A reused revision lets a removed member win a comparison, so continuing could give two primaries. |
 | Three disks that are destroyed within 4 s lose a result. | A result has two or three copies, and a repair takes seconds. More copies only move the limit. |
+| A match is `not_found`, and its id is free, if etcd loses all keys while all its holders are down. | No running node and no key knows of the match, exactly as if it had never existed. Refusing every unknown id until all nodes are back is no fix: the list of nodes was lost too, and a destroyed one never returns. |

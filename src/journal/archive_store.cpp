@@ -159,6 +159,7 @@ Result<ArchiveRecovery> ArchiveStore::recover_copies(bool skips_unreadable_files
   auto corrupt_match_ids = list_archives(files_, kCorruptSuffix);
   TICKWIRE_RETURN_IF_ERROR(corrupt_match_ids);
   recovery.corrupt_match_ids = *std::move(corrupt_match_ids);
+  is_recovery_complete_ = recovery.is_complete;
   return recovery;
 }
 

@@ -37,6 +37,8 @@ class ArchiveStore {
   // Writes a copy of every replica that earlier runs did not close. Repeat it after an error.
   // With `skips_unreadable_files`, a read error counts as corruption, and leaves it incomplete.
   Result<ArchiveRecovery> recover_copies(bool skips_unreadable_files = false);
+  // True once `recover_copies` has succeeded without skipping a file.
+  [[nodiscard]] bool is_recovery_complete() const { return is_recovery_complete_; }
   // Returns what is known after `recover_copies` has failed with `skips_unreadable_files`.
   [[nodiscard]] Result<PartialRecovery> get_partial_recovery() const;
   // Durably records that new copies belong to the store of `attachment`, and returns the stores of
@@ -102,6 +104,7 @@ class ArchiveStore {
 
   FileSystem& files_;
   SegmentRange recovery_range_;
+  bool is_recovery_complete_ = false;
   AcknowledgementLog acknowledgement_log_{files_};
   ClosedLogList closed_logs_{files_};
   LostCopyCache lost_copy_cache_{files_};

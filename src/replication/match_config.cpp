@@ -163,6 +163,9 @@ MatchConfig parse_record(const Json& record) {
   if (record.contains("acknowledgement_time_ms")) {
     config.acknowledgement_time = parse_time(record, "acknowledgement_time_ms");
   }
+  if (record.contains("creation_time_ms")) {
+    config.creation_time = parse_time(record, "creation_time_ms");
+  }
   config.unconfirmed_clock_machine = record.value("unconfirmed_clock_machine", "");
   record.at("is_result_acknowledged").get_to(config.is_result_acknowledged);
   for (const Json& copy : record.value("archive_copies", Json::array_t())) {
@@ -277,6 +280,9 @@ std::string format_match_config(const MatchConfig& config) {
               {"is_result_acknowledged", config.is_result_acknowledged},
               {"acknowledgement_time_ms", format_time(config.acknowledgement_time)},
               {"archive_copies", format_archive_copies(config.archive_copies)}};
+  if (config.creation_time) {
+    record["creation_time_ms"] = format_time(*config.creation_time);
+  }
   if (config.complete_position) {
     record["complete_position"] = format_position(*config.complete_position);
   }

@@ -76,6 +76,9 @@ struct MatchConfig {
 
   // The remaining fields are only in the store, not in messages.
   WallTime acknowledgement_time;
+  // From the copy of a member, if the match has no incarnation and the record may be from a backup.
+  // It identifies the copies of later members.
+  std::optional<WallTime> creation_time;
   // The machine that set `acknowledgement_time`, until the clock of another has confirmed it.
   std::string unconfirmed_clock_machine;
   // What the backend could read when it acknowledged. Releases before 0.4.0 do not record it.

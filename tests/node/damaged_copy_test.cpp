@@ -269,9 +269,37 @@ TEST_F(CorruptOnlyCopyTest, KeepsItsResultIfTheLastPageIsCorrupt) {
   expect_final_acknowledgement();
 }
 
+TEST_F(CorruptOnlyCopyTest, ResultWithoutHeaderAndLogIsUnavailableUntilAnotherHolderReturns) {
+  remove_segments();
+  delete_record();
+  restart_with_corruption(kHeaderOffset);
+  cluster->run_for(20s);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kUnavailable);
+  cluster->get_node(1).restart();
+  cluster->run_for(20s);
+  EXPECT_EQ(expect_complete_archive().phase, MatchPhase::kEnded);
+}
+
+TEST_F(CorruptOnlyCopyTest, FileWithoutHeaderDoesNotReserveTheIdOfAnAcknowledgedMatch) {
+  remove_segments();
+  restart_with_corruption(kHeaderOffset);
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->run_for(20s);
+  holder.kill();
+  delete_key(get_match_key("m"));
+  holder.restart();
+  cluster->run_for(20s);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+  EXPECT_EQ(list_files(holder, archive_name).size(), 1U);
+}
+
 using DamagedCopyKnownIssueTest = CorruptOnlyCopyTest;
 
 TEST_F(DamagedCopyKnownIssueTest, OnlyCopyWithoutHeaderAndLogIsReportedAsDataLoss) {
+  SimulatedNode& other_holder = cluster->get_node(1);
+  for (const FileInfo& file : list_files(other_holder, "")) {
+    ASSERT_TRUE(other_holder.get_disk().remove_file(file.name).is_ok());
+  }
   remove_segments();
   delete_record();
   restart_with_corruption(kHeaderOffset);

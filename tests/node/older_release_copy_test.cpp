@@ -164,6 +164,81 @@ TEST_F(MovedMatchTest, CopyOfAnEarlierTermThanTheBackupIsNotServed) {
   expect_unserved_copies();
 }
 
+// The backup names the node of `stale_holder`, which was killed before the end, and no other
+// holder.
+class StaleMemberTest : public MovedMatchTest {
+ protected:
+  void SetUp() override {
+    MovedMatchTest::SetUp();
+    stale_holder = &get_node(config.primary);
+    std::erase(holders, stale_holder);
+    edit_copy(*stale_holder, [](ArchiveSummary& summary) {
+      --summary.replica_id;
+      summary.saved_tick = --summary.position.tick;
+      summary.is_over = false;
+    });
+    for (SimulatedNode* holder : holders) {
+      edit_copy(*holder, [](ArchiveSummary& summary) { ++summary.position.term; });
+    }
+    for (ReplicaEndpoint& standby : config.standbys) {
+      standby.worker.node += "-removed";
+    }
+  }
+
+  SimulatedNode* stale_holder = nullptr;
+};
+
+TEST_F(StaleMemberTest, CompleteCopiesOnOtherNodesAreServed) {
+  stale_holder->restart();
+  restore_backup();
+  expect_served_result();
+  stale_holder->kill();
+  std::ranges::for_each(holders, &SimulatedNode::kill);
+  restart_holders();
+  expect_served_result();
+}
+
+TEST_F(StaleMemberTest, CompleteCopiesAreServedIfTheStaleHolderStartsLast) {
+  restore_backup();
+  stale_holder->restart();
+  cluster->run_for(20s);
+  expect_served_result();
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  cluster->run_for(20s);
+  EXPECT_EQ(count_files(""), 0);
+}
+
+TEST_F(StaleMemberTest, CompleteCopiesAreServedAfterABackupWithoutAStoreIdentity) {
+  stop_cluster();
+  delete_key(std::string(kIdentityKey));
+  config.phase = MatchPhase::kRunning;
+  write_record(config);
+  restart_cluster_after_power_loss();
+  cluster->run_for(40s);
+  expect_served_result();
+}
+
+TEST_F(StaleMemberTest, CopiesOfAnEarlierMatchAreOrphaned) {
+  for (SimulatedNode* holder : holders) {
+    edit_copy(*holder, [](ArchiveSummary& summary) { summary.creation_time -= 1h; });
+  }
+  stale_holder->restart();
+  restore_backup();
+  EXPECT_EQ(call<MatchResult>(GetResultRequest{"m"}, node_index).phase, MatchPhase::kAborted);
+  EXPECT_EQ(count_files(kOrphanedSuffix), std::ssize(holders));
+}
+
+TEST_F(StaleMemberTest, UnidentifiedCopiesAreReportedAndOutliveTheAcknowledgement) {
+  restore_backup();
+  cluster->run_for(3min);
+  EXPECT_EQ(get_error(GetResultRequest{"m"}, node_index).get_code(), StatusCode::kUnavailable);
+  EXPECT_EQ(count_files(kOrphanedSuffix), 0);
+  EXPECT_GT(count_events(NodeEventKind::kArchiveError), 0);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, node_index);
+  cluster->run_for(1min);
+  EXPECT_EQ(count_files(kOrphanedSuffix), std::ssize(holders));
+}
+
 using MovedMatchKnownIssueTest = MovedMatchTest;
 
 TEST_F(MovedMatchKnownIssueTest, ResultIsServedAfterABackupThatNamesNoneOfItsNodes) {

@@ -33,6 +33,14 @@ class RestoredRecordTest : public ResultTest {
     return count_events(NodeEventKind::kStandbyRemoved) > 0;
   }
 
+  void expect_abort_by(const ReplicaEndpoint& member) {
+    MemoryFileSystem& disk = get_node(member).get_disk();
+    ASSERT_TRUE(cluster->run_until([&] { return !list_archives(disk)->empty(); }, 10s));
+    cluster->run_for(3s);
+    ASSERT_EQ(read_record().phase, MatchPhase::kAborted);
+    expect_complete_archive();
+  }
+
   MemoryStore backup;
   MatchConfig successor;
 };
@@ -61,6 +69,23 @@ TEST_F(RestoredRecordTest, WorkerThatKnowsALaterRecordTakesNoSeed) {
     get_node(standby).kill();
   }
   EXPECT_FALSE(does_primary_resume_after_restore());
+}
+
+TEST_F(RestoredRecordTest, PrimaryWritesItsAbortIfTheBackupListsADeadStandby) {
+  play_match();
+  backup = get_store_data();
+  stop_first_standby();
+  get_store_data() = backup;
+  expect_abort_by(match.primary);
+}
+
+TEST_F(RestoredRecordTest, StandbyWritesItsAbortIfTheBackupListsADeadPrimary) {
+  play_match();
+  backup = get_store_data();
+  stop_first_standby();
+  get_store_data() = backup;
+  get_node(match.primary).lose_power();
+  expect_abort_by(match.standbys.at(1));
 }
 
 TEST_F(RestoredRecordTest, HolderOfALaterTermEndsTheMatchOfAnOlderRecord) {

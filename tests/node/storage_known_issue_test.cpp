@@ -1,4 +1,4 @@
-// Open bugs of the journal's quota, and of results after a restore of the store.
+// An open bug of the journal's quota.
 #include "node/archive_fixture.h"
 #include "support/known_failure.h"
 
@@ -35,23 +35,6 @@ TEST_F(StorageKnownIssueTest, JournalKeepsAQuotaThatItsEventsFit) {
   }
   ASSERT_GT(list_segments(node.get_disk())->front().index, 1U);
   expect_known_failure([&] { EXPECT_LE(peak_bytes, kQuotaBytes + kQuotaBytes / 8); });
-}
-
-TEST_F(StorageKnownIssueTest, MissingNodesNamesNoRunningNodeAfterARestore) {
-  play_match();
-  const MemoryStore backup = get_store_data();
-  SimulatedNode& standby = cluster->find_node(match.standbys.at(0).worker.node);
-  standby.kill();
-  cluster->run_for(10s);
-  standby.restart();
-  cluster->run_for(10s);
-  ASSERT_THAT(find_holders(), testing::IsEmpty());
-  stop_cluster();
-  get_store_data() = backup;
-  restart_cluster_after_power_loss();
-  cluster->run_for(60s);
-  const MatchResult result = expect_complete_archive();
-  expect_known_failure([&] { EXPECT_THAT(result.missing_nodes, testing::IsEmpty()); });
 }
 
 }  // namespace

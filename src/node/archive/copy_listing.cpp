@@ -4,6 +4,7 @@
 
 #include "node/archive/acknowledgement_recovery.h"
 #include "node/archive/archive_calls.h"
+#include "node/archive/former_member.h"
 #include "node/archive/moved_match.h"
 #include "node/archive/record_expiry.h"
 #include "node/archive/record_update.h"
@@ -19,6 +20,7 @@ using Kind = ListingOutcome::Kind;
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kReadRetryDelay = 3s;
+constexpr Duration kMaxIdentificationRetryDelay = 30s;
 // A new cluster can create a match this long before it has recorded its first period.
 constexpr Duration kMaxContinuityStartDelay = 500ms;
 
@@ -149,12 +151,19 @@ class Listing : public std::enable_shared_from_this<Listing> {
     const bool may_be_of_store =
         copy_.origin == CopyOrigin::kThisStore ||
         (copy_.origin == CopyOrigin::kOtherStore && config.end_reason == kRestoredEndReason);
-    if (relation_ == Relation::kUnknown &&
-        (!may_be_of_store || seems_older_than_record(context_, summary_, config))) {
+    const bool needs_identification =
+        !may_be_of_store || seems_older_than_record(context_, summary_, config);
+    provides_creation_time_ = needs_identification && relation_ == Relation::kSameMatch &&
+                              summary_.identity.incarnation == 0 &&
+                              summary_.creation_time != WallTime();
+    const bool has_own_keys = copy_.origin != CopyOrigin::kOtherCluster;
+    if (relation_ == Relation::kUnknown && needs_identification &&
+        !(has_own_keys && has_recorded_creation_time(config, summary_))) {
       relation_ = Relation::kOtherMatch;
-      if (copy_.origin != CopyOrigin::kOtherCluster) {
+      if (has_own_keys) {
         replaced_member_ =
             find_replaced_member(record_.config, summary_, context_.options.endpoint);
+        awaits_creation_time_ = is_awaiting_creation_time(config, summary_);
       }
     }
     if (relation_ == Relation::kSameMatch ||
@@ -209,11 +218,33 @@ class Listing : public std::enable_shared_from_this<Listing> {
       callback_({.kind = Kind::kReserved, .retry_delay = kRetryDelay, .is_record_missing = true});
     } else if (copy_.origin == CopyOrigin::kThisStore && summary_.position.tick == 0) {
       discard_unstarted_copy();
+    } else if (awaits_creation_time_ && !evidence_.has_expired_id) {
+      wait_for_creation_time();
     } else if (copy_.origin == CopyOrigin::kThisStore) {
       orphan_copy("another match has taken this match's id");
     } else {
       callback_({Kind::kForeign});
     }
+  }
+
+  // The wait can last until the acknowledgement, so the reads of the record become less frequent.
+  void wait_for_creation_time() {
+    const MatchConfig& config = record_.config;
+    const Duration delay =
+        config.phase == MatchPhase::kRunning
+            ? kRetryDelay
+            : std::clamp<Duration>(
+                  std::chrono::abs(context_.io.get_wall_time() - config.end_time) / 4, kRetryDelay,
+                  kMaxIdentificationRetryDelay);
+    if (delay == kMaxIdentificationRetryDelay) {
+      context_.io.report_event(
+          {.kind = NodeEventKind::kArchiveError,
+           .time = context_.get_now(),
+           .match_id = summary_.match_id,
+           .detail = "the archive file has no incarnation, and the match record does not name its "
+                     "replica, so it is kept but not served; read it with `match export`"});
+    }
+    callback_({.kind = Kind::kReserved, .retry_delay = delay});
   }
 
   // Once the record names the copy's replica, it identifies the copy on every node and in every
@@ -224,6 +255,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
       return;
     }
     replaced_member_->id = summary_.replica_id;
+    provides_creation_time_ = summary_.creation_time != WallTime();
     add_copies();
   }
 
@@ -237,6 +269,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
       finish_outdated_record();
     } else if (summary_.has_saved_end() && relation_ == Relation::kSameMatch) {
       end_match_without_replicas(get_members(config));
+    } else if (copy_.is_of_this_run && config.has_member(summary_.replica_id)) {
+      abort_match_without_replicas(get_members(config), /*has_silent_member=*/false);
     } else if (config.has_member(summary_.replica_id) || summary_.position.term > config.term) {
       // The node has restarted, or the record is from a backup that is older than the copy. The
       // match is about to fail over or to be aborted.
@@ -259,8 +293,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
         "the backend has acknowledged the result"));
   }
 
-  // The record is from a backup, and its primary has been replaced. That primary may still be
-  // running, and could continue the match until the record changes.
+  // The record is from a backup, and its primary has finished or been replaced. A replaced primary
+  // may still be running, and could continue the match until the record changes.
   void finish_outdated_record() {
     MatchConfig config = record_.config;
     config.phase = MatchPhase::kAborted;
@@ -272,6 +306,31 @@ class Listing : public std::enable_shared_from_this<Listing> {
       config.standbys.clear();
     }
     write_finished_record(std::move(config));
+  }
+
+  // The copy's replica has finished in this process, so the record is from a backup, and a silent
+  // member would delay the MatchSweeper's abort. The timeout of that member's probe lets the other
+  // replicas notice the restore: the abort may get the revision that their takeover compares.
+  void abort_match_without_replicas(std::vector<ReplicaEndpoint> members, bool has_silent_member) {
+    const ListingOutcome reserved{.kind = Kind::kReserved, .retry_delay = kRetryDelay};
+    std::erase_if(members, [&](const auto& member) { return member.id == summary_.replica_id; });
+    if (members.empty()) {
+      has_silent_member ? finish_outdated_record() : callback_(reserved);
+      return;
+    }
+    const ReplicaEndpoint member = members.back();
+    members.pop_back();
+    context_.rpc.call(
+        member.worker, FindReplicaRequest{member.id}, {kCopyProbeTimeout},
+        [=, this, self = shared_from_this()](const Result<bool>& is_found) {
+          const bool is_silent = is_found.get_status().get_code() == StatusCode::kUnavailable;
+          // The primary's node may have the saved end that this copy lacks.
+          if ((is_found.is_ok() && *is_found) || (!is_silent && member == record_.config.primary)) {
+            callback_(reserved);
+          } else {
+            abort_match_without_replicas(members, has_silent_member || is_silent);
+          }
+        });
   }
 
   void write_finished_record(MatchConfig config) {
@@ -325,8 +384,13 @@ class Listing : public std::enable_shared_from_this<Listing> {
     const auto config = std::make_shared<MatchConfig>(record_.config);
     const bool lists_standbys = config->archive_copies.empty() && config->primary.worker == self;
     add_listing(*config, {self, summary_.position, summary_.first_event});
+    if (provides_creation_time_ && config->phase == MatchPhase::kAborted &&
+        !config->creation_time) {
+      config->creation_time = summary_.creation_time;
+    }
     update_end(*config, summary_, self);
     if (*config == record_.config) {
+      unlist_former_members(context_, summary_, record_);
       callback_({Kind::kListed, record_});
       return;
     }
@@ -490,6 +554,8 @@ class Listing : public std::enable_shared_from_this<Listing> {
   StoredConfig record_;
   Relation relation_ = Relation::kUnknown;
   ReplicaEndpoint* replaced_member_ = nullptr;  // Points into `record_`.
+  bool provides_creation_time_ = false;
+  bool awaits_creation_time_ = false;
   ExpiryEvidence evidence_;
 };
 

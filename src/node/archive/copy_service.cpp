@@ -27,10 +27,24 @@ Result<ArchiveReader> open_copy(const ArchiveStore& store, const std::string& ma
   return reader;
 }
 
+// True if a renamed file or an unrecovered log may have events of `match_id`.
+bool may_have_unserved_events(const ArchiveStore& store, const std::string& match_id) {
+  const Result<std::vector<SideFile>> files = list_renamed_files(store.get_files());
+  return !store.is_recovery_complete() || !files.is_ok() ||
+         std::ranges::count(*files, match_id, &SideFile::match_id) > 0;
+}
+
 ControlResponse answer_request(const ArchiveStore& store, const ReadCopyRequest& request,
                                Incarnation incarnation) {
   const Result<ArchiveReader> reader =
       open_copy(store, request.match_id, request.min_position, incarnation);
+  // Without a `min_position`, kNotFound confirms to unlist_former_members that no copy will follow.
+  if (reader.get_status().get_code() == StatusCode::kNotFound &&
+      request.min_position == LogPosition() && may_have_unserved_events(store, request.match_id)) {
+    return {make_error(StatusCode::kUnavailable,
+                       R"(a renamed file or an unrecovered log may have events of match "{}")",
+                       request.match_id)};
+  }
   if (!reader.is_ok()) {
     return {reader.get_status()};
   }

@@ -8,7 +8,7 @@
 namespace tickwire {
 
 // It applies the same proof as for an intact copy. A file whose header is damaged, or whose record
-// is missing, has no proof and is kept.
+// is missing, has no proof and is kept. The former becomes an orphaned file.
 class DamagedCopyCollector {
  public:
   explicit DamagedCopyCollector(WorkerContext& context) : context_(context) {}
@@ -18,6 +18,9 @@ class DamagedCopyCollector {
 
  private:
   void read_header(const std::string& file_name, CopyOrigin origin);
+  void find_match_id(const std::string& file_name, CopyOrigin origin);
+  void orphan_file_if_acknowledged(const std::string& match_id, CopyOrigin origin);
+  void schedule_poll(const std::string& file_name, CopyOrigin origin);
   void read_record(const std::string& file_name, const HeldCopy& copy);
   void remove_file(const std::string& file_name, const ArchiveSummary& summary,
                    std::string_view proof);

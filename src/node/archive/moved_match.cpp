@@ -26,12 +26,16 @@ bool is_consistent_with_listings(const MatchConfig& config, LogPosition position
   return may_be_from_backup && (is_unreported || is_listed);
 }
 
+bool may_be_of_later_member(const MatchConfig& config, const ArchiveSummary& summary) {
+  return summary.identity.incarnation == 0 && summary.position.term >= config.term &&
+         summary.position.tick >= config.min_tick;
+}
+
 }  // namespace
 
 ReplicaEndpoint* find_replaced_member(MatchConfig& config, const ArchiveSummary& summary,
                                       const WorkerEndpoint& holder) {
-  if (summary.identity.incarnation != 0 || config.is_result_acknowledged ||
-      summary.position.term < config.term || summary.position.tick < config.min_tick ||
+  if (config.is_result_acknowledged || !may_be_of_later_member(config, summary) ||
       !is_consistent_with_listings(config, summary.position, holder.node)) {
     return nullptr;
   }
@@ -43,6 +47,17 @@ ReplicaEndpoint* find_replaced_member(MatchConfig& config, const ArchiveSummary&
   }
   const auto standby = std::ranges::find_if(config.standbys, is_on_holder);
   return standby == config.standbys.end() ? nullptr : &*standby;
+}
+
+bool has_recorded_creation_time(const MatchConfig& config, const ArchiveSummary& summary) {
+  return config.creation_time && may_be_of_later_member(config, summary) &&
+         are_of_same_match(summary, {.creation_time = *config.creation_time});
+}
+
+bool is_awaiting_creation_time(const MatchConfig& config, const ArchiveSummary& summary) {
+  return !config.creation_time && config.phase != MatchPhase::kEnded &&
+         !config.is_result_acknowledged && may_be_of_later_member(config, summary) &&
+         !list_unreported_nodes(config).empty();
 }
 
 }  // namespace tickwire

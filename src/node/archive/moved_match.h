@@ -16,4 +16,14 @@ namespace tickwire {
                                                     const ArchiveSummary& summary,
                                                     const WorkerEndpoint& holder);
 
+// True if the copy with `summary` has the `creation_time` of `config`, and reaches its `term` and
+// `min_tick`. `config` must have no incarnation.
+[[nodiscard]] bool has_recorded_creation_time(const MatchConfig& config,
+                                              const ArchiveSummary& summary);
+
+// True if a member that has not listed its copy may still write a `creation_time` to `config` that
+// identifies the copy with `summary`. `config` must have no incarnation.
+[[nodiscard]] bool is_awaiting_creation_time(const MatchConfig& config,
+                                             const ArchiveSummary& summary);
+
 }  // namespace tickwire
