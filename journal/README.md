@@ -316,3 +316,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A match stayed `running` after its clients were told of the abort](bug-running-after-restore.md)
 - [`missing_nodes` named a running node after a restore](bug-former-member-stays-missing.md)
 - [A corrupt file reserved the id of an expired match](bug-corrupt-file-reserves-id.md)
+- [A gap in the snapshots was forgotten when the rate limit fell to 20](bug-gap-before-minimum-rate.md)
+- [Obsolete writes can commit after a restore of etcd](bug-stale-write-after-restore.md)
+- [A match depends on its last other machine even if that is throttled](bug-throttled-last-peer.md)
+- [Late replication can take clients of an unloaded worker below 20 snapshots per second](bug-late-replication-at-full-rate.md)

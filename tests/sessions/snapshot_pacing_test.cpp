@@ -1,6 +1,7 @@
 #include <set>
 
 #include "sessions/session_checks.h"
+#include "support/known_failure.h"
 #include "test_support/fault_commands.h"
 
 namespace tickwire::test {
@@ -72,6 +73,21 @@ TEST(SnapshotPacingTest, TicksThatAreReplicatedTogetherKeepTheMinimumRate) {
   }
 }
 
+TEST(SnapshotPacingKnownIssueTest, LateReplicationKeepsTheMinimumRateWithoutARateLimit) {
+  SessionCluster cluster;
+  cluster.join_client("alice");
+  cluster.run_for(2s);
+  const GatewayStats& stats = cluster.get_primary().gateway.get_stats();
+  const std::uint64_t previous_count = stats.snapshot_count;
+  for (int index = 0; index < 100; ++index) {
+    cluster.is_replicating = index % 20 == 19;
+    cluster.run_for(10ms);
+  }
+  const std::uint64_t sent_count = stats.snapshot_count - previous_count;
+  ASSERT_GE(sent_count, 5U);
+  expect_known_failure([&] { EXPECT_GE(sent_count, 20U); });
+}
+
 TEST(SnapshotPacingTest, FirstSecondAfterTheFirstViewHasTheMinimumRate) {
   for (int seed = 0; seed < 8; ++seed) {
     SessionCluster cluster(make_spec(kBallCount), 1);
@@ -104,6 +120,18 @@ TEST(SnapshotPacingTest, SurplusFromAHigherRateLimitDoesNotDeferCompensation) {
   cluster.get_primary().is_running = true;
   // 20 snapshots/s over the 200 ms stall and the 500 ms measurement, minus one for rounding.
   EXPECT_GE(measure_downlink(cluster, client.address, 500ms).snapshot_count, 13);
+}
+
+TEST(SnapshotPacingTest, GapBeforeTheRateLimitFallsToTheMinimumIsCompensated) {
+  SessionCluster cluster;
+  SessionClient& client = cluster.join_client("alice");
+  cluster.run_for(2s);
+  cluster.get_primary().is_running = false;
+  cluster.run_for(200ms);
+  cluster.get_primary().sessions.set_snapshot_rate_limit(20);
+  cluster.get_primary().is_running = true;
+  // 20 snapshots/s over the 200 ms gap and the 800 ms measurement, minus one for rounding.
+  EXPECT_GE(measure_downlink(cluster, client.address, 800ms).snapshot_count, 19);
 }
 
 TEST(SnapshotPacingTest, LowRateLinkGetsChainedSnapshotsAndNoQueueUntilItsRateRises) {

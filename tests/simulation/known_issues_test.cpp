@@ -107,7 +107,7 @@ TEST(StoreOutageKnownIssueTest, PlayResumesIfThePrimaryReturnsDuringAStoreOutage
 }
 
 TEST(OverloadKnownIssueTest, FullClusterKeepsTheMinimumRateAfterAFault) {
-  expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate, 20);
+  expect_known_scenario_failure(read_open_fault("sweep_9082363"), kLowRate);
 }
 
 #ifdef NDEBUG  // These seeds are too costly for the sanitizer presets.

@@ -8,6 +8,7 @@ namespace tickwire {
 namespace {
 
 using TailMode = EventSender::TailMode;
+using TickWindow = std::bitset<kMaxTickRate>;  // Indexed by age in ticks.
 
 // The longest time without a datagram to a client, whatever its snapshot rate is.
 constexpr Duration kProbeInterval = 60ms;
@@ -76,6 +77,24 @@ BlockMode get_block_mode(const LinkState& link, bool has_snapshot) {
     return BlockMode::kBudget;
   }
   return has_snapshot && link.kind != LinkKind::kSteady ? BlockMode::kOne : BlockMode::kNone;
+}
+
+// Returns a window with snapshots at exactly kMinSnapshotRate, except that up to each age it has at
+// most one more than `window`. So a recent gap in `window` still counts as a deficit.
+TickWindow remove_surplus(const TickWindow& window, int tick_rate) {
+  TickWindow result;
+  int due_count = 0;
+  int available_count = 1;
+  for (int age = 0; age < tick_rate; ++age) {
+    due_count += age * kMinSnapshotRate % tick_rate < kMinSnapshotRate ? 1 : 0;
+    available_count += window[age] ? 1 : 0;
+    if (due_count > 0 && available_count > 0) {
+      result[age] = true;
+      --due_count;
+      --available_count;
+    }
+  }
+  return result;
 }
 
 }  // namespace
@@ -170,12 +189,9 @@ void SendPolicy::plan_snapshot(const TickHistory& history, const LinkState& link
       !std::exchange(was_limit_minimal_, is_limit_minimal) && is_limit_minimal &&
       (window_ << (kMaxTickRate - context_.tick_rate)).count() > kMinSnapshotRate;
   if (!sent_tick_ || has_stale_surplus) {
-    // Fill `window_` at exactly kMinSnapshotRate. A new or taken-over session then starts without a
-    // deficit, and a surplus from a higher rate limit does not delay making up for skipped
-    // snapshots.
-    for (int age = 0; age < context_.tick_rate; ++age) {
-      window_[age] = age * kMinSnapshotRate % context_.tick_rate < kMinSnapshotRate;
-    }
+    // A new or taken-over session starts without a deficit, and a surplus from a higher rate limit
+    // does not delay making up for skipped snapshots.
+    window_ = remove_surplus(sent_tick_ ? window_ : TickWindow().set(), context_.tick_rate);
   }
 
   const Tick chain_interval = choose_chain_interval(
