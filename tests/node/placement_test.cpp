@@ -146,6 +146,22 @@ TEST_F(PlacementTest, NodeWhoseRecordAnotherNodeReplacesReportsTheDuplicateName)
   EXPECT_THAT(events.back().detail, testing::HasSubstr(R"(on machine "other")"));
 }
 
+TEST_F(PlacementTest, RestoredRecordOfAnEarlierRunIsNoDuplicateName) {
+  start_cluster();
+  MemoryStore& store = cluster->get_store().get_data();
+  const MemoryStore backup = store;
+  cluster->get_node(1).kill();
+  cluster->get_node(1).restart();
+  cluster->run_for(5s);
+  const StoreRequest request{
+      .key = WorkerKeyRange::of_build(game.build).make_key(compute_worker_position("node-1", 0))};
+  const std::string expected_record = store.execute(request).entries.at(0).value;
+  store = backup;
+  cluster->run_for(100s);
+  EXPECT_EQ(store.execute(request).entries.at(0).value, expected_record);
+  EXPECT_EQ(count_events(NodeEventKind::kDuplicateNodeName), 0);
+}
+
 TEST_F(PlacementTest, StoppedNodeLeavesNoKeyInTheStore) {
   start_cluster();
   cluster->get_node(0).start_drain();

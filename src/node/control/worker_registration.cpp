@@ -163,8 +163,10 @@ void WorkerRegistration::replace_record(const StoreEntry& entry) {
                      });
 }
 
+// A record with this worker's address is that of an earlier run, which a backup has brought back.
 void WorkerRegistration::report_duplicate_name(const StoreEntry& entry) {
-  if (const Result<WorkerRecord> other = parse_worker_record(entry.value); other.is_ok()) {
+  const Result<WorkerRecord> other = parse_worker_record(entry.value);
+  if (other.is_ok() && other->endpoint.peer_address != context_.options.endpoint.peer_address) {
     context_.io.report_event(
         {.kind = NodeEventKind::kDuplicateNodeName,
          .time = context_.get_now(),
