@@ -128,6 +128,9 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [After etcd lost keys, a result was `not_found` and its id could be taken](bug-uncertain-not-found.md)
 - [Running nodes did not notice a restore of etcd](bug-unnoticed-restore.md)
 - [A node that missed a restore of etcd denied a match and gave its id away](bug-missed-restore.md)
+- [Under a saturated etcd, repeated creations replaced running matches](bug-late-record-restoration.md)
+- [After a restore of etcd, a node reported its own address as a duplicate name](bug-false-duplicate-name.md)
+- [A copy that could not be orphaned kept an expired id taken](bug-failed-orphaning.md)
 - [Late replication took clients below 20 snapshots per second](bug-superseded-snapshots.md)
 - [A result could not be copied across a lossy network](bug-large-response-loss.md)
 - [A match waits for etcd although its primary is back](bug-takeover-waits-for-etcd.md)

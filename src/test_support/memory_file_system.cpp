@@ -113,6 +113,9 @@ Result<std::unique_ptr<WritableFile>> MemoryFileSystem::create_file(const std::s
 }
 
 Status MemoryFileSystem::rename_file(const std::string& name, const std::string& new_name) {
+  if (is_rename_failing_) {
+    return {StatusCode::kUnavailable, "cannot rename " + get_path(name)};
+  }
   if (unlink_observer_ && files_.contains(name) && files_.contains(new_name)) {
     unlink_observer_(new_name, name);
   }

@@ -34,6 +34,7 @@ class MemoryFileSystem final : public FileSystem {
   void set_full(bool is_full) { is_full_ = is_full; }
   // A failed sync zeroes the bytes that it should have written, as the loss of dirty pages does.
   void set_sync_failing(bool is_failing) { is_sync_failing_ = is_failing; }
+  void set_rename_failing(bool is_failing) { is_rename_failing_ = is_failing; }
   void set_removal_failing(bool is_failing) { is_removal_failing_ = is_failing; }
   // Reads of the file fail with kUnavailable, until this is called with another name.
   void set_unreadable_file(std::string name) { unreadable_name_ = std::move(name); }
@@ -92,6 +93,7 @@ class MemoryFileSystem final : public FileSystem {
   std::uint64_t capacity_bytes_ = std::uint64_t{1} << 40;
   bool is_full_ = false;
   bool is_sync_failing_ = false;
+  bool is_rename_failing_ = false;
   bool is_removal_failing_ = false;
   TimePoint now_;
   UnlinkObserver unlink_observer_;

@@ -56,6 +56,44 @@ class UnnoticedRestoreTest : public ResultTest {
     EXPECT_EQ(read_record().incarnation, incarnation);
   }
 
+  // Models a saturated store, which answers some workers much later than others.
+  void delete_keys_and_block_members() {
+    cluster->get_node(kNodeIndex).set_conditions({});
+    set_member_conditions({.blocks_store = true});
+    delete_all_keys();
+  }
+
+  void set_member_conditions(const NodeConditions& conditions) {
+    get_node(match.primary).set_conditions(conditions);
+    for (const ReplicaEndpoint& standby : match.standbys) {
+      get_node(standby).set_conditions(conditions);
+    }
+  }
+
+  bool wait_for_second_match(Duration timeout) {
+    return cluster->run_until(
+        [&] { return has_record() && read_record().incarnation != incarnation; }, timeout);
+  }
+
+  bool creates_second_match() {
+    cluster->submit_request(kNodeIndex, CreateMatchRequest{make_test_spec("m")},
+                            [](const ControlResponse&) {});
+    return wait_for_second_match(2s);
+  }
+
+  void expect_blocked_members_to_keep_id() {
+    delete_keys_and_block_members();
+    cluster->run_for(10s);
+    ASSERT_FALSE(has_record());
+    ASSERT_FALSE(creates_second_match());
+    EXPECT_NE(get_result_code(), StatusCode::kNotFound);
+    ASSERT_FALSE(creates_second_match());
+    set_member_conditions({});
+    cluster->run_for(15s);
+    EXPECT_EQ(read_record().incarnation, incarnation);
+    create_match("other");
+  }
+
   MemoryStore backup;
   Incarnation incarnation = 0;
 };
@@ -186,6 +224,58 @@ TEST_F(UnnoticedRestoreTest, UndeletableCopyDoesNotReserveAnExpiredId) {
   create_match("m");
 }
 
+TEST_F(UnnoticedRestoreTest, CopyThatCannotBeOrphanedDoesNotReserveAnExpiredId) {
+  play_match({.cluster = {.node_count = 6}, .record_retention = 1min});
+  end_match();
+  SimulatedNode& holder = get_node(match.standbys.at(0));
+  holder.kill();
+  // The acknowledgement does not cover a copy of a later term.
+  edit_copy(holder, [](ArchiveSummary& summary) {
+    ++summary.position.term;
+    ++summary.position.tick;
+  });
+  holder.get_disk().set_rename_failing(true);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, get_node_index(match.primary));
+  ASSERT_TRUE(cluster->run_until([&] { return !has_record(); }, 120s));
+  holder.restart();
+  cluster->run_for(20s);
+  ASSERT_THAT(find_holders(), testing::ElementsAre(&holder));
+  EXPECT_EQ(get_result_code(), StatusCode::kNotFound);
+  create_match("m");
+  holder.get_disk().set_rename_failing(false);
+  cluster->run_for(20s);
+  EXPECT_EQ(count_files(kOrphanedSuffix), 1);
+}
+
+TEST_F(UnnoticedRestoreTest, RunningMatchKeepsItsIdWhileItsNodesGetNoAnswer) {
+  play_match_after_backup(kLargeNodeCount);
+  expect_blocked_members_to_keep_id();
+}
+
+TEST_F(UnnoticedRestoreTest, RunningMatchKeepsItsIdIfMostSamplesLackItsBlockedNodes) {
+  play_match_after_backup(4 * kLargeNodeCount);
+  expect_blocked_members_to_keep_id();
+}
+
+TEST_F(UnnoticedRestoreTest, RunningMatchOfASmallClusterKeepsItsIdWhileItsNodesGetNoAnswer) {
+  play_match_after_backup(12);
+  expect_blocked_members_to_keep_id();
+}
+
+TEST_F(UnnoticedRestoreTest, FinishedMatchKeepsItsIdWhileItsHoldersGetNoAnswer) {
+  play_match_after_backup(kLargeNodeCount);
+  end_match();
+  expect_blocked_members_to_keep_id();
+}
+
+TEST_F(UnnoticedRestoreTest, FailedWorkersDoNotProlongTheSuspensionOfALargeFleet) {
+  play_match_after_backup(kLargeNodeCount);
+  delete_keys_and_block_members();
+  set_member_conditions({.is_paused = true});
+  cluster->run_for(8s);
+  EXPECT_TRUE(get_error(CreateMatchRequest{make_test_spec("other")}, kNodeIndex).is_ok());
+}
+
 using UnnoticedRestoreKnownIssueTest = UnnoticedRestoreTest;
 
 TEST_F(UnnoticedRestoreKnownIssueTest, ResultOfHoldersThatTheBackupDoesNotListIsNotDenied) {
@@ -215,20 +305,39 @@ TEST_F(UnnoticedRestoreKnownIssueTest, ResultOfUnresponsiveHoldersIsNotDenied) {
   expect_known_failure([&] { EXPECT_NE(code, StatusCode::kNotFound); });
 }
 
-// Models a saturated store, which answers some workers much later than others.
-TEST_F(UnnoticedRestoreKnownIssueTest, RunningMatchKeepsItsIdWhileItsNodesGetNoAnswer) {
+TEST_F(UnnoticedRestoreKnownIssueTest, RunningMatchKeepsItsIdIfItsNodesGetNoAnswerForAMinute) {
   play_match_after_backup(kLargeNodeCount);
-  cluster->get_node(kNodeIndex).set_conditions({});
-  for (const ReplicaEndpoint& member : get_members(read_record())) {
-    cluster->find_node(member.worker.node).set_conditions({.blocks_store = true});
-  }
-  delete_all_keys();
-  cluster->run_for(10s);
+  delete_keys_and_block_members();
+  cluster->run_for(80s);
+  const bool is_created = creates_second_match();
+  expect_known_failure([&] { EXPECT_FALSE(is_created); });
+}
+
+// The first request has finished its search for holders before the second one creates the match.
+TEST_F(UnnoticedRestoreKnownIssueTest, CreationsThatOverlapARestoreStartOneMatch) {
+  constexpr int kNodeCount = 6;
+  start_cluster({.cluster = {.node_count = kNodeCount}});
+  cluster->run_for(5s);
+  backup = get_store_data();
+  advance_revision(backup);
+  const auto set_conditions = [&](int first_index, const NodeConditions& conditions) {
+    for (int index = first_index; index < first_index + kNodeCount / 2; ++index) {
+      cluster->get_node(index).set_conditions(conditions);
+    }
+  };
+  // The partition gives each request its own creator.
+  set_conditions(kNodeCount / 2, {.is_partitioned_from_peers = true, .extra_load_cost = 3s});
+  const CreateMatchRequest creation{make_test_spec("m")};
+  cluster->submit_request(kNodeIndex, creation, [](const ControlResponse&) {});
+  cluster->run_for(1s);
   ASSERT_FALSE(has_record());
-  cluster->submit_request(kNodeIndex, CreateMatchRequest{make_test_spec("m")},
-                          [](const ControlResponse&) {});
-  const bool is_created = cluster->run_until(
-      [&] { return has_record() && read_record().incarnation != incarnation; }, 2s);
+  ASSERT_LT(get_node_index(call<MatchStatus>(creation).summary.primary), kNodeCount / 2);
+  incarnation = read_record().incarnation;
+
+  set_conditions(0, {.blocks_store = true});
+  set_conditions(kNodeCount / 2, {});
+  get_store_data() = backup;
+  const bool is_created = wait_for_second_match(10s);
   expect_known_failure([&] { EXPECT_FALSE(is_created); });
 }
 

@@ -568,6 +568,7 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
     return;
   }
   copy->has_failed_removal &= outcome.kind == ListingOutcome::Kind::kObsolete ||
+                              outcome.kind == ListingOutcome::Kind::kOrphaned ||
                               outcome.kind == ListingOutcome::Kind::kUnknown;
   if (outcome.is_record_missing) {
     copy->record_loss_time = copy->record_loss_time.value_or(context_.get_now());
@@ -689,6 +690,9 @@ void ArchiveManager::orphan_copy(const Check& check, const ArchiveSummary& summa
   context_.archive.submit([summary](ArchiveStore& store) { return store.orphan_copy(summary); },
                           [=, this](const Result<std::string>& path) {
                             if (!path.is_ok()) {
+                              if (Copy* const remaining = find_copy(check)) {
+                                remaining->has_failed_removal = true;
+                              }
                               finish_check(check, /*has_enough_copies=*/true);
                               return;
                             }

@@ -106,7 +106,7 @@ class ArchiveManager {
     std::uint64_t close_record_number = 0;      // Of the journal record that closed the copy's log.
     CopyOrigin origin = CopyOrigin::kThisStore;
     bool is_unreadable = false;
-    bool has_failed_removal = false;  // The file is obsolete, but remains on disk.
+    bool has_failed_removal = false;  // The file could not be deleted or orphaned.
     bool had_failure = false;  // The last check found too few copies, or a holder without one.
   };
   // The copy of a replica, while it is being written.

@@ -16,6 +16,8 @@ constexpr Duration kSampleLifetime = 10s;
 constexpr Duration kCompleteSampleLifetime = 1s;
 constexpr Duration kMaxCurrentAge = 50ms;
 constexpr Duration kSilenceBeforeDeletion = 10min;
+// A sample can show the loss of keys this long before the worker notices it.
+constexpr Duration kRemovedWorkerLifetime = 30s;
 constexpr Duration kSuspicionPollInterval = 250ms;
 constexpr Duration kMaxSuspicionTime = 1min;
 constexpr std::size_t kMaxSilentWorkerCount = 1024;
@@ -118,6 +120,9 @@ void WorkerDirectory::list_workers(const std::string& build, std::uint64_t posit
     }
     BuildSample& sample = samples_[build];
     if (response.is_answered) {
+      if (!is_partial && build == context_.game.build) {
+        record_removed_workers(sample, workers);
+      }
       sample.workers = std::move(workers);
       if (is_partial && position == 0 && end_key == range.make_end_key()) {
         // The cluster has grown, and every worker would have this sample.
@@ -191,6 +196,40 @@ WorkerDirectory::Sample WorkerDirectory::list_workers_of_all_builds() const {
 bool WorkerDirectory::is_sample_partial(const std::string& build) const {
   const auto sample = samples_.find(build);
   return sample != samples_.end() && sample->second.workers.size() == kSampleSize;
+}
+
+void WorkerDirectory::record_removed_workers(const BuildSample& sample,
+                                             const std::vector<SampledWorker>& workers) {
+  const TimePoint now = context_.get_now();
+  std::erase_if(removed_workers_, [&](const auto& entry) {
+    return now >= entry.second.removal_time + kRemovedWorkerLifetime;
+  });
+  for (const SampledWorker& previous : sample.workers) {
+    if (std::ranges::none_of(workers, [&](const SampledWorker& worker) {
+          return worker.entry.key == previous.entry.key;
+        })) {
+      removed_workers_[previous.entry.key] = {previous.endpoint, now};
+    }
+  }
+}
+
+void WorkerDirectory::retain_known_workers() {
+  retained_workers_ = list_cached_workers(context_.game.build);
+  retention_end_time_ = context_.get_now() + kSilenceBeforeDeletion;
+  for (const auto& [key, worker] : removed_workers_) {
+    if (context_.get_now() < worker.removal_time + kRemovedWorkerLifetime &&
+        std::ranges::count(retained_workers_, worker.endpoint.id, &WorkerEndpoint::id) == 0) {
+      retained_workers_.push_back(worker.endpoint);
+    }
+  }
+}
+
+WorkerDirectory::Sample WorkerDirectory::list_retained_workers() const {
+  return context_.get_now() < retention_end_time_ ? retained_workers_ : Sample();
+}
+
+bool WorkerDirectory::is_retained_sample_partial() const {
+  return retained_workers_.size() >= kSampleSize;
 }
 
 std::shared_ptr<WorkerScan> WorkerDirectory::start_capacity_scan(const std::string& build) {

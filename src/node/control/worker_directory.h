@@ -44,6 +44,13 @@ class WorkerDirectory {
   [[nodiscard]] Sample list_workers_of_all_builds() const;
   // True if `build` has too many workers for one sample.
   [[nodiscard]] bool is_sample_partial(const std::string& build) const;
+  // Call when the store has lost keys. Retains the workers of this build that were known before,
+  // because later samples lack those that have not registered again.
+  void retain_known_workers();
+  // Returns those workers, for as long as a silent worker would have stayed registered.
+  [[nodiscard]] Sample list_retained_workers() const;
+  // True if they fill a sample, so that the build may have had more workers.
+  [[nodiscard]] bool is_retained_sample_partial() const;
   ZoneSampler& get_zone_sampler() { return zone_sampler_; }
   // Returns a scan for a search of free capacity, or null if too many are running or one has just
   // found none.
@@ -77,7 +84,12 @@ class WorkerDirectory {
     StorePriority refresh_priority{};
     std::deque<Callback<Sample>> waiting_callbacks;
   };
+  struct RemovedWorker {
+    WorkerEndpoint endpoint;
+    TimePoint removal_time;
+  };
 
+  void record_removed_workers(const BuildSample& sample, const std::vector<SampledWorker>& workers);
   void start_refresh(const std::string& build);
   void list_workers(const std::string& build, std::uint64_t position, const std::string& end_key,
                     std::vector<SampledWorker> workers, bool may_list_all_builds = true);
@@ -97,6 +109,10 @@ class WorkerDirectory {
   std::map<std::string, BuildSample> samples_;
   std::map<WorkerId, TimePoint> first_silence_times_;
   Sample other_build_workers_;
+  // By key: sampled workers of this build that a later, complete sample lacked.
+  std::map<std::string, RemovedWorker> removed_workers_;
+  Sample retained_workers_;
+  TimePoint retention_end_time_ = TimePoint::min();
   ZoneSampler zone_sampler_{context_};
   std::vector<std::weak_ptr<WorkerScan>> capacity_scans_;
   TimePoint next_capacity_scan_time_ = TimePoint::min();

@@ -62,6 +62,7 @@ enum class RpcMethod : std::uint8_t {
   kVerifyCopy,
   kListTransfers,
   kRelayMessage,
+  kConfirmRecords,
 };
 
 struct RpcRequestMessage {

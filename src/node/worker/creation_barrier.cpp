@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kRecoveryPollInterval = 500ms;
 constexpr Duration kMaxAnnouncementGap = 3 * kRecoveryPollInterval;
 constexpr Duration kStandalonePollInterval = 10ms;
-// A worker whose disk or whose match is stuck must not stop the cluster's creations for good.
-constexpr Duration kMaxRecoveryDuration = 60s;
 // Another worker needs this many requests, one after another, to notice a loss and announce it.
 constexpr int kNoticeRequestCount = 4;
 constexpr std::size_t kMaxWitnessCount = 3;
@@ -118,6 +116,9 @@ void CreationBarrier::handle_poll(const StoreRequest& request, const StoreRespon
   const bool lacks_record = std::ranges::any_of(request.guards, [&](const KeyRevision& record) {
     return response.get_other_entry(record.key).revision == 0;
   });
+  if (response.is_answered && !lacks_record) {
+    survey_.record_confirmation(now - latency);
+  }
   const bool was_recovering =
       std::exchange(is_recovering_, (lacks_record || !archives_.is_recovered()) &&
                                         now < suspension_time_ + kMaxRecoveryDuration);
@@ -136,13 +137,37 @@ void CreationBarrier::handle_poll(const StoreRequest& request, const StoreRespon
   // One slow poll is a lost request. A congested store delays them all.
   const Duration store_latency = std::min(latency, std::exchange(previous_latency_, latency));
   const TimePoint end_time = quiet_end_time_ + kNoticeRequestCount * store_latency;
-  if (!response.is_answered || is_recovering_) {
+  if (!is_recovering_ && survey_.has_pending_workers() && now >= suspension_time_ + notice_delay_) {
+    poll_after_survey();
+  } else if (!response.is_answered || is_recovering_) {
     schedule_poll(kRecoveryPollInterval);
   } else if (now < end_time) {
     schedule_poll(end_time - now);
   } else {
     resume_creations();
   }
+}
+
+// Sends no request meanwhile, because polls would delay the restorations in a saturated store.
+void CreationBarrier::poll_after_survey() {
+  context_.scheduler.run_after(kRecoveryPollInterval, [this, id = ++poll_id_] {
+    if (id == poll_id_) {
+      survey_.has_pending_workers() ? poll_after_survey() : schedule_poll({});
+    }
+  });
+}
+
+void CreationBarrier::announce_recovery() {
+  if (std::exchange(is_announcing_, true)) {
+    return;
+  }
+  context_.store.submit({.key = std::string(kRecoveryKey), .priority = StorePriority::kMembership},
+                        [this](const StoreResponse& response, TimePoint) {
+                          is_announcing_ = false;
+                          if (response.is_answered) {
+                            write_recovery_key(response.get_revision());
+                          }
+                        });
 }
 
 // The comparison fails only if another worker has just written the key, which serves as well.

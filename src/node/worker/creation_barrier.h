@@ -5,6 +5,7 @@
 
 #include "node/control/worker_registration.h"
 #include "node/worker/match_table.h"
+#include "node/worker/recovery_survey.h"
 #include "node/worker/rollback_marker.h"
 
 namespace tickwire {
@@ -15,12 +16,14 @@ inline constexpr std::string_view kRecoveryKey = "recovery";
 class CreationBarrier {
  public:
   CreationBarrier(WorkerContext& context, const WorkerRegistration& registration,
-                  const MatchTable& matches, const ArchiveManager& archives, RollbackMarker& marker)
+                  const MatchTable& matches, const ArchiveManager& archives, RollbackMarker& marker,
+                  RecoverySurvey& survey)
       : context_(context),
         registration_(registration),
         matches_(matches),
         archives_(archives),
-        marker_(marker) {}
+        marker_(marker),
+        survey_(survey) {}
 
   // Suspends creations for `notice_delay`, which is the time in which a worker notices a loss if
   // the store is fast, and then until no worker has a record to restore.
@@ -34,9 +37,12 @@ class CreationBarrier {
   // Suspends creations until the node's first worker has restored the records of earlier runs.
   void wait_for_standalone_recovery();
   void resume_creations();
+  // Rewrites kRecoveryKey on behalf of another worker.
+  void announce_recovery();
 
  private:
   void schedule_poll(Duration delay);
+  void poll_after_survey();
   void handle_poll(const StoreRequest& request, const StoreResponse& response, Duration latency);
   void write_recovery_key(Revision revision);
 
@@ -45,6 +51,8 @@ class CreationBarrier {
   const MatchTable& matches_;
   const ArchiveManager& archives_;
   RollbackMarker& marker_;
+  RecoverySurvey& survey_;
+  bool is_announcing_ = false;  // The read of `announce_recovery` is in progress.
   std::uint64_t poll_id_ = 0;
   Duration notice_delay_{};
   TimePoint suspension_time_;

@@ -10,6 +10,16 @@ constexpr Duration kQueryTimeout = 200ms;
 constexpr Duration kSilentWorkerTimeout = 10ms;
 constexpr std::size_t kMaxSilentWorkerCount = 256;
 
+WorkerDirectory::Sample list_known_workers(const WorkerDirectory& directory) {
+  WorkerDirectory::Sample workers = directory.list_workers_of_all_builds();
+  for (const WorkerEndpoint& worker : directory.list_retained_workers()) {
+    if (std::ranges::count(workers, worker.peer_address, &WorkerEndpoint::peer_address) == 0) {
+      workers.push_back(worker);
+    }
+  }
+  return workers;
+}
+
 }  // namespace
 
 HolderSearch::HolderSearch(WorkerContext& context, WorkerDirectory& directory,
@@ -59,11 +69,11 @@ void HolderSearch::list_workers(const Callback<WorkerDirectory::Sample>& callbac
   if (context_.options.is_standalone || directory_.is_sample_partial(context_.game.build)) {
     callback({});
   } else if (directory_.has_unexpired_sample(context_.game.build)) {
-    callback(directory_.list_workers_of_all_builds());
+    callback(list_known_workers(directory_));
   } else {
     directory_.get_sample(context_.game.build, SampleAge::kUsable,
                           [this, callback](const WorkerDirectory::Sample&) {
-                            callback(directory_.list_workers_of_all_builds());
+                            callback(list_known_workers(directory_));
                           });
   }
 }

@@ -42,7 +42,11 @@ RecordVerifier::RecordVerifier(WorkerContext& context, const MatchTable& matches
       archives_(archives),
       directory_(directory),
       registration_(registration),
-      machine_(machine) {
+      machine_(machine),
+      survey_(
+          context, registration, matches, archives,
+          {.announce_recovery = [this] { barrier_.announce_recovery(); },
+           .handle_changed_keys = std::bind_front(&RecordVerifier::handle_changed_keys, this)}) {
   context_.rpc.serve<ListExpectedKeysRequest>(
       [this](const ListExpectedKeysRequest&, const Callback<std::vector<KeyRevision>>& respond) {
         postpone_round();
@@ -103,6 +107,11 @@ void RecordVerifier::handle_lost_registration(Revision lost_revision) {
 void RecordVerifier::start_recovery() {
   archives_.check_all_copies();
   archives_.refresh_store_identity();
+  directory_.retain_known_workers();
+  // In a smaller cluster, the HolderSearch of each request asks all retained workers.
+  if (directory_.is_retained_sample_partial()) {
+    survey_.start_queries(directory_.list_retained_workers());
+  }
   suspend_creations();
 }
 

@@ -52,7 +52,8 @@ class RecordVerifier {
   WorkerRegistration& registration_;
   MachineTraffic& machine_;
   RollbackMarker marker_{context_};
-  CreationBarrier barrier_{context_, registration_, matches_, archives_, marker_};
+  RecoverySurvey survey_;
+  CreationBarrier barrier_{context_, registration_, matches_, archives_, marker_, survey_};
   std::size_t worker_count_ = 0;
   std::uint64_t round_id_ = 0;
   bool is_round_unanswered_ = false;
