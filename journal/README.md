@@ -323,3 +323,4 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Obsolete writes can commit after a restore of etcd](bug-stale-write-after-restore.md)
 - [A match depends on its last other machine even if that is throttled](bug-throttled-last-peer.md)
 - [Late replication can take clients of an unloaded worker below 20 snapshots per second](bug-late-replication-at-full-rate.md)
+- [A partitioned zone that reached etcd took matches from healthy replicas](bug-partitioned-zone-with-etcd.md)

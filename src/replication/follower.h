@@ -58,6 +58,7 @@ class Follower {
   void set_gone() { is_gone_ = true; }
   void set_crashed() { is_gone_ = has_crashed_ = true; }
   void set_listing_time(TimePoint time) { listing_time_ = time; }
+  void record_takeover_query(TimePoint now) { takeover_query_time_ = now; }
 
   [[nodiscard]] const ReplicaEndpoint& get_endpoint() const { return endpoint_; }
   [[nodiscard]] ReplicaId get_id() const { return endpoint_.id; }
@@ -85,6 +86,10 @@ class Follower {
   [[nodiscard]] std::uint64_t get_sent_sequence() const { return sequence_; }
   [[nodiscard]] bool is_gone() const { return is_gone_; }
   [[nodiscard]] bool is_silent() const { return is_silent_; }
+  // The send time of the first unanswered message. Requires `is_silent`.
+  [[nodiscard]] TimePoint get_silence_start() const { return *unanswered_since_; }
+  // When its last TakeoverQuery arrived, or the distant past.
+  [[nodiscard]] TimePoint get_takeover_query_time() const { return takeover_query_time_; }
   // True if its answer is half a failure timeout late.
   [[nodiscard]] bool is_overdue() const { return is_overdue_; }
   // True if it is gone or silent, has no game, or needs frames that the log has dropped.
@@ -151,6 +156,7 @@ class Follower {
   Revision known_revision_ = 0;
   FollowerProgress progress_;
   TimePoint listing_time_ = TimePoint::min();
+  TimePoint takeover_query_time_ = TimePoint::min();
 
   LogOffset sent_offset_ = 0;
   std::optional<LogOffset> acknowledged_offset_;  // Unknown before the term's first answer.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/partition_deferral.h"
 #include "replication/zone_spread.h"
 
 namespace tickwire::replication {
@@ -83,6 +84,9 @@ void Reconfiguration::update(TimePoint now) {
   if (!is_reelection && removes_standby &&
       !(state_.store.poll_availability(state_.options.failure_timeout) &&
         state_.store.accepts_writes())) {
+    return;
+  }
+  if (removes_standby && should_defer_replacement(state_, followers_, standbys, now)) {
     return;
   }
   const Tick min_tick = std::max(state_.config.min_tick, state_.replicated_tick);

@@ -45,6 +45,16 @@ struct StandbyRequest {
   bool requires_unused_zone = false;
 };
 
+// What a worker knows about its side of a possible partition.
+struct Connectivity {
+  // When the worker last received a valid datagram of a session of any match.
+  TimePoint client_receive_time = TimePoint::min();
+  // When the worker last encoded a snapshot of any match.
+  TimePoint snapshot_time = TimePoint::min();
+  bool has_sessions = false;   // Of this match.
+  std::size_t zone_count = 0;  // In the worker's last sample of the match's build.
+};
+
 // No function blocks, or calls a function of the Replica that is not const.
 class ReplicaHost {
  public:
@@ -87,6 +97,7 @@ class ReplicaHost {
   virtual bool has_local_queue() { return false; }
   // The interval at which all matches of the cluster can afford to search for an unused zone.
   virtual Duration get_zone_search_interval() { return Duration::max(); }
+  virtual Connectivity get_connectivity() { return {}; }
 
   virtual void report_event(ReplicaEventKind kind, std::string_view detail) = 0;
   // A kReconfigurationStarted event for a proposal, as opposed to a seeding.

@@ -185,6 +185,9 @@ bool RoleMachine::dispatch_to_role(const ReplicaEndpoint& sender, const ReplicaM
   const bool is_from_peer_standby = standby != nullptr && message.revision == state_.revision &&
                                     state_.config.find_standby(sender.id) != nullptr;
   const MessageBody& body = message.body;
+  if (follower != nullptr && std::holds_alternative<TakeoverQuery>(body)) {
+    follower->record_takeover_query(now);
+  }
   if (const auto* stream = std::get_if<StreamMessage>(&body); stream && standby) {
     standby->handle_stream(sender, message.revision, *stream, now);
   } else if (const auto* ack = std::get_if<AckMessage>(&body); ack && follower) {

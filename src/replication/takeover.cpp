@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/partition_deferral.h"
 #include "replication/record_recovery.h"
 
 namespace tickwire::replication {
@@ -85,7 +86,7 @@ void Takeover::update(const PrimaryMonitor& primary, TimePoint now) {
     if (!spares_.get_search_status().is_ok() && primary.get_message_time() > start_time_) {
       spares_.remove_exclusion(state_.config.primary.worker.id);
     }
-    propose_if_ready(now);
+    propose_if_ready(primary, now);
   }
 }
 
@@ -237,7 +238,7 @@ bool Takeover::is_peer_preferred() const {
                                : peer_tick < own_tick;
 }
 
-void Takeover::propose_if_ready(TimePoint now) {
+void Takeover::propose_if_ready(const PrimaryMonitor& primary, TimePoint now) {
   sealed_all_time_ = sealed_all_time_.value_or(now);
   const Duration preference_delay =
       is_peer_answering(now) ? kAnsweringPeerPreferenceDelay : kPreferenceDelay;
@@ -264,7 +265,9 @@ void Takeover::propose_if_ready(TimePoint now) {
                // may.
     }
   }
-  state_.propose(std::move(proposal), now);
+  if (!should_defer_takeover(state_, primary, proposal.standbys, now)) {
+    state_.propose(std::move(proposal), now);
+  }
 }
 
 // Returns a spare that holds this replica's log, or nullptr while there is none.

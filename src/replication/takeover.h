@@ -66,7 +66,7 @@ class Takeover {
   void start_sealing(TimePoint now);
   void update_selection(TimePoint now);
   void send_queries(TimePoint now);
-  void propose_if_ready(TimePoint now);
+  void propose_if_ready(const PrimaryMonitor& primary, TimePoint now);
   [[nodiscard]] const Follower* prepare_spare(TimePoint now);
   [[nodiscard]] bool has_sealed_all() const;
   [[nodiscard]] Tick get_longest_tick() const;

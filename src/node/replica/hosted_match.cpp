@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include "node/control/crash_report.h"
 #include "node/control/spec_comparison.h"
@@ -286,6 +287,17 @@ Term HostedMatch::get_last_frame_term() {
 Duration HostedMatch::get_zone_search_interval() {
   constexpr Duration kIntervalPerWorker = 10ms;
   return kIntervalPerWorker * static_cast<int>(directory_.estimate_cached_worker_count());
+}
+
+Connectivity HostedMatch::get_connectivity() {
+  std::set<std::string> zones;
+  for (WorkerEndpoint& worker : directory_.list_cached_workers(spec_.build)) {
+    zones.insert(std::move(worker.zone));
+  }
+  return {.client_receive_time = gateway_.get_session_receive_time(),
+          .snapshot_time = context_.snapshot_time,
+          .has_sessions = count_replicated_sessions() > 0,
+          .zone_count = zones.size()};
 }
 
 // An empty seed is refused by the standby, and reported there.
@@ -595,6 +607,9 @@ std::optional<TaskWork> HostedMatch::run_next_task() {
       const Result<std::size_t> snapshot_count = pipeline_->encode_snapshots();
       abort_on_error(snapshot_count.get_status());
       work = {Activity::kSnapshots, snapshot_count.is_ok() ? *snapshot_count : 0};
+      if (snapshot_count.is_ok() && *snapshot_count > 0) {
+        context_.snapshot_time = context_.get_now();
+      }
       break;
     }
     case MatchTask::Kind::kRelease:

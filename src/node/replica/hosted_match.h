@@ -135,6 +135,7 @@ class HostedMatch final : private ReplicaHost {
   bool has_local_queue() override { return context_.peer_delay.has_queue(context_.get_now()); }
   Term get_last_frame_term() override;
   Duration get_zone_search_interval() override;
+  Connectivity get_connectivity() override;
   WallTime get_wall_time() override { return context_.io.get_wall_time(); }
   Duration measure_send_delay() override { return context_.io.read_clock() - context_.get_now(); }
 

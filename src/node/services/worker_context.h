@@ -68,6 +68,8 @@ struct WorkerContext {
   } scratch;
   std::uint64_t journal_record_count = 0;
   JournalProgress journal_progress;
+  // When any primary of this worker last encoded a snapshot.
+  TimePoint snapshot_time = TimePoint::min();
   // The earliest time for the next checkpoint of any LogTrimmer.
   TimePoint next_trim_time = TimePoint::min();
   // Set after a slow, failed game load on this worker. Placement prefers other workers until then.

@@ -168,7 +168,10 @@ void ClientGateway::handle_datagram(const Address& source, std::span<std::byte> 
   DatagramFault fault = DatagramFault::kMalformed;
   if (type == PacketType::kClientData) {
     fault = handle_client_data(*state_, source, datagram, receive_time, now);
-    state_->stats.session_datagram_count += fault == DatagramFault::kNone ? 1 : 0;
+    if (fault == DatagramFault::kNone) {
+      ++state_->stats.session_datagram_count;
+      state_->session_receive_time = now;
+    }
   } else if (type == PacketType::kHello) {
     fault = handle_hello(*state_, source, datagram, now);
   } else if (type == PacketType::kConnect) {
@@ -192,6 +195,8 @@ void ClientGateway::handle_datagrams(std::span<const ReceivedDatagram> datagrams
     handle_datagram(datagram.source, datagram.bytes, datagram.receive_time, now, datagram.local_ip);
   }
 }
+
+TimePoint ClientGateway::get_session_receive_time() const { return state_->session_receive_time; }
 
 void ClientGateway::set_highly_loaded(bool is_highly_loaded) {
   state_->is_highly_loaded = is_highly_loaded;

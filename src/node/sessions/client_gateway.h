@@ -66,6 +66,8 @@ class ClientGateway {
 
   // Includes the counters of every MatchSessions, past and present.
   [[nodiscard]] const GatewayStats& get_stats() const;
+  // When the last valid datagram of any session was handled, or the distant past.
+  [[nodiscard]] TimePoint get_session_receive_time() const;
 
  private:
   friend class MatchSessions;

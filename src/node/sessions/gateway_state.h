@@ -52,6 +52,7 @@ struct GatewayState {
   bool is_congested = false;
   IpAddress arrival_ip{};  // The local address of the datagram that is being handled.
   GatewayStats stats;
+  TimePoint session_receive_time = TimePoint::min();
   ScratchBuffers scratch;
 
   // Both are only searched, so their order has no effect.
