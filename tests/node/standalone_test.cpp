@@ -29,6 +29,18 @@ TEST_F(StandaloneTest, RestartOnAFullDiskWithoutAnOpenLogServesTheArchiveFiles) 
   expect_complete_archive();
 }
 
+TEST_F(StandaloneTest, AcknowledgementDeletesTheFileAfterARestartOnAFullDisk) {
+  get_only_node().set_conditions({.is_disk_full = true});
+  restart_node();
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  EXPECT_EQ(count_files(""), 0);
+
+  get_only_node().lose_power();
+  get_only_node().set_conditions({});
+  restart_node();
+  EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kNotFound);
+}
+
 TEST_F(StandaloneTest, AcknowledgedResultIsNotRebuiltFromAFileWithACorruptHeader) {
   expect_complete_archive();
   get_only_node().get_disk().corrupt_byte(make_archive_name("m"), 10);

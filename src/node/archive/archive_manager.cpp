@@ -85,8 +85,12 @@ ArchiveManager::ArchiveManager(WorkerContext& context, WorkerDirectory& director
 void ArchiveManager::recover_copies(int attempt_number) {
   const bool is_strict = attempt_number <= kMaxStrictRecoveryCount;
   context_.archive.submit(
-      [is_strict](ArchiveStore& store) { return store.recover_copies(!is_strict); },
-      [=, this](const Result<ArchiveRecovery>& recovery) {
+      [is_strict](ArchiveStore& store) {
+        Result<ArchiveRecovery> recovery = store.recover_copies(!is_strict);
+        return std::pair(std::move(recovery), store.get_partial_recovery());
+      },
+      [=, this](const std::pair<Result<ArchiveRecovery>, Result<PartialRecovery>>& outcome) {
+        const auto& [recovery, partial] = outcome;
         if (!recovery.is_ok()) {
           report_error({}, recovery.get_status().get_message());
           context_.scheduler.run_after(is_strict ? kStrictRecoveryInterval : kMinProbeInterval,
@@ -103,6 +107,8 @@ void ArchiveManager::recover_copies(int attempt_number) {
         unchecked_match_ids_.emplace(recovery->match_ids.begin(), recovery->match_ids.end());
         if (recovery->is_complete) {
           earlier_runs_close_number_ = close_log(kEarlierRunsId, {});
+          recovered_match_ids_ =
+              partial.is_ok() ? partial->open_log_match_ids : *unchecked_match_ids_;
         } else {
           --pending_write_count_;
           ++unevacuated_count_;
@@ -658,9 +664,11 @@ void ArchiveManager::remove_copy(const Check& check, const ArchiveSummary& summa
   }
   // After a crash, an open log would bring the copy back, and a standalone node would have lost
   // the acknowledgement.
+  const std::uint64_t recovery_close_number =
+      recovered_match_ids_.contains(check.match_id) ? earlier_runs_close_number_ : 0;
   if (context_.options.is_standalone &&
       context_.journal_progress.durable_record_count <
-          std::max(copy->close_record_number, earlier_runs_close_number_)) {
+          std::max(copy->close_record_number, recovery_close_number)) {
     context_.scheduler.run_after(kCloseRecordPollInterval,
                                  [=, this] { remove_copy(check, summary, proof); });
     return;

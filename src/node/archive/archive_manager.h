@@ -177,6 +177,7 @@ class ArchiveManager {
   std::uint64_t last_check_id_ = 0;
   std::size_t pending_write_count_ = 0;
   std::uint64_t earlier_runs_close_number_ = 0;  // Of the journal record that closed their logs.
+  std::set<std::string> recovered_match_ids_;  // Their logs are open until that record is durable.
   // Counts the copies that belong to another store or have orphaned events, and an incomplete
   // recovery.
   std::size_t unevacuated_count_ = 0;
