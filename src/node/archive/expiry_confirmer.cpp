@@ -9,11 +9,6 @@ constexpr Duration kCallTimeout = 1s;
 // An acknowledgement waits this long for the holders' clocks.
 constexpr Duration kAcknowledgementCallTimeout = 100ms;
 
-struct ReadWallTimeRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kReadWallTime;
-  using Response = WallTime;
-};
-
 }  // namespace
 
 void set_acknowledgement_time(WorkerContext& context, MatchConfig config,

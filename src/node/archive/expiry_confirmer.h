@@ -9,6 +9,12 @@
 
 namespace tickwire {
 
+// Releases before 0.4.0 do not answer.
+struct ReadWallTimeRequest {
+  static constexpr RpcMethod kMethod = RpcMethod::kReadWallTime;
+  using Response = WallTime;
+};
+
 // Sets `acknowledgement_time` in `config`, after comparing this worker's clock with those of the
 // holders of the match's copies, and passes the result to `callback`, possibly before it returns.
 void set_acknowledgement_time(WorkerContext& context, MatchConfig config,

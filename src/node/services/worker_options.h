@@ -10,6 +10,7 @@
 namespace tickwire {
 
 class Keyring;
+enum class RpcMethod : std::uint8_t;
 
 struct WorkerOptions {
   // `id` is random. The addresses are the advertised ones.
@@ -28,6 +29,8 @@ struct WorkerOptions {
   std::size_t min_resident_event_bytes = std::size_t{256} << 10;
   bool allows_fault_injection = false;
   CrashHook crash_hook;  // Optional.
+  // Optional, for the simulator. Returns true if a call of the method gets no answer.
+  std::function<bool(RpcMethod)> ignores_rpc_method;
   // Optional. Returns why the node takes no new matches, or "". Must not wait for I/O.
   std::function<std::string()> get_unready_reason;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/control/worker_health.h"
+#include "node/worker/older_release_probe.h"
 
 namespace tickwire {
 namespace {
@@ -14,6 +15,11 @@ constexpr Duration kStandalonePollInterval = 10ms;
 constexpr int kNoticeRequestCount = 4;
 constexpr std::size_t kMaxWitnessCount = 3;
 constexpr Duration kWitnessTimeout = 500ms;
+// The probe is as late as possible, so that it also finds nodes that start after this one.
+constexpr Duration kReleaseProbeLeadTime = 1s;
+// A holder of 0.3.0 restores the record of an unfinished copy 5 s after it has found none. It
+// neither reserves the id nor writes kRecoveryKey meanwhile. The other 2 s are a margin.
+constexpr Duration kOlderReleaseRestorationTime = 7s;
 
 }  // namespace
 
@@ -37,6 +43,24 @@ void CreationBarrier::search_running_match(WorkerDirectory& directory) {
         }
       },
       StorePriority::kMaintenance);
+}
+
+void CreationBarrier::wait_for_older_release(WorkerDirectory& directory, Duration notice_delay) {
+  const auto handle_detection = [this] {
+    older_release_end_time_ = context_.get_now() + kOlderReleaseRestorationTime;
+    if (!context_.store.are_creations_suspended()) {
+      suspend_denials(kOlderReleaseRestorationTime);
+    }
+  };
+  context_.scheduler.run_after(notice_delay - kReleaseProbeLeadTime, [=, this, &directory] {
+    const bool has_other_builds = directory.list_workers_of_all_builds().size() >
+                                  directory.list_all_workers(context_.game.build).size();
+    // The workers of a new fleet with one build send no request.
+    if (context_.store.are_creations_suspended() ||
+        (context_.store.is_absence_uncertain() && has_other_builds)) {
+      probe_older_release(context_, directory, handle_detection);
+    }
+  });
 }
 
 void CreationBarrier::suspend_creations(Duration notice_delay) {
@@ -136,7 +160,8 @@ void CreationBarrier::handle_poll(const StoreRequest& request, const StoreRespon
   }
   // One slow poll is a lost request. A congested store delays them all.
   const Duration store_latency = std::min(latency, std::exchange(previous_latency_, latency));
-  const TimePoint end_time = quiet_end_time_ + kNoticeRequestCount * store_latency;
+  const TimePoint end_time =
+      std::max(quiet_end_time_, older_release_end_time_) + kNoticeRequestCount * store_latency;
   if (!is_recovering_ && survey_.has_pending_workers() && now >= suspension_time_ + notice_delay_) {
     poll_after_survey();
   } else if (!response.is_answered || is_recovering_) {

@@ -34,6 +34,9 @@ class CreationBarrier {
   // After a restart that has found the earlier run's registration: ends the suspension early if a
   // worker in `directory` hosts a running match. A restore of the store stops them all.
   void search_running_match(WorkerDirectory& directory);
+  // Call at the worker's start. Prolongs the suspension of creations, or else that of denials, if
+  // a worker of a release before 0.4.0 runs shortly before the end of `notice_delay`.
+  void wait_for_older_release(WorkerDirectory& directory, Duration notice_delay);
   // Suspends creations until the node's first worker has restored the records of earlier runs.
   void wait_for_standalone_recovery();
   void resume_creations();
@@ -59,6 +62,8 @@ class CreationBarrier {
   bool is_recovering_ = false;  // The last poll found that this worker has records to restore.
   // With a fast store, the suspension ends then, unless a poll fails or kRecoveryKey changes.
   TimePoint quiet_end_time_;
+  // Until then, workers of a release before 0.4.0 may be restoring records.
+  TimePoint older_release_end_time_ = TimePoint::min();
   Duration previous_latency_{};  // Of the last poll.
   std::optional<Revision> recovery_revision_;
 };

@@ -82,7 +82,10 @@ void RecordVerifier::handle_registration() {
   schedule_round(context_.draw_delay(get_interval()));
   if (context_.options.is_standalone) {
     barrier_.wait_for_standalone_recovery();
-  } else if (context_.store.is_recovering_from_rollback()) {
+    return;
+  }
+  barrier_.wait_for_older_release(directory_, get_notice_delay());
+  if (context_.store.is_recovering_from_rollback()) {
     start_recovery();
   } else if (context_.options.has_earlier_run) {
     // A backup has the registration of the earlier run too, so finding it is not enough.

@@ -224,6 +224,9 @@ class Worker::Implementation final : private PeerReceiver {
 
   bool handle_message(const Peer& source, const RpcRequestMessage& message) {
     matches.get_cost_model().record_control_event();
+    if (context.options.ignores_rpc_method && context.options.ignores_rpc_method(message.method)) {
+      return true;
+    }
     return context.rpc.handle_request(source, message);
   }
 

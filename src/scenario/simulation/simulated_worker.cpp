@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/services/peer_messages.h"
 #include "runtime/network/worker_network.h"
 
 namespace tickwire {
@@ -30,6 +31,10 @@ SimulatedWorker::SimulatedWorker(SimulationEnvironment& environment, ProcessCont
       cpu_time_(environment.queue.get_time()) {
   options.endpoint.id = entropy_.draw_id();
   options.crash_hook = [this] { handle_game_crash(); };
+  options.ignores_rpc_method = [this](RpcMethod method) {
+    return process_.conditions.emulates_older_release &&
+           (method >= RpcMethod::kCheckCopyWithText || method == RpcMethod::kFindPrimary);
+  };
   game_.create_match = [this](const MatchInfo& info) -> Result<MatchSetup> {
     if (process_.conditions.fails_game_load) {
       return Status(StatusCode::kNotFound, kInjectedLoadError);
