@@ -14,8 +14,8 @@ the match, and its players got `match_aborted`. When the two nodes returned, the
 **Fix.** A standby that knows of the saved end proposes `ended`. The abort by a standby that does not know of it is final,
 unless the saved end is of a later term or of a replica that the record does not list, which shows that the record was outdated.
 
-**Cost.** Such a match stays `aborted`, although it has every event and the game's result once a killed node is back. The same
-holds if its end had been recorded, a restore of etcd removed that write, and a standby that had missed the end aborted it.
+**Cost.** Such a match stays `aborted`, although it has every event and the game's result once a killed node is back. At first
+the rule also [kept a recorded end from returning after a restore of etcd](bug-end-stayed-aborted.md).
 
 **What remains.** If all replicas fail between the saved last frame and the write of the end, the record scan aborts the match,
 and it becomes `ended` when a node returns (`LastTickKnownIssueTest`). The disks and etcd are then in the same state as if the end

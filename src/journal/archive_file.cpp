@@ -28,7 +28,13 @@ Tick get_last_shared_tick(const ArchiveSummary& source, Term history_term) {
 
 Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePage> pages) {
   Bytes identity_page;
+  Bytes unconfirmed_end_page;
   if (summary.identity.incarnation != 0) {
+    if (summary.is_end_unconfirmed) {
+      unconfirmed_end_page = wrap_content(kArchiveFormatVersion, {});
+      pages.insert(pages.begin(),
+                   {.size = static_cast<std::uint32_t>(unconfirmed_end_page.size())});
+    }
     identity_page = wrap_content(kArchiveFormatVersion, serialize(summary.identity));
     pages.insert(pages.begin(), {.size = static_cast<std::uint32_t>(identity_page.size())});
   }
@@ -49,6 +55,7 @@ Bytes encode_archive_header(const ArchiveSummary& summary, std::vector<ArchivePa
   writer.write_fixed(static_cast<std::uint32_t>(block.size()));
   writer.write_bytes(block);
   writer.write_bytes(identity_page);
+  writer.write_bytes(unconfirmed_end_page);
   return bytes;
 }
 
@@ -203,6 +210,8 @@ Status ArchiveReader::read_identity() {
   if (header_.pages.empty() || header_.pages.front().event_count != 0) {
     return {};
   }
+  header_.summary.is_end_unconfirmed =
+      header_.pages.size() > 1 && header_.pages[1].event_count == 0;
   Bytes buffer;
   const Result<ByteSpan> content =
       read_block(first_page_offset_, header_.pages.front().size, buffer);

@@ -30,6 +30,9 @@ struct ArchiveSummary {
   Term history_term = 0;  // Of such a copy; see Checkpoint.
   // It is in a first page that has no events, which releases before 0.4.0 skip and do not write.
   MatchIdentity identity;
+  // The copy has the saved end, but was recovered from an open log, so its replica may never have
+  // read the phase `ended`. A second page without events stores it, which requires an incarnation.
+  bool is_end_unconfirmed = false;
 
   [[nodiscard]] CopyRange get_range() const { return {position, first_event}; }
   // A deposed primary may have a last frame too, but that one was never saved.

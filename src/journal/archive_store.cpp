@@ -180,6 +180,7 @@ Result<bool> ArchiveStore::recover_log(const ReplicaLog& log,
   if (output.is_ok()) {
     // A damaged log can state a saved tick that is past its last frame.
     output->summary.saved_tick = std::min(output->summary.saved_tick, log.last_tick);
+    output->summary.is_end_unconfirmed = output->summary.has_saved_end();
   }
   Status status =
       output.is_ok() ? build_copy(*this, *std::move(output), spool) : output.get_status();
@@ -264,7 +265,8 @@ Status ArchiveStore::install_copy(const std::string& match_id, ScratchFile& file
   }
   // Of two copies with the same range, only one with the saved end can restore the phase `ended`.
   const auto get_rank = [](const ArchiveSummary& copy) {
-    return std::tuple(copy.position, ~copy.first_event, copy.has_saved_end());
+    return std::tuple(copy.position, ~copy.first_event, copy.has_saved_end(),
+                      !copy.is_end_unconfirmed);
   };
   const bool is_newer = get_rank(*existing) < get_rank(*summary);
   const ArchiveSummary& newer = is_newer ? *summary : *existing;

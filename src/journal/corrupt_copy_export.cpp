@@ -25,6 +25,7 @@ Result<CorruptCopyExport> export_from_log(const ReplicaLog& log,
   if (header.is_ok()) {
     summary.saved_tick = header->saved_tick;
     summary.is_over = header->is_over;
+    summary.is_end_unconfirmed = header->is_end_unconfirmed;
   } else {
     summary.saved_tick = std::min(summary.saved_tick, log.last_tick);
     summary.is_over &= !log.close || log.close->kind != CloseKind::kAborted;

@@ -1,5 +1,6 @@
 // Failures of replicas between the last tick of a match and the write that records its end.
 #include "node/result_fixture.h"
+#include "replication/takeover.h"
 #include "support/known_failure.h"
 
 namespace tickwire::test {
@@ -54,6 +55,18 @@ class LastTickTest : public ResultTest {
     get_node(match.primary).restart();
     get_node(match.standbys.at(0)).restart();
     cluster->run_for(5s);
+  }
+
+  // Restores `backup` while two replicas' nodes are down, and restarts them after the partitioned
+  // second standby has aborted the match.
+  void abort_restored_match(const MemoryStore& backup) {
+    get_node(match.primary).kill();
+    get_node(match.standbys.at(0)).kill();
+    get_store_data() = backup;
+    get_node(match.standbys.at(1)).set_conditions({});
+    ASSERT_TRUE(wait_for_phase(MatchPhase::kAborted));
+    ASSERT_TRUE(replication::is_aborted_by_standby(read_record()));
+    restart_two_replicas();
   }
 };
 
@@ -126,7 +139,34 @@ TEST_F(LastTickTest, AbortByAStandbyWithoutTheLastFrameIsFinal) {
   EXPECT_EQ(result.result, summary.result);
 }
 
+TEST_F(LastTickTest, RecordedEndReplacesTheAbortByAStandbyAfterARestore) {
+  start_match(/*node_count=*/3, /*standby_count=*/2);
+  const MemoryStore backup = get_store_data();
+  get_node(match.standbys.at(1)).set_conditions({.is_partitioned = true});
+  submit_end_request(get_node_index(match.primary));
+  cluster->run_for(2s);
+  ASSERT_EQ(call<MatchResult>(GetResultRequest{"m"}, get_node_index(match.primary)).phase,
+            MatchPhase::kEnded);
+  ASSERT_NO_FATAL_FAILURE(abort_restored_match(backup));
+  const MatchResult result = expect_complete_archive();
+  EXPECT_EQ(result.phase, MatchPhase::kEnded);
+  EXPECT_FALSE(result.may_lack_events);
+}
+
 using LastTickKnownIssueTest = LastTickTest;
+
+TEST_F(LastTickKnownIssueTest, EndFromRecoveredLogsReplacesTheAbortByAStandbyAfterARestore) {
+  start_match(/*node_count=*/3, /*standby_count=*/2);
+  const MemoryStore backup = get_store_data();
+  kill_two_replicas_with_saved_end({.is_partitioned = true});
+  get_node(match.standbys.at(1)).set_conditions({.is_partitioned = true});
+  restart_two_replicas();
+  ASSERT_EQ(call<MatchResult>(GetResultRequest{"m"}, get_node_index(match.primary)).phase,
+            MatchPhase::kEnded);
+  ASSERT_NO_FATAL_FAILURE(abort_restored_match(backup));
+  const MatchResult result = expect_complete_archive();
+  expect_known_failure([&] { EXPECT_EQ(result.phase, MatchPhase::kEnded); });
+}
 
 TEST_F(LastTickKnownIssueTest, AbortIsFinalIfAllReplicasFailAtTheLastTick) {
   start_match(/*node_count=*/6, /*standby_count=*/2);

@@ -21,11 +21,11 @@ bool has_last_frame(const MatchConfig& config, const ArchiveSummary& summary) {
           config.has_member(summary.replica_id));
 }
 
-// The standby has sent the abort to its players. A saved end outside the members and terms of
-// `config` shows instead that the standby acted on a record from a backup.
+// The standby has sent the abort to its players. An end that etcd had recorded, or one outside the
+// members and terms of `config`, shows instead that the standby acted on a record from a backup.
 bool is_abort_final(const MatchConfig& config, const ArchiveSummary& summary) {
-  return replication::is_aborted_by_standby(config) && config.has_member(summary.replica_id) &&
-         summary.position.term <= config.term;
+  return summary.is_end_unconfirmed && replication::is_aborted_by_standby(config) &&
+         config.has_member(summary.replica_id) && summary.position.term <= config.term;
 }
 
 }  // namespace
