@@ -124,6 +124,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 ## Bugs
 
 - [The API served a deposed primary's result, and stale holders unlisted complete copies](bug-deposed-result.md)
+- [A zone that is cut off unlists the healthy copies of results (open)](bug-partition-unlists-holders.md)
+- [`missing_nodes` names a running node that lost its seed (open)](bug-missing-node-without-seed.md)
 - [Nodes deleted results that nobody had acknowledged](bug-deletion-by-inference.md)
 - [After etcd lost keys, a result was `not_found` and its id could be taken](bug-uncertain-not-found.md)
 - [Running nodes did not notice a restore of etcd](bug-unnoticed-restore.md)
@@ -155,6 +157,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A match with one standby did not end while a disk hung](bug-end-with-stalled-disk.md)
 - [A costly match was handed to healthy workers](bug-costly-match-spreads.md)
 - [A standby reported an abort while the primary was still delivering saved events](bug-abort-cuts-off-events.md)
+- [A client misses the last saved events if the primary fails just after an exception (open)](bug-abort-without-last-saved-events.md)
 - [`match export` and `replay` mixed two matches with one id](bug-export-of-reused-id.md)
 - [Bugs in results that stay open](open-result-limits.md)
 - [Review of the tests that changed for 0.4](test-review-0.4.md)
@@ -179,6 +182,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [The API hung with 128 connections, and senders without a credential could occupy it](bug-api-event-loop.md)
 - [Refused requests took effect, and nodes failed to answer for a match](bug-request-answers.md)
 - [A replica that was cut off issued tokens after the end](bug-token-after-end.md)
+- [A standby issued a token for an ended match when its partition healed](bug-token-after-healed-partition.md)
+- [A failed drain ended the JSON log with a plain line](bug-plain-line-after-failed-drain.md)
 - [A drain without etcd caused repeated and needless takeovers](bug-drain-takeover-loop.md)
 - [A former primary took its match back after a handover](bug-lost-handover-notice.md)
 - [A throttled primary filled its link with a seed during its standby's takeover](bug-yielding-primary-seeds-spare.md)

@@ -19,8 +19,8 @@ Result<NodeOutcome> run_node_command(const NodeOptions& options, const NodeConfi
 }
 
 int report_outcome(const Result<NodeOutcome>& outcome) {
-  const int exit_status = report_status(outcome.is_ok() ? outcome->status : outcome.get_status());
-  return outcome.is_ok() && outcome->is_stop_incomplete ? kExitIncompleteStop : exit_status;
+  const Status status = outcome.is_ok() ? outcome->status : outcome.get_status();
+  return status.is_ok() ? outcome->exit_status : report_status(status);
 }
 
 }  // namespace

@@ -7,12 +7,14 @@ namespace {
 
 class NodeStopTest : public ClusterTest {
  protected:
-  // The last line of the node's log is not JSON, so the fixture must not check it.
   void expect_incomplete_stop(std::size_t node_index) {
     ASSERT_TRUE(wait_until([&] { return !cluster->is_node_running(node_index); }));
     EXPECT_EQ(cluster->get_node_exit_status(node_index), 3);
     EXPECT_THAT(*read_file(cluster->get_nodes()[node_index].log_file),
                 testing::ContainsRegex("archive_error[^\n]* 1 unacknowledged results"));
+    EXPECT_THAT(*read_file(cluster->get_nodes()[node_index].log_file),
+                testing::AllOf(testing::HasSubstr(R"("event":"node_failed")"),
+                               testing::Not(testing::ContainsRegex("\n[^{]"))));
     cluster.reset();
   }
 

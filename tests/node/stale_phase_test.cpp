@@ -102,6 +102,31 @@ TEST_F(StalePhaseTest, PrimaryWithDistantStandbysAnswersDuringAStoreOutage) {
               is_error(StatusCode::kFailedPrecondition, "still running"));
 }
 
+// After a partition, datagrams pass before the connection to the store has recovered.
+TEST_F(StalePhaseTest, StandbyIssuesNoTokenWhenItsPartitionHealsAfterTheEnd) {
+  start_cluster({.cluster = {.node_count = 7}});
+  for (Duration heal_delay = 0ms; heal_delay < 150ms; heal_delay += 7ms) {
+    cluster->run_for(10s);
+    const std::string match_id = fmt::format("heal-{}", heal_delay / 1ms);
+    const MatchSummary match = create_match(match_id);
+    cluster->run_for(1s);
+    const ReplicaEndpoint& standby = match.standbys.at(1);
+    SimulatedNode& node = cluster->find_node(standby.worker.node);
+    node.set_conditions({.is_partitioned = true});
+    cluster->run_for(200ms);
+    ASSERT_TRUE(call_replica_node(match.primary, EndMatchRequest{match_id}).status.is_ok());
+    cluster->run_for(1s);
+    std::optional<Status> status;
+    node.submit_control_request(IssueTokenRequest{match_id, "p"},
+                                [&](const ControlResponse& response) { status = response.status; });
+    cluster->run_for(heal_delay);
+    node.set_conditions({.blocks_store = true});
+    ASSERT_TRUE(cluster->run_until([&] { return status.has_value(); }, 6s));
+    EXPECT_FALSE(status->is_ok()) << match_id;
+    node.set_conditions({});
+  }
+}
+
 using StalePhaseKnownIssueTest = StalePhaseTest;
 
 TEST_F(StalePhaseKnownIssueTest, StandbyWithoutTheStoreAndItsPeersIssuesNoTokenAfterTheEnd) {

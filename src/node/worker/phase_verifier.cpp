@@ -9,6 +9,7 @@ namespace {
 // Their sum is below the timeout of the call that asks for the token.
 constexpr Duration kProbeDelay = 30ms;
 constexpr Duration kProbeTimeout = 120ms;
+constexpr Duration kMemberAnswerTimeout = 10ms;  // Starts when most machines have answered.
 
 }  // namespace
 
@@ -66,18 +67,27 @@ void PhaseVerifier::probe_machines(const std::vector<ReplicaEndpoint>& members,
     std::size_t answer_count = 0;
     std::size_t timeout_count = 0;
   };
-  const auto handle_answer = [callback, counts = std::make_shared<Counts>(),
+  const auto handle_answer = [this, callback, counts = std::make_shared<Counts>(),
                               machine_count = workers.size()](const Result<bool>& answer) {
     if (answer.get_status().get_code() != StatusCode::kUnavailable) {
       if (++counts->answer_count == machine_count / 2 + 1) {
-        callback(true);
+        context_.scheduler.run_after(kMemberAnswerTimeout, [callback] { callback(true); });
       }
     } else if (++counts->timeout_count == (machine_count + 1) / 2) {
       callback(false);
     }
   };
   for (const auto& [machine, worker] : workers) {
-    context_.rpc.call(worker, FindReplicaRequest{}, {kProbeTimeout}, handle_answer);
+    const auto member = std::ranges::find(members, worker, &ReplicaEndpoint::worker);
+    const ReplicaId member_id = member == members.end() ? 0 : member->id;
+    context_.rpc.call(worker, FindReplicaRequest{member_id}, {kProbeTimeout},
+                      [=](const Result<bool>& is_active) {
+                        if (member_id != 0 && is_active.is_ok() && !*is_active) {
+                          callback(false);
+                        } else {
+                          handle_answer(is_active);
+                        }
+                      });
   }
 }
 

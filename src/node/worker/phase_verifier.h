@@ -23,7 +23,8 @@ class PhaseVerifier {
   // probe timeout in any case. Only one of them can succeed this primary, so none has done so.
   void probe_standbys(const std::string& match_id, const std::vector<ReplicaEndpoint>& standbys,
                       const Callback<bool>& callback);
-  // Passes whether most machines answer, counting this one.
+  // Passes whether most machines answer, counting this one, and none of `members` reports that its
+  // replica has stopped. Only the first call of `callback` is valid.
   void probe_machines(const std::vector<ReplicaEndpoint>& members, const Callback<bool>& callback);
 
   WorkerContext& context_;

@@ -589,6 +589,9 @@ NodeOutcome run_node(NodeConfig config, const GameDefinition& game) {
     return {std::move(status)};
   }
   const Status status = node->supervise();
+  if (!status.is_ok()) {
+    node->get_logger().log(LogLevel::kError, "node_failed", {{"detail", status.get_message()}});
+  }
   const bool is_stop_incomplete = !status.is_ok() && !node->has_stalled();
   const int failure_status = is_stop_incomplete ? kExitIncompleteStop : EXIT_FAILURE;
   const int exit_status = status.is_ok() ? EXIT_SUCCESS : failure_status;
@@ -601,13 +604,10 @@ NodeOutcome run_node(NodeConfig config, const GameDefinition& game) {
   logger.reset();
   // A level that is still loading uses `game` and the game's static objects.
   if (!BackgroundThreads::wait_for_all_tasks(kBackgroundTaskExitTimeout)) {
-    if (!status.is_ok()) {
-      fmt::print(stderr, "error: {}\n", status.get_message());
-    }
     std::fflush(nullptr);
     std::quick_exit(exit_status);
   }
-  return {status, is_stop_incomplete};
+  return {.exit_status = exit_status};
 }
 
 }  // namespace tickwire

@@ -10,8 +10,8 @@ namespace tickwire {
 inline constexpr int kExitIncompleteStop = 3;
 
 struct NodeOutcome {
-  Status status;
-  bool is_stop_incomplete = false;  // `status` is an error that calls for kExitIncompleteStop.
+  Status status;        // An error if the node could not start. Later errors go to its log.
+  int exit_status = 0;  // Valid if `status` is OK.
 };
 
 // Runs a node on the calling thread, which must be the only one of the process. Returns after:
