@@ -143,6 +143,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A match that ended during a restore of etcd had no readable result](bug-end-without-last-tick.md)
 - [An ended match had no readable result after takeovers at its last tick](bug-unrecognised-last-frame.md)
 - [A match became `ended` after a standby had aborted it](bug-abort-became-end.md)
+- [An ended match stayed `aborted` after a restore of etcd](bug-end-stayed-aborted.md)
 - [A deposed primary reported the abort of an ended match](bug-deposed-primary-reports-abort.md)
 - [Holders left a record from a backup as it was](bug-outdated-record.md)
 - [A replaced primary resumed its match after a restore of etcd](bug-fork-after-restore.md)
