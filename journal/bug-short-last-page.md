@@ -11,6 +11,12 @@ and the last page of events ended at tick 62. No saved event was missing, only u
 record. While that range is longer than the best copy that answers, no page is the last, and a read after the copy's end gives
 `unavailable`. That ends when the holder returns, or when the result is read again and names it in `missing_nodes`.
 
+**Follow-up.** An independent, model-run test of that fix restarted the holder with an empty disk. It received the shorter copy,
+whose listing replaced the longest, and the rule applied only while a listed copy was unreachable. It now applies until the result
+is read again. If no read was recorded, a change of the listings sets `served_result_range` to the shortest copy's range, so a
+backend that reads the events first does not wait. `LostLongestCopyTest` has one test for each of the two changes, which fails
+without it.
+
 **Cost.** One write to etcd for each such match. If the holder never returns, a backend that repeats only the read of the events
 keeps getting `unavailable`, whose message tells it to read the result again.
 

@@ -38,8 +38,79 @@ class EventPageTest : public ResultTest {
     }
   }
 
+  // Returns the first page as it is read without a fault.
+  EventPage end_match_with_events(std::size_t event_count) {
+    call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(event_count)});
+    end_match();
+    return read_page(1, node_index);
+  }
+
+  void throttle_holders(double kbit_s) {
+    for (SimulatedNode* const holder : find_holders()) {
+      holder->set_conditions({.egress_kbit_s = kbit_s});
+    }
+  }
+
+  void expect_first_page(const EventPage& expected) {
+    const EventPage page = read_page(1, node_index);
+    EXPECT_EQ(page.events.size(), expected.events.size());
+    EXPECT_TRUE(serialize(page) == serialize(expected));
+  }
+
   int node_index = 0;
 };
+
+TEST_F(EventPageTest, LastPageIsFullOverAThrottledLink) {
+  start_match({});
+  const EventPage expected = end_match_with_events(kEventCount);
+  ASSERT_TRUE(expected.is_last_page);
+  throttle_holders(500);
+  expect_first_page(expected);
+}
+
+TEST_F(EventPageTest, PageOfARunningMatchIsFullOverAThrottledLink) {
+  start_match({});
+  call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(kEventCount)});
+  cluster->run_for(1s);
+  const EventPage expected = read_page(1, node_index);
+  get_node(match.primary).set_conditions({.egress_kbit_s = 500});
+  expect_first_page(expected);
+  EXPECT_EQ(read_record().primary.worker, match.primary.worker);
+}
+
+TEST_F(EventPageTest, JoinedPageEndsAtTheLimit) {
+  start_match({});
+  const EventPage expected = end_match_with_events(1001);
+  ASSERT_FALSE(expected.is_last_page);
+  throttle_holders(500);
+  expect_first_page(expected);
+}
+
+TEST_F(EventPageTest, PageOfAnAbortedMatchIsFullOverAThrottledLink) {
+  start_match({});
+  call<AppliedTick>(SendCommandRequest{"m", make_event_storm_command(kEventCount)});
+  cluster->run_for(2s);
+  restart_cluster_after_power_loss();
+  cluster->run_for(30s);
+  ASSERT_EQ(read_record().phase, MatchPhase::kAborted);
+  const EventPage expected = read_page(1, node_index);
+  ASSERT_EQ(expected.events.size(), kEventCount);
+  throttle_holders(500);
+  expect_first_page(expected);
+}
+
+TEST_F(EventPageTest, PageIsShortAndNotTheLastIfItsPartsTakeTooLong) {
+  start_match({.cluster = {.link_rtt_ms = 60}});
+  append_events(end_match_with_events(1000), live_events);
+  throttle_holders(100);
+  const EventPage page = read_page(1, node_index);
+  EXPECT_FALSE(page.is_last_page);
+  std::vector<Event> page_events;
+  append_events(page, page_events);
+  ASSERT_THAT(page_events.size(), testing::AllOf(testing::Gt(0), testing::Lt(live_events.size())));
+  live_events.resize(page_events.size());
+  EXPECT_TRUE(page_events == live_events);
+}
 
 TEST_F(EventPageTest, PageIsFullAfterTimeouts) {
   start_match({});
@@ -50,21 +121,23 @@ TEST_F(EventPageTest, PageIsFullAfterTimeouts) {
   expect_full_pages_after_timeouts(true);
 }
 
-// Emits an event of 40 bytes in every tick.
+// Emits an event in every tick.
+template <std::size_t kPayloadBytes>
 class FrequentEventGame : public TestGame {
  public:
   using TestGame::TestGame;
 
   void step(TickContext& context) override {
     TestGame::step(context);
-    context.emit_event(get_test_schema().echo_event, to_byte_span(std::string(40, 'e')), {});
+    context.emit_event(get_test_schema().echo_event, to_byte_span(std::string(kPayloadBytes, 'e')),
+                       {});
   }
 };
 
 // Each execution of such a read has another response, so their shards cannot be combined.
 TEST_F(EventPageTest, GrowingPageIsFullDespiteLossBetweenNodes) {
   constexpr std::size_t kBacklogCount = 600;
-  game = make_test_game<FrequentEventGame>();
+  game = make_test_game<FrequentEventGame<40>>();
   start_match({.cluster = {.link_rtt_ms = 30, .link_loss_percent = 15}});
   cluster->run_for(30s);
   for (int index = 0; index < 20; ++index) {
@@ -72,6 +145,17 @@ TEST_F(EventPageTest, GrowingPageIsFullDespiteLossBetweenNodes) {
     cluster->run_for(500ms);
     EXPECT_GE(read_page(tick - kBacklogCount, node_index).events.size(), kBacklogCount);
   }
+}
+
+TEST_F(EventPageTest, JoinedPageEndsAtTheSizeLimit) {
+  game = make_test_game<FrequentEventGame<200>>();
+  start_match({});
+  cluster->run_for(40s);
+  const EventPage expected = end_match_with_events(1);
+  ASSERT_FALSE(expected.is_last_page);
+  ASSERT_LT(expected.events.size(), ReadEventsRequest().limit);
+  throttle_holders(5000);
+  expect_first_page(expected);
 }
 
 class LastPageTest : public ResultTest {
@@ -148,6 +232,31 @@ TEST_F(LastPageTest, BackendThatReadsTheEventsFirstDoesNotWaitForALostNode) {
   get_node(match.primary).kill();
   EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
   EXPECT_THAT(read_missing_nodes(), ElementsAre(match.primary.worker.node));
+}
+
+// The primary's node receives the shorter copy, whose listing replaces that of the longest one.
+class LostLongestCopyTest : public LastPageTest {
+ protected:
+  void restart_primary_with_empty_disk() {
+    get_node(match.standbys.at(1)).kill();
+    get_node(match.primary).kill();
+    get_node(match.primary).wipe_disk();
+    get_node(match.primary).restart();
+    cluster->run_for(60s);
+  }
+};
+
+TEST_F(LostLongestCopyTest, LastPageWaitsUntilTheResultIsReadAgain) {
+  const Tick last_tick = call<MatchResult>(GetResultRequest{"m"}, node_index).last_tick;
+  restart_primary_with_empty_disk();
+  EXPECT_EQ(count_readable_events(), std::nullopt);
+  EXPECT_LT(call<MatchResult>(GetResultRequest{"m"}, node_index).last_tick, last_tick);
+  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
+}
+
+TEST_F(LostLongestCopyTest, BackendThatReadsTheEventsFirstDoesNotWait) {
+  restart_primary_with_empty_disk();
+  EXPECT_THAT(count_readable_events(), testing::Optional(testing::Lt(event_count)));
 }
 
 using LastPageKnownIssueTest = LastPageTest;

@@ -9,6 +9,7 @@
 #include "node/archive/copy_selection.h"
 #include "node/archive/expiry_confirmer.h"
 #include "node/archive/served_range.h"
+#include "node/control/event_page_fetch.h"
 #include "replication/record_recovery.h"
 
 namespace tickwire {
@@ -145,10 +146,11 @@ void mark_uncertain_end(const MatchConfig& config, const CopySelection& selectio
                         ControlResponse& response) {
   auto* const page = std::get_if<EventPage>(&response.body);
   const std::vector<std::string> missing_nodes = list_missing_nodes(config, selection);
-  if (page == nullptr || selection.unreachable_nodes.empty()) {
+  if (page == nullptr) {
     return;
   }
-  const bool has_saved_events = missing_nodes.size() < 2;
+  const bool is_best_copy = selection.unreachable_nodes.empty();
+  const bool has_saved_events = is_best_copy || missing_nodes.size() < 2;
   const bool ends_before_result =
       config.served_result_range &&
       get_selected_range(selection).position < config.served_result_range->position;
@@ -156,7 +158,11 @@ void mark_uncertain_end(const MatchConfig& config, const CopySelection& selectio
     return;
   }
   page->is_last_page = false;
-  if (page->events.empty()) {
+  if (page->events.empty() && is_best_copy) {
+    response = {{StatusCode::kUnavailable,
+                 "the result was read from a longer copy, which is no longer listed; to continue "
+                 "without it, read the result again"}};
+  } else if (page->events.empty()) {
     response = {make_error(
         StatusCode::kUnavailable, "any further events are only on {}, which cannot be reached{}",
         fmt::join(missing_nodes, ", "),
@@ -182,21 +188,78 @@ void complete_response(const MatchConfig& config, const CopySelection& selection
   }
 }
 
+Status make_holder_error(const std::string& match_id, const ArchiveCopy& copy, const Status& cause,
+                         StatusCode code = StatusCode::kUnavailable) {
+  return make_error(code, R"(the most complete copy of match "{}" on {}: {})", match_id,
+                    copy.worker.node, cause.get_message());
+}
+
+// Reads the result if `events` is absent. Only a failed call passes an error instead of a response.
 void read_copy(WorkerContext& context, const ArchiveCopy& copy, Incarnation incarnation,
-               const ControlRequest& request, const Callback<ControlResponse>& callback) {
-  const std::string& match_id = get_match_id(request);
-  const auto* const events = std::get_if<ReadEventsRequest>(&request);
+               const std::string& match_id, const std::optional<ReadEventsRequest>& events,
+               const Callback<Result<ControlResponse>>& callback) {
   call_holder(context.rpc, copy.worker, incarnation,
-              ReadCopyRequest{match_id, copy.position,
-                              events == nullptr ? std::nullopt : std::optional(*events)},
-              {kReadTimeout}, [=](Result<ControlResponse> response) {
-                const Status status = response.is_ok() ? response->status : response.get_status();
-                callback(status.is_ok() ? *std::move(response)
-                                        : ControlResponse{make_error(
-                                              StatusCode::kUnavailable,
-                                              R"(the most complete copy of match "{}" on {}: {})",
-                                              match_id, copy.worker.node, status.get_message())});
+              ReadCopyRequest{match_id, copy.position, events}, {kReadTimeout},
+              [=](Result<ControlResponse> response) {
+                if (!response.is_ok()) {
+                  const Status error = response.get_status();
+                  response = make_holder_error(match_id, copy, error, error.get_code());
+                } else if (!response->status.is_ok()) {
+                  response = ControlResponse{make_holder_error(match_id, copy, response->status)};
+                }
+                callback(std::move(response));
               });
+}
+
+ControlResponse to_response(Result<ControlResponse> outcome) {
+  return outcome.is_ok()
+             ? *std::move(outcome)
+             : ControlResponse{{StatusCode::kUnavailable, outcome.get_status().get_message()}};
+}
+
+// The holder of an aborted match's `copy` may replace it with one of a later term, which can have
+// other unconfirmed events. Passes `part` only if that has not happened before it was read.
+void verify_part_term(WorkerContext& context, const ArchiveCopy& copy, Incarnation incarnation,
+                      const std::string& match_id,
+                      const Callback<Result<ControlResponse>>& callback,
+                      const Result<ControlResponse>& part) {
+  if (!part.is_ok() || !part->status.is_ok()) {
+    callback(part);
+    return;
+  }
+  request_copy_state(
+      context.rpc, copy.worker, match_id, incarnation, [=](const Result<CopyState>& state) {
+        if (!state.is_ok()) {
+          callback(make_holder_error(match_id, copy, state.get_status()));
+        } else if (state->position.value_or(LogPosition()).term != copy.position.term) {
+          callback(make_holder_error(match_id, copy,
+                                     {StatusCode::kUnavailable, "the copy has been replaced"}));
+        } else {
+          callback(part);
+        }
+      });
+}
+
+// `copies` have equal ranges. The one at `first_index`, modulo their count, is asked first.
+void read_page(WorkerContext& context, const ReadEventsRequest& request, const MatchConfig& config,
+               const std::vector<ArchiveCopy>& copies, std::size_t first_index, TimePoint deadline,
+               const Callback<ControlResponse>& callback) {
+  const auto read_part = [=, &context, incarnation = config.incarnation, phase = config.phase](
+                             std::size_t index, const ReadEventsRequest& part,
+                             Callback<Result<ControlResponse>> handle_part) {
+    const ArchiveCopy& copy = copies[(first_index + index) % copies.size()];
+    if (phase == MatchPhase::kAborted && part.limit < request.limit) {
+      handle_part = std::bind_front(verify_part_term, std::ref(context), copy, incarnation,
+                                    part.match_id, handle_part);
+    }
+    read_copy(context, copy, incarnation, part.match_id, part, handle_part);
+  };
+  // The last part must finish before `deadline`, and an aborted match may need a write to the
+  // store.
+  const Duration margin = (config.phase == MatchPhase::kAborted ? 2 : 1) * (kReadTimeout + 50ms);
+  fetch_event_page(
+      context, request, {copies.size(), read_part}, deadline - margin,
+      [callback](Result<ControlResponse> page) { callback(to_response(std::move(page))); });
 }
 
 // The replicas of an aborted match learned different saved ticks. Passes the result with the
@@ -210,9 +273,9 @@ void read_aborted_result(WorkerContext& context, const std::vector<ArchiveCopy>&
   };
   const auto responses = std::make_shared<std::vector<ControlResponse>>();
   for (const ArchiveCopy& copy : copies) {
-    read_copy(context, copy, incarnation, request,
-              [=, count = copies.size()](ControlResponse response) {
-                responses->push_back(std::move(response));
+    read_copy(context, copy, incarnation, get_match_id(request), std::nullopt,
+              [=, count = copies.size()](Result<ControlResponse> response) {
+                responses->push_back(to_response(std::move(response)));
                 if (responses->size() == count) {
                   callback(std::ranges::max(*responses, {}, get_saved_tick));
                 }
@@ -222,7 +285,8 @@ void read_aborted_result(WorkerContext& context, const std::vector<ArchiveCopy>&
 
 void read_selection(WorkerContext& context, const ControlRequest& request,
                     const MatchConfig& config, const CopySelection& selection,
-                    std::size_t attempt_index, const Callback<ControlResponse>& respond) {
+                    std::size_t attempt_index, TimePoint deadline,
+                    const Callback<ControlResponse>& respond) {
   const std::vector<ArchiveCopy>& copies = selection.copies;
   const auto complete = [=, &context](ControlResponse response) {
     if (!response.status.is_ok()) {
@@ -235,12 +299,15 @@ void read_selection(WorkerContext& context, const ControlRequest& request,
   };
   if (copies.empty()) {
     respond(make_no_copy_response(get_match_id(request)));
-  } else if (config.phase == MatchPhase::kAborted &&
-             std::holds_alternative<GetResultRequest>(request)) {
+  } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
+    read_page(context, *events, config, copies, attempt_index, deadline, complete);
+  } else if (config.phase == MatchPhase::kAborted) {
     read_aborted_result(context, copies, config.incarnation, request, complete);
   } else {
-    read_copy(context, copies[attempt_index % copies.size()], config.incarnation, request,
-              complete);
+    read_copy(context, copies[attempt_index % copies.size()], config.incarnation,
+              get_match_id(request), std::nullopt, [complete](Result<ControlResponse> result) {
+                complete(to_response(std::move(result)));
+              });
   }
 }
 
@@ -276,7 +343,7 @@ void check_for_lost_copy(WorkerContext& context, const std::string& match_id, co
 
 void serve_archive_request(WorkerContext& context, const ControlRequest& request,
                            const StoredConfig& stored, std::size_t attempt_index,
-                           const Callback<ControlResponse>& respond) {
+                           TimePoint deadline, const Callback<ControlResponse>& respond) {
   const std::string& match_id = get_match_id(request);
   const MatchConfig& config = stored.config;
   const bool is_acknowledgement = std::holds_alternative<AcknowledgeResultRequest>(request);
@@ -298,14 +365,15 @@ void serve_archive_request(WorkerContext& context, const ControlRequest& request
       } else if (stored.config.acknowledged_range || may_miss_copy(stored.config, selection) ||
                  (std::holds_alternative<GetResultRequest>(request) &&
                   must_record_result(context, stored.config))) {
-        read_selection(context, request, stored.config, selection, attempt_index,
+        read_selection(context, request, stored.config, selection, attempt_index, deadline,
                        [=, &context](ControlResponse response) {
                          record_served_range(context, get_match_id(request), stored,
                                              get_selected_range(selection), std::move(response),
                                              respond);
                        });
       } else {
-        read_selection(context, request, stored.config, selection, attempt_index, respond);
+        read_selection(context, request, stored.config, selection, attempt_index, deadline,
+                       respond);
       }
     });
   }

@@ -36,7 +36,16 @@ MatchConfig fill_served_ranges(MatchConfig config, const std::optional<CopyRange
 
 MatchConfig preserve_implied_range(const MatchConfig& previous, const MatchConfig& next) {
   const std::optional<CopyRange> range = get_implied_range(previous);
-  return range == get_implied_range(next) ? next : fill_served_ranges(next, range);
+  if (!range || range == get_implied_range(next)) {
+    return next;
+  }
+  MatchConfig config = fill_served_ranges(next, range);
+  // If the copies differ in length, a read of the result is recorded. Without one, the loss of the
+  // longest copy must not withhold a last page.
+  if (!next.served_result_range) {
+    config.served_result_range = CopyRange{list_readable_copies(previous).back().position};
+  }
+  return config;
 }
 
 bool must_record_result(const WorkerContext& context, const MatchConfig& config) {

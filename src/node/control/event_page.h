@@ -14,8 +14,11 @@ class EventPageBuilder {
 
   // Returns false if the page is now full.
   bool add_event(const EventView& event) {
-    page_.events.push_back({event.to_event(), event.audience});
-    byte_count_ += event.payload.size() + kEventOverheadBytes;
+    return add_saved_event({event.to_event(), event.audience});
+  }
+  bool add_saved_event(SavedEvent saved) {
+    byte_count_ += saved.event.payload.size() + kEventOverheadBytes;
+    page_.events.push_back(std::move(saved));
     return page_.events.size() < limit_ && byte_count_ < kMaxPageBytes;
   }
   EventPage take_page() { return std::move(page_); }

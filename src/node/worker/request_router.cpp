@@ -1,6 +1,7 @@
 #include "node/worker/request_router.h"
 
 #include "node/archive/archive_requests.h"
+#include "node/control/event_page_fetch.h"
 #include "node/control/listing.h"
 #include "node/control/match_scan.h"
 #include "node/control/placement.h"
@@ -53,6 +54,37 @@ std::vector<Peer> list_relays(const MatchConfig* config, const WorkerEndpoint& c
     std::ranges::reverse(relays);
   }
   return relays;
+}
+
+// RequestRouter::retry reports it as kUnavailable. For fetch_event_page, that code means a timeout.
+Status make_no_primary_error(const std::string& match_id) {
+  return make_error(StatusCode::kNotFound, R"(match "{}" has no working primary)", match_id);
+}
+
+// A primary serves only saved events, which never change, so its parts belong to one history.
+void read_page_from_primary(WorkerContext& context, const WorkerEndpoint& primary,
+                            const ReadEventsRequest& request, Duration call_timeout,
+                            const std::vector<Peer>& relays, TimePoint deadline,
+                            const Callback<Result<ServeRequest::Response>>& callback) {
+  const auto read_part = [=, &context](std::size_t /*source_index*/, const ReadEventsRequest& part,
+                                       const Callback<Result<ControlResponse>>& handle_part) {
+    const auto handle_response = [=](Result<ServeRequest::Response> response) {
+      if (response.is_ok() && response->has_value()) {
+        handle_part(**std::move(response));
+      } else {
+        handle_part(response.is_ok() ? make_no_primary_error(part.match_id)
+                                     : response.get_status());
+      }
+    };
+    context.rpc.call(primary, ServeRequest{part}, {.timeout = call_timeout, .relays = relays},
+                     handle_response);
+  };
+  fetch_event_page(context, request, {.read_part = read_part},
+                   deadline - call_timeout - kMinRetryDelay,
+                   [callback](Result<ControlResponse> page) {
+                     page.is_ok() ? callback(ServeRequest::Response(*std::move(page)))
+                                  : callback(page.get_status());
+                   });
 }
 
 }  // namespace
@@ -484,16 +516,18 @@ void RequestRouter::call_replica(const OperationPointer& operation, const Worker
                        callback);
     return;
   }
+  // The first attempt may go to a cached primary that has failed, and must give up on it quickly.
+  if (const auto* const events = std::get_if<ReadEventsRequest>(&operation->request);
+      events != nullptr && operation->attempt_count > 1) {
+    read_page_from_primary(context_, worker, *events, timeout, relays, operation->deadline,
+                           callback);
+    return;
+  }
   // A retransmission of `end` must not be queued while the refusal of its first copy is in transit.
   const bool is_repeatable = !is_command(operation->request);
   const bool is_end = std::holds_alternative<EndMatchRequest>(operation->request);
-  // A page of events can grow between executions, and only the shards of equal responses add up.
-  // So every second attempt has the replica retain its response, which costs a relay a round trip.
-  const bool retains_page = std::holds_alternative<ReadEventsRequest>(operation->request) &&
-                            operation->attempt_count % 2 == 0;
   context_.rpc.call(worker, ServeRequest{operation->request},
-                    {is_repeatable ? timeout : kCommandTimeout,
-                     is_repeatable && !is_end && !retains_page, relays},
+                    {is_repeatable ? timeout : kCommandTimeout, is_repeatable && !is_end, relays},
                     callback);
 }
 
@@ -512,8 +546,7 @@ void RequestRouter::handle_replica_response(const OperationPointer& operation,
       finish(operation, std::move(answer));
     }
   } else if (response.is_ok()) {
-    retry(operation, make_error(StatusCode::kUnavailable, R"(match "{}" has no working primary)",
-                                get_match_id(operation->request)));
+    retry(operation, make_no_primary_error(get_match_id(operation->request)));
   } else if (is_repeatable) {
     operation->may_take_effect |= is_end;
     retry(operation, response.get_status());
@@ -534,6 +567,7 @@ void RequestRouter::serve_finished_match(const OperationPointer& operation,
     finish(operation, {.body = AppliedTick{stored.config.min_tick}});
   } else if (is_archive_request(operation->request)) {
     serve_archive_request(context_, operation->request, stored, operation->attempt_count,
+                          operation->deadline,
                           std::bind_front(&RequestRouter::finish_or_retry, this, operation));
   } else {
     finish(operation, {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is over ({}))",
