@@ -247,6 +247,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A node kept saving events into a segment that had lost its earlier records](bug-overwritten-segment.md)
 - [A truncated segment needed a restart of the node](bug-restart-after-truncation.md)
 - [Damage at the end of a segment was taken for a torn tail](bug-unreported-segment-damage.md)
+- [A truncation of a stopped node's last records was not reported](bug-truncation-after-stop.md)
 - [A damaged frame made a node offer an acknowledged result again](bug-close-record-after-gap.md)
 - [An unreadable or truncated archive file counted as a copy](bug-damaged-copy-counted.md)
 - [A corrupt archive file outlived its acknowledgement](bug-corrupt-file-after-acknowledgement.md)
@@ -309,6 +310,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A replaced client was told that it had been kicked](bug-kick-in-tick-of-rejoin.md)
 - [A drain with a corrupt copy left a result on one machine](bug-drain-with-corrupt-copy.md)
 - [An interrupted creation left an orphaned file and a false alert](bug-interrupted-creation-orphan.md)
+- [A match vanished if its node stopped right after the creation](bug-stop-before-first-tick.md)
 - [The last page of an aborted match ended before the result's last tick](bug-short-last-page.md)
 - [Pages of events were short after timeouts](bug-short-pages-after-timeouts.md)
 - [Requests that need two round trips always timed out between distant machines](bug-query-timeout-with-distant-replicas.md)

@@ -1,9 +1,15 @@
 # Open: the quota is exceeded
 
-**Found by** an independent, model-run test of the storage. No fix was attempted.
+**Found by** an independent, model-run test of the storage.
 
 **Quota.** A journal reached twice its quota of 16 MiB under kills and pauses. The simulator reaches 1.7 times a quota of 1 MiB
-without a fault: a trim writes a match's events again before the old segments go. An earlier trim would help only while
-the events take less than half of the quota. Whether the faults add another cause is unknown.
+without a fault: a trim writes a match's events again before the old segments go. Whether the faults add another cause is unknown.
+
+**Failed attempt.** Trimming and deleting from half of the quota lowered the test's peak only from 1,780,290 to 1,682,778 bytes.
+
+**Why no threshold works.** A reader uses the copied events only once the checkpoint after them is durable, so the old log must
+stay complete until then, and the peak is at least twice the events. An earlier deletion would leave saved events on one disk
+less after a power loss. Without a trim the frames grow without bound, and refusing writes would stop all events of the node.
+A fix needs a log format that refers to events outside the segments, which was not built. No data is lost by this bug.
 
 **Tests.** `StorageKnownIssueTest`, expected to fail.

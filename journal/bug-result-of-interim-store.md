@@ -17,5 +17,11 @@ records into the prefix of a stopped cluster with the same keys, whose backend c
 **A related case**, found by reading the uses of `has_own_keys`: a backup's `identity` knows only the keys of its time. After
 a rotation, a file from the etcd before that one is taken for another cluster's if the backup lacks its record.
 
+**Failed attempt at that case.** Ignoring the fingerprints when the record is missing served the result of
+`RotatedKeyKnownIssueTest`, and the other node tests passed. It was undone because that test's store, with a later id and only an
+unknown fingerprint, is exactly what the holder finds on the prefix of a younger cluster with other keys. That cluster's backend
+could acknowledge the result, and so delete it. Storing the fingerprints of former keys on disk was not built: it has the same
+flaw for two clusters that shared a key until the rotation separated them.
+
 **Tests.** `InterimStoreKnownIssueTest` and `RotatedKeyKnownIssueTest` are expected to fail. `InterimStoreTest` checks the
 remedy. The attempt failed the case of `AcknowledgementRecoveryTest.ResultIsNotGivenToAStoppedClusterWithTheSameKeys`.

@@ -11,7 +11,7 @@ stated size counted as torn.
 **Fix.** At its start, the writer parses the previous segment and states that size. A record counts as torn only if one
 of its sectors is all zeros or past the end of the file, which is what an interrupted write leaves. Zeroed sectors in
 the last batch, and a truncation of the newest segment, still look like a power loss. Telling them apart needs a second
-write per commit to another place, which was not tried.
+write per commit to another place, [except after a clean stop](bug-truncation-after-stop.md).
 
 **Cost.** A start reads one more segment, of at most 64 MiB. The format is unchanged.
 

@@ -119,6 +119,22 @@ TEST_F(CommandLineTest, RestartedStandaloneNodeKnowsEveryResultFromItsFirstAnswe
   EXPECT_EQ(std::get<MatchPage>(response.body).matches.size(), kMatchCount);
 }
 
+// At kMinTickRate, tick 1 is due 50 to 100 ms after the creation.
+TEST_F(CommandLineTest, MatchIsRecoveredAfterAStopBeforeItsFirstTick) {
+  Json started = start_in_background(get_standalone_arguments());
+  MatchSpec spec{.match_id = "m", .player_capacity = 1};
+  spec.tick_rate = kMinTickRate;
+  ASSERT_EQ(call_node(started, CreateMatchRequest{spec}).status.get_message(), "");
+  process->send_signal(SIGINT);
+  ASSERT_EQ(process->wait_for_exit(kTestTimeout), 0);
+
+  started = start_in_background(get_standalone_arguments());
+
+  const ControlResponse response = call_node(started, GetResultRequest{"m"});
+  ASSERT_EQ(response.status.get_message(), "");
+  EXPECT_EQ(std::get<MatchResult>(response.body).phase, MatchPhase::kAborted);
+}
+
 TEST_F(CommandLineTest, KilledStandaloneNodeDoesNotOfferAnAcknowledgedResultAgain) {
   Json started = start_in_background(get_standalone_arguments());
   ASSERT_TRUE(call_node(started, CreateMatchRequest{{.match_id = "m", .player_capacity = 1}})

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "journal/journal_reader.h"
 #include "journal/record.h"
 #include "local_cluster/fault_file.h"
 #include "runtime/disk/disk_file_system.h"
@@ -116,8 +117,35 @@ TEST_F(JournalThreadTest, DestructorCommitsTheQueuedRecords) {
   append_record(0, false, "the last record");
   journal.reset();
 
-  EXPECT_THAT(*read_file(files.get_path((*files.list_files()).back().name)),
-              testing::HasSubstr("the last record"));
+  EXPECT_THAT(read_segment(1), testing::HasSubstr("the last record"));
+}
+
+TEST_F(JournalThreadTest, TruncationOfTheLastRecordsIsReportedAfterAStop) {
+  append_record(0, false, "the last record");
+  journal.reset();
+  ASSERT_THAT(scan_journal(files).corruptions, testing::IsEmpty());
+
+  const std::string segment_name = make_segment_name(1);
+  for (const std::size_t size :
+       {read_segment(1).find("the last record"), kSegmentHeaderBytes, std::size_t{0}}) {
+    std::filesystem::resize_file(files.get_path(segment_name), size);
+    EXPECT_THAT(scan_journal(files).corruptions,
+                testing::ElementsAre(testing::HasSubstr(segment_name)))
+        << size;
+  }
+}
+
+TEST_F(JournalThreadTest, TornHeaderOfTheFinalSegmentIsNotReported) {
+  append_record(0, false);
+  journal.reset();
+  ASSERT_THAT(*list_segments(files), testing::SizeIs(2));
+
+  // The last size fills the file with zeros.
+  for (const std::size_t size :
+       {kSegmentHeaderBytes, kSegmentHeaderBytes / 2, std::size_t{0}, kSegmentHeaderBytes}) {
+    std::filesystem::resize_file(files.get_path(make_segment_name(2)), size);
+    EXPECT_THAT(scan_journal(files).corruptions, testing::IsEmpty()) << size;
+  }
 }
 
 TEST_F(JournalThreadTest, MovedDirectoryIsRestoredAndLockedBeforeTheNextRecordIsDurable) {

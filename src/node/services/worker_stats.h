@@ -14,7 +14,8 @@ struct WorkerStats {
   double load = 0;                          // The measured busy share of the worker's time.
   double spare_capacity = 0;                // The share that is left for new matches.
   int snapshot_rate_limit = 0;
-  // These five are not sent to other workers.
+  // These six are not sent to other workers.
+  std::size_t unstarted_match_count = 0;  // Created here, and waiting only for the time of tick 1.
   std::size_t archive_copy_count = 0;
   // During a drain or cordon: the copies that two other machines may lack.
   std::size_t remaining_copy_count = 0;

@@ -426,6 +426,8 @@ WorkerStats MatchTable::get_stats() const {
     const Replica& replica = match->get_replica();
     if (replica.get_role() == ReplicaRole::kPrimary) {
       ++stats.primary_count;
+      stats.unstarted_match_count +=
+          replica.get_last_tick() == 0 && match->is_creator() && replica.can_append_frame() ? 1 : 0;
       stats.session_count += match->count_replicated_sessions();
       stats.unprotected_match_count +=
           match->get_spec().standby_count > 0 && !replica.has_promotable_standby() ? 1 : 0;

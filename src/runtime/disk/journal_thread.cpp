@@ -47,6 +47,12 @@ void JournalThread::run_loop() {
       wakeup_.notify();
     }
   }
+  // Only the header of a later segment lets a reader detect a truncation of the last records.
+  if (writer_->is_healthy() && writer_->get_buffered_bytes() == 0 &&
+      writer_->get_segments().back().size > kSegmentHeaderBytes) {
+    writer_->close_segment();
+    std::ignore = writer_->commit();  // Every record is already durable.
+  }
 }
 
 void JournalThread::collect_records(JournalQueue& queue) {

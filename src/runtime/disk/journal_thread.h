@@ -61,7 +61,7 @@ class JournalThread {
   // `guard` is for the directory of `writer`, and must outlive this object.
   JournalThread(std::unique_ptr<JournalWriter> writer, JournalGuard& guard,
                 std::size_t worker_count, Observer observer);
-  // Tries once to commit what is queued.
+  // Tries once to commit what is queued, and then starts an empty final segment.
   ~JournalThread();
 
   JournalQueue& get_queue(std::size_t worker_index) { return queues_.at(worker_index); }

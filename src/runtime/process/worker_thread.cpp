@@ -140,6 +140,12 @@ void WorkerThread::record_work(WorkKind kind, std::size_t count) {
   }
 }
 
+// The recovery takes a log without a tick and without a record for an interrupted creation, so a
+// created match must journal tick 1 first. That tick is due within two tick periods.
+bool WorkerThread::can_exit_loop() const {
+  return is_stopping_ && worker_->get_stats().unstarted_match_count == 0;
+}
+
 // An iteration makes a system call only for a socket that is known to be readable, or before a
 // task.
 void WorkerThread::run_loop(WorkerOptions options) {
@@ -153,7 +159,7 @@ void WorkerThread::run_loop(WorkerOptions options) {
   worker_.emplace(std::move(options), services_.game, static_cast<WorkerIo&>(*this),
                   read_monotonic_clock());
   WorkerNetwork::Readiness readiness;
-  for (TimePoint start_time = read_monotonic_clock(); !is_stopping_;) {
+  for (TimePoint start_time = read_monotonic_clock(); !can_exit_loop();) {
     if (is_process_crashing) {
       send_notice(&Worker::send_exit_notice);
       std::this_thread::sleep_until(kNever);
@@ -236,8 +242,11 @@ void WorkerThread::deliver_notifications() {
     journal_progress_ = progress;
     worker_->handle_journal_progress(progress, read_monotonic_clock());
   }
-  for (const Task& task : tasks_.take_all()) {
-    task(*worker_, read_monotonic_clock());
+  // During a stop, each store response could complete another creation and prolong the loop.
+  if (!is_stopping_) {
+    for (const Task& task : tasks_.take_all()) {
+      task(*worker_, read_monotonic_clock());
+    }
   }
   for (const std::uint64_t task_id : background_.poll_tasks()) {
     worker_->handle_background_completion(task_id, read_monotonic_clock());

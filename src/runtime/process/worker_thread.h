@@ -74,6 +74,7 @@ class WorkerThread final : private WorkerIo {
 
   void run_loop(WorkerOptions options);
   [[nodiscard]] bool can_read_batch(int batch_count, bool is_flooded) const;
+  [[nodiscard]] bool can_exit_loop() const;
   void deliver_peer_input();
   void deliver_client_input();
   void deliver_notifications();
