@@ -51,7 +51,7 @@ void ReplicaState::propose(MatchConfig proposal, TimePoint now) {
   proposal.attempt_id = host.get_entropy().draw_id();
   const StorePriority priority = get_priority(config, proposal);
   const bool is_handover = proposal.term > config.term && proposal.primary.id != get_id();
-  store.propose(std::move(proposal), priority, is_handover, now);
+  store.propose(config, std::move(proposal), priority, is_handover, now);
 }
 
 void ReplicaState::propose_finish(MatchPhase phase, std::string reason, TimePoint now) {

@@ -102,6 +102,31 @@ TEST_P(EtcdTest, AgreesWithTheMemoryStoreOnRandomRequests) {
   }
 }
 
+TEST_P(EtcdTest, WriteRequiresTheExpectedValueAndRevision) {
+  start_etcd(1, kTestTimeout);
+  const std::string value("a\0\xfb\xff", 4);
+  for (const Kind kind : {Kind::kCompareAndDelete, Kind::kCompareAndSwap}) {
+    const Revision revision = execute({.kind = Kind::kCompareAndSwap,
+                                       .key = "key",
+                                       .value = value,
+                                       .expected_value = "ignored"})
+                                  .at(0)
+                                  .revision;
+    const auto try_write = [&](Revision expected_revision, const std::string& expected_value) {
+      const std::vector<StoreEntry> entries = execute({.kind = kind,
+                                                       .key = "key",
+                                                       .value = "next",
+                                                       .expected_revision = expected_revision,
+                                                       .expected_value = expected_value});
+      return entries.empty() || entries[0].value != value;
+    };
+    EXPECT_FALSE(try_write(revision, "a"));
+    EXPECT_FALSE(try_write(revision, value + "a"));
+    EXPECT_FALSE(try_write(revision + 1, value));
+    EXPECT_TRUE(try_write(revision, value));
+  }
+}
+
 TEST_P(EtcdTest, AcceptsTheLargestNumberOfGuards) {
   start_etcd(1, kTestTimeout);
   StoreRequest request{Kind::kCompareAndSwap, "key", "value", 0};

@@ -83,13 +83,29 @@ TEST_F(StaleWriteTest, CreationSucceedsAfterARefusedAttempt) {
   EXPECT_EQ(repeat_creation(), MatchPhase::kRunning);
 }
 
-using StaleWriteKnownIssueTest = StaleWriteTest;
-
-TEST_F(StaleWriteKnownIssueTest, StandbyKeepsAnAcknowledgementAtAReusedRevision) {
+TEST_F(StaleWriteTest, StandbyKeepsAnAcknowledgementAtAReusedRevision) {
   acknowledge_while_standby_is_paused(/*revision_offset=*/0);
-  const bool is_overwritten = wait_for_unacknowledged_record();
-  expect_known_failure([&] { EXPECT_FALSE(is_overwritten); });
+  EXPECT_FALSE(wait_for_unacknowledged_record());
 }
+
+// A standby learns the record from a message, and must reproduce the stored bytes without a read.
+TEST_F(StaleWriteTest, FirstAttemptOfATakeoverExpectsTheStoredValue) {
+  play_match();
+  const StoreEntry record = get_store_data().execute({.key = get_match_key("m")}).entries.at(0);
+  std::optional<std::string> expected_value;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    if (!expected_value && request.is_write() && request.key == record.key) {
+      expected_value = request.expected_value;
+    }
+  });
+  get_node(match.primary).kill();
+  cluster->run_for(1s);
+  cluster->get_store().set_observer(nullptr);
+  EXPECT_EQ(expected_value, record.value);
+  RecordProperty("record_bytes", static_cast<int>(record.value.size()));
+}
+
+using StaleWriteKnownIssueTest = StaleWriteTest;
 
 TEST_F(StaleWriteKnownIssueTest, CreationSucceedsAfterALateDuplicateOfARefusedAttempt) {
   const StoreRequest attempt = refuse_first_creation_attempt();

@@ -110,7 +110,8 @@ class ConfigChannelTest : public testing::Test, public StoreClient {
 
 TEST_F(ConfigChannelTest, ProposalIsResentUnchangedUntilTheRevisionMoves) {
   channel->set_revision(4);
-  channel->propose(make_config(), StorePriority::kFailover, /*is_handover=*/false, kStartTime);
+  channel->propose(make_config(), make_config(), StorePriority::kFailover, /*is_handover=*/false,
+                   kStartTime);
   // Neither a timeout nor an answer with the old revision shows that the write will not commit.
   callbacks[0]({}, kStartTime + 1ms);
   channel->resend_proposal_if_due(kStartTime + 10ms);
@@ -132,8 +133,35 @@ TEST_F(ConfigChannelTest, ProposalIsResentUnchangedUntilTheRevisionMoves) {
   EXPECT_EQ(channel->get_next_deadline(), kNever);
 }
 
+TEST_F(ConfigChannelTest, ProposalIsResentWithTheStoredFormattingOfTheKnownRecord) {
+  MatchConfig proposal = make_config();
+  ++proposal.attempt_id;
+  channel->set_revision(4);
+  channel->propose(make_config(), proposal, StorePriority::kFailover, /*is_handover=*/false,
+                   kStartTime);
+  EXPECT_EQ(requests.at(0).expected_value, format_match_config(make_config()));
+  const std::string stored_value = format_match_config(make_config()) + "\n";
+  callbacks.at(0)({true, {{"key", stored_value, 4}}}, kStartTime + 1ms);
+  channel->resend_proposal_if_due(kStartTime + 10ms);
+  EXPECT_EQ(requests.at(1).expected_value, stored_value);
+  EXPECT_THAT(results, testing::ElementsAre(StatusCode::kOk));
+}
+
+TEST_F(ConfigChannelTest, AnotherRecordAtTheKnownRevisionIsDataLoss) {
+  MatchConfig other = make_config();
+  ++other.attempt_id;
+  channel->set_revision(4);
+  channel->propose(make_config(), make_config(), StorePriority::kFailover, /*is_handover=*/false,
+                   kStartTime);
+  callbacks.at(0)({true, {{"key", format_match_config(other), 4}}}, kStartTime + 1ms);
+  channel->resend_proposal_if_due(kStartTime + 1s);
+  EXPECT_EQ(requests.at(1).expected_value, format_match_config(make_config()));
+  EXPECT_THAT(results, testing::ElementsAre(StatusCode::kDataLoss));
+}
+
 TEST_F(ConfigChannelTest, UrgentReadResendsADeferrableProposalOnceWithItsPriority) {
-  channel->propose(make_config(), StorePriority::kMaintenance, /*is_handover=*/false, kStartTime);
+  channel->propose(make_config(), make_config(), StorePriority::kMaintenance, /*is_handover=*/false,
+                   kStartTime);
   channel->refresh(0s, kStartTime + 100ms);
   channel->refresh(0s, kStartTime + 200ms);
   ASSERT_EQ(requests.size(), 2);

@@ -162,7 +162,8 @@ void AcknowledgementRecovery::restore_record(const ExpiredRecord& logged,
                          .key = get_match_key(logged.match_id),
                          .value = format_match_config(logged.stored.config),
                          .expected_revision = stored->revision,
-                         .companion = KeyWrite{get_claim_key(logged.match_id)}},
+                         .companion = KeyWrite{get_claim_key(logged.match_id)},
+                         .expected_value = stored->get_expected_value()},
                         [=, this](const StoreResponse& response) {
                           if (const auto record = parse_stored_config(logged.match_id, response);
                               record.is_ok()) {

@@ -89,7 +89,8 @@ void write_record(WorkerContext& context, const std::string& match_id, const Sto
                        .key = get_match_key(match_id),
                        .value = format_match_config(preserve_implied_range(current.config, config)),
                        .expected_revision = current.revision,
-                       .priority = StorePriority::kMaintenance};
+                       .priority = StorePriority::kMaintenance,
+                       .expected_value = current.get_expected_value()};
   if (current.revision == 0) {
     request.guards = {{get_claim_key(match_id), evidence.claim_revision}, evidence.ledger_bucket};
     request.companion = {get_claim_key(match_id), format_claim(config)};

@@ -98,7 +98,8 @@ void ExpiryConfirmer::confirm_acknowledgement_time(const ExpiredRecord& record) 
                          .key = get_match_key(record.match_id),
                          .value = format_match_config(config),
                          .expected_revision = record.stored.revision,
-                         .priority = StorePriority::kBackground});
+                         .priority = StorePriority::kBackground,
+                         .expected_value = record.stored.get_expected_value()});
 }
 
 bool ExpiryConfirmer::ask_witness(const WorkerDirectory::Sample& workers,

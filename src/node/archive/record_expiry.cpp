@@ -51,8 +51,9 @@ std::optional<KeyWrite> make_tombstone_write(const ExpiredRecord& record) {
 }
 
 void delete_record(WorkerContext& context, const ExpiredRecord& record) {
-  StoreRequest request = make_delete_request(
-      {.key = get_match_key(record.match_id), .revision = record.stored.revision});
+  StoreRequest request = make_delete_request({.key = get_match_key(record.match_id),
+                                              .value = record.stored.get_expected_value(),
+                                              .revision = record.stored.revision});
   // A node of release 0.2.0 does not delete the claim when it acknowledges a result.
   request.companion = {get_claim_key(record.match_id)};
   context.store.submit(std::move(request));
@@ -77,7 +78,8 @@ void update_bucket(WorkerContext& context, const ExpiredRecord& record,
                           .value = value,
                           .expected_revision = bucket_response.get_revision(),
                           .priority = StorePriority::kBackground,
-                          .companion = make_tombstone_write(record)},
+                          .companion = make_tombstone_write(record),
+                          .expected_value = std::string(get_value(bucket_response))},
                          [=, &context](const StoreResponse& response, TimePoint) {
                            if (get_value(response) == value) {
                              callback(true);

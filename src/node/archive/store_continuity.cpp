@@ -98,6 +98,7 @@ void ContinuityRecorder::update_record(const StoreResponse& response, WallTime n
   write.kind = StoreRequest::Kind::kCompareAndSwap;
   write.value = format_record(std::move(record));
   write.expected_revision = response.get_revision();
+  write.expected_value = response.entries.empty() ? "" : response.entries.front().value;
   context_.store.submit(std::move(write));
 }
 

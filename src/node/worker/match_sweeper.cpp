@@ -137,9 +137,10 @@ void MatchSweeper::sweep_records(const std::vector<StoreEntry>& entries) {
     }
     std::string match_id = entry.key.substr(kMatchKeyPrefix.size());
     if (config->phase == MatchPhase::kRunning) {
-      check_match(match_id, {*std::move(config), entry.revision});
+      check_match(match_id, {*std::move(config), entry.revision, entry.value});
     } else if (config->is_result_acknowledged) {
-      acknowledged_records.push_back({std::move(match_id), {*std::move(config), entry.revision}});
+      acknowledged_records.push_back(
+          {std::move(match_id), {*std::move(config), entry.revision, entry.value}});
     }
   }
   expiry_confirmer_.delete_if_expired(std::move(acknowledged_records));
@@ -285,7 +286,8 @@ void MatchSweeper::abort_match(const std::string& match_id, const StoredConfig& 
        .key = get_match_key(match_id),
        .value = record,
        .expected_revision = stored.revision,
-       .priority = StorePriority::kMaintenance},
+       .priority = StorePriority::kMaintenance,
+       .expected_value = stored.get_expected_value()},
       [=, this](const StoreResponse& response, TimePoint now) {
         checked_match_ids_.erase(match_id);
         if (!response.entries.empty() && response.entries.front().value == record) {

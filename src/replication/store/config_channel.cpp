@@ -27,7 +27,8 @@ Result<StoredConfig> parse_response(const StoreResponse& response, Revision min_
   if (!config.is_ok()) {
     return Status(StatusCode::kUnavailable, config.get_status().get_message());
   }
-  return StoredConfig{.config = *std::move(config), .revision = revision};
+  return StoredConfig{
+      .config = *std::move(config), .revision = revision, .value = response.entries.front().value};
 }
 
 }  // namespace
@@ -46,10 +47,11 @@ void ConfigChannel::refresh(Duration max_age, TimePoint now) {
   }
 }
 
-void ConfigChannel::propose(MatchConfig config, StorePriority priority, bool is_handover,
-                            TimePoint now) {
+void ConfigChannel::propose(const MatchConfig& current, MatchConfig config, StorePriority priority,
+                            bool is_handover, TimePoint now) {
   check(!proposal_, "a proposal is already pending at this revision");
   proposal_ = std::move(config);
+  expected_record_ = {current, revision_};
   priority_ = priority;
   is_handover_ = is_handover;
   submit_request(now);
@@ -79,6 +81,7 @@ void ConfigChannel::submit_request(TimePoint now) {
     request.kind = StoreRequest::Kind::kCompareAndSwap;
     request.value = format_match_config(*proposal_);
     request.expected_revision = is_restoring_ ? 0 : revision_;
+    request.expected_value = expected_record_.get_expected_value();
     request.is_handover = is_handover_;
     if (request.expected_revision == 0) {
       request.guards.push_back({get_claim_key(match_id_), claim_revision_});
@@ -119,6 +122,11 @@ void ConfigChannel::handle_response(const StoreResponse& response, const Submiss
     }
   }
   Result<StoredConfig> stored = parse_response(response, submission.min_revision);
+  if (stored.is_ok() && proposal_ && revision_ != 0 && stored->revision == revision_) {
+    if (Status status = update_expected_value(*stored); !status.is_ok()) {
+      stored = std::move(status);
+    }
+  }
   const bool is_lost = stored.get_status().get_code() == StatusCode::kDataLoss;
   if (is_lost && submission.min_revision != revision_) {
     stored = Status(StatusCode::kUnavailable, "the answer is older than the known revision");
@@ -135,6 +143,19 @@ void ConfigChannel::handle_response(const StoreResponse& response, const Submiss
     retry_time_ = now + kUnreadableRecordInterval;
   }
   listener_(stored, now);
+}
+
+// `stored` is at the known revision. Its bytes may differ from the expected ones if another release
+// wrote them, or if the proposal has restored the key. Returns kDataLoss for any other record.
+Status ConfigChannel::update_expected_value(const StoredConfig& stored) {
+  const MatchConfig& expected = expected_record_.config;
+  if ((stored.config.attempt_id != expected.attempt_id || stored.config.phase != expected.phase) &&
+      stored.value != format_match_config(*proposal_)) {
+    return make_error(StatusCode::kDataLoss,
+                      "the match's key has another value at the known revision ({})", revision_);
+  }
+  expected_record_.value = stored.value;
+  return {};
 }
 
 // A guard has failed, so no attempt of the proposal can commit any more, unless it is delayed until

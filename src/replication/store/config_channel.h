@@ -30,8 +30,9 @@ class ConfigChannel {
   bool poll_availability(Duration max_age) { return store_.poll_availability(max_age); }
   [[nodiscard]] StoreClient& get_client() const { return store_; }
   [[nodiscard]] bool accepts_writes() const { return store_.accepts_writes(); }
-  // Requires that no proposal is pending.
-  void propose(MatchConfig config, StorePriority priority, bool is_handover, TimePoint now);
+  // Requires that no proposal is pending. `current` is the configuration at the known revision.
+  void propose(const MatchConfig& current, MatchConfig config, StorePriority priority,
+               bool is_handover, TimePoint now);
   // Requires is_key_missing. Makes the pending proposal, or else the next, create the key.
   void start_restoration(TimePoint now);
   // Requires is_key_missing, which means that the proposal can no longer commit.
@@ -70,6 +71,7 @@ class ConfigChannel {
   void submit_request(TimePoint now);
   void handle_response(const StoreResponse& response, const Submission& submission, TimePoint now);
   void handle_creation_without_record(const StoreEntry& claim, TimePoint now);
+  Status update_expected_value(const StoredConfig& stored);
 
   std::string match_id_;
   StoreClient& store_;
@@ -81,7 +83,8 @@ class ConfigChannel {
   Revision revision_ = 0;
   Revision claim_revision_ = 0;
   std::optional<MatchConfig> proposal_;
-  bool is_handover_ = false;  // Of the proposal.
+  StoredConfig expected_record_;  // The record that the proposal replaces.
+  bool is_handover_ = false;      // Of the proposal.
   bool is_key_missing_ = false;
   bool is_restoring_ = false;
   std::uint64_t request_count_ = 0;

@@ -65,6 +65,9 @@ struct StoreRequest {
   // revisions, also that of a kGet.
   std::vector<KeyRevision> guards;
   std::optional<KeyWrite> companion;  // A write changes this second key in the same transaction.
+  // Unless empty, a write also requires the key to have this value, because a store that was
+  // restored from a backup reuses revisions. Ignored if `expected_revision` is 0.
+  std::string expected_value;
 
   [[nodiscard]] bool is_write() const {
     return kind == Kind::kCompareAndSwap || kind == Kind::kCompareAndDelete;
@@ -89,7 +92,8 @@ inline StoreRequest make_delete_request(const StoreEntry& entry) {
   return {.kind = StoreRequest::Kind::kCompareAndDelete,
           .key = entry.key,
           .expected_revision = entry.revision,
-          .priority = StorePriority::kBackground};
+          .priority = StorePriority::kBackground,
+          .expected_value = entry.value};
 }
 
 // Responses may arrive in any order.

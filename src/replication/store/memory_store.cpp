@@ -32,6 +32,12 @@ void MemoryStore::apply_writes(const StoreTransaction& transaction) {
   if (!std::ranges::all_of(transaction.comparisons, is_expected)) {
     return;
   }
+  if (const auto& expected = transaction.value_comparison) {
+    const auto entry = entries_.find(expected->key);
+    if (entry == entries_.end() || entry->second.value != expected->value) {
+      return;
+    }
+  }
   const Revision revision = revision_ + 1;
   for (const auto& [key, value] : transaction.writes) {
     if (value) {

@@ -12,6 +12,9 @@ StoreTransaction make_transaction(const StoreRequest& request, const std::string
   if (request.is_write()) {
     const bool is_deletion = request.kind == StoreRequest::Kind::kCompareAndDelete;
     transaction.comparisons.push_back({key, request.expected_revision});
+    if (request.expected_revision != 0 && !request.expected_value.empty()) {
+      transaction.value_comparison = {key, request.expected_value};
+    }
     transaction.writes.push_back({key, is_deletion ? std::nullopt : std::optional(request.value)});
   }
   const bool has_companion = request.is_write() && request.companion;

@@ -11,8 +11,14 @@ struct StoreTransaction {
     std::string key;
     bool has_value = true;
   };
+  // Fails if the key does not exist.
+  struct ValueComparison {
+    std::string key;
+    std::string value;
+  };
 
   std::vector<KeyRevision> comparisons;
+  std::optional<ValueComparison> value_comparison;
   std::vector<KeyWrite> writes;
   std::vector<Read> reads;
 };

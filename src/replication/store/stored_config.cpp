@@ -12,7 +12,8 @@ Result<StoredConfig> parse_stored_config(const std::string& match_id,
   }
   Result<MatchConfig> config = parse_match_config(response.entries.front().value);
   TICKWIRE_RETURN_IF_ERROR(config);
-  return StoredConfig{*std::move(config), response.entries.front().revision};
+  return StoredConfig{*std::move(config), response.entries.front().revision,
+                      response.entries.front().value};
 }
 
 }  // namespace tickwire

@@ -26,6 +26,12 @@ json encode_transaction(const StoreTransaction& transaction) {
                            {"result", "EQUAL"},
                            {"mod_revision", std::to_string(revision)}});
   }
+  if (const auto& expected = transaction.value_comparison) {
+    comparisons.push_back({{"key", encode_standard_base64(expected->key)},
+                           {"target", "VALUE"},
+                           {"result", "EQUAL"},
+                           {"value", encode_standard_base64(expected->value)}});
+  }
   json reads = json::array();
   for (const auto& [key, has_value] : transaction.reads) {
     reads.push_back(

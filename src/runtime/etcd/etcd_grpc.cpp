@@ -23,6 +23,7 @@ constexpr Field kPutValue = 2;
 constexpr Field kCompareTarget = 2;
 constexpr Field kCompareKey = 3;
 constexpr Field kCompareModRevision = 6;
+constexpr Field kCompareValue = 7;
 constexpr Field kTxnCompare = 1;
 constexpr Field kTxnSuccess = 2;
 constexpr Field kTxnFailure = 3;
@@ -43,6 +44,7 @@ constexpr Field kStatusLeader = 4;
 constexpr Field kStatusErrors = 8;
 
 constexpr int kTargetModRevision = 2;  // Compare.CompareTarget.MOD
+constexpr int kTargetValue = 3;        // Compare.CompareTarget.VALUE
 // A compression flag, and the length of the message in four big-endian bytes.
 constexpr std::size_t kFrameHeaderBytes = 5;
 
@@ -79,6 +81,14 @@ std::string encode_transaction(const StoreTransaction& transaction) {
     writer.add_enum(kCompareTarget, kTargetModRevision);
     writer.add_bytes(kCompareKey, key);
     writer.add_uint64(kCompareModRevision, revision);
+    message += encode_field(kTxnCompare, comparison);
+  }
+  if (const auto& expected = transaction.value_comparison) {
+    std::string comparison;
+    pbf_writer writer(comparison);
+    writer.add_enum(kCompareTarget, kTargetValue);
+    writer.add_bytes(kCompareKey, expected->key);
+    writer.add_bytes(kCompareValue, expected->value);
     message += encode_field(kTxnCompare, comparison);
   }
   for (const auto& [key, value] : transaction.writes) {
