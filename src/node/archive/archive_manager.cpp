@@ -43,6 +43,10 @@ constexpr Duration kUnfinishedRestorationDelay = 5s;
 constexpr std::size_t kMaxExpectedKeyCount = 16;
 constexpr Duration kCloseRecordPollInterval = 10ms;
 
+Duration get_probe_interval(std::ptrdiff_t copy_count) {
+  return std::max(kMinProbeInterval, kProbeIntervalPerCopy * copy_count);
+}
+
 // Returns the events that `match` has in memory, followed by those of `later_frames`. Omits events
 // after the match's tick: a failed step may have added some that the primary never emitted.
 MatchExport export_match_tail(const ArchiveSummary& summary, const Match& match,
@@ -630,17 +634,23 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
     return;
   }
   copy->merged_source.reset();
-  const std::vector<std::string> removable_nodes =
+  std::vector<std::string> removable_nodes =
       select_removable_nodes(record.config, summary.get_range(), survey->get_failed_nodes());
   const bool has_failure = !survey->has_enough_copies() || !removable_nodes.empty();
   const bool had_failure = std::exchange(copy->had_failure, has_failure);
+  if (!is_evacuating()) {
+    // The verdict must last until the next check of each copy has probed its holders.
+    removable_nodes =
+        suspicions_.select_unvetoed_nodes(std::move(removable_nodes), survey->get_silent_holders(),
+                                          get_probe_interval(std::ssize(copies_)) + kRepairDelay);
+  }
   if (has_failure && !had_failure && !is_evacuating()) {
     repeat_check(check, kRepairDelay);
   } else if (!survey->has_enough_copies()) {
     sender_.send_copy(
         survey, [=, this] { return find_copy(check) == nullptr; },
         [=, this] { finish_check(check, survey->has_enough_copies()); });
-  } else if (has_failure && !is_evacuating()) {
+  } else if (!removable_nodes.empty() && !is_evacuating()) {
     unlist_copies(context_, check.match_id, record, removable_nodes,
                   std::bind_front(&ArchiveManager::handle_listing, this, check, summary));
   } else {
@@ -650,7 +660,8 @@ void ArchiveManager::repair_copies(const Check& check, const ArchiveSummary& sum
       copy->record_revision = record.revision;
       copy->audit_interval =
           std::clamp(2 * copy->audit_interval, kMinAuditInterval, kMaxAuditInterval);
-      copy->next_audit_time = context_.get_now() + copy->audit_interval;
+      // The next check probes a silent holder again.
+      copy->next_audit_time = context_.get_now() + (has_failure ? 0s : copy->audit_interval);
     }
     finish_check(check, /*has_enough_copies=*/true);
   }
@@ -756,7 +767,7 @@ void ArchiveManager::repeat_check(const Check& check, Duration delay,
 
 void ArchiveManager::finish_check(const Check& check, bool has_enough_copies) {
   if (!is_evacuating()) {
-    repeat_check(check, std::max(kMinProbeInterval, kProbeIntervalPerCopy * std::ssize(copies_)));
+    repeat_check(check, get_probe_interval(std::ssize(copies_)));
   } else if (!has_enough_copies) {
     repeat_check(check, std::max(kEvacuationRetryDelay, kCheckSpacing * std::ssize(copies_)));
   } else if (find_copy(check) != nullptr) {

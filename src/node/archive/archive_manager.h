@@ -14,6 +14,7 @@
 #include "node/archive/copy_listing.h"
 #include "node/archive/copy_sender.h"
 #include "node/archive/damaged_copy_collector.h"
+#include "node/archive/holder_suspicions.h"
 #include "node/archive/store_identity.h"
 #include "node/control/worker_directory.h"
 #include "replication/store/stored_config.h"
@@ -185,6 +186,7 @@ class ArchiveManager {
   ClosedReplicaRecords closed_records_;
   AcknowledgementRecovery acknowledgements_{context_};
   DamagedCopyCollector damaged_copies_{context_};
+  HolderSuspicions suspicions_{context_};
   EvacuationProgress evacuation_{context_.scheduler};
   CopySender sender_{context_, directory_, evacuation_};
 };

@@ -43,6 +43,9 @@ void CopySurvey::probe_holder(const WorkerEndpoint& holder, bool may_be_damaged,
 void CopySurvey::record_state(const ArchiveCopy& listed, const Result<CopyState>& state) {
   if (!holds_copy(state, listed.position)) {
     failed_nodes_.push_back(listed.worker.node);
+    if (state.get_status().get_code() == StatusCode::kUnavailable) {
+      silent_holders_.push_back(listed.worker);
+    }
     return;
   }
   const ArchiveCopy copy{listed.worker, *state->position};

@@ -45,6 +45,10 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
   }
   // Listed, but silent or without their copy.
   [[nodiscard]] const std::vector<std::string>& get_failed_nodes() const { return failed_nodes_; }
+  // The workers of the failed nodes whose probes have timed out.
+  [[nodiscard]] const std::vector<WorkerEndpoint>& get_silent_holders() const {
+    return silent_holders_;
+  }
 
  private:
   void record_state(const ArchiveCopy& listed, const Result<CopyState>& state);
@@ -60,6 +64,7 @@ class CopySurvey : public std::enable_shared_from_this<CopySurvey> {
   std::vector<ArchiveCopy> confirmed_copies_;
   std::optional<ArchiveCopy> older_events_source_;
   std::vector<std::string> failed_nodes_;
+  std::vector<WorkerEndpoint> silent_holders_;
   std::size_t pending_call_count_ = 0;
 };
 
