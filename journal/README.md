@@ -124,7 +124,7 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 ## Bugs
 
 - [The API served a deposed primary's result, and stale holders unlisted complete copies](bug-deposed-result.md)
-- [A zone that is cut off unlists the healthy copies of results (open)](bug-partition-unlists-holders.md)
+- [A zone that is cut off unlisted the healthy copies of results](bug-partition-unlists-holders.md)
 - [`missing_nodes` names a running node that lost its seed (open)](bug-missing-node-without-seed.md)
 - [Nodes deleted results that nobody had acknowledged](bug-deletion-by-inference.md)
 - [After etcd lost keys, a result was `not_found` and its id could be taken](bug-uncertain-not-found.md)
@@ -278,6 +278,8 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [Three results that are still denied or unavailable](bug-open-older-release-results.md)
 - [An old backup hid the result of a match that had moved](bug-old-backup-hides-moved-match.md)
 - [A standalone node denied a result that it had lost](bug-standalone-denies-lost-result.md)
+- [A standalone node that restarted on a full disk could not complete an acknowledgement](bug-standalone-full-disk-acknowledgement.md)
+- [After a restore during an upgrade, matches of 0.3.0 were denied](bug-mixed-release-restore.md)
 - [Reads of a corrupt result blocked all other results](bug-corrupt-result-blocks-reads.md)
 - [A damaged close record undid a standalone acknowledgement](bug-damaged-close-record.md)
 - [The tools dropped the intact pages of a damaged archive file](bug-tools-skip-damaged-archive.md)

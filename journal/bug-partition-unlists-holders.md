@@ -1,4 +1,4 @@
-# A zone that is cut off unlists the healthy copies of results (open)
+# A zone that is cut off unlisted the healthy copies of results
 
 **Found by** an independent, model-run check of request histories.
 
@@ -8,8 +8,11 @@ of results got 503 outside that zone, although the asked node reached two comple
 **Cause.** The zone's holder found the other holders silent, sent its copy to a machine in its zone, and then removed the silent ones
 from the record. Reads try only listed copies. Each side kept listing itself again and removing the other.
 
-**Possible fix.** A silent holder could get the veto that already protects running matches and registrations: it would be unlisted only
-if it left its key under `suspicions/` for 7.5 s. All copies of a worker must share one suspicion per holder, or the load on etcd grows
-with the number of results. This was not completed.
+**Fix.** A silent holder has the veto that already protects running matches and registrations. It is unlisted only if it leaves its
+key under `suspicions/` for 7.5 s. All copies of a worker share one suspicion per holder, so the load on etcd does not grow with the
+number of results.
 
-**Test.** `SilentHolderKnownIssueTest` is expected to fail.
+**Cost.** A stopped node's copies stay listed that much longer, and a read that tries one first waits for a timeout.
+
+**Tests.** `SilentHolderTest`. `StaleCopyTest.HolderDoesNotUnlistMoreCompleteCopies` waited for a copy to be unlisted and listed again
+before each read. It now asserts that the copy is listed, and keeps its other assertions.

@@ -1,6 +1,6 @@
 # Obsolete writes can commit after a restore of etcd
 
-The first bug is fixed for the writes that showed it, and the second is open.
+The first bug is fixed, and the second is open.
 **Found by** the simulator's checks of results and aborts, with `open-faults/end_after_restore.toml`. That scenario
 restores etcd under running nodes, which the runbook advises against. Neither bug was reproduced on real processes.
 
@@ -18,7 +18,7 @@ the revision that the record had before the restore. A node that had not read th
 | 238 | 24 | A standby's abort | `aborted` |
 
 **Fix.** The transaction also compares the key's value (`StoreRequest::expected_value`). This covers the proposals of replicas, the
-writes of holders, the sweeper's abort, the recovery of acknowledgements, the expiry of records, the ledger and the continuity record.
+writes of holders, the sweeper's abort, served ranges, acknowledgements, the expiry of records, the ledger and the continuity record.
 A writer that has the record from a message formats it again. If only the formatting differs, its next attempt uses the bytes from the
 response. A replica whose proposal finds another record at its revision finishes, as if the revision had gone back.
 
@@ -28,8 +28,7 @@ two standbys, and a third more in the JSON gateway's base64. It needs no further
 **Tests.** `StaleWriteTest.StandbyKeepsAnAcknowledgementAtAReusedRevision` fails without the fix. The three seeds now pass.
 `EtcdTest.WriteRequiresTheExpectedValueAndRevision` checks the comparison against etcd, with both protocols.
 
-**What remains.** Two writes to a record still compare only the revision: the acknowledgement itself, and
-the note of which copy was served. So do guards, and the writes to registrations, suspicions, the identity and the sweeper's cursor.
+**What remains.** Guards, and the writes to registrations, suspicions, the identity and the sweeper's cursor, compare only revisions.
 No seed has shown a failure of these, and they have no test.
 
 ## A refused creation leaves an aborted match

@@ -304,6 +304,8 @@ TEST_F(DamagedCopyKnownIssueTest, OnlyCopyWithoutHeaderAndLogIsReportedAsDataLos
   delete_record();
   restart_with_corruption(kHeaderOffset);
   ASSERT_EQ(list_files(holder, archive_name + kCorruptSuffix).size(), 1U);
+  other_holder.restart();
+  cluster->run_for(20s);
   expect_known_failure(
       [&] { EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kDataLoss); });
 }

@@ -94,21 +94,12 @@ TEST_F(StaleCopyTest, HolderDoesNotUnlistMoreCompleteCopies) {
       },
       20s));
 
-  // Its own side of the partition is told that more may exist. The other side unlists its copy
-  // from time to time, so each read waits for the listing.
+  // Its own side of the partition is told that more may exist.
   const int node_index = get_node_index(match.standbys.at(0));
-  const auto wait_for_listing = [&] {
-    for (const bool is_listed : {false, true}) {
-      ASSERT_TRUE(cluster->run_until(
-          [&] { return (read_record().archive_copies.size() > members.size()) == is_listed; },
-          20s));
-    }
-  };
-  wait_for_listing();
+  ASSERT_GT(read_record().archive_copies.size(), members.size());
   const auto result = call<MatchResult>(GetResultRequest{"m"}, node_index);
   EXPECT_THAT(result.missing_nodes, testing::SizeIs(3));
   EXPECT_TRUE(result.may_lack_events);
-  wait_for_listing();
   EXPECT_FALSE(read_page(live_events.size() - 100, node_index).is_last_page);
   EXPECT_EQ(get_error(ReadEventsRequest{"m", live_events.size()}, node_index).get_code(),
             StatusCode::kUnavailable);

@@ -88,6 +88,29 @@ TEST_F(StaleWriteTest, StandbyKeepsAnAcknowledgementAtAReusedRevision) {
   EXPECT_FALSE(wait_for_unacknowledged_record());
 }
 
+TEST_F(StaleWriteTest, DelayedAcknowledgementKeepsAnotherRecordAtAReusedRevision) {
+  play_match();
+  const MemoryStore backup = get_store_data();
+  advance_store_revision(1000);
+  end_match();
+  std::vector<StoreRequest> writes;
+  cluster->get_store().set_observer([&](const StoreRequest& request) {
+    if (request.is_write() && request.key == get_match_key("m") && request.companion) {
+      writes.push_back(request);
+    }
+  });
+  call<std::monostate>(AcknowledgeResultRequest{"m"});
+  cluster->get_store().set_observer(nullptr);
+  ASSERT_THAT(writes, testing::SizeIs(1));
+  const StoreRequest& write = writes.front();
+
+  get_store_data() = backup;
+  advance_store_revision(write.expected_revision - 1);
+  ASSERT_EQ(write_empty_value(write.key), write.expected_revision);
+  get_store_data().execute(write);
+  EXPECT_EQ(get_key_revision(write.key), write.expected_revision);
+}
+
 // A standby learns the record from a message, and must reproduce the stored bytes without a read.
 TEST_F(StaleWriteTest, FirstAttemptOfATakeoverExpectsTheStoredValue) {
   play_match();

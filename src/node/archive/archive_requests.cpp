@@ -105,7 +105,8 @@ void acknowledge_result(WorkerContext& context, const std::string& match_id,
        .key = get_match_key(match_id),
        .value = record,
        .expected_revision = stored.revision,
-       .companion = KeyWrite{get_claim_key(match_id)}},
+       .companion = KeyWrite{get_claim_key(match_id)},
+       .expected_value = stored.get_expected_value()},
       [=, &context](const StoreResponse& response, TimePoint) {
         if (response.entries.empty() || response.entries.front().value != record) {
           respond({{StatusCode::kUnavailable, "the store did not confirm the acknowledgement"}});

@@ -87,7 +87,8 @@ void record_served_range(WorkerContext& context, const std::string& match_id,
       {.kind = StoreRequest::Kind::kCompareAndSwap,
        .key = get_match_key(match_id),
        .value = record,
-       .expected_revision = stored.revision},
+       .expected_revision = stored.revision,
+       .expected_value = stored.get_expected_value()},
       [record, respond, response = std::move(response)](const StoreResponse& write, TimePoint) {
         if (!write.entries.empty() && write.entries.front().value == record) {
           respond(response);
