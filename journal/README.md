@@ -334,3 +334,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A match depends on its last other machine even if that is throttled](bug-throttled-last-peer.md)
 - [Late replication can take clients of an unloaded worker below 20 snapshots per second](bug-late-replication-at-full-rate.md)
 - [A partitioned zone that reached etcd took matches from healthy replicas](bug-partitioned-zone-with-etcd.md)
+- [Some nodes did not ask the workers from before a loss of keys](bug-forgotten-retained-workers.md)
+- [A drain never ended while its target kept restarting](bug-drain-with-restarting-target.md)

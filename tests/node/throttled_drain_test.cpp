@@ -78,6 +78,24 @@ TEST_F(ThrottledDrainTest, LargeResultIsSentOnceToEachTarget) {
   EXPECT_THAT(find_holders(), testing::SizeIs(2));
 }
 
+TEST_F(ThrottledDrainTest, DrainEndsIfItsTargetKeepsRestarting) {
+  play_match({.cluster = {.node_count = 5}});
+  end_match();
+  SimulatedNode& target = cluster->get_node(find_uninvolved_node(match));
+  for (const ReplicaEndpoint& standby : match.standbys) {
+    get_node(standby).kill();
+  }
+  SimulatedNode& holder = get_node(match.primary);
+  holder.set_conditions({.egress_kbit_s = 2000});  // No chunk passes this queue.
+  holder.start_drain();
+  for (int count = 0; count < 60 && holder.is_running(); ++count) {
+    cluster->run_for(2s);
+    target.kill();
+    target.restart();
+  }
+  EXPECT_FALSE(holder.is_running());
+}
+
 using ThrottledDrainKnownIssueTest = ThrottledDrainTest;
 
 TEST_F(ThrottledDrainKnownIssueTest, ResultIsCopiedThroughAQueueThatIsSmallerThanAChunk) {

@@ -262,6 +262,38 @@ TEST_F(UnnoticedRestoreTest, RunningMatchOfASmallClusterKeepsItsIdWhileItsNodesG
   expect_blocked_members_to_keep_id();
 }
 
+TEST_F(UnnoticedRestoreTest, BlockedMembersKeepTheirIdThroughASecondLossOfKeys) {
+  play_match_after_backup(12);
+  delete_keys_and_block_members();
+  cluster->run_for(10s);
+  create_match("refreshes-samples");
+  ASSERT_FALSE(creates_second_match());
+  cluster->run_for(40s);
+  expect_blocked_members_to_keep_id();
+}
+
+TEST_F(UnnoticedRestoreTest, BlockedMembersOfAnotherBuildKeepTheirId) {
+  play_match_after_backup(12);
+  set_member_conditions({.blocks_store = true});
+  const std::vector<ReplicaEndpoint> members = get_members(read_record());
+  for (const StoreEntry& entry : list_keys("workers/")) {
+    WorkerRecord record = *parse_worker_record(entry.value);
+    if (std::ranges::count(members, record.endpoint, &ReplicaEndpoint::worker) > 0) {
+      record.build = "other-build";
+      get_store_data().execute({.kind = StoreRequest::Kind::kCompareAndSwap,
+                                .key = entry.key,
+                                .value = format_worker_record(record),
+                                .expected_revision = entry.revision});
+    }
+  }
+  cluster->get_node(kNodeIndex).set_conditions({});
+  for (int count = 0; count < 4; ++count) {
+    cluster->run_for(15s);
+    ASSERT_EQ(get_result_code("refreshes-the-sample"), StatusCode::kNotFound);
+  }
+  expect_blocked_members_to_keep_id();
+}
+
 TEST_F(UnnoticedRestoreTest, FinishedMatchKeepsItsIdWhileItsHoldersGetNoAnswer) {
   play_match_after_backup(kLargeNodeCount);
   end_match();
@@ -277,6 +309,17 @@ TEST_F(UnnoticedRestoreTest, FailedWorkersDoNotProlongTheSuspensionOfALargeFleet
 }
 
 using UnnoticedRestoreKnownIssueTest = UnnoticedRestoreTest;
+
+TEST_F(UnnoticedRestoreKnownIssueTest, NodeThatRestartsAfterALossAsksTheBlockedMembers) {
+  play_match_after_backup(12);
+  delete_keys_and_block_members();
+  cluster->run_for(5s);
+  cluster->get_node(kNodeIndex).kill();
+  cluster->get_node(kNodeIndex).restart();
+  cluster->run_for(10s);
+  const bool is_replaced = creates_second_match();
+  expect_known_failure([&] { EXPECT_FALSE(is_replaced); });
+}
 
 TEST_F(UnnoticedRestoreKnownIssueTest, ResultOfHoldersThatTheBackupDoesNotListIsNotDenied) {
   play_match_after_backup(kSmallNodeCount);

@@ -588,7 +588,7 @@ void ArchiveManager::handle_listing(const Check& check, const ArchiveSummary& su
   switch (outcome.kind) {
     case ListingOutcome::Kind::kListed: {
       copy->listed_version = {summary.replica_id, summary.get_range()};
-      evacuation_.record_attempt(check.match_id, 0);
+      evacuation_.record_attempt(check.match_id, {});
       const std::size_t steady_count =
           is_superseded(outcome.record.config, summary.get_range()) ? 0 : 1;
       const std::size_t required_count = is_evacuating() ? 2 : steady_count;

@@ -56,14 +56,14 @@ void CopySender::finish_job(const Job& job) {
 }
 
 void CopySender::record_chunk(const std::string& match_id, std::uint64_t offset) {
-  bool is_progress = progress_.record_attempt(match_id, 0, offset);
+  bool is_progress = progress_.record_attempt(match_id, {}, offset);
   for (const TransferPointer& transfer : transfers_) {
     if (transfer->job->survey->get_match_id() == match_id) {
       transfer->last_chunk_time = context_.get_now();
       // Only the response to this call reports the end of the transfer.
       context_.rpc.extend_deadline(transfer->fetch_call_id, kCopyFetchTimeout);
       if (offset > 0 || !failed_targets_.contains(transfer->target.id)) {
-        is_progress |= progress_.record_attempt(match_id, transfer->target.id, offset);
+        is_progress |= progress_.record_attempt(match_id, transfer->target.peer_address, offset);
       }
     }
   }
@@ -156,20 +156,19 @@ void CopySender::request_fetch(const TransferPointer& transfer) {
 
 // The wait for a busy target is progress only while the transfers that occupy it advance.
 void CopySender::record_target_progress(const WorkerEndpoint& target) {
-  context_.rpc.call(
-      target, ListTransfersRequest{}, {kFirstPollTimeout},
-      [this, target_id = target.id](const Result<std::vector<TransferState>>& transfers) {
-        if (!transfers.is_ok()) {
-          return;
-        }
-        for (const TransferState& transfer : *transfers) {
-          if ((transfer.offset > 0 || !failed_targets_.contains(target_id)) &&
-              progress_.record_attempt(transfer.match_id, target_id, transfer.offset,
-                                       transfer.source_id)) {
-            context_.io.record_transfer_progress();
-          }
-        }
-      });
+  context_.rpc.call(target, ListTransfersRequest{}, {kFirstPollTimeout},
+                    [this, target](const Result<std::vector<TransferState>>& transfers) {
+                      if (!transfers.is_ok()) {
+                        return;
+                      }
+                      for (const TransferState& transfer : *transfers) {
+                        if ((transfer.offset > 0 || !failed_targets_.contains(target.id)) &&
+                            progress_.record_attempt(transfer.match_id, target.peer_address,
+                                                     transfer.offset, transfer.source_id)) {
+                          context_.io.record_transfer_progress();
+                        }
+                      }
+                    });
 }
 
 void CopySender::finish_transfer(const TransferPointer& transfer, bool is_copied) {

@@ -59,7 +59,7 @@ void CopyTargetFinder::probe_workers(const SearchPointer& search, const std::str
         worker.machine == context_.options.endpoint.machine) {
       continue;
     }
-    progress_.record_attempt({}, worker.id);
+    progress_.record_attempt({}, worker.peer_address);
     ++search->pending_probe_count;
     context_.rpc.call(
         worker, DescribeCopyRequest{}, {kProbeTimeout}, [=, this](const Result<CopyState>& state) {

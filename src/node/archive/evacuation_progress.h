@@ -38,9 +38,10 @@ class EvacuationProgress {
   void record_progress() { deadline_ = scheduler_.get_now() + kTimeout; }
   // For work that is repeated after a failure: it is progress only if `offset` exceeds all earlier
   // ones for `match_id` and `worker`. Either of the two may be empty. Returns true if it is.
+  // `worker` is a peer address, because a worker that keeps restarting gets a new id each time.
   // `source` is the sender of a transfer that `worker` has reported, or 0.
   // The first kMaxRestartCount restarts of a transfer discard its earlier offsets.
-  bool record_attempt(const std::string& match_id, WorkerId worker, std::uint64_t offset = 0,
+  bool record_attempt(const std::string& match_id, const Address& worker, std::uint64_t offset = 0,
                       WorkerId source = 0) {
     if (!is_started_) {
       return false;
@@ -69,7 +70,7 @@ class EvacuationProgress {
   const Scheduler& scheduler_;
   bool is_started_ = false;
   TimePoint deadline_ = kNever;
-  std::map<std::tuple<std::string, WorkerId, WorkerId>, AttemptState> attempts_;
+  std::map<std::tuple<std::string, Address, WorkerId>, AttemptState> attempts_;
 };
 
 }  // namespace tickwire

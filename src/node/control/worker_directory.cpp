@@ -103,7 +103,9 @@ void WorkerDirectory::list_workers(const std::string& build, std::uint64_t posit
   context_.store.submit(std::move(request), [=, this](const StoreResponse& response,
                                                       TimePoint now) mutable {
     if (lists_all_builds && response.is_answered) {
-      other_build_workers_.clear();
+      for (const WorkerEndpoint& worker : std::exchange(other_build_workers_, {})) {
+        removed_workers_[worker.id] = {worker, now};
+      }
     }
     const std::size_t earlier_count = workers.size();
     add_entries(build, response.entries, end_key, workers);
@@ -208,18 +210,28 @@ void WorkerDirectory::record_removed_workers(const BuildSample& sample,
     if (std::ranges::none_of(workers, [&](const SampledWorker& worker) {
           return worker.entry.key == previous.entry.key;
         })) {
-      removed_workers_[previous.entry.key] = {previous.endpoint, now};
+      removed_workers_[previous.endpoint.id] = {previous.endpoint, now};
     }
   }
 }
 
 void WorkerDirectory::retain_known_workers() {
+  // Those of an earlier loss may still be unregistered.
+  Sample further_workers = list_retained_workers();
+  further_workers.insert(further_workers.begin(), other_build_workers_.begin(),
+                         other_build_workers_.end());
   retained_workers_ = list_cached_workers(context_.game.build);
   retention_end_time_ = context_.get_now() + kSilenceBeforeDeletion;
-  for (const auto& [key, worker] : removed_workers_) {
+  for (const auto& [id, worker] : removed_workers_) {
     if (context_.get_now() < worker.removal_time + kRemovedWorkerLifetime &&
-        std::ranges::count(retained_workers_, worker.endpoint.id, &WorkerEndpoint::id) == 0) {
+        std::ranges::count(retained_workers_, id, &WorkerEndpoint::id) == 0) {
       retained_workers_.push_back(worker.endpoint);
+    }
+  }
+  for (const WorkerEndpoint& worker : further_workers) {
+    if (!is_retained_sample_partial() && std::ranges::count(retained_workers_, worker.peer_address,
+                                                            &WorkerEndpoint::peer_address) == 0) {
+      retained_workers_.push_back(worker);
     }
   }
 }

@@ -44,7 +44,7 @@ class WorkerDirectory {
   [[nodiscard]] Sample list_workers_of_all_builds() const;
   // True if `build` has too many workers for one sample.
   [[nodiscard]] bool is_sample_partial(const std::string& build) const;
-  // Call when the store has lost keys. Retains the workers of this build that were known before,
+  // Call when the store has lost keys. Retains the workers that were known before,
   // because later samples lack those that have not registered again.
   void retain_known_workers();
   // Returns those workers, for as long as a silent worker would have stayed registered.
@@ -109,8 +109,9 @@ class WorkerDirectory {
   std::map<std::string, BuildSample> samples_;
   std::map<WorkerId, TimePoint> first_silence_times_;
   Sample other_build_workers_;
-  // By key: sampled workers of this build that a later, complete sample lacked.
-  std::map<std::string, RemovedWorker> removed_workers_;
+  // Sampled workers of this build that a later, complete sample lacked, and those of other builds
+  // whose listing has been replaced.
+  std::map<WorkerId, RemovedWorker> removed_workers_;
   Sample retained_workers_;
   TimePoint retention_end_time_ = TimePoint::min();
   ZoneSampler zone_sampler_{context_};
