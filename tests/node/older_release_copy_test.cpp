@@ -48,11 +48,10 @@ TEST_F(OlderReleaseCopyTest, FileWithoutItsCreationTimeDoesNotRestoreAnExpiredRe
 
 using OlderReleaseKnownIssueTest = OlderReleaseCopyTest;
 
-// Holders of 0.3.0 do not read the store until their next audit. The partition models that their
-// response to FindPrimaryRequest reports no copy.
+// Holders of 0.3.0 answer their peers, but do not read the store until their next audit.
 TEST_F(OlderReleaseKnownIssueTest, ResultIsNotDeniedWhileItsHoldersMissTheLossOfAllKeys) {
   for (SimulatedNode* holder : holders) {
-    holder->set_conditions({.is_partitioned_from_peers = true, .blocks_store = true});
+    holder->set_conditions({.blocks_store = true, .emulates_older_release = true});
   }
   delete_all_keys();
   cluster->run_for(20s);
