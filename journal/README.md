@@ -336,3 +336,5 @@ and the choice. Figures are as measured at the time; `docs/` has the current one
 - [A partitioned zone that reached etcd took matches from healthy replicas](bug-partitioned-zone-with-etcd.md)
 - [Some nodes did not ask the workers from before a loss of keys](bug-forgotten-retained-workers.md)
 - [A drain never ended while its target kept restarting](bug-drain-with-restarting-target.md)
+- [A delayed write of the store's identity makes results `not_found` (open)](bug-delayed-identity-write.md)
+- [Three sweep seeds with wrong answers from known issues (open)](bug-late-sweep-wrong-answers.md)

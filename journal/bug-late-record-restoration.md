@@ -34,7 +34,8 @@ suspends the fleet's creations and `not_found` for up to 60 s. In a small cluste
 `RunningMatchOfASmallClusterKeepsItsIdWhileItsNodesGetNoAnswer` and `FinishedMatchKeepsItsIdWhileItsHoldersGetNoAnswer`.
 
 `OlderReleaseKnownIssueTest` modelled holders of 0.3.0 by cutting them off from etcd. The fix finds such holders, but a real one
-reports no copy, so that test now cuts them off from their peers too.
+reports no copy, so that test's holders now ignore the query. A first version cut them off from all
+peers, which an independent review found weaker.
 
 The runs on real processes are inconclusive, because other programs competed for etcd's one core.
 

@@ -73,3 +73,23 @@ Page faults are not the cause: a node that replicated one match had at most one 
 
 The second old run of `peak_failover` missed its bound of 100 ms, and every other run passed. The median CPU time of
 `rolling_drain` is 10% higher, and its ranges do not overlap.
+
+## The release
+
+5491534 against 18e5765, by the same method. That commit has the deferral of takeovers in a partitioned zone, and the comparison of
+a record's value in each write.
+
+| Scenario | Figure | Old | New |
+| --- | --- | --- | --- |
+| `peak_failover` | Gap p50, ms | 115.2, 116.1, 116.8 | 116.0, 116.6, 115.8 |
+| | Gap p99, ms | 183, 184, 186 | 184, 184, 168 |
+| | View lag p99.9, ms | 98.2, 98.2, 99.0 | 112.4, 98.1, 116.2 |
+| | CPU per match tick, us | 1,412, 1,359, 1,356 | 1,529, 1,394, 1,521 |
+| `failover` | Gap p50, ms | 111.9, 111.6, 111.8 | 117.3, 111.6, 117.8 |
+| | Gap p99, ms | 181, 186, 187 | 194, 176, 195 |
+| | View lag p99.9, ms | 99.6, 100.6, 99.0 | 101.1, 100.8, 100.3 |
+| | CPU per match tick, us | 2,100, 2,072, 2,046 | 2,436, 2,115, 2,303 |
+| Both | Time that the VM's cores waited for the host, s | 0.4, 0.3, 0.3 | 15.8, 0.3, 3.5 |
+
+The first and third new runs of `peak_failover` missed the bound of 100 ms, and every other run passed. The host also withheld CPU time
+in exactly those two runs. That may be the cause, but the measurement was not repeated, so it does not rule out a regression.
