@@ -310,5 +310,31 @@ TEST_F(DamagedCopyKnownIssueTest, OnlyCopyWithoutHeaderAndLogIsReportedAsDataLos
       [&] { EXPECT_EQ(get_error(GetResultRequest{"m"}).get_code(), StatusCode::kDataLoss); });
 }
 
+TEST_F(DamagedCopyKnownIssueTest, IdIsFreeIfTheHolderIsDownFromTheAcknowledgementToTheExpiry) {
+  remove_segments();
+  restart_with_corruption(kHeaderOffset);
+  holder.kill();
+  cluster->get_node(1).restart();
+  cluster->run_for(1s);
+  call<std::monostate>(AcknowledgeResultRequest{"m"}, /*node_index=*/1);
+  cluster->run_for(20s);
+  delete_key(get_match_key("m"));  // As at the record's expiry.
+  holder.restart();
+  cluster->run_for(20s);
+  const StatusCode status_code = get_error(GetResultRequest{"m"}).get_code();
+  MatchSpec spec = make_test_spec("m");
+  spec.standby_count = 1;
+  const Status creation_status = get_error(CreateMatchRequest{spec});
+  expect_known_failure([&] { EXPECT_EQ(status_code, StatusCode::kNotFound); });
+  expect_known_failure([&] { EXPECT_TRUE(creation_status.is_ok()); });
+
+  // Only the corrupt file reserves the id.
+  holder.kill();
+  ASSERT_TRUE(holder.get_disk().remove_file(archive_name + kCorruptSuffix).is_ok());
+  holder.restart();
+  cluster->run_for(20s);
+  call<MatchStatus>(CreateMatchRequest{spec});
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -281,5 +281,16 @@ TEST_F(LastPageKnownIssueTest, LastPageWaitsForTheCopyWhoseResultWasReadDuringAn
   expect_known_failure([&] { EXPECT_EQ(count, std::nullopt); });
 }
 
+TEST_F(LastPageKnownIssueTest, LastPageWaitsAlthoughAnotherCallerHasReadTheResultSince) {
+  ASSERT_THAT(read_missing_nodes(), IsEmpty());
+  get_node(match.primary).kill();
+  ASSERT_EQ(count_readable_events(), std::nullopt);
+  const auto other_result =
+      call<MatchResult>(GetResultRequest{"m"}, get_node_index(match.standbys.at(1)));
+  ASSERT_THAT(other_result.missing_nodes, ElementsAre(match.primary.worker.node));
+  const std::optional<std::size_t> count = count_readable_events();
+  expect_known_failure([&] { EXPECT_TRUE(!count || count == event_count); });
+}
+
 }  // namespace
 }  // namespace tickwire::test

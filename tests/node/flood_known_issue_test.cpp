@@ -65,6 +65,34 @@ TEST_F(FloodKnownIssueTest, BurstOfCreationsDelaysNoTick) {
   expect_known_failure([&] { EXPECT_LT(max_tick_delay, 100ms); });
 }
 
+TEST_F(FloodKnownIssueTest, BurstOfCreationsKeepsTheMinimumSnapshotRate) {
+  constexpr std::uint64_t kMinViewCount = 20;
+  std::vector<ControlRequest> requests;
+  requests.reserve(700);
+  for (int index = 0; index < 700; ++index) {
+    requests.emplace_back(CreateMatchRequest{make_test_spec(std::to_string(index))});
+  }
+  const auto get_view_count = [&] {
+    return players.front().get_client().get_stats(cluster->get_time()).view_count;
+  };
+  std::uint64_t min_view_count = kMinViewCount;
+  for (std::uint64_t seed = 1; seed <= 8 && min_view_count >= kMinViewCount; ++seed) {
+    start_match({.datagram_receive = 50us}, seed);
+    ASSERT_GE(get_view_count(), kMinViewCount);
+    for (int index = 0; index < std::ssize(requests); ++index) {
+      cluster->submit_request(index % cluster->get_node_count(), requests[index],
+                              [](const ControlResponse&) {});
+    }
+    for (int elapsed_s = 0; elapsed_s < 3; ++elapsed_s) {
+      const std::uint64_t start_count = get_view_count();
+      cluster->run_for(1s);
+      min_view_count = std::min(min_view_count, get_view_count() - start_count);
+    }
+  }
+
+  expect_known_failure([&] { EXPECT_GE(min_view_count, kMinViewCount); });
+}
+
 // The worker can read 20,000 datagrams per second, and gets as many.
 TEST_F(FloodKnownIssueTest, JunkDatagramsMoveNoMatch) {
   const MatchSummary match = start_match({.datagram_receive = 50us});

@@ -125,5 +125,48 @@ TEST_F(DeposedPrimaryKnownIssueTest, DeposedPrimaryDoesNotResumeWhileAllLaterRep
   expect_known_failure([&] { EXPECT_FALSE(has_resumed); });
 }
 
+// The faults of RestoredRecordTest.*WritesItsAbort*, with a restart before that write.
+class DelayedAbortKnownIssueTest : public RestoredRecordTest {
+ protected:
+  void SetUp() override {
+    play_match();
+    backup = get_store_data();
+    stop_first_standby();
+    get_store_data() = backup;
+  }
+
+  void wait_for_archive_file(const ReplicaEndpoint& member) {
+    MemoryFileSystem& disk = get_node(member).get_disk();
+    ASSERT_TRUE(cluster->run_until([&] { return !list_archives(disk)->empty(); }, 10s));
+  }
+
+  void expect_delayed_abort() {
+    cluster->run_for(5s);
+    const MatchPhase phase = read_record().phase;
+    expect_known_failure([&] { EXPECT_EQ(phase, MatchPhase::kAborted); });
+    // The record scan writes the abort.
+    EXPECT_TRUE(
+        cluster->run_until([&] { return read_record().phase == MatchPhase::kAborted; }, 60s));
+  }
+};
+
+TEST_F(DelayedAbortKnownIssueTest, AbortIsRecordedIfItsHoldersRestart) {
+  wait_for_archive_file(match.primary);
+  for (int index = 0; index < cluster->get_node_count(); ++index) {
+    if (SimulatedNode& node = cluster->get_node(index); node.is_running()) {
+      node.kill();
+      node.restart();
+    }
+  }
+  expect_delayed_abort();
+}
+
+TEST_F(DelayedAbortKnownIssueTest, StandbyWritesItsAbortIfThePrimaryHasRestarted) {
+  get_node(match.primary).lose_power();
+  get_node(match.primary).restart();
+  wait_for_archive_file(match.standbys.at(1));
+  expect_delayed_abort();
+}
+
 }  // namespace
 }  // namespace tickwire::test

@@ -96,5 +96,62 @@ TEST_F(ResultKnownIssueTest, ResultOutlivesThreeDisksThatAreDestroyedWithinFourS
   expect_known_failure([&] { EXPECT_TRUE(status.is_ok()); });
 }
 
+class EarlyStopKnownIssueTest : public ResultTest {
+ protected:
+  // Models SIGINT: each node exits under the condition of WorkerThread::can_exit_loop.
+  void interrupt_nodes() {
+    const auto stop_idle_nodes = [&] {
+      bool is_any_node_running = false;
+      for (int index = 0; index < cluster->get_node_count(); ++index) {
+        SimulatedNode& node = cluster->get_node(index);
+        if (node.is_running() && node.get_worker_stats().unstarted_match_count == 0) {
+          node.shut_down();
+        }
+        is_any_node_running |= node.is_running();
+      }
+      return !is_any_node_running;
+    };
+    // The pauses make the primary's timers up to 2 ms late. With exact timers, it does not update
+    // its followers between the time when they become overdue and tick 1.
+    for (int pause_count = 0; !cluster->run_until(stop_idle_nodes, 200us); ++pause_count) {
+      ASSERT_LT(pause_count, 100);
+      get_node(match.primary).set_conditions({.is_paused = true});
+      cluster->run_for(2ms);
+      get_node(match.primary).set_conditions({});
+    }
+  }
+
+  // Stops all nodes right after a creation, and restarts them without the match's record and claim.
+  StatusCode read_match_after_early_stop(int tick_rate, Duration stop_delay) {
+    start_cluster({.cluster = {.node_count = 3}});
+    MatchSpec spec = make_test_spec("m");
+    spec.tick_rate = tick_rate;
+    match = call<MatchStatus>(CreateMatchRequest{spec}).summary;
+    cluster->run_for(stop_delay);
+    interrupt_nodes();
+    for (const std::string& key : {get_match_key("m"), get_claim_key("m")}) {
+      for (const StoreEntry& entry : list_keys(key)) {
+        delete_key(entry.key);
+      }
+    }
+    for (int index = 0; index < cluster->get_node_count(); ++index) {
+      cluster->get_node(index).restart();
+    }
+    cluster->run_for(20s);
+    return get_error(GetMatchRequest{"m"}).get_code();
+  }
+};
+
+// The standbys exit at once, and the primary appends no frame once all of them are overdue.
+TEST_F(EarlyStopKnownIssueTest, MatchWithALowTickRateOutlivesAStopAndTheLossOfItsRecord) {
+  std::vector<StatusCode> status_codes;
+  for (Duration stop_delay = 0ms; stop_delay < 50ms; stop_delay += 5ms) {
+    ASSERT_EQ(read_match_after_early_stop(/*tick_rate=*/60, stop_delay), StatusCode::kOk);
+    status_codes.push_back(read_match_after_early_stop(/*tick_rate=*/20, stop_delay));
+  }
+  expect_known_failure(
+      [&] { EXPECT_THAT(status_codes, testing::Each(testing::Ne(StatusCode::kNotFound))); });
+}
+
 }  // namespace
 }  // namespace tickwire::test

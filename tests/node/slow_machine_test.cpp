@@ -1,4 +1,5 @@
 #include "node/cluster_fixture.h"
+#include "support/known_failure.h"
 
 namespace tickwire::test {
 namespace {
@@ -211,6 +212,46 @@ TEST_F(SlowMachineTest, PlacementAvoidsSlowMachineUnlessItIsNeeded) {
     EXPECT_EQ(after.primary_count + after.standby_count,
               before.primary_count + before.standby_count + expected_new_replica_count);
   }
+}
+
+class SlowPeersKnownIssueTest : public SlowMachineTest {
+ protected:
+  // Applies `peer_delay` to each standby in turn, and then throttles the primary. Returns the
+  // number of views that a client gets in the third second of that throttling.
+  std::uint64_t count_views_after_throttling(Duration peer_delay, std::uint64_t seed) {
+    players.clear();
+    start_cluster({.seed = seed, .cluster = {.node_count = 4}});
+    const MatchSummary match = create_match("m");
+    for (int index = 0; index < 8; ++index) {
+      join_match({.match_id = "m", .player_id = std::to_string(index)});
+    }
+    cluster->run_for(1s);
+    for (const ReplicaEndpoint& standby : match.standbys) {
+      SimulatedNode& node = cluster->find_node(standby.worker.node);
+      node.set_conditions({.peer_delay = peer_delay});
+      cluster->run_for(2s);
+      node.set_conditions({});
+    }
+    cluster->run_for(500ms);
+    cluster->find_node(match.primary.worker.node).set_conditions({.egress_kbit_s = 350});
+    cluster->run_for(2s);
+    const Client& client = players.back().get_client();
+    const std::uint64_t start_count = client.get_stats(cluster->get_time()).view_count;
+    cluster->run_for(1s);
+    return client.get_stats(cluster->get_time()).view_count - start_count;
+  }
+};
+
+// A change of timing can let one seed pass, so the promise is asserted for a range of seeds.
+TEST_F(SlowPeersKnownIssueTest, PlayContinuesIfAPrimaryIsThrottledAfterItsStandbysWereSlow) {
+  constexpr std::uint64_t kMinViewCount = 20;
+  std::uint64_t seed = 0;
+  std::uint64_t view_count = kMinViewCount;
+  while (seed < 40 && view_count >= kMinViewCount) {
+    view_count = count_views_after_throttling(/*peer_delay=*/15ms, ++seed);
+  }
+  ASSERT_GE(count_views_after_throttling(/*peer_delay=*/0ms, seed), kMinViewCount);
+  expect_known_failure([&] { EXPECT_GE(view_count, kMinViewCount); });
 }
 
 }  // namespace

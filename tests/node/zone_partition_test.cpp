@@ -77,6 +77,27 @@ class ZonePartitionTest : public ClusterTest {
     }
   }
 
+  // Runs for `duration`, and delivers the datagrams of `client` to `endpoint` despite a partition.
+  void forward_client_datagrams(Client& client, const WorkerEndpoint& endpoint, Duration duration) {
+    const Address source = Address::from_ipv4(0x0b000001, 9000);
+    for (const TimePoint end_time = cluster->get_time() + duration;
+         cluster->get_time() < end_time;) {
+      cluster->run_for(1ms);
+      while (const auto datagram = client.poll_datagram(cluster->get_time())) {
+        if (datagram->destination != endpoint.client_address) {
+          continue;
+        }
+        cluster->find_node(endpoint.node)
+            .post_to_workers(
+                [source, payload = Bytes(datagram->payload.begin(), datagram->payload.end())](
+                    Worker& worker, TimePoint now) mutable {
+                  const ReceivedDatagram received{source, payload, now};
+                  worker.handle_client_datagrams(std::span(&received, 1), now);
+                });
+      }
+    }
+  }
+
   void kill_nodes() {
     for (int index = 0; index < kNodeCount; ++index) {
       if (is_faulty(index)) {
@@ -268,6 +289,29 @@ TEST_F(ZonePartitionKnownIssueTest, MatchesWithoutClientsLeaveOneOfTwoZones) {
   partition_nodes(Direction::kBoth);
   cluster->run_for(4s);
   expect_known_failure([&] { EXPECT_EQ(count_available_matches(), kMatchCount); });
+}
+
+// The deferral reads the receive time of the whole worker, not that of the match's own clients.
+TEST_F(ZonePartitionKnownIssueTest, PlayResumesIfAClientOfAnotherMatchStillReachesTheZone) {
+  const auto measure_gap_s = [&](bool is_zone_reachable) {
+    players.clear();
+    start_matches(/*zone_count=*/3, /*standby_count=*/1);
+    int match_index = 0;
+    while (!is_faulty(read_record(match_index).primary)) {
+      ++match_index;
+    }
+    const WorkerEndpoint endpoint = read_record(match_index).primary.worker;
+    const auto player = std::next(players.begin(), match_index);
+    partition_nodes(Direction::kBoth);
+    if (is_zone_reachable) {
+      forward_client_datagrams(player->get_client(), endpoint, 1s);
+    }
+    players.erase(player);
+    return measure_max_gap_s();
+  };
+  ASSERT_LT(measure_gap_s(/*is_zone_reachable=*/false), 2);
+  const double gap_s = measure_gap_s(/*is_zone_reachable=*/true);
+  expect_known_failure([&] { EXPECT_LT(gap_s, 2); });
 }
 
 }  // namespace
