@@ -28,7 +28,7 @@ An earlier run of seeds 100001 to 112000 found [one more bug](bug-large-response
 
 ## Seeds 300001 to 335000
 
-These are the causes of 14 failures in [the check of the release](release-check-0.4.md), from traces at 5040869.
+These are the causes of 14 failures among seeds 300001 to 335000, from traces at 5040869.
 
 | Seeds | Failure | Cause | Outcome |
 | --- | --- | --- | --- |
