@@ -3,7 +3,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/../src/node"
 
-LAYERS=(capacity services sessions control archive replica worker)
+LAYERS=(capacity services sessions directory placement voting outbox replica worker requests
+  control_plane)
 
 exit_status=0
 allowed_pattern=

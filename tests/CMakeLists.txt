@@ -41,6 +41,8 @@ tickwire_add_tests(c_api tickwire_c tickwire_client tickwire_node tickwire_test_
 tickwire_add_tests(match tickwire_test_support ${allocation_wrappers})
 tickwire_add_tests(journal tickwire_test_support)
 tickwire_add_tests(replication tickwire_replication ${allocation_wrappers})
+tickwire_add_tests(store tickwire_scenario)
+tickwire_add_tests(migration tickwire_migration tickwire_scenario)
 tickwire_add_tests(sessions tickwire_node tickwire_test_support tickwire_client)
 tickwire_add_tests(node tickwire_scenario)
 tickwire_add_tests(runtime tickwire_local_cluster tickwire_test_support)

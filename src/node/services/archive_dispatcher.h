@@ -4,14 +4,14 @@
 #include <optional>
 
 #include "node/services/continuation_table.h"
-#include "node/services/worker_io.h"
+#include "node/services/service_io.h"
 
 namespace tickwire {
 
-// Runs functions on the node's ArchiveStore, and passes their results back on the worker's thread.
+// Runs functions on the node's ArchiveStore, and passes their results back on the caller's thread.
 class ArchiveDispatcher {
  public:
-  explicit ArchiveDispatcher(WorkerIo& io) : io_(io) {}
+  explicit ArchiveDispatcher(ServiceIo& io) : io_(io) {}
 
   // `task` runs on another thread, so it must capture only values.
   template <class Task, class Continuation>
@@ -30,7 +30,7 @@ class ArchiveDispatcher {
   void handle_completion(std::uint64_t task_id) { continuations_.run_continuation(task_id); }
 
  private:
-  WorkerIo& io_;
+  ServiceIo& io_;
   ContinuationTable continuations_;
 };
 

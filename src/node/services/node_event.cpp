@@ -29,8 +29,12 @@ std::string_view to_string(NodeEventKind kind) {
                               "game_warning",
                               "game_error",
                               "game_load_failed",
-                              "record_lost",
-                              "result_deleted"};
+                              "result_deleted",
+                              "result_uploaded",
+                              "store_error",
+                              "voters_missing",
+                              "match_unresolved",
+                              "match_id_collision"};
   static_assert(kNames.size() == kNodeEventKindCount);
   return kNames.at(static_cast<std::size_t>(kind));
 }

@@ -36,11 +36,15 @@ enum class NodeEventKind : std::uint8_t {
   kGameWarning,
   kGameError,
   kGameLoadFailed,  // `detail` is the error of create_match or Game::start.
-  kRecordLost,
   kResultDeleted,
+  kResultUploaded,
+  kStoreError,     // The store is unavailable, or has refused a request.
+  kVotersMissing,  // A match has fewer voters than the cluster allows. Reported by the primary.
+  kMatchUnresolved,
+  kMatchIdCollision,  // Two incarnations have the same match id.
 };
 inline constexpr std::size_t kNodeEventKindCount =
-    static_cast<std::size_t>(NodeEventKind::kResultDeleted) + 1;
+    static_cast<std::size_t>(NodeEventKind::kMatchIdCollision) + 1;
 
 // Returns the name of `kind` in snake case, such as "primary_changed".
 [[nodiscard]] std::string_view to_string(NodeEventKind kind);

@@ -1,4 +1,4 @@
-// A worker's current time, and the timers of its control plane.
+// The current time and the timers of a worker or of the control plane.
 #pragma once
 
 #include <functional>

@@ -3,37 +3,19 @@
 
 #include "match/frame.h"
 #include "node/capacity/peer_delay.h"
-#include "node/services/archive_dispatcher.h"
 #include "node/services/background_dispatcher.h"
 #include "node/services/commit_pacer.h"
-#include "node/services/rpc.h"
-#include "node/services/store_dispatcher.h"
-#include "node/services/worker_options.h"
-#include "tickwire/game.h"
+#include "node/services/service_context.h"
 
 namespace tickwire {
 
-struct WorkerContext {
+struct WorkerContext : ServiceContext {
   WorkerContext(WorkerOptions worker_options, const GameDefinition& game_definition,
                 WorkerIo& worker_io, TimePoint now)
-      : options(std::move(worker_options)),
-        game(game_definition),
+      : ServiceContext(std::move(worker_options), game_definition, worker_io, now),
         schema_hash(game.schema->compute_hash()),
         io(worker_io),
-        scheduler(now),
-        store(io, scheduler, options.store),
-        archive(io),
-        background(io),
-        link(to_peer(options.endpoint), options.keyring),
-        sender(link, scheduler),
-        rpc(sender, scheduler) {}
-
-  [[nodiscard]] TimePoint get_now() const { return scheduler.get_now(); }
-
-  // Returns 0.5 to 1.5 times `mean`, so that workers that start together drift apart.
-  Duration draw_delay(Duration mean) {
-    return from_seconds(to_seconds(mean) * Random(io.get_entropy().draw_id()).draw_real(0.5, 1.5));
-  }
+        background(io) {}
 
   // Returns the record's number, which JournalProgress::durable_record_count reaches once the
   // record is durable.
@@ -43,17 +25,9 @@ struct WorkerContext {
     return ++journal_record_count;
   }
 
-  WorkerOptions options;
-  const GameDefinition& game;
   std::uint64_t schema_hash;
-  WorkerIo& io;
-  Scheduler scheduler;
-  StoreDispatcher store;
-  ArchiveDispatcher archive;
+  WorkerIo& io;  // The same object as ServiceContext::io.
   BackgroundDispatcher background;
-  PeerLink link;
-  PeerSender sender;
-  Rpc rpc;
   CommitPacer commit_pacer;
   PeerDelay peer_delay;
   bool has_tick_backlog = false;  // The running tick should skip its snapshots.

@@ -1,12 +1,7 @@
 // Everything that a Worker asks of its environment: the runtime, or the simulator.
 #pragma once
 
-#include "common/datagram_sink.h"
-#include "common/entropy.h"
-#include "journal/archive_store.h"
-#include "node/services/control.h"
-#include "node/services/node_event.h"
-#include "replication/store/config_store.h"
+#include "node/services/service_io.h"
 
 namespace tickwire {
 
@@ -24,13 +19,7 @@ enum class WorkKind : std::uint8_t {
 };
 
 // What a background task does, from which the simulator derives its duration.
-enum class BackgroundWork : std::uint8_t {
-  kGameLoad,
-  kGameRestore,
-  kCheckpoint,
-  kListing,
-  kDestruction
-};
+enum class BackgroundWork : std::uint8_t { kGameLoad, kGameRestore, kCheckpoint, kDestruction };
 
 // A primary reports the delay from a tick's scheduled time to each of these stages.
 enum class TickStage : std::uint8_t { kStarted, kReplicated, kReleased };
@@ -47,41 +36,24 @@ struct JournalProgress {
   bool operator==(const JournalProgress&) const = default;
 };
 
-// No function blocks or calls back into the Worker.
-class WorkerIo {
+class WorkerIo : public ServiceIo {
  public:
-  virtual ~WorkerIo() = default;
-
   virtual DatagramSink& get_client_sink() = 0;
-  virtual DatagramSink& get_peer_sink() = 0;
   // Sends the datagrams of the peer sink now, instead of after the current task.
   virtual void flush_peer_output() {}
-  virtual EntropySource& get_entropy() = 0;
-  virtual WallTime get_wall_time() = 0;
-  // Reads the clock that supplies the `now` argument of the Worker's functions.
-  virtual TimePoint read_clock() = 0;
 
-  // Answered through Worker::handle_store_response.
-  virtual void submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) = 0;
   // Appends one encoded record to the node's journal. Answered through
   // Worker::handle_journal_progress, without delay after its fsync if `is_urgent`.
   virtual void append_journal_record(ByteSpan record, bool is_urgent) = 0;
   // Starts the fsync of the appended records now, instead of within kBackgroundCommitInterval.
   virtual void start_journal_commit() = 0;
-  // Runs `task` on another thread, after the node's earlier tasks. Answered through
-  // Worker::handle_archive_completion.
-  virtual void submit_archive_task(std::uint64_t task_id, ArchiveTask task) = 0;
   // Runs `task` on another thread, concurrently with all others. Answered through
   // Worker::handle_background_completion.
   virtual void submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                       std::function<void()> task) = 0;
   // Returns the time for which the task has been runnable but not running.
   virtual Duration read_background_cpu_wait(std::uint64_t /*task_id*/) { return {}; }
-  virtual void complete_control_request(std::uint64_t request_id, ControlResponse response) = 0;
 
-  virtual void report_event(const NodeEvent& event) = 0;
-  // A stopping worker has transferred a further chunk of a result, or waits for a busy target.
-  virtual void record_transfer_progress() {}
   virtual void record_tick_delay(TickStage stage, Duration delay) = 0;
   // Called after the work is done. Fault injection adds the cost of a heavier game here.
   virtual void record_work(WorkKind kind, std::size_t count) = 0;

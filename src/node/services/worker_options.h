@@ -4,26 +4,27 @@
 #include <memory>
 
 #include "common/endpoints.h"
+#include "common/time.h"
 #include "match/fault_injection.h"
-#include "node/services/store_dispatcher.h"
 
 namespace tickwire {
 
 class Keyring;
 enum class RpcMethod : std::uint8_t;
 
+// Also the options of a node's control plane, whose `worker_index` is `worker_count`.
 struct WorkerOptions {
   // `id` is random. The addresses are the advertised ones.
   WorkerEndpoint endpoint;
   std::size_t worker_index = 0;  // With the node's name, it identifies the worker across restarts.
+  std::size_t worker_count = 1;  // Of the node.
   std::shared_ptr<const Keyring> keyring;
-  StoreOptions store;
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
   bool is_standalone = false;        // Matches get no standby.
-  bool has_earlier_run = false;      // The journal has segments of an earlier process.
-  // A record outlives its acknowledgement by this time, so that a late create request cannot start
-  // the match again.
-  Duration record_retention = 24h;
+  bool is_witness_only = false;      // The node hosts no replica.
+  // An outbox file stays for this long after its upload, so that it outlives a restore of the
+  // store.
+  Duration outbox_retention = 24h;
   // A replica keeps at least this many bytes of its newest events in memory and in the checkpoints
   // that it sends to new standbys.
   std::size_t min_resident_event_bytes = std::size_t{256} << 10;

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstddef>
+
+namespace tickwire {
+
+// A worker sends this to its control plane once, when its drain or cordon is complete: it has no
+// replica and no voter, has written all its outbox files, and accepts no further one.
+struct WorkerStopped {
+  std::size_t worker_index = 0;
+};
+
+}  // namespace tickwire
