@@ -1,20 +1,15 @@
-// One worker's share of a node: its match replicas, their clients and the control plane.
+// One worker's share of a node: its match replicas, their clients, and its voters.
 #pragma once
 
 #include <memory>
 
 #include "common/received_datagram.h"
-#include "node/services/control.h"
 #include "node/services/worker_io.h"
 #include "node/services/worker_options.h"
 #include "node/services/worker_stats.h"
 #include "tickwire/game.h"
 
 namespace tickwire {
-
-inline Status make_stopping_error() {
-  return {StatusCode::kUnavailable, "the node is stopping; use another"};
-}
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
 //
@@ -30,14 +25,12 @@ class Worker {
   // Both may overwrite the datagrams' bytes.
   void handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
   void handle_peer_datagram(const Address& source, std::span<std::byte> datagram, TimePoint now);
-  void handle_store_response(std::uint64_t attempt_id, const StoreResponse& response,
-                             TimePoint now);
+  void handle_store_response(std::uint64_t request_id, StoreResponse response, TimePoint now);
+  // Delivers a message of this node's control plane.
+  void handle_local_message(const LocalMessage& message, TimePoint now);
   void handle_journal_progress(const JournalProgress& progress, TimePoint now);
   void handle_archive_completion(std::uint64_t task_id, TimePoint now);
   void handle_background_completion(std::uint64_t task_id, TimePoint now);
-  // Answered exactly once, through WorkerIo::complete_control_request: within 5 s, except for a
-  // creation whose game is loading.
-  void handle_control_request(std::uint64_t request_id, ControlRequest request, TimePoint now);
 
   // Runs the most urgent task that is due, such as one match tick. Returns false if none was due.
   bool run_next_task(TimePoint now);
@@ -55,12 +48,8 @@ class Worker {
   void start_cordon(TimePoint now);
   // Moves every replica to other nodes, and then stops.
   void start_drain(TimePoint now);
-  // True while the worker is registered and has the keys of its peers, until a drain or cordon.
-  [[nodiscard]] bool is_ready() const;
-  // True once a drain or cordon waits only for the requests in progress. The driver then gives new
-  // requests to the node's other workers, or answers them with `make_stopping_error`.
-  [[nodiscard]] bool is_stopping() const;
-  // True once a drain or cordon is complete.
+  // True once a drain or cordon has left this worker without replicas and voters. It accepts no
+  // further one, but still answers its peers, so keep driving it until the node exits.
   [[nodiscard]] bool is_stopped() const;
 
   // Call these on this worker's thread, from a signal handler that has interrupted the game inside
