@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::string_view kTextPrefix = "tw1.";
 constexpr std::size_t kMaxTextBytes = 2048;
-constexpr std::uint8_t kSealedVersion = 1;
+constexpr std::uint8_t kSealedVersion = 2;  // Clients do not read the sealed part.
 // The version, the key id and the token id.
 constexpr std::size_t kSealedHeaderBytes = 1 + sizeof(KeyId) + sizeof(TokenId);
 // Each token has its own key, which seals one message. So issuers need no shared nonce counter.
@@ -75,7 +75,8 @@ Result<std::string> issue_connect_token(
   make_token_cipher(keyring.get_current_key(), token_id)
       .seal(kTokenNonce, token.sealed, kSealedHeaderBytes);
   Bytes bytes = serialize(token);
-  if (std::ranges::any_of(alternate_addresses, &std::optional<Address>::has_value)) {
+  if (std::ranges::any_of(alternate_addresses,
+                          [](const auto& address) { return address.has_value(); })) {
     ByteWriter token_writer(bytes);
     write_values(token_writer, std::vector(alternate_addresses.begin(), alternate_addresses.end()));
   }

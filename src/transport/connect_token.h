@@ -34,9 +34,11 @@ struct TokenClaims {
   std::uint64_t schema_hash = 0;
   WallTime issue_time;
   WallTime expiry_time;
+  std::uint64_t incarnation = 0;  // Another match with the same id refuses the token.
+  Tick issue_tick = 0;            // A kick at a later tick invalidates the token.
 
   TICKWIRE_FIELDS(match_id, player_id, player_data, is_spectator, build, schema_hash, issue_time,
-                  expiry_time)
+                  expiry_time, incarnation, issue_tick)
   bool operator==(const TokenClaims&) const = default;
 };
 

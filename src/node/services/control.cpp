@@ -2,12 +2,14 @@
 
 #include "common/error.h"
 #include "common/overloaded.h"
+#include "match/match_id.h"
 
 namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxPageSize = 1000;
 constexpr std::size_t kMaxSpecBytes = 16 * 1024;
+constexpr std::size_t kMaxAbortReasonBytes = 256;
 constexpr std::size_t kMaxTokenLifetimeSeconds = 3600;
 
 Status validate_range(std::string_view name, double value, std::size_t min, std::size_t max) {
@@ -19,7 +21,16 @@ Status validate_range(std::string_view name, double value, std::size_t min, std:
 }
 
 Status validate_fields(const CreateMatchRequest& request) {
-  if (const std::string& id = request.spec.match_id; id == "." || id == "..") {
+  const std::string& id = request.spec.match_id;
+  if (!id.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", id));
+  }
+  if (is_generated_match_id(id)) {
+    return make_error(StatusCode::kInvalidArgument,
+                      R"(match_id ("{}") has the form of a generated id; omit it to get a new one)",
+                      id);
+  }
+  if (id == "." || id == "..") {
     return make_error(StatusCode::kInvalidArgument,
                       R"(match_id must not be "{}", which HTTP clients remove from a path)", id);
   }
@@ -49,8 +60,16 @@ Status validate_fields(const ListWorkersRequest& request) {
 }
 
 Status validate_fields(const SendCommandRequest& request) {
+  if (!request.command_id.empty()) {
+    TICKWIRE_RETURN_IF_ERROR(validate_identifier("command_id", request.command_id));
+  }
   return validate_range("the size of command in bytes", request.command.size(), 0,
                         kMaxBackendCommandBytes);
+}
+
+Status validate_fields(const AbortMatchRequest& request) {
+  return validate_range("the size of reason in bytes", request.reason.size(), 0,
+                        kMaxAbortReasonBytes);
 }
 
 Status validate_fields(const KickPlayerRequest& request) {
@@ -70,7 +89,8 @@ Status validate_fields(const auto& /*request*/) { return {}; }
 }  // namespace
 
 Status validate_control_request(const ControlRequest& request) {
-  if (!std::holds_alternative<ListMatchesRequest>(request) &&
+  if (!std::holds_alternative<CreateMatchRequest>(request) &&
+      !std::holds_alternative<ListMatchesRequest>(request) &&
       !std::holds_alternative<ListWorkersRequest>(request)) {
     TICKWIRE_RETURN_IF_ERROR(validate_identifier("match_id", get_match_id(request)));
   }
@@ -94,7 +114,8 @@ MatchSummary summarize_match(std::string match_id, const MatchConfig& config) {
           .term = config.term,
           .primary = config.primary,
           .standbys = config.standbys,
-          .is_result_acknowledged = config.is_result_acknowledged};
+          .incarnation = config.incarnation,
+          .witnesses = config.witnesses};
 }
 
 std::vector<ReplicaEndpoint> get_members(const MatchConfig& config) {

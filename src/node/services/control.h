@@ -1,4 +1,4 @@
-// The backend's operations. Any worker accepts them for any match; the HTTP API maps onto them.
+// The backend's operations. Any node accepts them for any match; the HTTP API maps onto them.
 #pragma once
 
 #include <optional>
@@ -21,7 +21,8 @@ inline constexpr Duration kMaxGameLoadTime = 60s;
 // A creation waits this long for games that load. In a burst, four loads can run in sequence.
 inline constexpr Duration kMaxCreationTime = 5 * kMaxGameLoadTime;
 
-// Idempotent: the same spec again returns the existing match. Returns MatchStatus.
+// Returns MatchStatus. With a `match_id`, the same spec again returns the existing match. Without
+// one, each request creates a match with a generated id.
 struct CreateMatchRequest {
   MatchSpec spec;
   TICKWIRE_FIELDS(spec)
@@ -37,10 +38,12 @@ struct IssueTokenRequest {
   TICKWIRE_FIELDS(match_id, player_id, player_data, is_spectator, lifetime)
 };
 
-// Returns MatchStatus.
+// Returns MatchStatus. Here and below, `incarnation` selects one of several matches that have got
+// the same id because the store lost a commit. The default is the one that owns the id.
 struct GetMatchRequest {
   std::string match_id;
-  TICKWIRE_FIELDS(match_id)
+  std::optional<Incarnation> incarnation{};
+  TICKWIRE_FIELDS(match_id, incarnation)
 };
 
 // Returns MatchPage, in the order of match ids.
@@ -50,11 +53,13 @@ struct ListMatchesRequest {
   TICKWIRE_FIELDS(after_match_id, limit)
 };
 
-// The next three return AppliedTick once the frame that holds them is replicated.
+// The next two return AppliedTick once the tick that has applied them is saved.
 struct SendCommandRequest {
   std::string match_id;
   std::string command;
-  TICKWIRE_FIELDS(match_id, command)
+  // If not empty, the command is applied once, and each repeat returns the first tick and reply.
+  std::string command_id{};
+  TICKWIRE_FIELDS(match_id, command, command_id)
 };
 
 struct KickPlayerRequest {
@@ -63,9 +68,16 @@ struct KickPlayerRequest {
   TICKWIRE_FIELDS(match_id, player_id)
 };
 
+// The next two return AppliedTick, with the last tick, once the voters have decided the outcome.
 struct EndMatchRequest {
   std::string match_id;
   TICKWIRE_FIELDS(match_id)
+};
+
+struct AbortMatchRequest {
+  std::string match_id;
+  std::string reason{};  // Becomes part of the match's `end_reason`.
+  TICKWIRE_FIELDS(match_id, reason)
 };
 
 // Returns EventPage: saved events of every audience.
@@ -73,19 +85,25 @@ struct ReadEventsRequest {
   std::string match_id;
   EventSequence first_sequence = 1;
   std::size_t limit = 1000;
-  TICKWIRE_FIELDS(match_id, first_sequence, limit)
+  std::optional<Incarnation> incarnation{};
+  // Here and below, the request fails with kFailedPrecondition if the result has another revision.
+  std::optional<std::uint64_t> result_revision{};
+  TICKWIRE_FIELDS(match_id, first_sequence, limit, incarnation, result_revision)
 };
 
 // Returns MatchResult, or kFailedPrecondition while the match runs.
 struct GetResultRequest {
   std::string match_id;
-  TICKWIRE_FIELDS(match_id)
+  std::optional<Incarnation> incarnation{};
+  TICKWIRE_FIELDS(match_id, incarnation)
 };
 
 // Allows the cluster to delete the events and the result. Returns std::monostate.
 struct AcknowledgeResultRequest {
   std::string match_id;
-  TICKWIRE_FIELDS(match_id)
+  std::optional<Incarnation> incarnation{};
+  std::optional<std::uint64_t> result_revision{};
+  TICKWIRE_FIELDS(match_id, incarnation, result_revision)
 };
 
 // Returns WorkerPage.
@@ -98,9 +116,9 @@ struct ListWorkersRequest {
 using ControlRequest =
     std::variant<CreateMatchRequest, IssueTokenRequest, GetMatchRequest, ListMatchesRequest,
                  SendCommandRequest, KickPlayerRequest, EndMatchRequest, ReadEventsRequest,
-                 GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest>;
+                 GetResultRequest, AcknowledgeResultRequest, ListWorkersRequest, AbortMatchRequest>;
 
-// What the configuration store knows of a match.
+// From a record of the match.
 struct MatchSummary {
   std::string match_id;
   MatchPhase phase = MatchPhase::kRunning;
@@ -108,9 +126,18 @@ struct MatchSummary {
   Term term = 0;
   ReplicaEndpoint primary;
   std::vector<ReplicaEndpoint> standbys;
-  // Not in messages between workers, which summarize only running matches.
   bool is_result_acknowledged = false;
-  TICKWIRE_FIELDS(match_id, phase, end_reason, term, primary, standbys)
+  Incarnation incarnation = 0;
+  std::vector<ReplicaEndpoint> witnesses{};
+  // For the machines that the cluster has. The router sets it, and only for a running match.
+  std::size_t desired_voter_count = 0;
+
+  [[nodiscard]] std::size_t count_voters() const {
+    return (primary.id == 0 ? 0 : 1) + standbys.size() + witnesses.size();
+  }
+
+  TICKWIRE_FIELDS(match_id, phase, end_reason, term, primary, standbys, is_result_acknowledged,
+                  incarnation, witnesses, desired_voter_count)
 };
 
 // What only the primary knows.
@@ -124,11 +151,10 @@ struct MatchProgress {
   // this report.
   TimePoint start_time;
   TimePoint report_time;
-  // The nodes of the standbys that could take over now, if known. It is not serialized: see
-  // GetStatusRequest.
+  // The nodes of the standbys that could take over now, if known.
   std::optional<std::vector<std::string>> ready_standby_nodes;
   TICKWIRE_FIELDS(replicated_tick, saved_tick, player_count, spectator_count, snapshot_rate_limit,
-                  start_time, report_time)
+                  start_time, report_time, ready_standby_nodes)
 };
 
 struct MatchStatus {
@@ -151,7 +177,8 @@ struct IssuedToken {
 
 struct AppliedTick {
   Tick tick = 0;
-  TICKWIRE_FIELDS(tick)
+  std::string reply{};  // The game's, to a command.
+  TICKWIRE_FIELDS(tick, reply)
 };
 
 struct SavedEvent {
@@ -163,8 +190,9 @@ struct SavedEvent {
 
 struct EventPage {
   std::vector<SavedEvent> events;
-  bool is_last_page = false;  // The match is over and no event follows.
-  TICKWIRE_FIELDS(events, is_last_page)
+  bool is_last_page = false;          // The match is over and no event follows.
+  std::uint64_t result_revision = 0;  // See MatchResult. 0 in a page from the primary.
+  TICKWIRE_FIELDS(events, is_last_page, result_revision)
 };
 
 struct MatchResult {
@@ -174,22 +202,25 @@ struct MatchResult {
   Tick last_tick = 0;
   // Below `last_tick` only after an abort. Clients may or may not have received later events.
   Tick saved_tick = 0;
-  // After an abort: replicas' nodes whose disks may hold further saved events. Not in messages,
-  // because the node that answers the backend derives it from the match's record.
+  // Replicas' nodes whose disks may hold further saved events.
   std::vector<std::string> missing_nodes;
-  // Nothing proves that every saved event is in the result. Not in messages either.
+  // Nothing proves that every saved event is in the result.
   bool may_lack_events = false;
   // The events from 1 to this one are only on the disks of earlier replicas, whose nodes are down.
   EventSequence missing_event_count = 0;
-  TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick, missing_event_count)
+  Incarnation incarnation = 0;
+  // Increases whenever an upload changes the result or its events.
+  std::uint64_t result_revision = 0;
+  TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick, missing_nodes, may_lack_events,
+                  missing_event_count, incarnation, result_revision)
 };
 
 // What a worker says about itself.
 struct WorkerHealth {
   bool is_ready = false;
   WorkerStats stats;
-  std::string unready_reason;  // Empty if unknown. It is not serialized: see fetch_unready_reason.
-  TICKWIRE_FIELDS(is_ready, stats)
+  std::string unready_reason;  // Empty if ready or unknown.
+  TICKWIRE_FIELDS(is_ready, stats, unready_reason)
 };
 
 struct WorkerStatus {
