@@ -42,9 +42,9 @@ int run_doctor(const DoctorArguments& arguments) {
 
 void add_doctor_commands(CommandLine& command_line) {
   const auto arguments = std::make_shared<DoctorArguments>();
-  CLI::App& command = command_line.add_command(command_line.get_root(), "doctor",
-                                               "Check this machine and etcd for a node's settings",
-                                               [arguments] { return run_doctor(*arguments); });
+  CLI::App& command = command_line.add_command(
+      command_line.get_root(), "doctor", "Check this machine and the store for a node's settings",
+      [arguments] { return run_doctor(*arguments); });
   command.footer(
       "Takes the settings of `node`, and may run beside it. Exits with 1 if a check finds an\n"
       "error; warnings do not count.\n\n"

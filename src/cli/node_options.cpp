@@ -7,7 +7,6 @@ const char* get_type_name(SettingType type) {
   switch (type) {
     case SettingType::kPath:
       return "PATH";
-    case SettingType::kList:
     case SettingType::kTextOrList:
       return "LIST";
     case SettingType::kInteger:
@@ -40,6 +39,12 @@ void NodeOptions::add_to_command(CLI::App& command) {
           ->default_str(setting.default_text)
           ->take_last();
     }
+  }
+  for (const char* name : {"endpoints", "key-prefix", "request-timeout-ms", "record-retention-s",
+                           "ca-file", "certificate-file", "key-file"}) {
+    command.add_option(std::string("--etcd-") + name)->group("")->check([](const std::string&) {
+      return "this " + std::string(kEtcdSettingError);
+    });
   }
 }
 

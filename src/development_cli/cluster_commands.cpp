@@ -27,7 +27,7 @@ void print_cluster_as_json(const LocalCluster& cluster) {
   }
   fmt::print("{}\n", format_json({{"directory", cluster.get_directory()},
                                   {"key_directory", cluster.get_key_directory()},
-                                  {"etcd_endpoints", cluster.get_etcd_endpoints()},
+                                  {"store_url", cluster.get_store_url()},
                                   {"nodes", nodes}}));
 }
 
@@ -43,7 +43,7 @@ void print_cluster_as_text(const LocalCluster& cluster) {
     const LocalNode& node = cluster.get_nodes()[index];
     fmt::print("  {:<8} {}  pid {}\n", node.name, node.api_url, cluster.get_node_pid(index));
   }
-  fmt::print("  {:<8} {}\n", "etcd", fmt::join(cluster.get_etcd_endpoints(), ","));
+  fmt::print("  {:<8} {}\n", "store", cluster.get_store_url());
   fmt::print(
       "\nIn another terminal:\n\n"
       "  export TICKWIRE_API_URL={0}\n"
@@ -77,7 +77,7 @@ Status supervise_cluster(const LocalCluster& cluster, const SignalReceiver& sign
 Status run_cluster(const ClusterArguments& arguments) {
   LocalClusterOptions options = arguments.options;
   options.directory = arguments.directory;
-  if (options.first_api_port + options.node_count > 65536) {
+  if (options.first_api_port + options.node_count + options.witness_node_count > 65536) {
     return make_error(StatusCode::kInvalidArgument, "--api-port {} leaves no room for {} nodes",
                       options.first_api_port, options.node_count);
   }
@@ -97,7 +97,7 @@ void add_cluster_commands(CommandLine& command_line) {
   const auto arguments = std::make_shared<ClusterArguments>();
   CLI::App& command = command_line.add_command(
       command_line.get_group("cluster", "Run a cluster on this machine"), "up",
-      "Generate keys, start etcd and nodes on loopback, and run until Ctrl-C",
+      "Generate keys, start a store and nodes on loopback, and run until Ctrl-C",
       [arguments] { return report_status(run_cluster(*arguments)); });
   LocalClusterOptions& options = arguments->options;
   command.add_option("--nodes", options.node_count, "Nodes; a match with two standbys needs 3")
@@ -109,10 +109,19 @@ void add_cluster_commands(CommandLine& command_line) {
   command
       .add_option("--zones", options.zone_count, "Zones, to which machines are assigned in turn")
       ->check(CLI::Range(1, 1000));
-  command.add_option("--etcd-members", options.etcd_member_count, "etcd members")
-      ->check(CLI::IsMember({1, 3, 5}));
-  command.add_flag("--etcd-tls", options.uses_etcd_tls,
-                   "Connect to etcd with TLS and client certificates; needs `openssl`");
+  command
+      .add_option("--witness-nodes", options.witness_node_count,
+                  "Further nodes that host only witnesses, in a zone of their own")
+      ->check(CLI::Range(0, 1000));
+  CLI::Option* const members =
+      command
+          .add_option("--store-members", options.store_member_count,
+                      "PostgreSQL servers; with 0, the store is an SQLite file")
+          ->check(CLI::IsMember({0, 1, 3}));
+  command
+      .add_flag("--store-tls", options.uses_store_tls,
+                "Connect to PostgreSQL with TLS; needs `openssl`")
+      ->needs(members);
   command.add_option("--api-port", options.first_api_port,
                      "The first node's HTTP port, which the others follow; 0 picks free ports");
   command.add_option(

@@ -6,7 +6,7 @@
 
 #include "common/error.h"
 #include "local_cluster/local_certificates.h"
-#include "local_cluster/local_etcd.h"
+#include "local_cluster/local_postgres.h"
 #include "local_cluster/report_file_reader.h"
 #include "local_cluster/temporary_directory.h"
 #include "runtime/http/api_codec.h"
@@ -56,7 +56,7 @@ struct LocalCluster::State {
   Status prepare_directory();
   Status divide_cores();
   Status create_network();
-  Status start_etcd();
+  Status start_store();
   Status start_new_node(const std::filesystem::path& executable);
   Status start_node(std::size_t index);
   [[nodiscard]] std::vector<int> get_node_cores(std::size_t index) const;
@@ -68,8 +68,8 @@ struct LocalCluster::State {
   std::vector<int> pinned_cores;
   std::vector<int> spare_cores;
   PortReservation ports;
-  std::unique_ptr<LocalEtcd> etcd;
-  TlsClientOptions etcd_client_tls;
+  std::unique_ptr<LocalPostgres> postgres;
+  std::string store_url;
   std::vector<LocalNode> nodes;
   std::vector<NodeInstrumentation> instrumentation;
   std::vector<RestartableProcess> processes;
@@ -84,8 +84,8 @@ Status LocalCluster::State::prepare_directory() {
     options.directory = temporary_directory->get_path();
   }
   options.directory = std::filesystem::absolute(options.directory);
-  // The old members' data names ports that this cluster does not have.
-  if (std::error_code error; std::filesystem::exists(options.directory / "etcd-0", error)) {
+  // The old store names ports that this cluster does not have.
+  if (std::error_code error; std::filesystem::exists(options.directory / "node-0", error)) {
     return make_error(StatusCode::kInvalidArgument,
                       "the directory {} holds an earlier cluster; remove it or name another",
                       options.directory.string());
@@ -124,20 +124,24 @@ Status LocalCluster::State::create_network() {
   return {};
 }
 
-Status LocalCluster::State::start_etcd() {
-  LocalEtcdOptions etcd_options{options.directory, options.etcd_member_count, spare_cores};
-  if (options.uses_etcd_tls) {
-    const std::filesystem::path directory = options.directory / "tls";
-    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "etcd-ca", ""));
-    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "etcd", "etcd-ca"));
-    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "etcd-client", "etcd-ca"));
-    etcd_options.tls = get_local_tls_files(directory, "etcd-ca", "etcd");
-    etcd_client_tls = get_local_tls_files(directory, "etcd-ca", "etcd-client");
+Status LocalCluster::State::start_store() {
+  if (options.store_member_count == 0) {
+    store_url = "sqlite:" + (options.directory / "store.sqlite").string();
+    return initialize_store({.url = store_url});
   }
-  Result<std::unique_ptr<LocalEtcd>> started = LocalEtcd::start(etcd_options);
+  LocalPostgresOptions store_options{options.directory, options.store_member_count, spare_cores};
+  if (options.uses_store_tls) {
+    const std::filesystem::path directory = options.directory / "tls";
+    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "store-ca", ""));
+    TICKWIRE_RETURN_IF_ERROR(create_local_certificate(directory, "store", "store-ca"));
+    store_options.tls = get_local_tls_files(directory, "store-ca", "store");
+  }
+  Result<std::unique_ptr<LocalPostgres>> started = LocalPostgres::start(store_options);
   TICKWIRE_RETURN_IF_ERROR(started);
-  etcd = std::move(*started);
-  return {};
+  postgres = std::move(*started);
+  store_url = postgres->get_url();
+  return initialize_store(
+      {.url = store_url, .requires_synchronous_standby = options.store_member_count > 1});
 }
 
 std::vector<int> LocalCluster::State::get_node_cores(std::size_t index) const {
@@ -151,13 +155,17 @@ std::vector<int> LocalCluster::State::get_node_cores(std::size_t index) const {
 
 Status LocalCluster::State::start_new_node(const std::filesystem::path& executable) {
   const std::size_t index = nodes.size();
-  const std::size_t machine_index = index / options.nodes_per_machine;
-  const Result<std::uint16_t> port = ports.reserve_ports(1 + 2 * options.threads_per_node);
+  const bool is_witness_only =
+      index >= options.node_count && index < options.node_count + options.witness_node_count;
+  const std::size_t machine_index = is_witness_only ? index : index / options.nodes_per_machine;
+  const Result<std::uint16_t> port = ports.reserve_ports(2 + 2 * options.threads_per_node);
   TICKWIRE_RETURN_IF_ERROR(port);
   const std::size_t api_port = options.first_api_port == 0 ? *port : options.first_api_port + index;
   LocalNode node{.name = fmt::format("node-{}", index),
                  .machine = fmt::format("machine-{}", machine_index),
-                 .zone = fmt::format("zone-{}", machine_index % options.zone_count),
+                 .zone = is_witness_only
+                             ? "zone-witness"
+                             : fmt::format("zone-{}", machine_index % options.zone_count),
                  .api_url = fmt::format("http://127.0.0.1:{}", api_port)};
   node.data_directory = options.directory / node.name;
   node.journal_directory = get_journal_directory(node.data_directory);
@@ -179,15 +187,15 @@ Status LocalCluster::State::start_new_node(const std::filesystem::path& executab
       fmt::format("--api-bind=127.0.0.1:{}", api_port),
       fmt::format("--client-bind={}:{}", link->ip, *port + 1),
       fmt::format("--peer-bind=127.0.0.1:{}", *port + 1 + options.threads_per_node),
-      fmt::format("--etcd-endpoints={}", fmt::join(etcd->get_endpoints(), ","))};
+      "--store-url=" + store_url};
   if (options.client_network == ClientNetwork::kVethWithAfXdp) {
     arguments.push_back("--client-xdp-device=" + link->device);
   }
-  if (options.uses_etcd_tls) {
-    arguments.insert(arguments.end(),
-                     {"--etcd-ca-file=" + etcd_client_tls.ca_file,
-                      "--etcd-certificate-file=" + etcd_client_tls.certificate_file,
-                      "--etcd-key-file=" + etcd_client_tls.key_file});
+  if (options.store_member_count == 1) {
+    arguments.emplace_back("--store-require-synchronous-standby=false");
+  }
+  if (is_witness_only) {
+    arguments.emplace_back("--witness-only");
   }
   NodeInstrumentation instruments{.report_path = options.directory / (node.name + ".reports")};
   if (options.enable_fault_injection) {
@@ -216,8 +224,7 @@ Status LocalCluster::State::start_node(std::size_t index) {
 }
 
 Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOptions& options) {
-  check(options.threads_per_node > 0 && options.nodes_per_machine > 0 && options.zone_count > 0 &&
-            options.etcd_member_count > 0,
+  check(options.threads_per_node > 0 && options.nodes_per_machine > 0 && options.zone_count > 0,
         "a count in LocalClusterOptions is 0");
   raise_descriptor_limit();
   std::unique_ptr<LocalCluster> cluster(new LocalCluster(std::make_unique<State>()));
@@ -226,14 +233,14 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(const LocalClusterOpti
   TICKWIRE_RETURN_IF_ERROR(state.divide_cores());
   TICKWIRE_RETURN_IF_ERROR(state.prepare_directory());
   TICKWIRE_RETURN_IF_ERROR(state.create_network());
-  TICKWIRE_RETURN_IF_ERROR(state.start_etcd());
+  TICKWIRE_RETURN_IF_ERROR(state.start_store());
   const std::filesystem::path executable = options.executable.empty()
                                                ? std::filesystem::read_symlink("/proc/self/exe")
                                                : options.executable;
-  for (std::size_t index = 0; index < options.node_count; ++index) {
+  for (std::size_t index = 0; index < options.node_count + options.witness_node_count; ++index) {
     TICKWIRE_RETURN_IF_ERROR(state.start_new_node(executable));
   }
-  for (std::size_t index = 0; index < options.node_count; ++index) {
+  for (std::size_t index = 0; index < state.nodes.size(); ++index) {
     TICKWIRE_RETURN_IF_ERROR(cluster->wait_until_node_ready(index));
   }
   std::this_thread::sleep_for(kWorkerDiscoveryTime);
@@ -256,9 +263,7 @@ ApiClientOptions LocalCluster::get_api_client_options() const {
   return {.credentials = state_->credentials};
 }
 
-std::vector<std::string> LocalCluster::get_etcd_endpoints() const {
-  return state_->etcd->get_endpoints();
-}
+std::string LocalCluster::get_store_url() const { return state_->store_url; }
 
 const std::vector<int>& LocalCluster::get_spare_cores() const { return state_->spare_cores; }
 
@@ -312,14 +317,14 @@ std::vector<WorkerReport> LocalCluster::read_node_reports(std::size_t node_index
   return std::exchange(instruments.unread_reports, {});
 }
 
-Result<std::size_t> LocalCluster::find_etcd_leader() { return state_->etcd->find_leader(); }
+Result<std::size_t> LocalCluster::find_store_leader() { return state_->postgres->find_leader(); }
 
-void LocalCluster::signal_etcd_member(std::size_t member_index, int signal_number) {
-  state_->etcd->get_members().at(member_index).send_signal(signal_number);
+void LocalCluster::signal_store_member(std::size_t member_index, int signal_number) {
+  state_->postgres->signal_member(member_index, signal_number);
 }
 
-Status LocalCluster::restart_etcd_member(std::size_t member_index) {
-  return state_->etcd->get_members().at(member_index).restart();
+Status LocalCluster::restart_store_member(std::size_t member_index) {
+  return state_->postgres->restart_member(member_index);
 }
 
 ProcessUsage LocalCluster::get_node_usage() const {
@@ -328,7 +333,9 @@ ProcessUsage LocalCluster::get_node_usage() const {
   return usage;
 }
 
-ProcessUsage LocalCluster::get_etcd_usage() const { return sum_usage(state_->etcd->get_members()); }
+ProcessUsage LocalCluster::get_store_usage() const {
+  return state_->postgres ? state_->postgres->get_usage() : ProcessUsage();
+}
 
 void LocalCluster::stop() {
   for (RestartableProcess& process : state_->processes) {
@@ -338,8 +345,8 @@ void LocalCluster::stop() {
   for (RestartableProcess& process : state_->processes) {
     process.finish_stop(deadline);
   }
-  for (RestartableProcess& member : state_->etcd->get_members()) {
-    member.send_signal(SIGKILL);
+  for (std::size_t index = 0; index < state_->options.store_member_count; ++index) {
+    state_->postgres->signal_member(index, SIGKILL);
   }
 }
 

@@ -1,4 +1,4 @@
-// etcd members and nodes as child processes on the loopback interface.
+// A store and nodes as child processes on the loopback interface.
 #pragma once
 
 #include <filesystem>
@@ -31,12 +31,14 @@ struct LocalClusterOptions {
   std::size_t threads_per_node = 1;
   std::size_t nodes_per_machine = 1;
   std::size_t zone_count = 1;
-  std::size_t etcd_member_count = 1;
-  // etcd and the nodes verify each other's certificates, as with deploy/node.toml. The files are in
-  // the subdirectory `tls`. Requires the `openssl` command.
-  bool uses_etcd_tls = false;
-  // Confines each node to `threads_per_node` cores of its own, and etcd to the spare cores. Fails
-  // unless the caller's affinity mask leaves at least one spare core.
+  // Further nodes that host only witnesses, each on its own machine, in a further zone.
+  std::size_t witness_node_count = 0;
+  std::size_t store_member_count = 0;  // PostgreSQL servers. With 0, the store is an SQLite file.
+  // The nodes verify PostgreSQL's certificate, as with deploy/node.toml. The files are in the
+  // subdirectory `tls`. Requires the `openssl` command.
+  bool uses_store_tls = false;
+  // Confines each node to `threads_per_node` cores of its own, and the store to the spare cores.
+  // Fails unless the caller's affinity mask leaves at least one spare core.
   bool pin_cores = false;
   ClientNetwork client_network = ClientNetwork::kLoopback;
   // Enables `set_node_conditions`, `read_node_reports` and MatchSpec::allows_fault_injection.
@@ -58,7 +60,7 @@ struct LocalNode {
 
 // The children end with this object, and also when this process is killed. They are in process
 // groups of their own, so Ctrl-C does not reach them. Not thread-safe. Only `start`, `add_node`,
-// `wait_until_node_ready`, `find_etcd_leader` and `stop` block for more than a few milliseconds.
+// `wait_until_node_ready`, `find_store_leader` and `stop` block for more than a few milliseconds.
 class LocalCluster {
  public:
   // Generates keys, and returns when every node is ready.
@@ -69,7 +71,7 @@ class LocalCluster {
   [[nodiscard]] const std::filesystem::path& get_directory() const;
   [[nodiscard]] std::filesystem::path get_key_directory() const;
   [[nodiscard]] ApiClientOptions get_api_client_options() const;
-  [[nodiscard]] std::vector<std::string> get_etcd_endpoints() const;
+  [[nodiscard]] std::string get_store_url() const;
   // The cores of the caller's affinity mask to which no node is pinned.
   [[nodiscard]] const std::vector<int>& get_spare_cores() const;
   // The network namespace from which players reach the nodes. Null with kLoopback.
@@ -93,18 +95,19 @@ class LocalCluster {
   // a killed process. Cheap enough to call every millisecond.
   std::vector<WorkerReport> read_node_reports(std::size_t node_index);
 
-  // Returns the member's index. Takes a few milliseconds, or 200 ms if a member is paused.
-  Result<std::size_t> find_etcd_leader();
-  void signal_etcd_member(std::size_t member_index, int signal_number);
-  Status restart_etcd_member(std::size_t member_index);
+  // These three require PostgreSQL. The first returns the index of its primary. Takes a few
+  // milliseconds, or 200 ms if a member is paused.
+  Result<std::size_t> find_store_leader();
+  void signal_store_member(std::size_t member_index, int signal_number);
+  Status restart_store_member(std::size_t member_index);
 
   // Sums over all nodes, or all members. CPU time includes the processes that have exited, and
   // the kernel threads that receive on veth links.
   [[nodiscard]] ProcessUsage get_node_usage() const;
-  [[nodiscard]] ProcessUsage get_etcd_usage() const;
+  [[nodiscard]] ProcessUsage get_store_usage() const;
 
-  // Ends every node without a drain, after it has flushed its journal and reports, and then etcd.
-  // The files stay until the destructor runs.
+  // Ends every node without a drain, after it has flushed its journal and reports, and then the
+  // store. The files stay until the destructor runs.
   void stop();
 
  private:

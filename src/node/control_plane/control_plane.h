@@ -14,7 +14,6 @@ namespace tickwire {
 struct ControlPlaneStats {
   std::size_t outbox_file_count = 0;
   std::size_t pending_upload_count = 0;  // Outbox files whose data the store may lack.
-  bool is_store_available = false;
 };
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.

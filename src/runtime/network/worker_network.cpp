@@ -41,6 +41,9 @@ void WorkerNetwork::flush_peer_output() {
 }
 
 TrafficCounters WorkerNetwork::get_client_traffic() const {
+  if (!client_) {
+    return {};
+  }
   return {client_datagram_count_, client_->get_send_counters(), client_->is_gso_enabled()};
 }
 
@@ -56,7 +59,8 @@ WorkerNetwork::Readiness WorkerNetwork::wait_for_input(TimePoint now, TimePoint 
   const TimePoint client_poll_time =
       is_polling_clients ? last_client_poll_time_ + kClientPollInterval : kNever;
   const TimePoint release_time = peer_filter_ ? peer_filter_->get_release_time() : kNever;
-  const std::array<int, 2> client_descriptors = client_->get_descriptors();
+  const std::array<int, 2> client_descriptors =
+      client_ ? client_->get_descriptors() : std::array{-1, -1};
   std::array<pollfd, 4> entries{{{peer_.get_descriptors()[0], POLLIN},
                                  {wakeup.get_descriptor(), POLLIN},
                                  {client_descriptors[0], POLLIN},

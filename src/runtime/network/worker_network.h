@@ -13,7 +13,8 @@ inline constexpr Duration kClientPollInterval = 4ms;
 
 class WorkerNetwork {
  public:
-  // `peer_filter` is null without fault injection.
+  // `client_channel` is null for the control plane, which must then call no function that sends to
+  // or receives from clients. `peer_filter` is null without fault injection.
   WorkerNetwork(std::unique_ptr<DatagramChannel> client_channel, UdpSocket peer_socket,
                 std::unique_ptr<PeerInputFilter> peer_filter);
 

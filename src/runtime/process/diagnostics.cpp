@@ -10,10 +10,10 @@
 #include "common/histogram.h"
 #include "runtime/disk/disk_file_system.h"
 #include "runtime/disk/key_directory.h"
-#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/network/udp_socket.h"
 #include "runtime/network/xdp/xdp_channel.h"
 #include "runtime/process/api_server_options.h"
+#include "runtime/process/layout_check.h"
 #include "runtime/system/cpu_affinity.h"
 #include "transport/gcm_cipher.h"
 
@@ -27,23 +27,6 @@ constexpr double kMaxSyncLatencyMs = 10;
 
 Finding make_finding(std::string check, const Status& error) {
   return {Severity::kError, std::move(check), error.get_message()};
-}
-
-Finding check_etcd_read(const EtcdOptions& options) {
-  HttpClient client(options.tls, ConnectionPolicy::kLowLatency);
-  Status status;
-  for (const std::string& endpoint : options.endpoints) {
-    const TimePoint start_time = read_monotonic_clock();
-    status = fetch_etcd_key(client, endpoint, options.key_prefix + "doctor", 1s).get_status();
-    const Duration latency = read_monotonic_clock() - start_time;
-    if (status.is_ok()) {
-      return {
-          2 * latency < options.request_timeout ? Severity::kOk : Severity::kWarning, "etcd_read",
-          fmt::format("a read on a new connection took {:.1f} ms; etcd.request_timeout_ms is {}",
-                      to_milliseconds(latency), options.request_timeout / 1ms)};
-    }
-  }
-  return make_finding("etcd_read", status);
 }
 
 Finding check_keys(const std::filesystem::path& directory) {
@@ -233,8 +216,10 @@ std::vector<Finding> diagnose_node(const NodeConfig& config) {
   }
   std::vector<Finding> findings;
   if (!config.is_standalone) {
-    findings = diagnose_etcd(config.etcd);
-    findings.push_back(check_etcd_read(config.etcd));
+    findings = diagnose_store(config.store);
+    if (std::ranges::count(findings, Severity::kError, &Finding::severity) == 0) {
+      findings.push_back(check_cluster_layout(config));
+    }
   }
   if (!config.key_directory.empty()) {
     findings.push_back(check_keys(config.key_directory));

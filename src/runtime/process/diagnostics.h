@@ -1,4 +1,4 @@
-// Checks of a node's machine and etcd, for `doctor` and for the log of a starting node.
+// Checks of a node's machine, store and cluster, for `doctor`.
 #pragma once
 
 #include <string>
@@ -15,15 +15,16 @@ std::string_view to_string(Severity severity);
 
 struct Finding {
   Severity severity = Severity::kOk;
-  std::string check;  // A fixed name, such as "etcd_version".
+  std::string check;  // A fixed name, such as "disk_space".
   std::string message;
 };
 
-// Reads each member's state and flags. Blocks for at most 1 s per request.
-std::vector<Finding> diagnose_etcd(const EtcdOptions& options);
+// Checks the connection, the schema and the replication settings. Blocks.
+std::vector<Finding> diagnose_store(const StoreOptions& options);
 
-// Checks etcd, the keys, the API's certificate, the addresses, socket buffers, UDP GSO, the cores
-// and the data directory's fsync. Changes nothing that a running node uses.
+// Checks the store, the cluster's layout, the keys, the API's certificate, the addresses, socket
+// buffers, UDP GSO, the cores and the data directory's fsync. Changes nothing that a running node
+// uses.
 std::vector<Finding> diagnose_node(const NodeConfig& config);
 
 }  // namespace tickwire

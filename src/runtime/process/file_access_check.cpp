@@ -33,9 +33,8 @@ Status read_secret_files(const NodeConfig& config) {
     TICKWIRE_RETURN_IF_ERROR(load_keyring(config.key_directory));
     TICKWIRE_RETURN_IF_ERROR(load_api_credentials(config.key_directory));
   }
-  const TlsClientOptions& tls = config.etcd.tls;
-  for (const std::string& path : {config.api_certificate_file, config.api_key_file, tls.ca_file,
-                                  tls.certificate_file, tls.key_file}) {
+  for (const std::string& path :
+       {config.api_certificate_file, config.api_key_file, config.store.password_file}) {
     if (!path.empty()) {
       TICKWIRE_RETURN_IF_ERROR(read_file(path));
     }

@@ -51,7 +51,7 @@ Result<std::string> to_flag_text(const toml::node& value, SettingType type,
     return value.is_integer() ? fmt::format("{}", value.as_integer()->get())
                               : fmt::format("{}", value.as_floating_point()->get());
   }
-  if (type == SettingType::kList || (type == SettingType::kTextOrList && value.is_array())) {
+  if (type == SettingType::kTextOrList && value.is_array()) {
     const auto text = value.is_array() ? join_strings(*value.as_array()) : std::nullopt;
     return text ? Result<std::string>(*text) : make_config_error("must be an array of strings");
   }
@@ -67,6 +67,9 @@ Status apply_file_value(const std::string& key, const toml::node& value,
   const auto settings = get_node_settings();
   const auto setting = std::ranges::find(settings, key, &NodeSetting::key);
   const std::string location = fmt::format("{}:{}", file.string(), value.source().begin.line);
+  if (key.starts_with("etcd.")) {
+    return make_config_error("{}: {} {}", location, quote_text(key), kEtcdSettingError);
+  }
   if (setting == settings.end()) {
     std::vector<std::string> keys;
     std::ranges::transform(settings, std::back_inserter(keys), &NodeSetting::key);
@@ -109,7 +112,7 @@ bool is_wildcard(const Address& address) {
 }
 
 Status validate_listener(std::string_view section, const UdpListenerConfig& listener,
-                         std::size_t thread_count) {
+                         std::size_t port_count) {
   const Address& bind_address = listener.bind_address;
   const std::vector<Address>& addresses = listener.advertised_addresses;
   for (const Address& advertised : addresses.empty() ? std::vector{bind_address} : addresses) {
@@ -117,9 +120,9 @@ Status validate_listener(std::string_view section, const UdpListenerConfig& list
       return make_config_error("{0}.advertise must be an address that others can send to, not {1}",
                                section, to_string(advertised));
     }
-    if (std::max(advertised.port, bind_address.port) + thread_count > 65536) {
+    if (std::max(advertised.port, bind_address.port) + port_count > 65536) {
       return make_config_error("{0}.bind and {0}.advertise need {1} ports up to 65535", section,
-                               thread_count);
+                               port_count);
     }
   }
   if (!addresses.empty() && bind_address.port == 0) {
@@ -145,9 +148,6 @@ Status validate_security(const NodeConfig& config) {
   if (config.api_certificate_file.empty() != config.api_key_file.empty()) {
     return make_config_error("api.certificate_file and api.key_file require each other");
   }
-  if (config.etcd.tls.certificate_file.empty() != config.etcd.tls.key_file.empty()) {
-    return make_config_error("etcd.certificate_file and etcd.key_file require each other");
-  }
   if (!config.api_address.is_loopback() && config.api_certificate_file.empty() &&
       !config.allows_plaintext_api) {
     return make_config_error(
@@ -158,26 +158,16 @@ Status validate_security(const NodeConfig& config) {
   return {};
 }
 
-Status validate_etcd_options(const NodeConfig& config) {
-  if (config.is_standalone != config.etcd.endpoints.empty()) {
+Status complete_store_options(NodeConfig& config) {
+  if (!config.store.url.empty()) {
+    return {};
+  }
+  if (!config.is_standalone) {
     return make_config_error(
-        "exactly one of etcd.endpoints and standalone is required{}",
-        config.is_standalone ? "" : "; pass --config FILE, or --standalone for development");
+        "store.url is required; pass --config FILE, or --standalone for development");
   }
-  const TlsClientOptions& tls = config.etcd.tls;
-  for (const std::string& path : {tls.ca_file, tls.certificate_file, tls.key_file}) {
-    if (path.empty()) {
-      continue;
-    }
-    if (const Result<std::string> content = read_file(path); !content.is_ok()) {
-      return make_config_error("etcd: {}", content.get_status().get_message());
-    }
-    for (const std::string& endpoint : config.etcd.endpoints) {
-      if (!endpoint.starts_with("https://")) {
-        return make_config_error("etcd.endpoints has {}, but TLS files require https://", endpoint);
-      }
-    }
-  }
+  config.store.url =
+      "sqlite:" + (std::filesystem::path(config.data_directory) / "store.sqlite").string();
   return {};
 }
 
@@ -206,8 +196,11 @@ Result<NodeConfig> load_node_config(const std::filesystem::path& config_file,
   config.journal.segment_bytes =
       std::min(config.journal.segment_bytes, config.journal.quota_bytes / 8);
   TICKWIRE_RETURN_IF_ERROR(validate_listener("client", config.client, config.thread_count));
-  TICKWIRE_RETURN_IF_ERROR(validate_listener("peer", config.peer, config.thread_count));
-  TICKWIRE_RETURN_IF_ERROR(validate_etcd_options(config));
+  TICKWIRE_RETURN_IF_ERROR(validate_listener("peer", config.peer, config.thread_count + 1));
+  if (config.is_standalone && config.is_witness_only) {
+    return make_config_error("standalone and witness_only exclude each other");
+  }
+  TICKWIRE_RETURN_IF_ERROR(complete_store_options(config));
   TICKWIRE_RETURN_IF_ERROR(validate_security(config));
   return config;
 }

@@ -8,13 +8,14 @@
 #include <string>
 
 #include "journal/journal_writer.h"
-#include "runtime/etcd/etcd_client.h"
 #include "runtime/process/fault_injector.h"
+#include "runtime/sql/store_client.h"
 #include "tickwire/address.h"
 
 namespace tickwire {
 
-// Worker N uses the port of each address plus N.
+// Worker N uses the port of each address plus N. The control plane uses the peer port after the
+// last worker's.
 struct UdpListenerConfig {
   Address bind_address;
   // Empty for `bind_address`. Clients may have a second one, of the other IP family.
@@ -29,9 +30,10 @@ struct NodeConfig {
   std::string data_directory;
   std::string key_directory;
   bool is_standalone = false;
+  bool is_witness_only = false;
   Duration failure_timeout{};
   Duration drain_timeout{};
-  Duration record_retention{};
+  Duration outbox_retention{};
   UdpListenerConfig client;
   // Empty for UDP sockets. AF_XDP saves about 15% of a match tick's CPU time, so set it where cores
   // limit the number of matches. It is off by default because it needs privileges and bypasses the
@@ -42,7 +44,7 @@ struct NodeConfig {
   std::string api_certificate_file;
   std::string api_key_file;
   bool allows_plaintext_api = false;
-  EtcdOptions etcd;
+  StoreOptions store;
   JournalOptions journal;
   // For tests. Only flags set these.
   bool enables_fault_injection = false;
@@ -50,7 +52,7 @@ struct NodeConfig {
   std::string report_file;
 };
 
-enum class SettingType : std::uint8_t { kText, kPath, kList, kTextOrList, kInteger, kBoolean };
+enum class SettingType : std::uint8_t { kText, kPath, kTextOrList, kInteger, kBoolean };
 
 struct NodeSetting {
   std::string key;  // Dotted, as in the file.
@@ -65,6 +67,11 @@ struct NodeSetting {
 };
 
 std::span<const NodeSetting> get_node_settings();
+
+// Completes the sentence "KEY ..." for a key or a flag that starts with "etcd".
+inline constexpr std::string_view kEtcdSettingError =
+    "is no longer a setting: set store.url, and import the old cluster's data with `tickwire "
+    "migrate` (CHANGELOG.md, \"Upgrading from 0.4.0\")";
 
 // Applies the defaults, then `config_file` if it is not empty, then `flag_values` by key, and
 // checks the whole. Relative paths in the file start at its directory. An error names the file,

@@ -40,15 +40,14 @@ NodeMetrics::NodeMetrics(const std::string& game, const std::string& build)
   for (std::size_t kind = 0; kind < kNodeEventKindCount; ++kind) {
     get_event_counter(static_cast<NodeEventKind>(kind));
   }
-  get_etcd_counter(true);
-  get_etcd_counter(false);
+  get_store_counter(true);
+  get_store_counter(false);
 }
+
+void NodeMetrics::record_event(NodeEventKind kind) { get_event_counter(kind).Increment(); }
 
 void NodeMetrics::record_worker_report(std::size_t worker_index, const WorkerReport& report) {
   const std::string worker = std::to_string(worker_index);
-  for (const NodeEvent& event : report.events) {
-    get_event_counter(event.kind).Increment();
-  }
   observe_delays(get_histogram("tickwire_tick_start_delay_seconds",
                                "A tick's actual start minus its scheduled time"),
                  report.tick_start_delays);
@@ -96,8 +95,10 @@ void NodeMetrics::record_stats(const std::string& worker, const WorkerStats& sta
   set_gauge("tickwire_sessions", "Client sessions", stats.session_count);
   set_gauge("tickwire_unprotected_matches", "Primaries without a promotable standby",
             stats.unprotected_match_count);
-  set_gauge("tickwire_unacknowledged_results", "Finished matches whose copy waits for the backend",
-            stats.archive_copy_count);
+  set_gauge("tickwire_witnesses", "Matches with a witness here", stats.witness_count);
+  set_gauge("tickwire_matches_missing_voters",
+            "Primaries whose match has fewer voters than the cluster allows",
+            stats.missing_voter_match_count);
   set_gauge("tickwire_worker_load_ratio", "Busy share of the worker's time", stats.load);
   set_gauge("tickwire_worker_spare_capacity_ratio",
             "Share of the worker's time that is left for new matches", stats.spare_capacity);
@@ -136,9 +137,9 @@ void NodeMetrics::record_journal_commit(const JournalCommit& commit) {
   set_value(journal_size_, commit.disk_bytes);
 }
 
-void NodeMetrics::record_etcd_request(const Status& status, Duration latency) {
-  get_etcd_counter(status.is_ok()).Increment();
-  get_histogram("tickwire_etcd_request_seconds", "Latency of etcd requests")
+void NodeMetrics::record_store_request(const Status& status, Duration latency) {
+  get_store_counter(status.is_ok()).Increment();
+  get_histogram("tickwire_store_request_seconds", "Latency of store requests")
       .Observe(to_seconds(latency));
 }
 
@@ -157,8 +158,11 @@ void NodeMetrics::record_health(const Health& health) {
   set_value(get_gauge("tickwire_journal_healthy",
                       "0 while journal writes fail or hang, or the disk is short of space"),
             health.is_journal_healthy);
-  set_value(get_gauge("tickwire_etcd_alarm", "1 while etcd has an alarm and refuses writes"),
-            health.has_etcd_alarm);
+  set_value(get_gauge("tickwire_outbox_files", "Files of finished matches that this node retains"),
+            health.control_plane.outbox_file_count);
+  set_value(
+      get_gauge("tickwire_outbox_pending_uploads", "Outbox files whose data the store may lack"),
+      health.control_plane.pending_upload_count);
 }
 
 std::string NodeMetrics::format_text() {
@@ -201,8 +205,9 @@ prometheus::Counter& NodeMetrics::get_event_counter(NodeEventKind kind) {
                      {{"kind", std::string(to_string(kind))}});
 }
 
-prometheus::Counter& NodeMetrics::get_etcd_counter(bool is_ok) {
-  return get_counter("tickwire_etcd_requests_total", "Attempts, by whether etcd answered",
+prometheus::Counter& NodeMetrics::get_store_counter(bool is_ok) {
+  return get_counter("tickwire_store_requests_total",
+                     "Requests, by whether the store executed them",
                      {{"outcome", is_ok ? "answered" : "failed"}});
 }
 

@@ -4,6 +4,7 @@
 #include <prometheus/registry.h>
 
 #include "common/rate_limiter.h"
+#include "node/control_plane/control_plane.h"
 #include "runtime/disk/journal_thread.h"
 #include "runtime/process/worker_report.h"
 #include "runtime/system/system.h"
@@ -16,13 +17,14 @@ class NodeMetrics {
   NodeMetrics(const std::string& game, const std::string& build);
 
   void record_worker_report(std::size_t worker_index, const WorkerReport& report);
+  void record_event(NodeEventKind kind);
   void record_journal_commit(const JournalCommit& commit);
-  void record_etcd_request(const Status& status, Duration latency);
+  void record_store_request(const Status& status, Duration latency);
   void record_api_request(const std::string& route, int status_code, Duration latency);
   struct Health {
     bool is_ready = false;
     bool is_journal_healthy = false;
-    bool has_etcd_alarm = false;
+    ControlPlaneStats control_plane;
   };
   void record_health(const Health& health);
 
@@ -37,7 +39,7 @@ class NodeMetrics {
                                const prometheus::Labels& labels = {});
   prometheus::Histogram& get_histogram(const std::string& name, const std::string& help);
   prometheus::Counter& get_event_counter(NodeEventKind kind);
-  prometheus::Counter& get_etcd_counter(bool is_ok);
+  prometheus::Counter& get_store_counter(bool is_ok);
   void record_traffic(const prometheus::Labels& labels, const TrafficCounters& traffic);
   void record_stats(const std::string& worker, const WorkerStats& stats);
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "common/error.h"
-#include "runtime/process/diagnostics.h"
 #include "runtime/process/report_file.h"
 
 namespace tickwire {
@@ -24,13 +23,16 @@ LogLevel get_log_level(NodeEventKind kind) {
     case NodeEventKind::kDuplicateNodeName:
     case NodeEventKind::kClusterKeyMismatch:
     case NodeEventKind::kGameError:
-    case NodeEventKind::kRecordLost:
+    case NodeEventKind::kMatchUnresolved:
+    case NodeEventKind::kMatchIdCollision:
     case NodeEventKind::kGameLoadFailed:
       return LogLevel::kError;
     case NodeEventKind::kMatchRefused:
     case NodeEventKind::kJoinRefused:
     case NodeEventKind::kTakeoverStarted:
     case NodeEventKind::kScheduleReset:
+    case NodeEventKind::kStoreError:
+    case NodeEventKind::kVotersMissing:
     case NodeEventKind::kGameWarning:
       return LogLevel::kWarning;
     default:
@@ -61,7 +63,11 @@ void NodeMonitor::handle_worker_reports(std::size_t worker_index, ByteSpan repor
   }
   for (WorkerReport& report : read_worker_reports(reports)) {
     for (const NodeEvent& event : report.events) {
-      log_event(worker_index, event);
+      log_event(report.is_control_plane ? std::nullopt : std::optional(worker_index), event);
+      metrics_.record_event(event.kind);
+    }
+    if (report.is_control_plane) {
+      continue;
     }
     metrics_.record_worker_report(worker_index, report);
     const std::scoped_lock lock(mutex_);
@@ -69,9 +75,12 @@ void NodeMonitor::handle_worker_reports(std::size_t worker_index, ByteSpan repor
   }
 }
 
-void NodeMonitor::log_event(std::size_t worker_index, const NodeEvent& event) const {
-  nlohmann::ordered_json fields{{"worker", worker_index},
-                                {"monotonic_time_s", to_seconds(event.time.time_since_epoch())}};
+void NodeMonitor::log_event(std::optional<std::size_t> worker_index, const NodeEvent& event) const {
+  nlohmann::ordered_json fields;
+  if (worker_index) {
+    fields["worker"] = *worker_index;
+  }
+  fields["monotonic_time_s"] = to_seconds(event.time.time_since_epoch());
   if (!event.match_id.empty()) {
     fields.update({{"match_id", event.match_id}, {"term", event.term}, {"tick", event.tick}});
   }
@@ -116,32 +125,22 @@ Status NodeMonitor::check_journal_health(TimePoint now) const {
                           journal_health_.get_message());
 }
 
-void NodeMonitor::handle_etcd_request(const Status& status, Duration latency) {
-  metrics_.record_etcd_request(status, latency);
-  if (std::exchange(is_etcd_answering_, status.is_ok()) == status.is_ok()) {
+void NodeMonitor::handle_store_request(const Status& status, Duration latency) {
+  metrics_.record_store_request(status, latency);
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(store_status_, status).is_ok() == status.is_ok()) {
     return;
   }
   if (status.is_ok()) {
-    logger_.log(LogLevel::kInfo, "etcd_recovered");
+    logger_.log(LogLevel::kInfo, "store_recovered");
   } else {
-    logger_.log(LogLevel::kWarning, "etcd_request_failed", {{"detail", status.get_message()}});
+    logger_.log(LogLevel::kWarning, "store_request_failed", {{"detail", status.get_message()}});
   }
 }
 
-void NodeMonitor::log_etcd_findings(const EtcdOptions& options) const {
-  std::vector<Finding> findings;
-  try {
-    findings = diagnose_etcd(options);
-  } catch (const std::system_error& error) {  // Its HTTP client needs a thread.
-    logger_.log(LogLevel::kWarning, "etcd_request_failed",
-                {{"detail", fmt::format("cannot check etcd's settings: {}", error.what())}});
-  }
-  for (const Finding& finding : findings) {
-    if (finding.severity != Severity::kOk) {
-      logger_.log(finding.severity == Severity::kError ? LogLevel::kError : LogLevel::kWarning,
-                  finding.check, {{"detail", finding.message}});
-    }
-  }
+Status NodeMonitor::get_store_status() const {
+  const std::scoped_lock lock(mutex_);
+  return store_status_;
 }
 
 bool NodeMonitor::is_worker_silent(std::size_t worker_index, TimePoint now) const {

@@ -7,24 +7,25 @@
 
 namespace tickwire {
 
-// Each `handle_` function is called by one thread.
+// Each `handle_` function is called by one thread, unless it is marked as thread-safe.
 class NodeMonitor {
  public:
   NodeMonitor(const NodeConfig& config, const GameDefinition& game);
 
   Status open_report_file(const std::string& path);
 
-  // `reports` comes from WorkerThread::take_reports.
+  // `reports` comes from ServiceThread::take_reports. The control plane's index is the worker
+  // count.
   void handle_worker_reports(std::size_t worker_index, ByteSpan reports);
   // These two log only the changes between success and failure.
   void handle_journal_commit(const JournalCommit& commit);
-  void handle_etcd_request(const Status& status, Duration latency);
+  void handle_store_request(const Status& status, Duration latency);  // Thread-safe.
 
   // Thread-safe. An error while the journal is unhealthy, or has finished no commit for 5 s.
   Status check_journal_health(TimePoint now) const;
 
-  // Logs what `doctor` would find wrong with etcd. Blocks.
-  void log_etcd_findings(const EtcdOptions& options) const;
+  // Thread-safe. The outcome of the last request to the store.
+  [[nodiscard]] Status get_store_status() const;
 
   // Thread-safe.
   [[nodiscard]] std::vector<WorkerReport> get_latest_reports() const;
@@ -40,17 +41,17 @@ class NodeMonitor {
   [[nodiscard]] const Logger& get_logger() const { return logger_; }
 
  private:
-  void log_event(std::size_t worker_index, const NodeEvent& event) const;
+  void log_event(std::optional<std::size_t> worker_index, const NodeEvent& event) const;
 
   Logger logger_;
   NodeMetrics metrics_;
   FileDescriptor report_file_;
   std::uint64_t restored_segment_count_ = 0;
-  bool is_etcd_answering_ = true;
   TimePoint stall_deadline_ = kNever;
   Status stall_error_;
   mutable std::mutex mutex_;
   std::vector<WorkerReport> latest_reports_;
+  Status store_status_;
   Status journal_health_;
   TimePoint journal_commit_time_ = read_monotonic_clock();
 };

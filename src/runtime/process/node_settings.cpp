@@ -88,15 +88,12 @@ Result<std::vector<Address>> parse_address_per_family(const std::string& text) {
   return addresses;
 }
 
-Result<std::vector<std::string>> parse_urls(const std::string& text) {
-  std::vector<std::string> urls = split_text(text, ',');
-  for (std::string& url : urls) {
-    url.erase(url.find_last_not_of('/') + 1);
-    if (!url.starts_with("http://") && !url.starts_with("https://")) {
-      return make_value_error("a list of URLs that start with http:// or https://", text);
-    }
-  }
-  return urls;
+// The error does not quote `text`, which may have a password.
+Result<std::string> parse_store_url(const std::string& text) {
+  const Status status = validate_store_url(text);
+  return status.is_ok()
+             ? Result<std::string>(text)
+             : make_error(StatusCode::kInvalidArgument, "is invalid: {}", status.get_message());
 }
 
 // `members` is the path from NodeConfig to the value.
@@ -134,8 +131,11 @@ std::vector<NodeSetting> make_general_settings() {
       make_setting("key_directory", "",
                    "From `keys generate`; a standalone node on loopback generates its own", kPath,
                    &NodeConfig::key_directory),
-      make_setting("standalone", "false", "For development: no etcd, no standbys and no failover",
-                   kBoolean, &NodeConfig::is_standalone),
+      make_setting("standalone", "false",
+                   "For development: no database server, no standbys and no failover", kBoolean,
+                   &NodeConfig::is_standalone),
+      make_setting("witness_only", "false", "Vote for the matches of other nodes, and host none",
+                   kBoolean, &NodeConfig::is_witness_only),
       make_setting("failure_timeout_ms", "100", "The silence after which a replica counts as lost",
                    make_integer_parser(30, 10000, Duration(1ms)), &NodeConfig::failure_timeout),
       make_setting("drain_timeout_s", "30",
@@ -166,8 +166,8 @@ std::vector<NodeSetting> make_listener_settings() {
                    "Serve players through AF_XDP on this network device; worker N takes queue N",
                    kName, &NodeConfig::client_xdp_device),
       make_setting("peer.bind", "127.0.0.1:7500",
-                   "UDP address for other nodes; worker N adds N to the port", kAddress,
-                   &NodeConfig::peer, &UdpListenerConfig::bind_address),
+                   "UDP address for other nodes; the node uses `threads` + 1 ports from this one",
+                   kAddress, &NodeConfig::peer, &UdpListenerConfig::bind_address),
       make_setting("peer.advertise", "",
                    "The address that other nodes send to (default: peer.bind)",
                    Parser{SettingType::kText, parse_one_address}, &NodeConfig::peer,
@@ -185,27 +185,26 @@ std::vector<NodeSetting> make_listener_settings() {
   };
 }
 
-std::vector<NodeSetting> make_etcd_settings() {
-  constexpr auto kEtcd = &NodeConfig::etcd;
+std::vector<NodeSetting> make_store_settings() {
+  constexpr auto kStore = &NodeConfig::store;
   return {
-      make_setting("etcd.endpoints", "",
-                   "The client URLs of all etcd members; as a flag, separated by commas",
-                   Parser{SettingType::kList, parse_urls}, kEtcd, &EtcdOptions::endpoints),
-      make_setting("etcd.key_prefix", "/tickwire/", "Separates clusters that share one etcd",
-                   Parser{SettingType::kText, parse_text}, kEtcd, &EtcdOptions::key_prefix),
+      make_setting("store.url", "",
+                   "postgresql://... or sqlite:PATH (default for a standalone node: store.sqlite "
+                   "in data_directory)",
+                   Parser{SettingType::kText, parse_store_url}, kStore, &StoreOptions::url),
+      make_setting("store.password_file", "", "Holds the password of PostgreSQL's user", kPath,
+                   kStore, &StoreOptions::password_file),
+      make_setting("store.cluster_name", "tickwire",
+                   "The node refuses a store that was initialized with another name", kName, kStore,
+                   &StoreOptions::cluster_name),
       make_setting(
-          "etcd.request_timeout_ms", "200", "After this, a request is repeated at another member",
-          make_integer_parser(10, 2000, Duration(1ms)), kEtcd, &EtcdOptions::request_timeout),
-      make_setting("etcd.record_retention_s", "86400",
-                   "How long after its acknowledgement a match keeps its record and its id",
+          "store.require_synchronous_standby", "true",
+          "Set to false only if the database is replicated otherwise, as by a managed service",
+          kBoolean, kStore, &StoreOptions::requires_synchronous_standby),
+      make_setting("outbox.retention_s", "86400",
+                   "How long an uploaded result stays on this node, for a restore of the store",
                    make_integer_parser(60, 365 * 86400, Duration(1s)),
-                   &NodeConfig::record_retention),
-      make_setting("etcd.ca_file", "", "PEM certificates that verify etcd (default: the system's)",
-                   kPath, kEtcd, &EtcdOptions::tls, &TlsClientOptions::ca_file),
-      make_setting("etcd.certificate_file", "", "PEM client certificate", kPath, kEtcd,
-                   &EtcdOptions::tls, &TlsClientOptions::certificate_file),
-      make_setting("etcd.key_file", "", "PEM private key of etcd.certificate_file", kPath, kEtcd,
-                   &EtcdOptions::tls, &TlsClientOptions::key_file),
+                   &NodeConfig::outbox_retention),
   };
 }
 
@@ -221,7 +220,7 @@ std::span<const NodeSetting> get_node_settings() {
   static const std::vector<NodeSetting> settings = [] {
     std::vector<NodeSetting> all = make_general_settings();
     std::ranges::move(make_listener_settings(), std::back_inserter(all));
-    std::ranges::move(make_etcd_settings(), std::back_inserter(all));
+    std::ranges::move(make_store_settings(), std::back_inserter(all));
     return all;
   }();
   return settings;

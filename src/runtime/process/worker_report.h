@@ -21,7 +21,8 @@ struct TrafficCounters {
 };
 
 struct WorkerReport {
-  WorkerId worker_id = 0;  // New after a restart, when the counters start again from 0.
+  WorkerId worker_id = 0;         // New after a restart, when the counters start again from 0.
+  bool is_control_plane = false;  // Such a report has only events and `peer_traffic`.
   TimePoint time;
   // Since this worker's previous report.
   std::vector<NodeEvent> events;
@@ -35,10 +36,10 @@ struct WorkerReport {
   Duration busy_time{};
   std::uint64_t wakeup_count = 0;
 
-  TICKWIRE_FIELDS(worker_id, time, events, tick_start_delays, tick_replication_delays,
-                  tick_release_delays, stats, stats.archive_copy_count, stats.remaining_copy_count,
-                  stats.is_stopping, stats.peer_latency, stats.is_slow, stats.network_queue_count,
-                  client_traffic, peer_traffic, busy_time, wakeup_count)
+  TICKWIRE_FIELDS(worker_id, is_control_plane, time, events, tick_start_delays,
+                  tick_replication_delays, tick_release_delays, stats, stats.peer_latency,
+                  stats.is_slow, stats.network_queue_count, client_traffic, peer_traffic, busy_time,
+                  wakeup_count)
 };
 
 }  // namespace tickwire

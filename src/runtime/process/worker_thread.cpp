@@ -1,6 +1,5 @@
 #include "runtime/process/worker_thread.h"
 
-#include "runtime/process/report_file.h"
 #include "runtime/system/signals.h"
 
 namespace tickwire {
@@ -30,72 +29,33 @@ void consume_cpu_time(Duration duration) {
 }  // namespace
 
 WorkerThread::WorkerThread(WorkerOptions options, std::unique_ptr<DatagramChannel> client_channel,
-                           UdpSocket peer_socket, const WorkerServices& services)
-    : services_(services),
-      network_(std::move(client_channel), std::move(peer_socket),
-               services.faults == nullptr
-                   ? nullptr
-                   : services.faults->create_peer_input_filter(options.endpoint.id)),
-      report_{.worker_id = options.endpoint.id},
-      thread_([this, options = std::move(options)]() mutable { run_loop(std::move(options)); }) {}
+                           UdpSocket peer_socket, const NodeServices& services,
+                           JournalQueue& journal)
+    : ServiceThread(options.endpoint.id, std::move(client_channel), std::move(peer_socket),
+                    services, journal.get_worker_wakeup()),
+      options_(std::move(options)),
+      journal_(journal) {}
 
 WorkerThread::~WorkerThread() { stop(); }
 
+void WorkerThread::start() { thread_ = std::thread(&WorkerThread::run_loop, this); }
+
 void WorkerThread::stop() {
-  if (!is_stopping_.exchange(true)) {
-    services_.journal.get_worker_wakeup().notify();
+  if (!is_stopping_.exchange(true) && thread_.joinable()) {
+    wakeup_.notify();
     thread_.join();
   }
 }
 
-void WorkerThread::post_task(Task task) {
-  tasks_.push(std::move(task));
-  services_.journal.get_worker_wakeup().notify();
-}
-
-void WorkerThread::submit_control_request(ControlRequest request, ControlCallback callback) {
-  post_task([this, request = std::move(request), callback = std::move(callback)](
-                Worker& worker, TimePoint now) mutable {
-    control_callbacks_[++last_control_request_id_] = std::move(callback);
-    worker.handle_control_request(last_control_request_id_, std::move(request), now);
-  });
-}
-
-Bytes WorkerThread::take_reports() {
-  Bytes& buffer = reports_.swap_buffers();
-  Bytes reports = buffer;
-  buffer.clear();
-  return reports;
-}
-
-void WorkerThread::submit_store_attempt(std::uint64_t attempt_id, StoreAttempt attempt) {
-  services_.store.submit(std::move(attempt), [this, attempt_id](StoreResponse response) {
-    post_task([attempt_id, response = std::move(response)](Worker& worker, TimePoint now) {
-      worker.handle_store_response(attempt_id, response, now);
-    });
-  });
-}
-
 void WorkerThread::append_journal_record(ByteSpan record, bool is_urgent) {
-  services_.journal.append_record(record, is_urgent);
-}
-
-void WorkerThread::submit_archive_task(std::uint64_t task_id, ArchiveTask task) {
-  services_.archive.submit([this, task_id, task = std::move(task)](ArchiveStore& store) {
-    task(store);
-    post_task([task_id](Worker& worker, TimePoint now) {
-      worker.handle_archive_completion(task_id, now);
-    });
-  });
+  journal_.append_record(record, is_urgent);
 }
 
 void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork kind,
                                           std::function<void()> task) {
   const bool is_restore = kind == BackgroundWork::kGameRestore;
   // The match's players may be waiting for a restore, or for the checkpoint of its only standby.
-  // A listing frees the worker's allocations, so under SCHED_IDLE it could hold that heap's lock.
-  const bool keeps_priority =
-      is_restore || kind == BackgroundWork::kCheckpoint || kind == BackgroundWork::kListing;
+  const bool keeps_priority = is_restore || kind == BackgroundWork::kCheckpoint;
   if (kind != BackgroundWork::kGameLoad && !is_restore) {
     background_.start_task(task_id, std::move(task), keeps_priority);
     return;
@@ -113,19 +73,6 @@ void WorkerThread::submit_background_task(std::uint64_t task_id, BackgroundWork 
   };
   background_.start_task(task_id, std::move(run_game_code), keeps_priority,
                          is_restore ? kNever : read_monotonic_clock() + kLoadThreadTimeout);
-}
-
-void WorkerThread::complete_control_request(std::uint64_t request_id, ControlResponse response) {
-  const auto entry = control_callbacks_.extract(request_id);
-  check(!entry.empty(), "the worker answered a control request twice");
-  entry.mapped()(std::move(response));
-}
-
-// An overloaded worker cannot afford a report and a wake-up of the supervisor for each refusal.
-void WorkerThread::report_event(const NodeEvent& event) {
-  report_.events.push_back(event);
-  has_urgent_event_ |=
-      event.kind != NodeEventKind::kMatchRefused && event.kind != NodeEventKind::kJoinRefused;
 }
 
 void WorkerThread::record_tick_delay(TickStage stage, Duration delay) {
@@ -148,15 +95,15 @@ bool WorkerThread::can_exit_loop() const {
 
 // An iteration makes a system call only for a socket that is known to be readable, or before a
 // task.
-void WorkerThread::run_loop(WorkerOptions options) {
-  set_thread_name("worker-" + std::to_string(options.worker_index));
+void WorkerThread::run_loop() {
+  set_thread_name("worker-" + std::to_string(options_.worker_index));
   minimize_timer_slack();
   const ThreadCrashHandler crash_handler([this] { handle_crash(); });
-  watchdog_.emplace(options.failure_timeout,
+  watchdog_.emplace(options_.failure_timeout,
                     GameWatchdog::Handlers{[this] { send_notice(&Worker::send_stall_notice); },
                                            [this] { send_notice(&Worker::send_crash_notice); }});
-  faults_ = load_faults(services_.faults);
-  worker_.emplace(std::move(options), services_.game, static_cast<WorkerIo&>(*this),
+  update_faults();
+  worker_.emplace(std::move(options_), services_.game, static_cast<WorkerIo&>(*this),
                   read_monotonic_clock());
   WorkerNetwork::Readiness readiness;
   for (TimePoint start_time = read_monotonic_clock(); !can_exit_loop();) {
@@ -167,8 +114,7 @@ void WorkerThread::run_loop(WorkerOptions options) {
     if (*crashed_task_id_ != 0) {
       worker_->handle_background_crash(crashed_task_id_->exchange(0));
     }
-    faults_ = load_faults(services_.faults);
-    network_.set_faults(faults_);
+    update_faults();
     if (readiness.has_peer_input || worker_->get_next_deadline() <= start_time) {
       deliver_peer_input();
     }
@@ -186,14 +132,14 @@ void WorkerThread::run_loop(WorkerOptions options) {
     publish_state(now);
     // Not earlier, or the journal thread could preempt the worker in the middle of a tick.
     if (std::exchange(needs_journal_commit_, false)) {
-      services_.journal.start_commit();
+      journal_.start_commit();
     }
     readiness = {.has_peer_input = false, .has_client_input = false};
     if (const TimePoint deadline = worker_->get_next_deadline(); deadline > now) {
       watchdog_->stop_timer();
-      readiness = network_.wait_for_input(
-          now, std::min(deadline, report_.time + kWorkerReportInterval),
-          services_.journal.get_worker_wakeup(), worker_->can_defer_client_input());
+      readiness =
+          network_.wait_for_input(now, std::min(deadline, report_.time + kWorkerReportInterval),
+                                  wakeup_, worker_->can_defer_client_input());
       ++report_.wakeup_count;
       start_time = read_monotonic_clock();
     }
@@ -214,11 +160,7 @@ bool WorkerThread::can_read_batch(int batch_count, bool is_flooded) const {
 void WorkerThread::deliver_peer_input() {
   int batch_count = 0;
   do {
-    const auto datagrams = network_.receive_from_peers(read_monotonic_clock());
-    const TimePoint now = read_monotonic_clock();
-    for (const ReceivedDatagram& datagram : datagrams) {
-      worker_->handle_peer_datagram(datagram.source, datagram.bytes, now);
-    }
+    deliver_peer_batch(*worker_);
   } while (network_.has_more_peer_input() &&
            can_read_batch(++batch_count, is_peer_socket_flooded_));
   is_peer_socket_flooded_ = network_.has_more_peer_input();
@@ -237,16 +179,14 @@ void WorkerThread::deliver_client_input() {
 }
 
 void WorkerThread::deliver_notifications() {
-  const JournalProgress progress = services_.journal.get_progress();
+  const JournalProgress progress = journal_.get_progress();
   if (progress != journal_progress_) {
     journal_progress_ = progress;
     worker_->handle_journal_progress(progress, read_monotonic_clock());
   }
   // During a stop, each store response could complete another creation and prolong the loop.
   if (!is_stopping_) {
-    for (const Task& task : tasks_.take_all()) {
-      task(*worker_, read_monotonic_clock());
-    }
+    run_posted_tasks(*worker_);
   }
   for (const std::uint64_t task_id : background_.poll_tasks()) {
     worker_->handle_background_completion(task_id, read_monotonic_clock());
@@ -276,28 +216,20 @@ void WorkerThread::record_busy_time(Duration duration) {
 }
 
 void WorkerThread::publish_state(TimePoint now) {
-  WorkerState state = worker_->is_ready() ? WorkerState::kReady : WorkerState::kNotReady;
-  state = worker_->is_stopped() ? WorkerState::kStopped : state;
-  const bool is_urgent = std::exchange(has_urgent_event_, false) || state != state_;
+  const bool is_drained = worker_->is_stopped();
+  const bool is_urgent = std::exchange(has_urgent_event_, false) || is_drained != is_drained_;
   if (is_urgent || now >= report_.time + kWorkerReportInterval - kReportLead) {
     publish_report(now);
   }
   if (is_urgent) {
-    state_ = state;
+    is_drained_ = is_drained;
     services_.supervisor_wakeup.notify();
   }
 }
 
 void WorkerThread::publish_report(TimePoint now) {
-  report_.time = now;
   report_.stats = worker_->get_stats();
-  report_.client_traffic = network_.get_client_traffic();
-  report_.peer_traffic = network_.get_peer_traffic();
-  reports_.produce([&](Bytes& output) { append_worker_report(report_, output); });
-  report_.events.clear();
-  report_.tick_start_delays.clear();
-  report_.tick_replication_delays.clear();
-  report_.tick_release_delays.clear();
+  flush_report(now);
   cpu_time_at_report_ = read_thread_cpu_time();
 }
 
