@@ -11,15 +11,13 @@ struct WorkerStats {
   std::size_t standby_count = 0;
   std::size_t session_count = 0;
   std::size_t unprotected_match_count = 0;  // Primaries without a promotable standby.
-  double load = 0;                          // The measured busy share of the worker's time.
-  double spare_capacity = 0;                // The share that is left for new matches.
+  std::size_t witness_count = 0;
+  std::size_t missing_voter_match_count = 0;  // Primaries with fewer voters than desired.
+  double load = 0;                            // The measured busy share of the worker's time.
+  double spare_capacity = 0;                  // The share that is left for new matches.
   int snapshot_rate_limit = 0;
-  // These six are not sent to other workers.
+  // These three are not sent to other workers.
   std::size_t unstarted_match_count = 0;  // Created here, and waiting only for the time of tick 1.
-  std::size_t archive_copy_count = 0;
-  // During a drain or cordon: the copies that two other machines may lack.
-  std::size_t remaining_copy_count = 0;
-  bool is_stopping = false;  // See Worker::is_stopping.
   Duration peer_latency{};
   bool is_slow = false;  // Now or recently.
   // Counters.
@@ -31,10 +29,10 @@ struct WorkerStats {
   std::uint64_t forged_datagram_count = 0;
   std::uint64_t replayed_datagram_count = 0;
 
-  TICKWIRE_FIELDS(primary_count, standby_count, session_count, unprotected_match_count, load,
-                  spare_capacity, snapshot_rate_limit, primary_tick_count, snapshot_count,
-                  empty_baseline_count, malformed_datagram_count, forged_datagram_count,
-                  replayed_datagram_count)
+  TICKWIRE_FIELDS(primary_count, standby_count, session_count, unprotected_match_count,
+                  witness_count, missing_voter_match_count, load, spare_capacity,
+                  snapshot_rate_limit, primary_tick_count, snapshot_count, empty_baseline_count,
+                  malformed_datagram_count, forged_datagram_count, replayed_datagram_count)
 };
 
 }  // namespace tickwire

@@ -32,7 +32,7 @@ double Headroom::* select_headroom(const ReplicaDescription& replica) {
 }  // namespace
 
 CapacityController::CapacityController(WorkerContext& context, const HostedMatches& matches,
-                                       const WorkerDirectory& directory, ClientGateway& gateway)
+                                       DirectoryClient& directory, ClientGateway& gateway)
     : context_(context),
       matches_(matches),
       directory_(directory),

@@ -10,12 +10,14 @@ class CapacityController {
  public:
   // All arguments must outlive the controller.
   CapacityController(WorkerContext& context, const HostedMatches& matches,
-                     const WorkerDirectory& directory, ClientGateway& gateway);
+                     DirectoryClient& directory, ClientGateway& gateway);
 
   // Call every CostModel::kUpdateInterval unless `is_idle`.
   void update();
   // Call when a replica has been added, so that a burst of requests cannot overshoot.
   void update_demand();
+  // Call with false while the worker takes no new matches.
+  void set_accepting(bool is_accepting);
   // Call before each tick. Reacts to late ticks and network queues sooner than `update` would.
   void prepare_tick(TimePoint scheduled_time, int tick_rate);
 
@@ -54,7 +56,7 @@ class CapacityController {
 
   WorkerContext& context_;
   const HostedMatches& matches_;
-  const WorkerDirectory& directory_;
+  DirectoryClient& directory_;
   ClientGateway& gateway_;
   CostModel costs_;
   CapacityInput input_;

@@ -1,12 +1,10 @@
-// Finds a worker for a new replica, without a master: probes a few random workers and asks the
-// one with the lowest score, which admits or refuses by its own load.
+// The calls with which a placement asks a worker to host a replica, and the worker's score.
 #pragma once
 
 #include <limits>
 
-#include "node/control/machine_traffic.h"
-#include "node/control/worker_directory.h"
-#include "replication/replica_host.h"
+#include "match/match_spec.h"
+#include "node/directory/directory_client.h"
 
 namespace tickwire {
 
@@ -24,24 +22,7 @@ struct ReplicaDescription {
   bool is_new_match = false;
   std::uint64_t spec_hash = 0;  // If `is_primary`.
   std::string primary_machine;  // Unless `is_primary`.
-};
-
-// A node of any release may place a primary, so that form must not change. Standbys are placed
-// within one build.
-template <>
-struct Serializer<ReplicaDescription> {
-  static void write(ByteWriter& writer, const ReplicaDescription& replica) {
-    write_values(writer, replica.spec, replica.is_primary, replica.is_new_match, replica.spec_hash);
-    if (!replica.is_primary) {
-      write_values(writer, replica.primary_machine);
-    }
-  }
-  static void read(ByteReader& reader, ReplicaDescription& replica) {
-    read_values(reader, replica.spec, replica.is_primary, replica.is_new_match, replica.spec_hash);
-    if (!replica.is_primary) {
-      read_values(reader, replica.primary_machine);
-    }
-  }
+  TICKWIRE_FIELDS(spec, is_primary, is_new_match, spec_hash, primary_machine)
 };
 
 struct LoadReport {
@@ -96,17 +77,7 @@ struct HostReplicaRequest {
 // standbys whose primary is on the same machine as that of `replica`: one failure promotes them
 // together, so they count twice.
 [[nodiscard]] double compute_placement_score(const ReplicaDescription& replica,
-                                             const MachineTraffic& traffic,
+                                             const DirectoryClient& directory,
                                              double correlated_traffic, double load);
-
-// Calls `callback` once, after returning. The error is kResourceExhausted if workers refused
-// because of their load, kUnavailable if none was eligible or answered, or that of a failed
-// creation. `handle_load_progress` is called while a primary's creation waits for the game, and
-// returns false to end the placement. `handle_unknown_outcome` is called if a worker may still
-// create the match after the placement has failed.
-void place_replica(WorkerContext& context, WorkerDirectory& directory, ReplicaDescription replica,
-                   StandbyRequest constraints, Callback<Result<ReplicaEndpoint>> callback,
-                   std::function<bool()> handle_load_progress = {},
-                   Callback<const WorkerEndpoint&> handle_unknown_outcome = {});
 
 }  // namespace tickwire

@@ -1,9 +1,8 @@
-#include "node/control/placement.h"
-
 #include <algorithm>
 #include <cmath>
 #include <memory>
 
+#include "node/control/placement.h"
 #include "node/control/worker_health.h"
 
 namespace tickwire {

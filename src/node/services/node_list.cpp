@@ -1,0 +1,111 @@
+#include "node/services/node_list.h"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "common/entropy.h"
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::uint8_t kRecordFormatVersion = 1;
+
+NodeList::DomainCounts count_domains(const NodeList::Nodes& nodes, const auto& is_counted) {
+  std::size_t worker_count = 0;
+  std::unordered_set<std::string_view> machines;
+  std::unordered_set<std::string_view> zones;
+  for (const auto& node : nodes) {
+    if (node->is_active() && is_counted(*node)) {
+      worker_count += node->workers.size();
+      machines.insert(node->get_machine());
+      zones.insert(node->get_zone());
+    }
+  }
+  return {worker_count, machines.size(), zones.size()};
+}
+
+std::string_view get_node_name(const std::shared_ptr<const NodeRecord>& node) {
+  return node->get_name();
+}
+
+}  // namespace
+
+bool NodeRecord::has_worker(WorkerId id) const {
+  return control_plane.id == id || std::ranges::any_of(workers, [&](const WorkerRecord& worker) {
+           return worker.endpoint.id == id;
+         });
+}
+
+Bytes encode_node_record(const NodeRecord& record) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  write_values(writer, kRecordFormatVersion, record);
+  return bytes;
+}
+
+Result<NodeRecord> decode_node_record(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  std::uint8_t version = 0;
+  read_values(reader, version);
+  if (version != kRecordFormatVersion) {
+    return make_error(StatusCode::kDataLoss, "the node record has format version {}, not {}",
+                      version, kRecordFormatVersion);
+  }
+  NodeRecord record;
+  read_values(reader, record);
+  if (!reader.is_ok() || record.workers.empty()) {
+    return Status(StatusCode::kDataLoss, "the node record is truncated, or has no worker");
+  }
+  return record;
+}
+
+NodeList::NodeList(Nodes nodes) : nodes_(std::move(nodes)) {
+  std::ranges::sort(nodes_, {}, get_node_name);
+  voter_counts_ = count_domains(nodes_, [](const NodeRecord&) { return true; });
+  for (const auto& node : nodes_) {
+    if (!node->is_witness_only && !build_counts_.contains(node->build)) {
+      build_counts_[node->build] = count_domains(
+          nodes_, [&](const NodeRecord& other) { return other.can_host_build(node->build); });
+    }
+  }
+}
+
+const NodeRecord* NodeList::find_node(std::string_view name) const {
+  const auto node = std::ranges::lower_bound(nodes_, name, {}, get_node_name);
+  return node != nodes_.end() && (*node)->get_name() == name ? node->get() : nullptr;
+}
+
+const NodeRecord* NodeList::find_node_of_worker(WorkerId id) const {
+  const auto node =
+      std::ranges::find_if(nodes_, [&](const auto& other) { return other->has_worker(id); });
+  return node != nodes_.end() ? node->get() : nullptr;
+}
+
+// std::shuffle differs between standard libraries, and the simulator must not.
+std::vector<const NodeRecord*> NodeList::shuffle_nodes(std::uint64_t seed) const {
+  Random random(seed);
+  std::vector<const NodeRecord*> nodes;
+  nodes.reserve(nodes_.size());
+  for (const auto& node : nodes_) {
+    nodes.push_back(node.get());
+    std::swap(nodes.back(), nodes[random.draw_int(0, static_cast<int>(nodes.size()) - 1)]);
+  }
+  return nodes;
+}
+
+NodeList::DomainCounts NodeList::get_build_counts(std::string_view build) const {
+  const auto entry = build_counts_.find(build);
+  return entry != build_counts_.end() ? entry->second : DomainCounts{};
+}
+
+std::vector<std::string> NodeList::list_builds() const {
+  std::vector<std::string> builds;
+  builds.reserve(build_counts_.size());
+  for (const auto& [build, counts] : build_counts_) {
+    builds.push_back(build);
+  }
+  return builds;
+}
+
+}  // namespace tickwire
