@@ -1,0 +1,45 @@
+// Access to the store that a URL names: PostgreSQL, or a SQLite file.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "runtime/sql/store_options.h"
+#include "store/store.h"
+
+namespace tickwire {
+
+class FaultInjector;
+
+// Runs requests on at most two connections, each with its own thread, and reconnects after errors.
+// Requests may finish in any order. Thread-safe.
+class StoreClient {
+ public:
+  using Callback = std::function<void(Result<StoreResponse>)>;
+  // Gets each request's duration, and its error if the store was unavailable.
+  using Observer = std::function<void(const Status&, Duration)>;
+
+  // `faults` must outlive the client.
+  explicit StoreClient(StoreOptions options, Observer observer = {},
+                       const FaultInjector* faults = nullptr);
+  // Interrupts the requests in progress. No callback runs afterwards.
+  ~StoreClient();
+
+  // Calls `callback` once, on one of the client's threads.
+  void submit(StoreRequest request, Callback callback);
+  // Blocks until the response arrives.
+  Result<StoreResponse> execute(StoreRequest request);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Connects, and blocks until the response arrives.
+Result<StoreResponse> execute_store_request(const StoreOptions& options, StoreRequest request);
+
+// Creates the tables and writes the cluster's name. Succeeds if that has been done already.
+Status initialize_store(const StoreOptions& options);
+
+}  // namespace tickwire

@@ -1,0 +1,39 @@
+// The store of the simulator and of tests: the production queries on an in-memory SQLite database.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "store/store.h"
+
+namespace tickwire {
+
+class SqliteConnection;
+
+// Deterministic, and not thread-safe.
+class MemoryStore {
+ public:
+  // The store is initialized and empty.
+  explicit MemoryStore(std::function<WallTime()> get_time);
+  ~MemoryStore();
+
+  Result<StoreResponse> execute(const StoreRequest& request);
+
+  template <class Request>
+  Result<typename Request::Response> execute(Request request) {
+    return get_typed_response<Request>(execute(StoreRequest(std::move(request))));
+  }
+
+  [[nodiscard]] Bytes create_backup() const;
+  void restore_backup(const Bytes& backup);
+  // Replaces the database with an initialized, empty one.
+  void clear();
+  // While the database is full, a request that inserts or updates a row fails with kUnavailable.
+  void set_full(bool is_full);
+
+ private:
+  std::unique_ptr<SqliteConnection> connection_;
+  Bytes empty_backup_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,263 @@
+// The requests to the store, which owns the taken match ids, the finished results, their
+// acknowledgements and the list of nodes. See docs/store.md.
+//
+// Each request is one idempotent transaction. Every response is confirmed: it follows a
+// synchronously replicated write, so neither an unreplicated commit nor a deposed primary produces
+// one. After kUnavailable, which includes a full database, a request may still take effect.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/time.h"
+#include "store/stored_result.h"
+#include "tickwire/event.h"
+
+namespace tickwire {
+
+// Larger requests get kInvalidArgument.
+inline constexpr std::size_t kMaxReportsPerRequest = 128;
+inline constexpr std::size_t kMaxUploadBytes = std::size_t{1} << 20;  // Of one request's pages.
+
+// Nodes.
+
+// Registers the node, or renews its registration for `time_to_live` on the store's clock.
+struct StoreHeartbeat {
+  using Response = std::monostate;
+  std::string node;
+  std::uint64_t run_id = 0;  // Random for each run of the process.
+  Bytes record;              // Opaque. Each change is sent to every node, so round the load in it.
+  Duration time_to_live = 10s;
+};
+
+// Does nothing if another run has registered the name since.
+struct StoreDeregisterNode {
+  using Response = std::monostate;
+  std::string node;
+  std::uint64_t run_id = 0;
+};
+
+enum class RegistrationState : std::uint8_t { kLive, kExpired, kDeregistered };
+
+struct StoredNode {
+  std::string node;
+  Bytes record;
+  RegistrationState state = RegistrationState::kLive;
+  Duration age{};  // Of the last heartbeat.
+};
+
+struct StoredNodes {
+  std::vector<StoredNode> nodes;  // In the order of their names.
+  WallTime next_cursor;
+};
+
+// Lists the nodes whose record or state has changed since the response that gave `cursor`, and may
+// repeat some. The default lists all. Do that periodically too: an incremental list omits what a
+// restore has changed, a commit that took seconds, and the deletion of a node after a silent day.
+struct StoreListNodes {
+  using Response = StoredNodes;
+  WallTime cursor{};
+};
+
+// Matches.
+
+struct StoredMatch {
+  std::string match_id;
+  std::uint64_t revision = 0;  // Of `record`. If 0, only its incarnation and build are known.
+  MatchConfig record;
+  bool owns_id = true;         // False for the later incarnations of an id.
+  bool is_unresolved = false;  // See MatchActivity.
+  bool is_acknowledged = false;
+  std::uint64_t result_revision = 0;  // Increases when an upload changes the events or the result.
+};
+
+// Takes a chosen id for `record.incarnation`, unless it is taken. Returns the id's owner. In
+// recovery mode, an id without a row gets kUnavailable.
+struct StoreRegisterMatch {
+  using Response = StoredMatch;
+  std::string match_id;
+  std::uint64_t revision = 1;
+  MatchConfig record;
+};
+
+enum class MatchActivity : std::uint8_t {
+  kUnknown,     // The reporter has only a file or a voter.
+  kLive,        // The match has a quorum. Resets the age of StoreListStaleMatches.
+  kUnresolved,  // Outcome recovery has found no quorum. kLive or a final record clears it.
+};
+
+struct MatchReport {
+  std::string match_id;
+  // The reporter's newest publishable record. A final record wins, and otherwise the higher
+  // revision. A reporter without a record sends revision 0, and sets `record.incarnation`.
+  std::uint64_t revision = 0;
+  MatchConfig record;
+  MatchActivity activity = MatchActivity::kUnknown;
+  bool is_unused = false;  // With a final record: the match acknowledges itself.
+  std::vector<ResultCopy> copies{};
+};
+
+struct MatchReceipt {
+  // The match has no row and is older than the prune watermark. Nothing was stored.
+  bool is_pruned = false;
+  bool has_final_record = false;  // The match's voters can be released.
+  bool is_acknowledged = false;
+  bool is_complete = false;  // The store has or had every saved event, and needs no further copy.
+  // For each copy, the event at which its upload must continue. No value means that the store
+  // holds all that the copy can contribute, which may come from another replica.
+  std::vector<std::optional<EventSequence>> next_events;
+};
+
+// Creates missing rows, and returns one receipt for each report. It stores a copy that needs no
+// pages at once.
+struct StoreReportMatches {
+  using Response = std::vector<MatchReceipt>;
+  std::vector<MatchReport> reports;
+};
+
+struct UploadPage {
+  EventSequence event_count = 0;  // At least 1.
+  Bytes events;                   // From EventLog::save.
+};
+
+// Continues the upload of the only copy in `report`, which it also handles as StoreReportMatches
+// does. The pages are consecutive from `first_event`, and are ignored unless the store expects that
+// event. The copy becomes part of the result with its last page.
+struct StoreUploadCopy {
+  using Response = MatchReceipt;
+  MatchReport report;
+  EventSequence first_event = 1;
+  std::vector<UploadPage> pages;
+};
+
+// Says that the store has confirmed all of the node's matches and files, in a pass that started
+// `duration` ago. `tickwire store status` shows it to an operator who has restored the store.
+struct StoreFinishReconciliation {
+  using Response = std::monostate;
+  std::string node;
+  Duration duration{};
+};
+
+struct MatchLookup {
+  std::optional<StoredMatch> match;
+  StoredResult result;  // Has its defaults if the match is absent or acknowledged.
+  // An absence proves nothing in recovery mode.
+  bool is_recovering = false;
+  WallTime prune_watermark;  // Acknowledged matches that are older may have no row.
+};
+
+// Here and below, the default `incarnation` is the one that owns the id.
+struct StoreGetMatch {
+  using Response = MatchLookup;
+  std::string match_id;
+  std::optional<Incarnation> incarnation{};
+};
+
+struct StoredEvent {
+  Event event;
+  Audience audience;
+};
+
+struct StoredEvents {
+  MatchLookup lookup;  // Consistent with `events`.
+  // Consecutive from `first_sequence`. They end at a limit, at the result's last event, or before
+  // one of `missing_events`.
+  std::vector<StoredEvent> events;
+};
+
+struct StoreReadEvents {
+  using Response = StoredEvents;
+  std::string match_id;
+  std::optional<Incarnation> incarnation{};
+  EventSequence first_sequence = 1;
+  std::size_t limit = 1000;
+  std::size_t max_payload_bytes = std::size_t{1} << 20;  // The first event may exceed it.
+};
+
+struct StoredMatches {
+  std::vector<StoredMatch> matches;  // In the bytewise order of their ids.
+  bool has_more = false;
+};
+
+// Lists the owners of the ids.
+struct StoreListMatches {
+  using Response = StoredMatches;
+  std::string after_match_id;
+  std::size_t limit = 100;
+};
+
+// Lists the incarnations without a final record that nobody has reported as kLive for `min_age`.
+// A page has all such incarnations of its last id, even beyond `limit`.
+struct StoreListStaleMatches {
+  using Response = StoredMatches;
+  Duration min_age{};
+  std::string after_match_id{};
+  std::size_t limit = 100;
+};
+
+// Deletes the events of a complete result. Those of any other result stay, and an upload that adds
+// events or a final frame clears the acknowledgement. Returns the state afterwards, which has no
+// `match` for an unknown one. Returns kFailedPrecondition for another `result_revision`, or a match
+// without a final record unless `is_unresolved`, and kUnavailable for an ended match of which no
+// replica has reported yet.
+struct StoreAcknowledge {
+  using Response = MatchLookup;
+  std::string match_id;
+  std::optional<Incarnation> incarnation{};
+  std::optional<std::uint64_t> result_revision{};
+  bool is_unresolved = false;
+};
+
+// Administration.
+
+struct PruneProgress {
+  std::size_t match_count = 0;
+  bool has_more = false;
+};
+
+// Deletes up to `limit` finished matches that were acknowledged more than `min_age` ago, which
+// frees their chosen ids, and raises the prune watermark.
+struct StorePrune {
+  using Response = PruneProgress;
+  Duration min_age{};
+  std::size_t limit = 500;
+};
+
+struct StoreState {
+  bool is_recovering = false;
+  WallTime prune_watermark;
+  // The registered nodes, by whether they have made a whole pass since recovery mode last began.
+  std::vector<std::string> reconciled_nodes;
+  std::vector<std::string> unreconciled_nodes;
+};
+
+struct StoreGetState {
+  using Response = StoreState;
+};
+
+struct StoreSetRecoveryMode {
+  using Response = StoreState;
+  bool is_recovering = false;
+};
+
+using StoreRequest =
+    std::variant<StoreHeartbeat, StoreDeregisterNode, StoreListNodes, StoreRegisterMatch,
+                 StoreReportMatches, StoreUploadCopy, StoreFinishReconciliation, StoreGetMatch,
+                 StoreReadEvents, StoreListMatches, StoreListStaleMatches, StoreAcknowledge,
+                 StorePrune, StoreGetState, StoreSetRecoveryMode>;
+
+using StoreResponse =
+    std::variant<std::monostate, StoredNodes, StoredMatch, std::vector<MatchReceipt>, MatchReceipt,
+                 MatchLookup, StoredEvents, StoredMatches, PruneProgress, StoreState>;
+
+template <class Request>
+Result<typename Request::Response> get_typed_response(Result<StoreResponse> response) {
+  if (!response.is_ok()) {
+    return response.get_status();
+  }
+  return std::get<typename Request::Response>(*std::move(response));
+}
+
+}  // namespace tickwire

@@ -1,0 +1,1 @@
+#include "store/stored_result.h"
