@@ -1,6 +1,6 @@
-#include "node/control/crash_report.h"
+#include "node/directory/crash_report.h"
 
-#include <set>
+#include "node/services/node_list.h"
 
 namespace tickwire {
 namespace {
@@ -18,7 +18,7 @@ struct ReportCrashRequest {
 
 }  // namespace
 
-void serve_crash_reports(WorkerContext& context) {
+void serve_crash_reports(ServiceContext& context) {
   context.rpc.serve<ReportCrashRequest>(
       [&context](const ReportCrashRequest& request, const Callback<std::monostate>& respond) {
         context.io.report_event({.kind = NodeEventKind::kGameCrashed,
@@ -29,21 +29,15 @@ void serve_crash_reports(WorkerContext& context) {
       });
 }
 
-void send_crash_report(WorkerContext& context, WorkerDirectory& directory, std::string match_id,
-                       std::string detail) {
-  const auto send_to_sample =
-      [&context, request = ReportCrashRequest{std::move(match_id), std::move(detail)}](
-          const WorkerDirectory::Sample& sample) {
-        std::set<std::string> nodes{context.options.endpoint.node};
-        for (const WorkerEndpoint& worker : sample) {
-          if (nodes.size() <= kReceiverCount && nodes.insert(worker.node).second) {
-            context.rpc.call(worker, request, {kReportTimeout, /*is_idempotent=*/false},
-                             [](const Result<std::monostate>& /*response*/) {});
-          }
-        }
-      };
-  directory.get_sample(context.game.build, SampleAge::kRecent, send_to_sample,
-                       StorePriority::kFailover);
+void send_crash_report(ServiceContext& context, std::string match_id, std::string detail) {
+  const ReportCrashRequest request{std::move(match_id), std::move(detail)};
+  std::size_t receiver_count = 0;
+  for (const NodeRecord* node : context.nodes->shuffle_nodes(context.io.get_entropy().draw_id())) {
+    if (node->get_name() != context.options.endpoint.node && receiver_count++ < kReceiverCount) {
+      context.rpc.call(node->control_plane, request, {kReportTimeout, /*is_idempotent=*/false},
+                       [](const Result<std::monostate>& /*response*/) {});
+    }
+  }
 }
 
 }  // namespace tickwire

@@ -20,6 +20,8 @@ class DirectoryClient {
   [[nodiscard]] const HostedTraffic& get_own_traffic() const { return own_traffic_; }
   // Returns the mean over the workers of this machine, whichever nodes they belong to.
   [[nodiscard]] HostedTraffic get_mean_traffic() const;
+  // False if the node's last heartbeat has failed.
+  [[nodiscard]] bool is_store_available() const { return is_store_available_; }
 
  private:
   void send_report();
@@ -29,6 +31,7 @@ class DirectoryClient {
   HostedTraffic own_traffic_;
   HostedTraffic reported_traffic_;
   MachineTrafficChanged other_workers_;
+  bool is_store_available_ = true;
   TimePoint next_key_check_time_ = TimePoint::min();
 };
 

@@ -32,8 +32,11 @@ struct WorkerStatsQuery {
 
 struct WorkerStatsReply {
   std::uint64_t query_id = 0;
-  std::size_t worker_index = 0;
   WorkerStats stats;
+};
+
+struct StoreAvailabilityChanged {
+  bool is_available = false;
 };
 
 struct KeyCheckRequested {};

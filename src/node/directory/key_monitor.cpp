@@ -1,18 +1,17 @@
-#include "node/control/key_monitor.h"
+#include "node/directory/key_monitor.h"
 
 #include <fmt/ranges.h>
 
 #include <algorithm>
 #include <limits>
 
-#include "node/control/worker_health.h"
+#include "node/services/node_list.h"
 #include "transport/peer/peer_datagram.h"
 
 namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxProbeCount = 8;
-constexpr std::size_t kMaxMismatchCount = 4096;
 constexpr Duration kProbeTimeout = 300ms;
 constexpr Duration kMinCheckInterval = 2s;
 constexpr Duration kReportInterval = 1min;
@@ -20,6 +19,12 @@ constexpr Duration kReportInterval = 1min;
 constexpr std::size_t kRejectionBytes = PeerHeader::kSize + kAeadTagBytes;
 
 }  // namespace
+
+KeyMonitor::KeyMonitor(ServiceContext& context, Callback<bool> handle_result)
+    : context_(context), handle_result_(std::move(handle_result)) {
+  context_.rpc.serve<PingNodeRequest>(
+      [](const PingNodeRequest&, const Callback<std::monostate>& respond) { respond({}); });
+}
 
 void KeyMonitor::request_check() {
   if (!std::exchange(is_check_pending_, true)) {
@@ -34,10 +39,6 @@ void KeyMonitor::handle_forged_datagram(const Address& source, ByteSpan datagram
   if (!header || header->destination_id != self.id) {
     return;
   }
-  if (mismatch_times_.size() == kMaxMismatchCount) {
-    mismatch_times_.clear();
-  }
-  mismatch_times_[header->source.id] = context_.get_now();
   if (const auto probe = probes_.find(header->source.id); probe != probes_.end()) {
     probe->second.state = std::max(probe->second.state, ProbeState::kRejected);
   } else {
@@ -57,31 +58,17 @@ void KeyMonitor::handle_forged_datagram(const Address& source, ByteSpan datagram
   }
 }
 
-bool KeyMonitor::has_other_keys(WorkerId worker, TimePoint time) const {
-  const auto entry = mismatch_times_.find(worker);
-  return entry != mismatch_times_.end() && entry->second >= time;
-}
-
 void KeyMonitor::start_check() {
-  directory_.get_sample(
-      context_.game.build, SampleAge::kRecent,
-      [this](const WorkerDirectory::Sample& sample) { send_probes(sample); },
-      StorePriority::kMaintenance);
-}
-
-void KeyMonitor::send_probes(const WorkerDirectory::Sample& sample) {
   next_check_time_ = context_.get_now() + kMinCheckInterval;
-  for (const WorkerEndpoint& worker : sample) {
-    const auto is_same_node = [&](const auto& entry) { return entry.second.node == worker.node; };
-    if (probes_.size() == kMaxProbeCount || worker.node == context_.options.endpoint.node ||
-        std::ranges::any_of(probes_, is_same_node)) {
-      continue;
+  for (const NodeRecord* node :
+       context_.nodes->shuffle_nodes(context_.io.get_entropy().draw_id())) {
+    if (probes_.size() < kMaxProbeCount && node->get_name() != context_.options.endpoint.node) {
+      probes_[node->control_plane.id] = {node->get_name()};
+      context_.rpc.call(node->control_plane, PingNodeRequest(), {kProbeTimeout},
+                        [this, id = node->control_plane.id](const Result<std::monostate>& answer) {
+                          handle_probe_outcome(id, answer.get_status().get_code());
+                        });
     }
-    probes_[worker.id] = {worker.node};
-    context_.rpc.call(worker, GetHealthRequest(), {kProbeTimeout},
-                      [this, id = worker.id](const Result<WorkerHealth>& health) {
-                        handle_probe_outcome(id, health.get_status().get_code());
-                      });
   }
   pending_probe_count_ = probes_.size();
   if (probes_.empty()) {
@@ -104,9 +91,8 @@ void KeyMonitor::handle_probe_outcome(WorkerId worker, StatusCode outcome) {
 void KeyMonitor::finish_check() {
   const std::size_t agreeing_count = count_probes(ProbeState::kAnswered) + 1;
   const std::size_t rejecting_count = count_probes(ProbeState::kRejected);
-  rejection_count_ = rejecting_count;
   are_keys_accepted_ = rejecting_count <= agreeing_count;
-  registration_.set_suspended(!are_keys_accepted_);
+  handle_result_(are_keys_accepted_);
   is_check_pending_ = false;
   if (rejecting_count >= agreeing_count) {
     report_mismatch(!are_keys_accepted_);

@@ -1,21 +1,13 @@
-#include "node/control/machine_traffic.h"
-
-#include <cmath>
+#include "node/directory/machine_traffic.h"
 
 namespace tickwire {
 namespace {
 
-// On a larger machine, the mean is over this many workers.
-constexpr std::size_t kMaxSiblingCount = 64;
-// A worker that starts later announces itself, so the list is needed only for repairs.
-constexpr Duration kListInterval = 10min;
-constexpr Duration kListRetryDelay = 2s;
 constexpr Duration kReportTimeout = 500ms;
-// A smaller relative change, such as that of one player, is not reported.
-constexpr double kMinReportedChange = 0.03;
 
-bool has_changed(double reported, double current) {
-  return std::abs(current - reported) > kMinReportedChange * reported;
+void add_traffic(HostedTraffic& sum, const HostedTraffic& traffic, double factor = 1) {
+  sum.as_primary += factor * traffic.as_primary;
+  sum.as_standby += factor * traffic.as_standby;
 }
 
 }  // namespace
@@ -24,109 +16,94 @@ bool has_changed(double reported, double current) {
 struct MachineTraffic::Report {
   static constexpr RpcMethod kMethod = RpcMethod::kReportTraffic;
   using Response = Report;
-  std::string key;
-  WorkerEndpoint endpoint;
+  WorkerId sender_id = 0;
   std::uint64_t sequence = 0;
-  HostedTraffic traffic;
-  TICKWIRE_FIELDS(key, endpoint, sequence, traffic)
+  HostedTraffic total_traffic;
+  std::size_t worker_count = 0;
+  TICKWIRE_FIELDS(sender_id, sequence, total_traffic, worker_count)
 };
 
-MachineTraffic::MachineTraffic(WorkerContext& context)
-    : context_(context),
-      registration_(context, WorkerKeyRange::of_machine(context.options.endpoint.machine),
-                    kListInterval, [this] { read_siblings(); }) {
+MachineTraffic::MachineTraffic(ServiceContext& context)
+    : context_(context), worker_traffic_(context.options.worker_count) {
   context_.rpc.serve<Report>([this](const Report& report, const Callback<Report>& respond) {
     handle_report(report);
     respond(make_report());
   });
+  context_.messages.subscribe<WorkerLoadChanged>([this](const WorkerLoadChanged& message) {
+    if (std::exchange(worker_traffic_.at(message.worker_index), message.traffic) ==
+        message.traffic) {
+      return;
+    }
+    ++sequence_;
+    notify_workers();
+    for (const auto& [id, node] : colocated_nodes_) {
+      send_report(node.control_plane);
+    }
+  });
 }
 
-// Each worker lists after it has registered, so of any two workers at least one finds the other.
-void MachineTraffic::read_siblings() {
-  const auto range = WorkerKeyRange::of_machine(context_.options.endpoint.machine);
-  context_.store.submit(
-      {.kind = StoreRequest::Kind::kList,
-       .key = range.make_key(0),
-       .range_end = range.make_end_key(),
-       .limit = kMaxSiblingCount,
-       .priority = StorePriority::kBackground},
-      [this](const StoreResponse& response, TimePoint) {
-        if (!response.is_answered) {
-          context_.scheduler.run_after(context_.draw_delay(kListRetryDelay),
-                                       [this] { read_siblings(); });
-          return;
-        }
-        std::erase_if(siblings_, [](const auto& entry) { return !entry.second.traffic; });
-        for (const StoreEntry& entry : response.entries) {
-          if (Result<WorkerRecord> record = parse_worker_record(entry.value);
-              record.is_ok() && entry.key != registration_.get_key()) {
-            siblings_.try_emplace(entry.key, Sibling{std::move(record->endpoint)});
-          }
-        }
-        send_reports();
-      });
-}
-
-void MachineTraffic::set_own_traffic(const HostedTraffic& traffic) {
-  own_traffic_ = traffic;
-  if (has_changed(reported_traffic_.as_primary, traffic.as_primary) ||
-      has_changed(reported_traffic_.as_standby, traffic.as_standby)) {
-    send_reports();
+void MachineTraffic::update_colocated_nodes() {
+  const WorkerEndpoint& self = context_.options.endpoint;
+  auto previous_nodes = std::exchange(colocated_nodes_, {});
+  for (const auto& node : context_.nodes->get_nodes()) {
+    if (node->get_machine() != self.machine || node->get_name() == self.node ||
+        node->is_witness_only) {
+      continue;
+    }
+    if (!colocated_nodes_.insert(previous_nodes.extract(node->control_plane.id)).inserted) {
+      colocated_nodes_[node->control_plane.id].control_plane = node->control_plane;
+      send_report(node->control_plane);
+    }
+  }
+  if (!previous_nodes.empty()) {
+    notify_workers();
   }
 }
 
-void MachineTraffic::send_reports() {
-  reported_traffic_ = own_traffic_;
-  const Report report = make_report();
-  for (const auto& [key, sibling] : siblings_) {
-    context_.rpc.call(
-        sibling.endpoint, report, {kReportTimeout},
-        [this, sibling_key = key, id = sibling.endpoint.id](const Result<Report>& response) {
-          if (response.is_ok()) {
-            handle_report(*response);
-          } else if (const auto entry = siblings_.find(sibling_key);
-                     entry != siblings_.end() && entry->second.endpoint.id == id) {
-            entry->second.traffic.reset();
-          }
-        });
-  }
+void MachineTraffic::send_report(const WorkerEndpoint& control_plane) {
+  context_.rpc.call(control_plane, make_report(), {kReportTimeout},
+                    [this, id = control_plane.id](const Result<Report>& response) {
+                      if (response.is_ok()) {
+                        handle_report(*response);
+                      } else if (colocated_nodes_.contains(id)) {
+                        colocated_nodes_[id].traffic = {};
+                        notify_workers();
+                      }
+                    });
 }
 
 void MachineTraffic::handle_report(const Report& report) {
-  if (siblings_.size() >= kMaxSiblingCount && !siblings_.contains(report.key)) {
+  const auto entry = colocated_nodes_.find(report.sender_id);
+  if (entry == colocated_nodes_.end()) {
     return;
   }
-  Sibling& sibling = siblings_[report.key];
-  if (sibling.endpoint.id != report.endpoint.id || report.sequence > sibling.sequence) {
-    sibling = {report.endpoint, report.sequence, report.traffic};
+  if (ColocatedNode& node = entry->second;
+      report.sequence > node.sequence || node.traffic.worker_count == 0) {
+    node.sequence = report.sequence;
+    node.traffic = {report.total_traffic, report.worker_count};
+    notify_workers();
   }
 }
 
-MachineTraffic::Report MachineTraffic::make_report() {
-  return {registration_.get_key(), context_.options.endpoint, ++last_sequence_, own_traffic_};
+void MachineTraffic::notify_workers() {
+  MachineTrafficChanged total{make_report().total_traffic, worker_traffic_.size()};
+  for (const auto& [id, node] : colocated_nodes_) {
+    add_traffic(total.total_traffic, node.traffic.total_traffic);
+    total.worker_count += node.traffic.worker_count;
+  }
+  for (std::size_t index = 0; index < worker_traffic_.size(); ++index) {
+    MachineTrafficChanged others{total.total_traffic, total.worker_count - 1};
+    add_traffic(others.total_traffic, worker_traffic_[index], -1);
+    context_.messages.send_to_worker(index, others);
+  }
 }
 
-std::vector<WorkerEndpoint> MachineTraffic::list_siblings() const {
-  std::vector<WorkerEndpoint> endpoints;
-  for (const auto& [key, sibling] : siblings_) {
-    if (sibling.traffic) {
-      endpoints.push_back(sibling.endpoint);
-    }
+MachineTraffic::Report MachineTraffic::make_report() const {
+  Report report{context_.options.endpoint.id, sequence_, {}, worker_traffic_.size()};
+  for (const HostedTraffic& traffic : worker_traffic_) {
+    add_traffic(report.total_traffic, traffic);
   }
-  return endpoints;
-}
-
-HostedTraffic MachineTraffic::get_mean_traffic() const {
-  HostedTraffic sum = own_traffic_;
-  double worker_count = 1;
-  for (const auto& [key, sibling] : siblings_) {
-    if (sibling.traffic) {
-      sum.as_primary += sibling.traffic->as_primary;
-      sum.as_standby += sibling.traffic->as_standby;
-      ++worker_count;
-    }
-  }
-  return {sum.as_primary / worker_count, sum.as_standby / worker_count};
+  return report;
 }
 
 }  // namespace tickwire

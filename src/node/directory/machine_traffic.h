@@ -1,53 +1,37 @@
-// The workers of a machine share its network, whichever nodes they belong to. They find each other
-// in the configuration store, and tell each other directly how much they host.
+// The workers of a machine share its network, whichever nodes they belong to. So the nodes of a
+// machine tell each other directly how much they host, and pass the total on to their workers.
 #pragma once
 
-#include <map>
-
-#include "node/control/worker_registration.h"
+#include "node/directory/directory_messages.h"
+#include "node/services/service_context.h"
 
 namespace tickwire {
 
-// In seats times tick rate, which does not depend on the speed of a machine.
-struct HostedTraffic {
-  double as_primary = 0;
-  double as_standby = 0;  // What the standbys would send if they were promoted.
-  TICKWIRE_FIELDS(as_primary, as_standby)
-};
-
 class MachineTraffic {
  public:
-  explicit MachineTraffic(WorkerContext& context);
+  // `context` is the control plane's, and must outlive this object.
+  explicit MachineTraffic(ServiceContext& context);
 
-  void set_own_traffic(const HostedTraffic& traffic);
-  [[nodiscard]] const HostedTraffic& get_own_traffic() const { return own_traffic_; }
-  // Returns the mean over the workers of this machine that answer, including this one.
-  [[nodiscard]] HostedTraffic get_mean_traffic() const;
-  // Returns the other workers of this machine that answer.
-  [[nodiscard]] std::vector<WorkerEndpoint> list_siblings() const;
-  void verify_registration() { registration_.verify(); }
-  // Deletes this worker's key, and then calls `callback`.
-  void deregister(std::function<void()> callback) { registration_.deregister(std::move(callback)); }
+  // Call when `context.nodes` has changed.
+  void update_colocated_nodes();
 
  private:
   struct Report;
-  struct Sibling {
-    WorkerEndpoint endpoint;
+  struct ColocatedNode {
+    WorkerEndpoint control_plane;
     std::uint64_t sequence = 0;
-    std::optional<HostedTraffic> traffic;  // Absent while the sibling does not answer.
+    MachineTrafficChanged traffic{};  // Zero while the node does not answer.
   };
 
-  void read_siblings();
-  void send_reports();
+  void send_report(const WorkerEndpoint& control_plane);
   void handle_report(const Report& report);
-  Report make_report();
+  void notify_workers();
+  [[nodiscard]] Report make_report() const;
 
-  WorkerContext& context_;
-  WorkerRegistration registration_;
-  std::map<std::string, Sibling> siblings_;  // By key.
-  HostedTraffic own_traffic_;
-  HostedTraffic reported_traffic_;
-  std::uint64_t last_sequence_ = 0;
+  ServiceContext& context_;
+  std::vector<HostedTraffic> worker_traffic_;
+  std::map<WorkerId, ColocatedNode> colocated_nodes_;
+  std::uint64_t sequence_ = 0;
 };
 
 }  // namespace tickwire

@@ -15,6 +15,9 @@ inline constexpr double kCreatorScore = -1;
 inline constexpr double kLastResortScore = 1e6;
 // A draining worker gets only a standby for which a match waits. It also reports no capacity.
 inline constexpr double kLeavingScore = 1e9;
+// Below this CPU load, a fast machine gets no more matches than a slow one, because its network is
+// no faster. Above it, the load decides.
+inline constexpr double kMaxIgnoredLoad = 0.6;
 
 struct ReplicaDescription {
   MatchSpec spec;

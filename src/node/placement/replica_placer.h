@@ -52,6 +52,8 @@ class ReplicaPlacer {
   [[nodiscard]] bool has_machine_failed(const std::string& machine) const;
 
  private:
+  class Placement;
+
   ServiceContext& context_;
   std::map<std::string, TimePoint> failure_expiry_times_;  // By machine.
 };

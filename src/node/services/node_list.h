@@ -14,7 +14,6 @@ namespace tickwire {
 // Coarse, because every node reads every change. Only a hint: a worker admits by its current load.
 enum class LoadLevel : std::uint8_t {
   kLow,
-  kMedium,
   kHigh,
   kFull,         // The worker would refuse another match like those that it hosts.
   kUnavailable,  // The worker takes no new match whatever its load, for lack of disk for example.
@@ -62,8 +61,9 @@ struct NodeRecord {
 [[nodiscard]] Bytes encode_node_record(const NodeRecord& record);
 Result<NodeRecord> decode_node_record(ByteSpan bytes);
 
-// Immutable, so threads share it. It includes the local node. A node that has failed stays listed
-// for about ten minutes, and absence from the list is no evidence that a node has stopped.
+// Immutable, so threads share it. It includes the local node, unless that has deregistered. A node
+// that has failed stays listed for about ten minutes, and absence from the list is no evidence that
+// a node has stopped.
 class NodeList {
  public:
   using Nodes = std::vector<std::shared_ptr<const NodeRecord>>;

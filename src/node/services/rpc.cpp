@@ -19,22 +19,14 @@ constexpr std::size_t kMaxSuccessorCount = 256;
 
 }  // namespace
 
-std::uint64_t Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
-                              CallOptions options, ServerProbe probe_server,
-                              Callback<const Result<ByteSpan>&> callback) {
+void Rpc::start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
+                     CallOptions options, Callback<const Result<ByteSpan>&> callback) {
   calls_.emplace(
       ++last_call_id_,
       Call{to_peer(server), method, std::move(body), options.is_idempotent,
-           scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(probe_server),
-           std::move(callback), std::vector(options.relays.begin(), options.relays.end())});
+           scheduler_.get_now() + std::max(options.timeout, Duration(1ms)), std::move(callback),
+           std::vector(options.relays.begin(), options.relays.end())});
   transmit_request(last_call_id_, kFirstRetransmissionInterval);
-  return last_call_id_;
-}
-
-void Rpc::extend_deadline(std::uint64_t call_id, Duration timeout) {
-  if (const auto entry = calls_.find(call_id); entry != calls_.end()) {
-    entry->second.deadline = std::max(entry->second.deadline, scheduler_.get_now() + timeout);
-  }
 }
 
 void Rpc::transmit_request(std::uint64_t call_id, Duration interval) {
@@ -55,26 +47,9 @@ void Rpc::transmit_request(std::uint64_t call_id, Duration interval) {
     send_through_relay(sender_, call.relays.front(), call.server, RelayedRequest{request});
     std::ranges::rotate(call.relays, call.relays.begin() + 1);
   }
-  const auto schedule_retransmission =
-      [this, call_id, interval, time = scheduler_.get_now() + std::min(interval, remaining)] {
-        scheduler_.run_after(
-            std::max<Duration>(time - scheduler_.get_now(), 0s), [this, call_id, interval] {
-              transmit_request(call_id, std::min(2 * interval, kMaxRetransmissionInterval));
-            });
-      };
-  if (!call.probe_server) {
-    schedule_retransmission();
-    return;
-  }
-  scheduler_.run_after(
-      std::min(kFirstRetransmissionInterval, remaining),
-      [this, call_id, schedule_retransmission] { start_probe(call_id, schedule_retransmission); });
-}
-
-void Rpc::start_probe(std::uint64_t call_id, const std::function<void()>& finish) {
-  if (const auto entry = calls_.find(call_id); entry != calls_.end()) {
-    entry->second.probe_server(entry->second.deadline - scheduler_.get_now(), finish);
-  }
+  scheduler_.run_after(std::min(interval, remaining), [this, call_id, interval] {
+    transmit_request(call_id, std::min(2 * interval, kMaxRetransmissionInterval));
+  });
 }
 
 void Rpc::finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome) {
@@ -222,7 +197,7 @@ void Rpc::send_response(const Peer& client, const Routes& routes, std::uint64_t 
       send_through_relay(sender_, *routes.relay, client, message);
     }
   };
-  if ((call_id & kAcceptsShardsFlag) == 0 || response.size() <= kMaxResponseShardBytes) {
+  if (response.size() <= kMaxResponseShardBytes) {
     send_message({call_id, response});
     return;
   }

@@ -16,15 +16,12 @@ namespace tickwire {
 template <class Value>
 using Callback = std::function<void(Value)>;
 
-// Makes a call with a small response, and calls `finish` once that has ended in any way.
-using ServerProbe = std::function<void(Duration timeout, const std::function<void()>& finish)>;
-
 struct CallOptions {
   Duration timeout{};
   // Lets the server execute a retransmitted request again instead of retaining the response.
   bool is_idempotent = true;
-  // If the server is silent, each retransmission also goes through the next of these workers. They
-  // and the server must be of 0.4.0 or later. Rpc::call copies the list.
+  // If the server is silent, each retransmission also goes through the next of these workers.
+  // Rpc::call copies the list.
   std::span<const Peer> relays{};
 };
 
@@ -35,29 +32,21 @@ class Rpc {
 
   // Calls `callback` once, after returning: with the response, with kUnavailable after the timeout,
   // or with kNotFound if `server` has restarted. After an error the request may have been executed.
-  // With `probe_server`, each retransmission waits for a probe that starts after the previous
-  // transmission. Its response follows this call's, which is thus not requested again while queued.
-  // Returns the id of the call.
   template <class Request>
-  std::uint64_t call(const WorkerEndpoint& server, const Request& request, CallOptions options,
-                     Callback<Result<typename Request::Response>> callback,
-                     ServerProbe probe_server = {}) {
-    return start_call(
-        server, Request::kMethod, serialize(request), options, std::move(probe_server),
-        [callback = std::move(callback)](const Result<ByteSpan>& body) {
-          typename Request::Response response{};
-          if (!body.is_ok()) {
-            callback(body.get_status());
-          } else if (!deserialize(*body, response)) {
-            callback(Status(StatusCode::kDataLoss, "a worker sent a malformed response"));
-          } else {
-            callback(std::move(response));
-          }
-        });
+  void call(const WorkerEndpoint& server, const Request& request, CallOptions options,
+            Callback<Result<typename Request::Response>> callback) {
+    start_call(server, Request::kMethod, serialize(request), options,
+               [callback = std::move(callback)](const Result<ByteSpan>& body) {
+                 typename Request::Response response{};
+                 if (!body.is_ok()) {
+                   callback(body.get_status());
+                 } else if (!deserialize(*body, response)) {
+                   callback(Status(StatusCode::kDataLoss, "a worker sent a malformed response"));
+                 } else {
+                   callback(std::move(response));
+                 }
+               });
   }
-
-  // The call times out after `timeout` from now at the earliest. Does nothing if it has ended.
-  void extend_deadline(std::uint64_t call_id, Duration timeout);
 
   // `handler` must call the callback that it is given exactly once, at any time.
   template <class Request>
@@ -90,7 +79,6 @@ class Rpc {
     Bytes body;
     bool is_idempotent = false;
     TimePoint deadline;
-    ServerProbe probe_server;
     Callback<const Result<ByteSpan>&> callback;
     std::vector<Peer> relays;
     std::optional<ResponseAssembler> assembler{};
@@ -106,11 +94,9 @@ class Rpc {
   };
   using ExecutionKey = std::pair<WorkerId, std::uint64_t>;
 
-  std::uint64_t start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body,
-                           CallOptions options, ServerProbe probe_server,
-                           Callback<const Result<ByteSpan>&> callback);
+  void start_call(const WorkerEndpoint& server, RpcMethod method, Bytes body, CallOptions options,
+                  Callback<const Result<ByteSpan>&> callback);
   void transmit_request(std::uint64_t call_id, Duration interval);
-  void start_probe(std::uint64_t call_id, const std::function<void()>& finish);
   void finish_call(std::uint64_t call_id, const Result<ByteSpan>& outcome);
   bool handle_relay_envelope(const Peer& source, ByteSpan body);
   void answer_challenge(const Peer& relay, const Peer& server, std::uint64_t call_id,
@@ -121,15 +107,12 @@ class Rpc {
   void send_response(const Peer& client, const Routes& routes, std::uint64_t call_id,
                      ByteSpan response);
 
-  // Set in the id of each call since 0.4.0. Earlier releases count their calls from 1, accept no
-  // shards, and return the id of a call unchanged.
-  static constexpr std::uint64_t kAcceptsShardsFlag = std::uint64_t{1} << 47;
   // Added to the call id of a response whose body is one shard.
   static constexpr std::uint64_t kShardFlag = std::uint64_t{1} << 48;
 
   PeerSender& sender_;
   Scheduler& scheduler_;
-  std::uint64_t last_call_id_ = kAcceptsShardsFlag;
+  std::uint64_t last_call_id_ = 0;
   std::map<std::uint64_t, Call> calls_;
   std::map<WorkerId, WorkerId> successor_ids_;
   std::map<RpcMethod, std::function<bool(ByteSpan, Callback<Bytes>)>> handlers_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/services/node_list.h"
+
 namespace tickwire {
 namespace {
 
@@ -9,6 +11,7 @@ namespace {
 constexpr Duration kRoundInterval = 200ms;
 constexpr Duration kRoundIntervalWhenSuspected = 35ms;
 constexpr Duration kProbeTimeout = 150ms;
+constexpr std::size_t kMaxOtherPeerCount = 32;
 constexpr int kMeanSampleCount = 16;
 // For this long, an answer shows that its sender is running.
 constexpr Duration kAnswerLifetime = 2s;
@@ -35,11 +38,9 @@ struct PeerProber::Round {
   int answer_count = 0;
 };
 
-PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches,
-                       const WorkerDirectory& directory, CostModel& costs)
+PeerProber::PeerProber(WorkerContext& context, const HostedMatches& matches, CostModel& costs)
     : context_(context),
       matches_(matches),
-      directory_(directory),
       costs_(costs),
       random_(context.options.endpoint.id),
       round_time_(context.get_now()) {
@@ -81,10 +82,16 @@ std::vector<WorkerEndpoint> PeerProber::select_peers() {
   draw_peer(members);
   // With only one peer, probes cannot show which of the two machines is slow.
   if (peers.size() == 1) {
-    const WorkerDirectory::Sample workers = directory_.list_cached_workers(context_.game.build);
+    const NodeList::Nodes& nodes = context_.nodes->get_nodes();
+    const std::uint64_t offset = random_.draw_bits() >> 1;
     std::vector<const WorkerEndpoint*> others;
-    std::ranges::transform(workers, std::back_inserter(others),
-                           [](const WorkerEndpoint& worker) { return &worker; });
+    for (std::size_t index = 0; index < nodes.size() && others.size() < kMaxOtherPeerCount;
+         ++index) {
+      const NodeRecord& node = *nodes[(offset + index) % nodes.size()];
+      if (node.can_host_build(context_.game.build)) {
+        others.push_back(&node.workers[random_.draw_bits() % node.workers.size()].endpoint);
+      }
+    }
     draw_peer(std::move(others));
   }
   return peers;

@@ -5,7 +5,6 @@
 
 #include "node/capacity/cost_model.h"
 #include "node/capacity/peer_cost_window.h"
-#include "node/control/worker_directory.h"
 #include "node/replica/replica_list.h"
 
 namespace tickwire {
@@ -17,8 +16,7 @@ namespace tickwire {
 class PeerProber {
  public:
   // Serves the probes of other workers. All arguments must outlive the prober.
-  PeerProber(WorkerContext& context, const HostedMatches& matches, const WorkerDirectory& directory,
-             CostModel& costs);
+  PeerProber(WorkerContext& context, const HostedMatches& matches, CostModel& costs);
 
   // Returns when `start_round` is due: never without a match.
   [[nodiscard]] TimePoint get_next_round_time() const {
@@ -53,7 +51,6 @@ class PeerProber {
 
   WorkerContext& context_;
   const HostedMatches& matches_;
-  const WorkerDirectory& directory_;
   CostModel& costs_;
   PeerCostWindow snapshot_costs_;
   Random random_;

@@ -1,0 +1,85 @@
+#include "node/directory/node_announcer.h"
+
+#include <algorithm>
+
+#include "node/services/scatter_gather.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kMaxPeersPerAnnouncement = 128;
+constexpr Duration kAnnouncementTimeout = 300ms;
+
+// Both directions carry an encoded NodeRecord. Nodes of different releases exchange this.
+struct ExchangeRecordsRequest {
+  static constexpr RpcMethod kMethod = RpcMethod{60};
+  using Response = Bytes;
+  Bytes record;
+  TICKWIRE_FIELDS(record)
+};
+
+}  // namespace
+
+NodeAnnouncer::NodeAnnouncer(ServiceContext& context, const NodeRecord& own_record,
+                             Callback<NodeRecord> handle_record)
+    : context_(context), own_record_(own_record), handle_record_(std::move(handle_record)) {
+  context_.rpc.serve<ExchangeRecordsRequest>(
+      [this](const ExchangeRecordsRequest& request, const Callback<Bytes>& respond) {
+        receive_record(request.record, /*confirmed_sequence=*/0);  // The response may be lost.
+        respond(encode_node_record(own_record_));
+      });
+}
+
+void NodeAnnouncer::announce_record(std::function<void()> finish) {
+  std::map<WorkerId, std::uint64_t> sequences;  // Omits the runs that are no longer listed.
+  std::vector<const NodeRecord*> peers;
+  for (const NodeRecord* node :
+       context_.nodes->shuffle_nodes(context_.io.get_entropy().draw_id())) {
+    const WorkerId id = node->control_plane.id;
+    sequences[id] = confirmed_sequences_[id];
+    if (node->get_name() != own_record_.get_name() && sequences[id] < own_record_.sequence) {
+      peers.push_back(node);
+    }
+  }
+  std::ranges::stable_partition(
+      peers, [&](const NodeRecord* node) { return sequences[node->control_plane.id] == 0; });
+  confirmed_sequences_ = std::move(sequences);
+  peers.resize(std::min(peers.size(), kMaxPeersPerAnnouncement));
+  scatter_gather<bool>(
+      peers,
+      [&](const NodeRecord* node, const Callback<bool>& respond) {
+        call_peer(node->control_plane, respond);
+      },
+      [finish = std::move(finish)](const GatheredReplies<bool>&) {
+        if (finish) {
+          finish();
+        }
+      });
+}
+
+void NodeAnnouncer::call_peer(const WorkerEndpoint& peer, const Callback<bool>& finish) {
+  context_.rpc.call(peer, ExchangeRecordsRequest{encode_node_record(own_record_)},
+                    {kAnnouncementTimeout},
+                    [this, successor = peer, finish,
+                     sequence = own_record_.sequence](const Result<Bytes>& response) mutable {
+                      const WorkerId called_id =
+                          std::exchange(successor.id, context_.rpc.resolve_worker_id(successor.id));
+                      if (response.is_ok()) {
+                        receive_record(*response, sequence);
+                      } else if (successor.id != called_id) {
+                        call_peer(successor, finish);  // The peer has restarted too.
+                        return;
+                      }
+                      finish(response.is_ok());
+                    });
+}
+
+void NodeAnnouncer::receive_record(ByteSpan encoded_record, std::uint64_t confirmed_sequence) {
+  if (Result<NodeRecord> record = decode_node_record(encoded_record); record.is_ok()) {
+    std::uint64_t& sequence = confirmed_sequences_[record->control_plane.id];
+    sequence = std::max(sequence, confirmed_sequence);
+    handle_record_(*std::move(record));
+  }
+}
+
+}  // namespace tickwire

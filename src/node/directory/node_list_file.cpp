@@ -1,0 +1,58 @@
+#include "node/directory/node_list_file.h"
+
+#include <xxhash.h>
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+constexpr const char* kTemporaryFileName = "nodes.list.tmp";
+constexpr std::size_t kReadChunkBytes = std::size_t{64} << 10;
+
+struct FileContent {
+  std::vector<Bytes> records;  // Each has its own format version.
+  std::uint64_t checksum = 0;
+  TICKWIRE_FIELDS(records, checksum)
+
+  [[nodiscard]] std::uint64_t compute_checksum() const {
+    const Bytes bytes = serialize(records);
+    return XXH3_64bits(bytes.data(), bytes.size());
+  }
+};
+
+}  // namespace
+
+Status write_node_list_file(FileSystem& files, const NodeList& list) {
+  FileContent content;
+  for (const auto& node : list.get_nodes()) {
+    content.records.push_back(encode_node_record(*node));
+  }
+  content.checksum = content.compute_checksum();
+  std::ignore = files.remove_file(kTemporaryFileName);  // A crash may have left it.
+  TICKWIRE_ASSIGN_OR_RETURN(const auto file, files.create_file(kTemporaryFileName));
+  TICKWIRE_RETURN_IF_ERROR(file->append(serialize(content)));
+  TICKWIRE_RETURN_IF_ERROR(file->sync());
+  TICKWIRE_RETURN_IF_ERROR(files.rename_file(kTemporaryFileName, kNodeListFileName));
+  return files.sync_directory();
+}
+
+Result<std::vector<NodeRecord>> read_node_list_file(const FileSystem& files) {
+  Bytes bytes;
+  for (Bytes chunk(kReadChunkBytes); chunk.size() == kReadChunkBytes;) {
+    TICKWIRE_RETURN_IF_ERROR(
+        files.read_file(kNodeListFileName, bytes.size(), kReadChunkBytes, chunk));
+    bytes.insert(bytes.end(), chunk.begin(), chunk.end());
+  }
+  FileContent content;
+  if (!deserialize(bytes, content) || content.checksum != content.compute_checksum()) {
+    return make_error(StatusCode::kDataLoss, "{} is corrupt", files.get_path(kNodeListFileName));
+  }
+  std::vector<NodeRecord> records;
+  for (const Bytes& encoded_record : content.records) {
+    TICKWIRE_ASSIGN_OR_RETURN(records.emplace_back(), decode_node_record(encoded_record));
+  }
+  return records;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,36 @@
+// Merges the node records from the store, from peers and from the disk.
+#pragma once
+
+#include "common/time.h"
+#include "node/services/node_list.h"
+
+namespace tickwire {
+
+// Within one run of a node, the higher sequence wins. Between two runs, the one that was alive
+// later wins. So neither a restored store nor a delayed message brings back an older record.
+class NodeTable {
+ public:
+  // The run of `record` was alive at `alive_time`, on the local clock.
+  void merge_record(NodeRecord record, TimePoint alive_time);
+  void remove_nodes_silent_since(TimePoint time);
+
+  [[nodiscard]] bool contains_node(const std::string& name) const {
+    return entries_.contains(name);
+  }
+  // Returns null if no record has changed since the last call.
+  [[nodiscard]] std::shared_ptr<const NodeList> take_changed_list();
+  // Increases when a run is added, deregistered or removed, but not with its load.
+  [[nodiscard]] std::uint64_t get_membership_version() const { return membership_version_; }
+
+ private:
+  struct Entry {
+    std::shared_ptr<const NodeRecord> record;
+    TimePoint alive_time = TimePoint::min();
+  };
+
+  std::map<std::string, Entry> entries_;  // By name. Includes deregistered nodes.
+  bool has_changed_ = false;
+  std::uint64_t membership_version_ = 0;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,86 @@
+#include "node/placement/probe_order.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "common/entropy.h"
+
+namespace tickwire {
+namespace {
+
+// Only the first probes prefer an unused zone, so that a lost zone cannot hide the live workers.
+constexpr std::size_t kZonePreferenceCount = 16;
+// Only the first probes prefer a low load, so that a burst does not follow one outdated report.
+constexpr std::size_t kLoadPreferenceCount = 4;
+
+bool is_allowed(const NodeRecord& node, const PlacementConstraints& constraints) {
+  return node.can_host_build(constraints.build) && !constraints.is_node_excluded(node.get_name()) &&
+         !constraints.shares_domain(node.control_plane, &WorkerEndpoint::machine);
+}
+
+// Moves the `count` targets with the lowest keys to the front, and keeps the order of the others.
+void move_best_to_front(std::vector<ProbeTarget>& targets, std::size_t count, const auto& get_key) {
+  for (auto first = targets.begin(); first != targets.end() && count > 0; ++first, --count) {
+    const auto best = std::ranges::min_element(first, targets.end(), {}, get_key);
+    std::rotate(first, best, best + 1);
+  }
+}
+
+}  // namespace
+
+bool PlacementConstraints::shares_domain(const WorkerEndpoint& worker,
+                                         std::string WorkerEndpoint::* domain) const {
+  return std::ranges::count(retained_workers, worker.*domain, domain) > 0;
+}
+
+bool PlacementConstraints::is_node_excluded(const std::string& name) const {
+  return std::ranges::count(excluded_nodes, name) > 0;
+}
+
+std::vector<ProbeTarget> order_probe_targets(const NodeList& nodes,
+                                             const PlacementConstraints& constraints,
+                                             std::uint64_t seed) {
+  Random random(seed);
+  std::vector<ProbeTarget> targets;
+  // By the three flags of a target. Bounds the work on a tick thread in a large cluster.
+  std::array<std::size_t, 8> class_sizes{};
+  for (const NodeRecord* node : nodes.shuffle_nodes(random.draw_bits())) {
+    if (class_sizes[0] == kMaxProbeCount) {
+      break;
+    }
+    if (!is_allowed(*node, constraints)) {
+      continue;
+    }
+    ProbeTarget target{
+        .has_machine_failed = constraints.failed_machines.contains(node->get_machine()),
+        .shares_zone = constraints.shares_domain(node->control_plane, &WorkerEndpoint::zone)};
+    for (const WorkerRecord& worker : node->workers) {
+      target.worker = &worker.endpoint;
+      target.load = node->is_active() ? worker.load : LoadLevel::kUnavailable;
+      const std::size_t class_index = (target.has_machine_failed ? 4 : 0) +
+                                      (target.is_reported_full() ? 2 : 0) +
+                                      (target.shares_zone ? 1 : 0);
+      if (class_sizes[class_index] < kMaxProbeCount &&
+          (class_index == 0 || !constraints.requires_unused_zone) &&
+          std::ranges::count(constraints.excluded_workers, worker.endpoint.id) == 0) {
+        ++class_sizes[class_index];
+        targets.push_back(target);
+        std::swap(targets.back(), targets[random.draw_bits() % targets.size()]);
+      }
+    }
+  }
+  const auto get_class = [](const ProbeTarget& target) {
+    return std::pair(target.is_reported_full(), target.has_machine_failed);
+  };
+  std::ranges::stable_sort(targets, {}, get_class);
+  move_best_to_front(targets, kZonePreferenceCount, [&](const ProbeTarget& target) {
+    return std::pair(get_class(target), target.shares_zone);
+  });
+  move_best_to_front(targets, kLoadPreferenceCount, [&](const ProbeTarget& target) {
+    return std::tuple(get_class(target), target.shares_zone, target.load);
+  });
+  targets.resize(std::min(targets.size(), kMaxProbeCount));
+  return targets;
+}
+
+}  // namespace tickwire
