@@ -24,6 +24,7 @@ namespace tickwire {
 // encoded change of the World. Exceeding either ends the match with an error.
 inline constexpr std::size_t kMaxSavedStateBytes = std::size_t{1} << 20;
 inline constexpr std::size_t kMaxWorldDeltaBytes = std::size_t{1} << 20;
+inline constexpr std::size_t kMaxCommandReplyBytes = 4096;
 inline constexpr std::size_t kMaxLogMessageBytes = 1024;
 inline constexpr int kMaxLogMessagesPerSecond = 10;  // Per match, after an initial burst.
 
@@ -66,7 +67,11 @@ class TickContext {
   [[nodiscard]] virtual std::optional<float> rewind(ViewTime time, ObjectId id,
                                                     FloatField field) const = 0;
 
-  // Removes a player or spectator at the end of this tick.
+  // Sets the backend's reply to the command that Game::handle_backend_command is handling, and does
+  // nothing in any other call. Exceeding kMaxCommandReplyBytes ends the match with an error.
+  virtual void set_command_reply(std::string_view /*reply*/) {}
+
+  // Removes a player or spectator at the end of this tick, and invalidates its existing tokens.
   virtual void kick(PlayerIndex player) = 0;
   // Ends the match with this tick. The backend fetches `result`, of at most kMaxResultBytes.
   virtual void finish(std::string result) = 0;
@@ -111,6 +116,7 @@ class Game {
   // `command` comes from an untrusted client, in order with its inputs.
   virtual void handle_player_command(TickContext& /*context*/, PlayerIndex /*player*/,
                                      ByteSpan /*command*/) {}
+  // Called once per `command_id`. Answer with `context.set_command_reply`.
   virtual void handle_backend_command(TickContext& /*context*/, std::string_view /*command*/) {}
   // The backend has ended the match with this tick. Called after `step`, unless the game has
   // already called `context.finish`. Call that here to supply a result.

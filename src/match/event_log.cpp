@@ -143,7 +143,11 @@ void EventLog::append(const EventView& event, const ViewerMask& group_members) {
     writer.write_bytes(std::as_bytes(std::span(group_members)));
   }
   ++next_sequence_;
-  total_bytes_ += data_size + kEventOverheadBytes;
+  total_bytes_ += count_event_bytes(event);
+}
+
+std::size_t EventLog::count_event_bytes(const EventView& event) {
+  return get_data_size(event.payload.size(), event.audience) + kEventOverheadBytes;
 }
 
 void EventLog::append_range(const EventLog& other, EventSequence end) {

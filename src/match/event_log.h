@@ -46,6 +46,8 @@ class EventLog {
   [[nodiscard]] std::vector<EventSequence> list_last_sequences() const;
   // The memory that the appended events take, or took before they were dropped.
   [[nodiscard]] std::size_t get_total_bytes() const { return total_bytes_; }
+  // Returns what `append(event)` adds to `get_total_bytes`.
+  [[nodiscard]] static std::size_t count_event_bytes(const EventView& event);
   // Returns the start of the newest whole chunks that together take at least `byte_count`.
   [[nodiscard]] EventSequence find_tail_start(std::size_t byte_count) const;
   // Returns the end of a batch that starts at `first` and whose saved form takes about `byte_count`

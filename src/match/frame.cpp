@@ -15,6 +15,8 @@ constexpr std::uint8_t kLastFlag = 8;
 constexpr std::uint8_t kRoundTripsFlag = 16;
 constexpr std::uint8_t kDivergedFlag = 32;
 constexpr int kKindShift = 6;
+// The last FrameKind of each format version, from kOldestFrameFormatVersion on.
+constexpr std::array kLastKinds{FrameKind::kInput, FrameKind::kFullState, FrameKind::kAbort};
 constexpr std::size_t kMaxViewerCount = kMaxPlayerCount + kMaxSpectatorCount;
 
 // Returns the flags.
@@ -22,12 +24,16 @@ std::uint8_t read_header(ByteReader& reader, FrameHeader& header) {
   const auto version = reader.read_fixed<std::uint8_t>();
   if (version < kOldestFrameFormatVersion || version > kFrameFormatVersion) {
     reader.fail();
+    return 0;
   }
   const auto flags = reader.read_fixed<std::uint8_t>();
+  if (version >= 3) {
+    read_values(reader, header.has_backend_request);
+  }
   read_values(reader, header.tick, header.term);
   header.state_hash = reader.read_fixed<std::uint64_t>();
   header.kind = static_cast<FrameKind>(flags >> kKindShift);
-  if (header.kind > (version == 1 ? FrameKind::kInput : FrameKind::kFullState)) {
+  if (header.kind > kLastKinds.at(version - kOldestFrameFormatVersion)) {
     reader.fail();
   }
   header.has_events = (flags & kEventsFlag) != 0;
@@ -143,6 +149,19 @@ bool is_valid_seat_change(const SeatChange& change) {
          change.player_data.size() <= kMaxPlayerDataBytes;
 }
 
+void read_command_receipts(ByteReader& reader, Frame& frame) {
+  std::vector<CommandReceipt>& receipts = frame.command_receipts;
+  read_values(reader, receipts);
+  const auto exceeds_limit = [](const CommandReceipt& receipt) {
+    return receipt.command_id.size() > kMaxIdentifierBytes ||
+           receipt.reply.size() > kMaxCommandReplyBytes;
+  };
+  if ((!receipts.empty() && receipts.size() != frame.backend_commands.size()) ||
+      std::ranges::any_of(receipts, exceeds_limit)) {
+    reader.fail();
+  }
+}
+
 }  // namespace
 
 void write_event_content(ByteWriter& writer, const EventView& event) {
@@ -176,9 +195,12 @@ void Frame::reset(Tick new_tick, Term new_term) {
   is_catching_up = false;
   seat_changes.clear();
   backend_commands.clear();
+  command_receipts.clear();
+  has_backend_request = false;
   has_end_request = false;
   inputs.clear();
   round_trips.clear();
+  abort = {};
   first_event = 0;
   events.clear();
   event_payloads.clear();
@@ -208,9 +230,12 @@ void encode_frame(const Frame& frame, Bytes& output) {
       (frame.events.empty() ? 0 : kEventsFlag) | (frame.is_last ? kLastFlag : 0) |
       (frame.round_trips.empty() ? 0 : kRoundTripsFlag) | (frame.has_diverged ? kDivergedFlag : 0) |
       static_cast<int>(frame.kind) << kKindShift));
-  write_values(writer, frame.tick, frame.term);
+  write_values(writer, frame.has_backend_request, frame.tick, frame.term);
   writer.write_fixed(frame.state_hash);
   write_values(writer, frame.first_event, frame.seat_changes, frame.backend_commands);
+  if (!frame.backend_commands.empty()) {
+    write_values(writer, frame.command_receipts);
+  }
   write_inputs(writer, frame);
   if (!frame.round_trips.empty()) {
     write_values(writer, frame.round_trips);
@@ -221,7 +246,9 @@ void encode_frame(const Frame& frame, Bytes& output) {
   if (frame.is_last) {
     write_values(writer, frame.result);
   }
-  if (frame.kind != FrameKind::kInput) {
+  if (frame.kind == FrameKind::kAbort) {
+    write_values(writer, frame.abort);
+  } else if (frame.kind != FrameKind::kInput) {
     write_values(writer, frame.state_change);
   }
 }
@@ -238,6 +265,9 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   frame.has_end_request = (flags & kEndRequestFlag) != 0;
   frame.is_last = header.is_last;
   read_values(reader, frame.first_event, frame.seat_changes, frame.backend_commands);
+  if (!frame.backend_commands.empty() && bytes.front() >= std::byte{3}) {
+    read_command_receipts(reader, frame);
+  }
   read_inputs(reader, frame);
   if ((flags & kRoundTripsFlag) != 0) {
     read_round_trips(reader, frame);
@@ -248,7 +278,12 @@ Status decode_frame(ByteSpan bytes, Frame& frame) {
   if (header.is_last) {
     read_values(reader, frame.result);
   }
-  if (header.kind != FrameKind::kInput) {
+  if (header.kind == FrameKind::kAbort) {
+    read_values(reader, frame.abort);
+    if (header.has_events || header.is_last || frame.abort.cause > MatchAbort::Cause::kRequested) {
+      reader.fail();
+    }
+  } else if (header.kind != FrameKind::kInput) {
     read_values(reader, frame.state_change);
   }
   if (!reader.is_complete() || frame.result.size() > kMaxResultBytes ||

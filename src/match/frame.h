@@ -12,8 +12,9 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kFrameFormatVersion = 2;
-// Version 1 has only input frames, without round trips and the members of groups.
+inline constexpr std::uint8_t kFrameFormatVersion = 3;
+// Version 1 has only input frames, without round trips and the members of groups. Version 2
+// has no abort frames, command receipts or `has_backend_request`.
 inline constexpr std::uint8_t kOldestFrameFormatVersion = 1;
 
 // Identifies the session that holds a seat. It contains no secret.
@@ -107,6 +108,26 @@ enum class FrameKind : std::uint8_t {
   kInput,      // A standby repeats the simulation.
   kState,      // A standby applies the StateChange.
   kFullState,  // The same, and a standby that has diverged continues from the full state.
+  kAbort,      // The final frame of an aborted match. It changes no state and has no events.
+};
+
+// Why a primary has aborted its match.
+struct MatchAbort {
+  enum class Cause : std::uint8_t { kGameError, kGameCrash, kRequested };
+
+  Cause cause = Cause::kGameError;
+  std::string reason;
+
+  TICKWIRE_FIELDS(cause, reason)
+  bool operator==(const MatchAbort&) const = default;
+};
+
+struct CommandReceipt {
+  std::string command_id;  // Empty if the backend sent none.
+  std::string reply{};     // An output, from TickContext::set_command_reply.
+
+  TICKWIRE_FIELDS(command_id, reply)
+  bool operator==(const CommandReceipt&) const = default;
 };
 
 // What the simulation of a tick has done, apart from its events and its result.
@@ -138,10 +159,13 @@ struct Frame {
   bool is_catching_up = false;
   std::vector<SeatChange> seat_changes;
   std::vector<std::string> backend_commands;
+  std::vector<CommandReceipt> command_receipts;  // Empty, or one for each backend command.
+  bool has_backend_request = false;  // A response to the backend waits until this frame is saved.
   bool has_end_request = false;
   std::vector<FrameInput> inputs;  // By player, and then by sequence.
   // By player. Match::produce_frame keeps only those that the game has read in this tick.
   std::vector<FrameRoundTrip> round_trips;
+  MatchAbort abort;  // For FrameKind::kAbort.
 
   // Outputs, which Match::produce_frame fills.
   EventSequence first_event = 0;  // The sequence of `events[0]`, or of the match's next event.
@@ -175,7 +199,13 @@ struct FrameHeader {
   bool has_seat_changes = false;
   bool has_events = false;
   bool is_last = false;
+  bool has_backend_request = false;
   std::uint64_t state_hash = 0;
+
+  // True if a client or the backend waits until the frame is saved.
+  [[nodiscard]] bool is_urgent() const {
+    return has_events || is_last || has_backend_request || kind == FrameKind::kAbort;
+  }
 };
 
 // Reads only the first bytes of an encoded frame. Returns nullopt if they are malformed.

@@ -162,11 +162,15 @@ Status Match::produce_frame(Frame& frame, bool is_primary,
       handle_step_end();
     }
     TICKWIRE_RETURN_IF_ERROR(record_outputs(frame));
-    state.append_events(frame);
-    if (state.events.get_total_bytes() > kMaxEventLogBytes) {
+    std::size_t event_byte_count = state.events.get_total_bytes();
+    for (std::size_t index = 0; index < frame.events.size(); ++index) {
+      event_byte_count += EventLog::count_event_bytes(frame.get_event(index));
+    }
+    if (event_byte_count > kMaxEventLogBytes) {
       return make_error(StatusCode::kInternal, "tick {}: the match's events exceed {} bytes",
                         frame.tick, kMaxEventLogBytes);
     }
+    state.append_events(frame);
     state.commit_tick(frame);
     simulation.finish_tick();
     if (frame.kind == FrameKind::kFullState) {
@@ -185,6 +189,10 @@ Status Match::record_outputs(Frame& frame) {
   frame.event_payloads = outputs.event_payloads;
   frame.is_last = outputs.is_last;
   frame.result = outputs.result;
+  frame.command_receipts.resize(outputs.command_receipts.size());
+  for (std::size_t index = 0; index < frame.command_receipts.size(); ++index) {
+    frame.command_receipts[index].reply = outputs.command_receipts[index].reply;
+  }
   if (frame.kind != FrameKind::kInput) {
     frame.state_change = outputs.state_change;
     Status status = codec.record_change(simulation.save_game(), frame);
@@ -201,12 +209,40 @@ Status Match::record_outputs(Frame& frame) {
   return {};
 }
 
+Frame Match::produce_abort_frame(Term term, MatchAbort abort) {
+  check(!is_over() && !get_abort(), "the match already has its final frame");
+  Frame frame;
+  frame.reset(get_tick() + 1, term);
+  frame.kind = FrameKind::kAbort;
+  frame.abort = std::move(abort);
+  frame.first_event = get_event_log().get_next_sequence();
+  frame.state_hash = get_state_hash();
+  commit_abort_frame(frame);
+  return frame;
+}
+
+void Match::commit_abort_frame(const Frame& frame) {
+  MatchState& state = parts_->state;
+  // A successor may need a checkpoint of this tick, for the standby that saves the frame.
+  if (!has_failed()) {
+    WorldAccess::set_tick(state.world, frame.tick);
+    state.seal_world();
+  }
+  state.header.tick = frame.tick;
+  state.header.term = frame.term;
+  state.abort = frame.abort;
+}
+
 Status Match::apply_frame(const Frame& frame) {
   if (frame.kind == FrameKind::kInput) {
     return simulate_frame(frame);
   }
   return run_step([&]() -> Status {
     TICKWIRE_RETURN_IF_ERROR(validate_order(frame));
+    if (frame.kind == FrameKind::kAbort) {
+      commit_abort_frame(frame);
+      return {};
+    }
     parts_->simulation.set_outdated();
     return parts_->codec.apply_change(frame);
   });
@@ -261,9 +297,10 @@ Status Match::recover_frame(const Frame& frame) {
 }
 
 Status Match::validate_order(const Frame& frame) const {
-  if (frame.tick != get_tick() + 1 || is_over()) {
+  const bool has_final_frame = is_over() || get_abort();
+  if (frame.tick != get_tick() + 1 || has_final_frame) {
     return make_error(StatusCode::kDataLoss, "frame {} does not follow tick {}{}", frame.tick,
-                      get_tick(), is_over() ? ", which was the last" : "");
+                      get_tick(), has_final_frame ? ", which was the last" : "");
   }
   return {};
 }
@@ -380,6 +417,8 @@ const std::shared_ptr<const RelevanceRule>& Match::get_relevance_rule() const {
 
 const SeatTable& Match::get_seat_table() const { return parts_->state.seats; }
 
+const CommandTable& Match::get_command_table() const { return parts_->state.commands; }
+
 const EventLog& Match::get_event_log() const { return parts_->state.events; }
 
 EventLog& Match::get_event_log() { return parts_->state.events; }
@@ -395,6 +434,10 @@ Term Match::find_term_before(EventSequence sequence) const {
 }
 
 bool Match::is_over() const { return parts_->state.header.is_over; }
+
+const std::optional<MatchAbort>& Match::get_abort() const { return parts_->state.abort; }
+
+void Match::set_abort(std::optional<MatchAbort> abort) { parts_->state.abort = std::move(abort); }
 
 const std::string& Match::get_result() const { return parts_->state.header.result; }
 

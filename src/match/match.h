@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "match/checkpoint.h"
+#include "match/command_table.h"
 #include "match/fault_injection.h"
 #include "match/frame.h"
 #include "match/game_log.h"
@@ -44,7 +45,11 @@ class Match {
   // The step of a standby or a replay: simulates an input frame, and applies a state frame without
   // the game. Returns kDataLoss if the frame does not follow this state or the outputs differ,
   // which means that the replica has diverged; kInternal if the game throws.
+  // Also accepts an abort frame.
   Status apply_frame(const Frame& frame);
+  // Returns the abort frame that follows the last good tick, and applies it. Works after an error
+  // too. Requires a match that is neither over nor aborted.
+  Frame produce_abort_frame(Term term, MatchAbort abort);
   // As `apply_frame`, but simulates a state frame too, so that the game instance stays current.
   Status simulate_frame(const Frame& frame);
   // After `apply_frame` or `simulate_frame` has failed, pass the failed frame and each later one,
@@ -88,6 +93,7 @@ class Match {
   [[nodiscard]] const World& get_world() const;
   [[nodiscard]] const std::shared_ptr<const RelevanceRule>& get_relevance_rule() const;
   [[nodiscard]] const SeatTable& get_seat_table() const;
+  [[nodiscard]] const CommandTable& get_command_table() const;
   [[nodiscard]] const EventLog& get_event_log() const;
   // For dropping and prepending old events. Only a step may append.
   EventLog& get_event_log();
@@ -98,6 +104,9 @@ class Match {
   [[nodiscard]] Term find_term_before(EventSequence sequence) const;
   // True after the frame with `is_last`.
   [[nodiscard]] bool is_over() const;
+  // Has a value after an abort frame. A checkpoint lacks it, so set it after `load`.
+  [[nodiscard]] const std::optional<MatchAbort>& get_abort() const;
+  void set_abort(std::optional<MatchAbort> abort);
   // True while steps return the error of an earlier one.
   [[nodiscard]] bool has_failed() const { return !error_.is_ok(); }
   [[nodiscard]] const std::string& get_result() const;
@@ -135,6 +144,7 @@ class Match {
   Status prepare_game(bool requires_equal_bytes);
   [[nodiscard]] Status validate_order(const Frame& frame) const;
   Status record_outputs(Frame& frame);
+  void commit_abort_frame(const Frame& frame);
   [[nodiscard]] ByteSpan get_private_bytes() const;
 
   std::unique_ptr<Parts> parts_;

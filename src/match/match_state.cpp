@@ -12,6 +12,7 @@ MatchState::MatchState(MatchSpec spec, const std::shared_ptr<const WorldLayout>&
       world(layout),
       random(header.spec.seed),
       seats(header.spec.player_capacity, header.spec.spectator_capacity),
+      commands(header.spec.tick_rate),
       rewind_history(layout, header.spec.tick_rate) {}
 
 StateSection MatchState::save_section(ByteSpan private_bytes) const {
@@ -23,6 +24,10 @@ StateSection MatchState::save_section(ByteSpan private_bytes) const {
   seats.save(prefix_writer);
   ByteWriter suffix_writer(section.suffix);
   write_values(suffix_writer, random.get_state(), next_private_hash_tick, private_bytes);
+  if (commands.has_applied_command() || !seats.get_kicks().empty()) {
+    commands.save(suffix_writer);
+    write_values(suffix_writer, seats.get_kicks());
+  }
   return section;
 }
 
@@ -34,6 +39,13 @@ Status MatchState::load_section(ByteSpan section, Tick tick) {
   std::uint64_t random_state = 0;
   ByteSpan private_bytes;
   read_values(reader, random_state, next_private_hash_tick, private_bytes);
+  commands = CommandTable(header.spec.tick_rate);
+  KickPositions kicks;
+  if (!reader.get_remaining().empty()) {
+    commands.load(reader);
+    read_values(reader, kicks);
+  }
+  seats.set_kicks(std::move(kicks));
   if (!reader.is_complete() || world.get_tick() != tick) {
     return make_error(StatusCode::kDataLoss, "the checkpoint of tick {} has a malformed state",
                       tick);
@@ -92,6 +104,7 @@ void MatchState::commit_tick(const Frame& frame) {
   header.state_hash = frame.state_hash;
   header.is_over = frame.is_last;
   header.result = frame.result;
+  commands.record_frame(frame);
   frame_kind = frame.kind;
   has_diverged = frame.has_diverged;
   has_private_state = frame.kind != FrameKind::kInput;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "match/checkpoint.h"
+#include "match/command_table.h"
 #include "match/private_state.h"
 #include "match/rewind_history.h"
 #include "match/seat_table.h"
@@ -35,6 +36,7 @@ struct MatchState {
   World world;
   Random random;
   SeatTable seats;
+  CommandTable commands;
   EventLog events;
   RewindHistory rewind_history;
   Tick next_private_hash_tick = 0;  // For input frames.
@@ -46,6 +48,7 @@ struct MatchState {
   bool has_private_state = false;
   PrivateState private_state;
   EventTerms event_terms;
+  std::optional<MatchAbort> abort;
 };
 
 }  // namespace tickwire

@@ -75,7 +75,8 @@ bool SeatTable::is_expiry_evicted(WallTime expiry_time) const {
   return record != used_token_expiries_.end() && expiry_time <= record->second;
 }
 
-bool SeatTable::apply_change(const SeatChange& change, Tick tick, EventSequence next_event) {
+bool SeatTable::apply_change(const SeatChange& change, FramePosition position,
+                             EventSequence next_event) {
   if (change.player >= seats_.size()) {
     return false;
   }
@@ -91,13 +92,16 @@ bool SeatTable::apply_change(const SeatChange& change, Tick tick, EventSequence 
     seat = Seat{.player_id = change.player_id};
   }
   if (change.kind == SeatChange::Kind::kJoin || change.kind == SeatChange::Kind::kRejoin) {
-    start_session(seat, change, tick, next_event);
+    start_session(seat, change, position.tick, next_event);
   }
   if (change.kind == SeatChange::Kind::kLeave) {
     seat.leave_reason = change.leave_reason;
+    if (change.leave_reason == LeaveReason::kKicked) {
+      record_kick(seat.player_id, position);
+    }
   }
   seat.state = *next_state;
-  seat.state_tick = tick;
+  seat.state_tick = position.tick;
   ++change_count_;
   return true;
 }
@@ -127,6 +131,22 @@ void SeatTable::evict_used_tokens(WallTime wall_time) {
     evicted_expiry = std::max(evicted_expiry, record.second);
     return true;
   });
+}
+
+void SeatTable::record_kick(const std::string& player_id, FramePosition position) {
+  // At every tick rate, these ticks take at least twice the longest lifetime of a token.
+  constexpr Tick kRetentionTickCount = kUsedTokenRetention / 1s * kMaxTickRate;
+  if (kicks_.size() >= kMinEvictedTableSize && kicks_.size() % kUsedTokenSweepInterval == 0) {
+    std::erase_if(kicks_, [&](const auto& record) {
+      return record.second.tick + kRetentionTickCount < position.tick;
+    });
+  }
+  kicks_[player_id] = position;
+}
+
+std::optional<FramePosition> SeatTable::find_kick(std::string_view player_id) const {
+  const auto record = kicks_.find(player_id);
+  return record == kicks_.end() ? std::nullopt : std::optional(record->second);
 }
 
 void SeatTable::save(ByteWriter& writer) const {

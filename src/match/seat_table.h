@@ -32,6 +32,19 @@ struct Seat {
   bool operator==(const Seat&) const = default;
 };
 
+// Orders the frames of all primaries of a match. The tick alone does not, because a failover undoes
+// the ticks that were not replicated.
+struct FramePosition {
+  Term term = 0;
+  Tick tick = 0;
+
+  TICKWIRE_FIELDS(term, tick)
+  auto operator<=>(const FramePosition&) const = default;
+};
+
+// The last kick of each player id.
+using KickPositions = std::map<std::string, FramePosition, std::less<>>;
+
 class SeatTable {
  public:
   SeatTable(std::size_t player_capacity, std::size_t spectator_capacity);
@@ -53,24 +66,31 @@ class SeatTable {
   // True if the record of a token that expires at `expiry_time` may have been evicted. Such a token
   // must be refused even if it is valid by the wall clock.
   [[nodiscard]] bool is_expiry_evicted(WallTime expiry_time) const;
+  // Returns the last kick of `player_id`. A record outlives every token that was issued before it.
+  [[nodiscard]] std::optional<FramePosition> find_kick(std::string_view player_id) const;
   // Increases with every seat change, so that a reader can skip an unchanged table.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
   // Returns false, and changes nothing, if `change` does not fit the state of its seat.
-  bool apply_change(const SeatChange& change, Tick tick, EventSequence next_event);
+  bool apply_change(const SeatChange& change, FramePosition position, EventSequence next_event);
   void advance_input_sequence(PlayerIndex player) { ++seats_[player].next_input_sequence; }
 
   void save(ByteWriter& writer) const;
   // Fails `reader` if the bytes do not fit this table's capacities.
   void load(ByteReader& reader);
+  // `save` omits the kicks, because checkpoints before release 0.5.0 lack them.
+  [[nodiscard]] const KickPositions& get_kicks() const { return kicks_; }
+  void set_kicks(KickPositions kicks) { kicks_ = std::move(kicks); }
 
  private:
   void start_session(Seat& seat, const SeatChange& change, Tick tick, EventSequence next_event);
   void evict_used_tokens(WallTime wall_time);
+  void record_kick(const std::string& player_id, FramePosition position);
 
   std::size_t player_capacity_;
   std::vector<Seat> seats_;
   std::map<TokenId, WallTime> used_token_expiries_;
+  KickPositions kicks_;
   std::uint64_t change_count_ = 0;
 };
 

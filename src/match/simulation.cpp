@@ -89,6 +89,7 @@ void Simulation::begin_tick(const Frame& frame, bool is_primary) {
   game_status_ = GameStatus::kOutdated;
   WorldAccess::set_tick(state_.world, frame.tick);
   is_catching_up_ = frame.is_catching_up;
+  is_in_backend_command_ = false;
   is_primary_ = is_primary;
   round_trips_ = frame.round_trips;
   is_round_trip_read_.reset();
@@ -118,7 +119,7 @@ bool Simulation::change_seat(const SeatChange& change) {
   const PlayerIndex player = change.player;
   const bool was_disconnected = state_.seats.is_occupied(player) &&
                                 state_.seats.get_seat(player).state == SeatState::kDisconnected;
-  if (!state_.seats.apply_change(change, state_.world.get_tick(),
+  if (!state_.seats.apply_change(change, {outputs_.term, state_.world.get_tick()},
                                  outputs_.first_event + outputs_.events.size())) {
     return false;
   }
@@ -155,7 +156,10 @@ bool Simulation::change_seat(const SeatChange& change) {
 
 Status Simulation::complete_tick(const Frame& frame) {
   for (const std::string& command : frame.backend_commands) {
+    outputs_.command_receipts.emplace_back();
+    is_in_backend_command_ = true;
     run_backend_command(command);
+    is_in_backend_command_ = false;
   }
   run_inputs(frame.inputs);
   TICKWIRE_RETURN_IF_ERROR(error_);
@@ -306,6 +310,18 @@ std::optional<std::int32_t> Simulation::rewind(ViewTime time, ObjectId id, IntFi
 
 std::optional<float> Simulation::rewind(ViewTime time, ObjectId id, FloatField field) const {
   return state_.rewind_history.rewind(time, id, field);
+}
+
+void Simulation::set_command_reply(std::string_view reply) {
+  if (!is_in_backend_command_) {
+    return;
+  }
+  if (reply.size() > kMaxCommandReplyBytes) {
+    record_error(fmt::format("the reply to a backend command has {} bytes; the limit is {}",
+                             reply.size(), kMaxCommandReplyBytes));
+  } else {
+    outputs_.command_receipts.back().reply = reply;
+  }
 }
 
 void Simulation::kick(PlayerIndex player) {

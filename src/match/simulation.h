@@ -48,7 +48,8 @@ class Simulation final : public TickContext {
   std::uint64_t hash_input_tick();
   // Call when the tick has been committed.
   void finish_tick();
-  // Has the events, the end, the result, the kicks and the prior event counts of the tick.
+  // Has the events, the end, the result, the replies, the kicks and the prior event counts of the
+  // tick.
   [[nodiscard]] const Frame& get_outputs() const { return outputs_; }
   // Removes the round trips that the game has not read since `begin_tick`.
   void remove_unread_round_trips(Frame& frame) const;
@@ -81,6 +82,7 @@ class Simulation final : public TickContext {
                                                    IntField field) const override;
   [[nodiscard]] std::optional<float> rewind(ViewTime time, ObjectId id,
                                             FloatField field) const override;
+  void set_command_reply(std::string_view reply) override;
   void kick(PlayerIndex player) override;
   void finish(std::string result) override;
 
@@ -103,6 +105,7 @@ class Simulation final : public TickContext {
 
   // Of the tick in progress.
   bool is_catching_up_ = false;
+  bool is_in_backend_command_ = false;
   bool is_primary_ = true;  // Game::start runs on the first primary.
   std::span<const FrameRoundTrip> round_trips_;
   std::bitset<kMaxPlayerCount + kMaxSpectatorCount> is_round_trip_read_;  // By player.

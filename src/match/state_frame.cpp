@@ -84,7 +84,7 @@ bool StateFrameCodec::apply_seat_changes(const Frame& frame) {
     return false;
   }
   for (std::size_t index = 0; index < frame.seat_changes.size(); ++index) {
-    if (!seats.apply_change(frame.seat_changes[index], frame.tick,
+    if (!seats.apply_change(frame.seat_changes[index], {frame.term, frame.tick},
                             frame.first_event + change.prior_event_counts[index])) {
       return false;
     }
@@ -97,7 +97,7 @@ bool StateFrameCodec::apply_seat_changes(const Frame& frame) {
     seats.advance_input_sequence(entry.player);
   }
   return std::ranges::all_of(change.kicked_players, [&](PlayerIndex player) {
-    return seats.apply_change(make_kick(player), frame.tick, frame.first_event);
+    return seats.apply_change(make_kick(player), {frame.term, frame.tick}, frame.first_event);
   });
 }
 

@@ -25,7 +25,8 @@ class Worker {
   // Both may overwrite the datagrams' bytes.
   void handle_client_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint now);
   void handle_peer_datagram(const Address& source, std::span<std::byte> datagram, TimePoint now);
-  void handle_store_response(std::uint64_t request_id, StoreResponse response, TimePoint now);
+  void handle_store_response(std::uint64_t request_id, Result<StoreResponse> response,
+                             TimePoint now);
   // Delivers a message of this node's control plane.
   void handle_local_message(const LocalMessage& message, TimePoint now);
   void handle_journal_progress(const JournalProgress& progress, TimePoint now);
