@@ -8,12 +8,12 @@
 
 namespace tickwire {
 
-inline constexpr std::uint8_t kPeerFormatVersion = 1;
+inline constexpr std::uint8_t kPeerFormatVersion = 2;
 
 enum class PeerDatagramKind : std::uint8_t {
   kMessages,  // Whole messages, each with a 16-bit size.
   kFragment,  // A PeerFragmentHeader and one shard of a large message.
-  kGone,      // The id of a worker that no longer owns the source's address.
+  kGone,      // The id of a former owner of the source's address, and the source's host hash.
 };
 
 // Authenticated, and not encrypted.

@@ -1,5 +1,7 @@
 #include "transport/peer/peer_link.h"
 
+#include <xxhash.h>
+
 #include <deque>
 #include <map>
 #include <unordered_map>
@@ -43,7 +45,13 @@ struct PeerState {
   std::optional<KeyedCipher> receive_cipher;
   PeerReplayWindow replay_window;
   std::optional<Reassembler> reassembler;
+  std::optional<std::uint64_t> successor_host_hash;  // Of the last worker to answer in its place.
 };
+
+std::uint64_t hash_host(std::string_view node, std::string_view machine) {
+  return XXH3_64bits_withSeed(node.data(), node.size(),
+                              XXH3_64bits(machine.data(), machine.size()));
+}
 
 // Removes the first message from the body of a kMessages datagram.
 ByteSpan read_message(ByteReader& reader) {
@@ -54,8 +62,8 @@ ByteSpan read_message(ByteReader& reader) {
 
 class PeerLink::Implementation {
  public:
-  Implementation(const Peer& self, std::shared_ptr<const Keyring> keyring)
-      : self_(self), keyring_(std::move(keyring)) {}
+  Implementation(const Peer& self, std::shared_ptr<const Keyring> keyring, std::uint64_t host_hash)
+      : self_(self), host_hash_(host_hash), keyring_(std::move(keyring)) {}
 
   void send(const Peer& destination, ByteSpan message, TimePoint now) {
     check(message.size() <= kMaxPeerMessageBytes, "message exceeds kMaxPeerMessageBytes");
@@ -95,6 +103,12 @@ class PeerLink::Implementation {
     if (const std::optional<ByteSpan> body = open_datagram(*header, datagram, now)) {
       stats_.malformed_datagram_count += deliver_body(*header, *body, receiver) ? 0 : 1;
     }
+  }
+
+  [[nodiscard]] bool is_proven_gone(const WorkerEndpoint& worker) const {
+    const auto entry = peers_.find(worker.id);
+    return entry != peers_.end() && entry->second.peer.address == worker.peer_address &&
+           entry->second.successor_host_hash == hash_host(worker.node, worker.machine);
   }
 
   void expire_peers(TimePoint now) {
@@ -273,7 +287,9 @@ class PeerLink::Implementation {
     if (decrypt_datagram(cipher, header, datagram)) {
       PeerState& state = touch_peer(header.source, now);
       state.next_gone_reply_time = now + kGoneReplyInterval;
-      ByteWriter(queue_datagram(state, PeerDatagramKind::kGone)).write_fixed(header.destination_id);
+      ByteWriter writer(queue_datagram(state, PeerDatagramKind::kGone));
+      writer.write_fixed(header.destination_id);
+      writer.write_fixed(host_hash_);
     }
   }
 
@@ -327,6 +343,7 @@ class PeerLink::Implementation {
   bool deliver_gone_reply(const Peer& source, ByteSpan body, PeerReceiver& receiver) {
     ByteReader reader(body);
     const Peer gone{reader.read_fixed<WorkerId>(), source.address};
+    const auto host_hash = reader.read_fixed<std::uint64_t>();
     if (!reader.is_complete()) {
       return false;
     }
@@ -334,6 +351,7 @@ class PeerLink::Implementation {
     // not the addressee. Only the reply of the worker at the addressee's address proves anything.
     if (const auto entry = peers_.find(gone.id);
         entry != peers_.end() && entry->second.peer == gone) {
+      entry->second.successor_host_hash = host_hash;
       receiver.handle_peer_successor(gone, source.id);
       receiver.handle_peer_gone(gone);
     }
@@ -341,6 +359,7 @@ class PeerLink::Implementation {
   }
 
   Peer self_;
+  std::uint64_t host_hash_;
   std::shared_ptr<const Keyring> keyring_;
   std::unordered_map<WorkerId, PeerState> peers_;
   std::vector<PeerState*> peers_with_output_;
@@ -352,8 +371,10 @@ class PeerLink::Implementation {
   PeerLinkStats stats_;
 };
 
-PeerLink::PeerLink(const Peer& self, std::shared_ptr<const Keyring> keyring)
-    : implementation_(std::make_unique<Implementation>(self, std::move(keyring))) {}
+PeerLink::PeerLink(const Peer& self, std::shared_ptr<const Keyring> keyring, std::string_view node,
+                   std::string_view machine)
+    : implementation_(
+          std::make_unique<Implementation>(self, std::move(keyring), hash_host(node, machine))) {}
 
 PeerLink::~PeerLink() = default;
 
@@ -366,6 +387,10 @@ void PeerLink::flush(DatagramSink& sink) { implementation_->flush(sink); }
 void PeerLink::handle_datagram(std::span<std::byte> datagram, TimePoint now,
                                PeerReceiver& receiver) {
   implementation_->handle_datagram(datagram, now, receiver);
+}
+
+bool PeerLink::is_proven_gone(const WorkerEndpoint& worker) const {
+  return implementation_->is_proven_gone(worker);
 }
 
 void PeerLink::expire_peers(TimePoint now) { implementation_->expire_peers(now); }

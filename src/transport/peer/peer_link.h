@@ -17,6 +17,7 @@ inline constexpr std::size_t kMaxUnfragmentedPeerMessageBytes = 1132;
 struct Peer {
   WorkerId id = 0;
   Address address;
+  TICKWIRE_FIELDS(id, address)
   bool operator==(const Peer&) const = default;
 };
 
@@ -27,8 +28,8 @@ class PeerReceiver {
 
   // Both members of `source` are authenticated. `message` is valid during the call.
   virtual void handle_peer_message(const Peer& source, ByteSpan message) = 0;
-  // Another worker now owns the address of `peer`, so `peer` will never answer again. Repeats while
-  // messages are sent to it.
+  // Another worker now owns the address of `peer`. Repeats while messages are sent to it. `peer`
+  // may still run, if its address was reassigned: see PeerLink::is_proven_gone.
   virtual void handle_peer_gone(const Peer& peer) = 0;
   // Precedes each `handle_peer_gone`. `successor` is the worker that owns the address.
   virtual void handle_peer_successor(const Peer& /*peer*/, WorkerId /*successor*/) {}
@@ -44,8 +45,9 @@ struct PeerLinkStats {
 class PeerLink {
  public:
   // `self.id` must be random and must never have been used by another PeerLink: it is what makes
-  // this link's keys unique.
-  PeerLink(const Peer& self, std::shared_ptr<const Keyring> keyring);
+  // this link's keys unique. Without `node` and `machine`, its replies prove nothing.
+  PeerLink(const Peer& self, std::shared_ptr<const Keyring> keyring, std::string_view node = {},
+           std::string_view machine = {});
   ~PeerLink();
 
   // Queues a copy of `message`, of at most kMaxPeerMessageBytes. Small messages to one peer share
@@ -59,6 +61,10 @@ class PeerLink {
 
   // Decrypts `datagram` in place. An invalid datagram is counted and changes no other state.
   void handle_datagram(std::span<std::byte> datagram, TimePoint now, PeerReceiver& receiver);
+
+  // True once a later worker with the node, machine and address of `worker` has answered in its
+  // place. Two live processes never share all three, so `worker` has stopped.
+  [[nodiscard]] bool is_proven_gone(const WorkerEndpoint& worker) const;
 
   // Drops the state of the peers that have been idle for a minute. Cheap; call it often.
   void expire_peers(TimePoint now);

@@ -1,0 +1,52 @@
+// The control plane's copy of what the voters of its node know.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "node/services/service_context.h"
+#include "node/voting/voting_messages.h"
+
+namespace tickwire {
+
+// How often the store must hear that a match is MatchActivity::kLive.
+inline constexpr Duration kLiveReportInterval = 4s;
+
+// A match of which this node has a voter, or the journal entry of one that has stopped, or of which
+// it has recovered the outcome.
+struct LocalMatch {
+  MatchRecord record;    // The newest. Its revision is at least 1.
+  bool is_live = false;  // This node has its primary, and that releases ticks.
+};
+
+class VoterRegistry {
+ public:
+  // Serves the searches and report requests of other nodes.
+  explicit VoterRegistry(ServiceContext& context);
+
+  // False until the voters of earlier runs are known.
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] const std::map<Incarnation, LocalMatch>& get_matches() const { return matches_; }
+  // Calls `listener` whenever a match is added or changes.
+  void add_listener(Callback<const LocalMatch&> listener);
+  // Call when the store holds the match's final record, or has pruned the match. Removes the match
+  // from `get_matches`, and deletes its voters and their journal entries.
+  void release_match(Incarnation incarnation);
+
+  // Adds the match, or updates its record.
+  void add_record(const MatchRecord& record);
+  [[nodiscard]] FindMatchResponse find_match(const FindMatchRequest& request) const;
+
+ private:
+  void handle_update(const VoterUpdate& update);
+  void update_match(const MatchRecord& record, std::optional<bool> is_live);
+
+  ServiceContext& context_;
+  bool is_loaded_ = false;
+  std::map<Incarnation, LocalMatch> matches_;
+  std::set<std::pair<std::string, Incarnation>> match_ids_;  // Of `matches_`.
+  std::map<ReplicaId, Peer> voter_workers_;
+  std::vector<Callback<const LocalMatch&>> listeners_;
+};
+
+}  // namespace tickwire
