@@ -1,93 +1,161 @@
 #include "node/replica/backend_queue.h"
 
-#include "common/overloaded.h"
+#include <algorithm>
 
 namespace tickwire {
 namespace {
 
+using Outcome = ServeResponse::Outcome;
+
 constexpr std::size_t kMaxRequestsPerTick = 8;
 constexpr std::size_t kMaxWaitingRequestCount = 128;
+// Reached only while the match plays on disks that hang.
+constexpr std::size_t kMaxUnsavedRequestCount = 4096;
 
-Status add_to_frame(const BackendQueue::Request& request, const SeatTable& seats, Frame& frame) {
-  return std::visit(
-      Overloaded{[&](const SendCommandRequest& command) {
-                   frame.backend_commands.push_back(command.command);
-                   return Status();
-                 },
-                 [&](const KickPlayerRequest& kick) {
-                   const std::optional<PlayerIndex> player = seats.find_player(kick.player_id);
-                   if (!player) {
-                     return make_error(StatusCode::kNotFound,
-                                       R"(player "{}" has no seat in match "{}")", kick.player_id,
-                                       kick.match_id);
-                   }
-                   frame.seat_changes.push_back({.kind = SeatChange::Kind::kLeave,
-                                                 .player = *player,
-                                                 .leave_reason = LeaveReason::kKicked});
-                   return Status();
-                 },
-                 [&](const EndMatchRequest&) {
-                   frame.has_end_request = true;
-                   return Status();
-                 }},
-      request);
+bool has_command_id(const Frame& frame, const std::string& command_id) {
+  return !command_id.empty() &&
+         std::ranges::count(frame.command_receipts, command_id, &CommandReceipt::command_id) > 0;
 }
 
 }  // namespace
 
-Status make_unrecorded_end_error(std::string_view match_id) {
-  return make_error(StatusCode::kUnavailable, R"(the end of match "{}" is not recorded yet)",
-                    match_id);
+std::optional<ControlResponse> find_command_response(const Match& match,
+                                                     const SendCommandRequest& request,
+                                                     Tick saved_tick) {
+  const CommandRecord* const record = match.get_command_table().find_record(request.command_id);
+  if (record == nullptr || record->tick > saved_tick) {
+    return std::nullopt;
+  }
+  if (record->command_hash != hash_command(request.command)) {
+    return ControlResponse{make_error(StatusCode::kAlreadyExists,
+                                      R"(command_id "{}" was used for another command, in tick {})",
+                                      request.command_id, record->tick)};
+  }
+  return ControlResponse{.body = AppliedTick{record->tick, record->reply}};
 }
 
-void BackendQueue::add_request(Request request, Responder respond) {
-  if (waiting_.size() >= kMaxWaitingRequestCount) {
-    respond(ControlResponse{
-        make_error(StatusCode::kResourceExhausted,
-                   "{} backend requests are waiting for this match, which applies {} per tick",
-                   waiting_.size(), kMaxRequestsPerTick)});
+void BackendQueue::add_request(Request request, Callback<ServeResponse> respond) {
+  if (waiting_.size() >= kMaxWaitingRequestCount || unsaved_.size() >= kMaxUnsavedRequestCount) {
+    respond({Outcome::kAnswered,
+             {make_error(StatusCode::kResourceExhausted,
+                         "{} backend requests are waiting for this match, which applies {} per tick",
+                         waiting_.size() + unsaved_.size(), kMaxRequestsPerTick)}});
     return;
   }
   waiting_.push_back({std::move(request), std::move(respond)});
 }
 
-void BackendQueue::fill_frame(const SeatTable& seats, Frame& frame) {
-  for (std::size_t count = 0;
-       count < kMaxRequestsPerTick && !waiting_.empty() && !frame.has_end_request; ++count) {
-    Entry entry = std::move(waiting_.front());
-    waiting_.pop_front();
-    entry.status = add_to_frame(entry.request, seats, frame);
-    entry.tick = frame.tick;
-    applied_.push_back(std::move(entry));
-  }
-}
+void BackendQueue::request_end() { count_before_end_ = count_before_end_.value_or(waiting_.size()); }
 
-void BackendQueue::confirm_requests(Tick replicated_tick) {
-  for (; !applied_.empty() && applied_.front().tick <= replicated_tick; applied_.pop_front()) {
-    const Entry& entry = applied_.front();
-    if (const auto* const end = std::get_if<EndMatchRequest>(&entry.request)) {
-      entry.respond(ControlResponse{make_unrecorded_end_error(end->match_id)});
+void BackendQueue::fill_frame(Frame& frame) {
+  const std::size_t max_count =
+      std::min(kMaxRequestsPerTick, count_before_end_.value_or(waiting_.size()));
+  std::size_t count = 0;
+  for (; count < max_count; ++count) {
+    Entry& entry = waiting_.front();
+    const auto* const command = std::get_if<SendCommandRequest>(&entry.request);
+    if (command == nullptr) {
+      add_kick(std::get<KickPlayerRequest>(entry.request), entry, frame);
+    } else if (has_command_id(frame, command->command_id)) {
+      break;  // The next tick finds the first reply in the command table.
     } else {
-      entry.respond(entry.status.is_ok() ? ControlResponse{.body = AppliedTick{entry.tick}}
-                                         : ControlResponse{entry.status});
+      add_command(*command, entry, frame);
+    }
+    entry.tick = frame.tick;
+    unsaved_.push_back(std::move(entry));
+    waiting_.pop_front();
+  }
+  frame.has_backend_request = count > 0;
+  if (count_before_end_) {
+    *count_before_end_ -= count;
+    frame.has_end_request = *count_before_end_ == 0;
+  }
+}
+
+void BackendQueue::add_command(const SendCommandRequest& request, Entry& entry,
+                               Frame& frame) const {
+  if (auto response = find_command_response(match_, request, frame.tick)) {
+    entry.response = *std::move(response);
+  } else if (!request.command_id.empty() && match_.get_command_table().is_full()) {
+    entry.response.status = make_error(
+        StatusCode::kResourceExhausted,
+        R"(the command ids and replies of match "{}" from the last {} s take more than {} bytes)",
+        request.match_id, kMinCommandIdRetention.count(), kMaxCommandTableBytes);
+  } else {
+    frame.backend_commands.push_back(request.command);
+    frame.command_receipts.push_back({request.command_id});
+    entry.is_in_frame = true;
+  }
+}
+
+void BackendQueue::add_kick(const KickPlayerRequest& request, Entry& entry, Frame& frame) const {
+  if (const auto player = match_.get_seat_table().find_player(request.player_id)) {
+    frame.seat_changes.push_back(make_kick(*player));
+    entry.is_in_frame = true;
+    entry.response.body = AppliedTick{frame.tick};
+  } else {
+    entry.response.status =
+        make_error(StatusCode::kNotFound, R"(player "{}" has no seat in match "{}")",
+                   request.player_id, request.match_id);
+  }
+}
+
+void BackendQueue::record_replies(const Frame& frame) {
+  auto receipt = frame.command_receipts.rbegin();
+  for (auto entry = unsaved_.rbegin(); receipt != frame.command_receipts.rend(); ++entry) {
+    if (entry->is_in_frame && std::holds_alternative<SendCommandRequest>(entry->request)) {
+      entry->response.body = AppliedTick{frame.tick, receipt->reply};
+      ++receipt;
     }
   }
 }
 
-void BackendQueue::cancel_requests() {
-  for (const Entry& entry : std::exchange(applied_, {})) {
-    if (!entry.status.is_ok()) {
-      entry.respond(std::nullopt);
-      continue;
-    }
-    entry.respond(ControlResponse{
-        make_error(StatusCode::kUnavailable,
-                   "the primary changed before tick {} was replicated; the request may or may not "
-                   "have been applied",
-                   entry.tick)});
+void BackendQueue::record_failed_tick(Tick tick) {
+  for (auto entry = unsaved_.rbegin(); entry != unsaved_.rend() && entry->tick == tick; ++entry) {
+    entry->has_tick_failed = std::exchange(entry->is_in_frame, false);
+    entry->tick = std::numeric_limits<Tick>::max();  // The abort frame gets this tick's number.
   }
-  for (const Entry& entry : std::exchange(waiting_, {})) {
-    entry.respond(std::nullopt);
+}
+
+void BackendQueue::confirm_requests(Tick saved_tick) {
+  for (; !unsaved_.empty() && unsaved_.front().tick <= saved_tick; unsaved_.pop_front()) {
+    unsaved_.front().respond({Outcome::kAnswered, std::move(unsaved_.front().response)});
+  }
+}
+
+void BackendQueue::cancel_requests() { answer_remaining("the primary changed", {}); }
+
+void BackendQueue::finish_requests(const MatchConfig& final_record) {
+  std::erase_if(unsaved_, [&](const Entry& entry) {
+    if (entry.has_tick_failed) {
+      entry.respond(
+          {Outcome::kAnswered,
+           {make_error(StatusCode::kFailedPrecondition,
+                       R"(the tick that ran this request failed, and match "{}" is over ({}): {})",
+                       match_.get_spec().match_id, to_string(final_record.phase),
+                       final_record.end_reason)}});
+    }
+    return entry.has_tick_failed;
+  });
+  answer_remaining(fmt::format("the match was {}", to_string(final_record.phase)),
+                   {.outcome = Outcome::kFinished, .record = final_record});
+}
+
+void BackendQueue::answer_remaining(std::string_view cause,
+                                    const ServeResponse& unapplied_response) {
+  count_before_end_.reset();
+  for (std::deque<Entry>* const entries : {&unsaved_, &waiting_}) {
+    for (const Entry& entry : std::exchange(*entries, {})) {
+      ServeResponse response = unapplied_response;
+      if (entry.is_in_frame) {
+        response.outcome = Outcome::kUnknown;
+        response.response.status =
+            make_error(StatusCode::kUnavailable,
+                       "{} before tick {} was saved; the request may or may not have been applied",
+                       cause, entry.tick);
+      }
+      entry.respond(std::move(response));
+    }
   }
 }
 

@@ -1,46 +1,62 @@
 // The backend's commands, kicks and end requests, from their arrival at a primary until the frame
-// that holds them is replicated.
+// that holds them is saved.
 #pragma once
 
 #include <deque>
 #include <variant>
 
-#include "match/frame.h"
-#include "match/seat_table.h"
-#include "node/services/control.h"
+#include "match/match.h"
+#include "node/replica/primary_calls.h"
 #include "node/services/rpc.h"
 
 namespace tickwire {
 
-// The error for requests between a match's last frame and the write of its end to the record.
-[[nodiscard]] Status make_unrecorded_end_error(std::string_view match_id);
+// Returns the answer to a repeat of a command that `match` has applied by `saved_tick`, if it is one.
+[[nodiscard]] std::optional<ControlResponse> find_command_response(
+    const Match& match, const SendCommandRequest& request, Tick saved_tick);
 
 class BackendQueue {
  public:
-  using Request = std::variant<SendCommandRequest, KickPlayerRequest, EndMatchRequest>;
-  // Receives nullopt if the request was certainly not applied and may be sent to the next primary.
-  using Responder = Callback<std::optional<ControlResponse>>;
+  using Request = std::variant<SendCommandRequest, KickPlayerRequest>;
 
-  void add_request(Request request, Responder respond);
+  // `match` must outlive the queue.
+  explicit BackendQueue(const Match& match) : match_(match) {}
+
+  void add_request(Request request, Callback<ServeResponse> respond);
+  // The end follows the requests that are waiting now.
+  void request_end();
+
   // Moves waiting requests into `frame`, in order, up to a limit per tick.
-  void fill_frame(const SeatTable& seats, Frame& frame);
-  // An end request gets kUnavailable, so that its router waits for the record: until that is
-  // written, another node may still abort the match.
-  void confirm_requests(Tick replicated_tick);
-  // Answers every request, because this replica no longer leads.
+  void fill_frame(Frame& frame);
+  // Call one of these two after the simulation of that frame.
+  void record_replies(const Frame& frame);
+  void record_failed_tick(Tick tick);
+
+  void confirm_requests(Tick saved_tick);
+  // Both answer every request: because this replica no longer leads, or because the match is over.
   void cancel_requests();
+  void finish_requests(const MatchConfig& final_record);
 
  private:
   struct Entry {
     Request request;
-    Responder respond;
+    Callback<ServeResponse> respond;
     Tick tick = 0;
-    // An error waits for replication too, because a failover can undo the tick that caused it.
-    Status status{};
+    bool is_in_frame = false;
+    bool has_tick_failed = false;
+    // An error waits for its tick too, because a failover can undo the state that caused it.
+    ControlResponse response{};
   };
 
+  void add_command(const SendCommandRequest& request, Entry& entry, Frame& frame) const;
+  void add_kick(const KickPlayerRequest& request, Entry& entry, Frame& frame) const;
+  // `cause` precedes "before tick N was saved" in the error of a request that is in a frame.
+  void answer_remaining(std::string_view cause, const ServeResponse& unapplied_response);
+
+  const Match& match_;
   std::deque<Entry> waiting_;
-  std::deque<Entry> applied_;
+  std::deque<Entry> unsaved_;
+  std::optional<std::size_t> count_before_end_;  // Of `waiting_`, if the end was requested.
 };
 
 }  // namespace tickwire

@@ -1,8 +1,17 @@
 #include "node/replica/match_runner.h"
 
+#include "match/match_id.h"
 #include "node/replica/game_log_events.h"
 
 namespace tickwire {
+
+bool is_match_unused(const Match& match, Tick tick) {
+  const MatchSpec& spec = match.get_spec();
+  return match.get_seat_table().get_change_count() == 0 &&
+         !match.get_command_table().has_applied_command() &&
+         tick >= static_cast<Tick>(kUnusedMatchTimeout / 1s * spec.tick_rate) &&
+         is_generated_match_id(spec.match_id);
+}
 
 MatchRunner::MatchRunner(WorkerContext& context, ClientGateway& gateway, ReplicaId replica_id,
                          std::unique_ptr<Match> match, ByteSpan checkpoint)
@@ -29,16 +38,31 @@ Status MatchRunner::produce_frame(Term term, bool is_catching_up) {
                                   .leave_reason = LeaveReason::kCrashedGame});
   }
   evicted_players_.clear();
-  backend_queue_.fill_frame(match_->get_seat_table(), frame);
+  backend_queue_.fill_frame(frame);
   sessions_.fill_frame(frame, context_.get_now());
+  frame.has_end_request |= frame.seat_changes.empty() && frame.backend_commands.empty() &&
+                           is_match_unused(*match_, frame.tick);
   sessions_.prepare_tick();
-  TICKWIRE_RETURN_IF_ERROR(run_timed_step(frame));
+  if (Status status = run_timed_step(frame); !status.is_ok()) {
+    backend_queue_.record_failed_tick(frame.tick);
+    return status;
+  }
+  backend_queue_.record_replies(frame);
   finish_tick();
   frame_bytes.clear();
   encode_frame(frame, frame_bytes);
   hints.clear();
   sessions_.write_hints(hints);
   return {};
+}
+
+void MatchRunner::produce_abort_frame(Term term, MatchAbort abort) {
+  auto& [frame, frame_bytes, hints] = context_.scratch;
+  frame = match_->produce_abort_frame(term, std::move(abort));
+  tick_ = frame.tick;
+  frame_bytes.clear();
+  encode_frame(frame, frame_bytes);
+  hints.clear();
 }
 
 // The simulator and fault injection add their costs in `record_work`.
@@ -59,6 +83,11 @@ Status MatchRunner::run_timed_step(Frame& frame) {
 Status MatchRunner::apply_frame(ByteSpan frame_bytes) {
   Frame& frame = context_.scratch.frame;
   TICKWIRE_RETURN_IF_ERROR(decode_frame(frame_bytes, frame));
+  if (frame.kind == FrameKind::kAbort) {  // No client gets a snapshot of its tick.
+    TICKWIRE_RETURN_IF_ERROR(match_->apply_frame(frame));
+    tick_ = frame.tick;
+    return {};
+  }
   sessions_.prepare_tick();
   const bool is_simulated =
       frame.kind == FrameKind::kInput || (!frame.has_diverged && can_simulate_state_frame());

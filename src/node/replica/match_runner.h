@@ -14,6 +14,10 @@
 
 namespace tickwire {
 
+// True if `match` has a generated id, and has had neither a join nor a command by `tick`, which is
+// at least kUnusedMatchTimeout after its start. Its backend then has never learned that id.
+[[nodiscard]] bool is_match_unused(const Match& match, Tick tick);
+
 class MatchRunner {
  public:
   // Journals `checkpoint`, which is the state of `match`.
@@ -22,6 +26,8 @@ class MatchRunner {
 
   // The primary's tick: gathers, simulates and encodes the next frame.
   Status produce_frame(Term term, bool is_catching_up);
+  // Encodes the abort frame in place of the next tick. Works after an error of `produce_frame`.
+  void produce_abort_frame(Term term, MatchAbort abort);
   // These three describe the produced frame, until any runner of the worker steps again.
   [[nodiscard]] const Frame& get_frame() const { return context_.scratch.frame; }
   [[nodiscard]] ByteSpan get_frame_bytes() const { return context_.scratch.bytes; }
@@ -68,7 +74,7 @@ class MatchRunner {
   MatchSessions sessions_;
   ReplicaEvents events_;
   ReplicaJournal journal_;
-  BackendQueue backend_queue_;
+  BackendQueue backend_queue_{*match_};
   Tick tick_;
   std::set<PlayerIndex> evicted_players_;
 };

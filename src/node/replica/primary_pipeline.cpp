@@ -37,6 +37,7 @@ bool PrimaryPipeline::update_leadership() {
       std::exchange(replicated_tick_, tick) < tick) {
     record_tick_delay(TickStage::kReplicated, tick);
   }
+  runner_.get_backend_queue().confirm_requests(replica_.get_saved_tick());
   is_release_pending_ |= is_new_term || replica_.get_replicated_tick() > released_tick_ ||
                          count_events_through(replica_.get_saved_tick()) > released_event_count_;
   return is_new_term;
@@ -58,19 +59,31 @@ Status PrimaryPipeline::run_tick() {
   const bool is_catching_up = replica_.get_tick_time(runner_.get_tick() + 2) <= now;
   TICKWIRE_RETURN_IF_ERROR(runner_.produce_frame(term_, is_catching_up));
   const Frame& frame = runner_.get_frame();
-  const FrameFlags flags{.has_events = !frame.events.empty(), .is_last = frame.is_last};
-  runner_.get_journal().append_frame(runner_.get_frame_bytes(), flags.has_events || flags.is_last);
-  replica_.append_frame(runner_.get_frame_bytes(), flags, runner_.get_hints(), now);
+  append_produced_frame();
   if (runner_.get_frame_kind_policy().lacks_full_state(frame)) {
     replica_.refuse_full_state(now);
   }
   const bool is_snapshot_required =
       tick_rate <= kMinSnapshotRate && delay < get_tick_offset(kMaxLateSnapshotCount, tick_rate);
   is_encode_pending_ =
-      !(is_catching_up || context_.has_tick_backlog) || is_snapshot_required || flags.is_last;
+      !(is_catching_up || context_.has_tick_backlog) || is_snapshot_required || frame.is_last;
   tick_start_time_ = now;
   is_tick_running_ = true;
   return {};
+}
+
+void PrimaryPipeline::append_abort_frame(MatchAbort abort) {
+  is_tick_running_ = is_encode_pending_ = false;
+  runner_.produce_abort_frame(term_, std::move(abort));
+  append_produced_frame();
+}
+
+void PrimaryPipeline::append_produced_frame() {
+  const ByteSpan bytes = runner_.get_frame_bytes();
+  const FrameHeader header = peek_frame(bytes).value_or(FrameHeader());
+  runner_.get_journal().append_frame(bytes, header.is_urgent());
+  replica_.append_frame(bytes, {header.is_urgent(), header.is_last}, runner_.get_hints(),
+                        context_.get_now());
 }
 
 void PrimaryPipeline::record_tick_end() {
@@ -111,11 +124,11 @@ void PrimaryPipeline::release_output() {
   released_event_count_ = count_events_through(saved_tick);
   is_release_pending_ = false;
   runner_.get_sessions().release(replicated_tick, saved_tick, context_.get_now());
-  runner_.get_backend_queue().confirm_requests(replicated_tick);
+  runner_.get_backend_queue().confirm_requests(saved_tick);
 }
 
 bool PrimaryPipeline::is_replicating() const {
-  // A match whose end is saved has no more frames to replicate, and only waits for the store.
+  // A match whose end is saved has no more frames to replicate, and only waits for the voters.
   return is_leading() &&
          (context_.get_now() - last_replication_time_ <= kMaxReplicationSilence ||
           (runner_.get_match().is_over() && replica_.get_saved_tick() == runner_.get_tick()));

@@ -20,8 +20,10 @@ class PrimaryPipeline {
   // Drops the pending steps.
   void cancel() { is_tick_running_ = is_encode_pending_ = is_release_pending_ = false; }
 
-  // After an error of either, the match cannot go on.
+  // After an error of this or of `encode_snapshots`, the match cannot go on.
   Status run_tick();
+  // Requires Replica::can_append_frame.
+  void append_abort_frame(MatchAbort abort);
   // Call when the frame of `run_tick` has been sent.
   void record_tick_end();
   // Returns the number of snapshots.
@@ -40,6 +42,7 @@ class PrimaryPipeline {
   [[nodiscard]] TimePoint get_next_tick_time() const;
 
  private:
+  void append_produced_frame();
   void record_tick_delay(TickStage stage, Tick tick);
   [[nodiscard]] EventSequence count_events_through(Tick tick) const;
 

@@ -17,14 +17,15 @@ struct Seed {
   Bytes checkpoint;
   // By viewer: the last event of its audience that the checkpoint omits. Empty if it omits none.
   std::vector<EventSequence> last_omitted_events;
-  TICKWIRE_FIELDS(capacities, event_terms, checkpoint, last_omitted_events)
+  std::optional<MatchAbort> abort;
+  TICKWIRE_FIELDS(capacities, event_terms, checkpoint, last_omitted_events, abort)
 };
 
 }  // namespace
 
 Bytes encode_seed(const CheckpointContent& content, const std::map<TypeId, std::size_t>& capacities,
-                  const EventTerms& event_terms) {
-  Seed seed{.event_terms = event_terms, .checkpoint = encode_checkpoint(content)};
+                  const EventTerms& event_terms, const std::optional<MatchAbort>& abort) {
+  Seed seed{.event_terms = event_terms, .checkpoint = encode_checkpoint(content), .abort = abort};
   for (const auto& [type, capacity] : capacities) {
     seed.capacities.push_back({type.index, capacity});
   }
@@ -49,6 +50,7 @@ Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spe
   if ((*match)->get_tick() != tick || (*match)->get_spec() != spec) {
     return make_error(StatusCode::kDataLoss, "the seed is not of this match at tick {}", tick);
   }
+  (*match)->set_abort(std::move(decoded.abort));
   (*match)->set_event_terms(std::move(decoded.event_terms));
   (*match)->get_event_log().set_last_dropped_sequences(std::move(decoded.last_omitted_events));
   return LoadedMatch{*std::move(match), std::move(decoded.checkpoint)};

@@ -11,10 +11,10 @@ struct LoadedMatch {
   Bytes checkpoint;  // Of `match`.
 };
 
-// `capacities` and `event_terms` are those of the Match.
+// `capacities`, `event_terms` and `abort` are those of the Match.
 [[nodiscard]] Bytes encode_seed(const CheckpointContent& content,
                                 const std::map<TypeId, std::size_t>& capacities,
-                                const EventTerms& event_terms);
+                                const EventTerms& event_terms, const std::optional<MatchAbort>& abort);
 
 // Returns a match without a game instance, or kDataLoss unless `seed` is of `spec` at `tick`.
 Result<LoadedMatch> decode_seed(const GameDefinition& game, const MatchSpec& spec, ByteSpan seed,

@@ -29,8 +29,8 @@ DatagramFault handle_hello(GatewayState& state, const Address& source, ByteSpan 
 }
 
 void route_join_request(GatewayState& state, JoinRequest request, TimePoint now) {
-  // A worker can also hold a stale replica, or the spare of a creator that will lose.
-  const auto [first, last] = state.matches.equal_range(request.claims.match_id);
+  // A worker can also hold a stale replica.
+  const auto [first, last] = state.matches.equal_range(request.get_match_key());
   if (first != last) {
     const auto get_progress = [](const auto& entry) { return entry.second->get_progress(); };
     std::ranges::max_element(first, last, {}, get_progress)
@@ -212,8 +212,8 @@ void ClientGateway::set_keyring(std::shared_ptr<const Keyring> keyring) {
 
 void ClientGateway::set_join_filter(JoinFilter filter) { state_->join_filter = std::move(filter); }
 
-void ClientGateway::set_match_locator(MatchLocator locator) {
-  state_->referrals.set_locator(std::move(locator));
+void ClientGateway::set_location_lookup(LocationLookup lookup) {
+  state_->referrals.set_lookup(std::move(lookup));
 }
 
 const GatewayStats& ClientGateway::get_stats() const { return state_->stats; }

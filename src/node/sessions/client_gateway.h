@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/received_datagram.h"
+#include "node/services/match_location.h"
 #include "node/services/worker_io.h"
 #include "tickwire/connection_status.h"
 #include "tickwire/game.h"
@@ -26,14 +27,9 @@ struct GatewayStats {
 // has a seat can always return to it.
 using JoinFilter = std::function<DisconnectReason(bool is_spectator)>;
 
-// What the configuration store says about a match: where it runs, or why it cannot be joined.
-struct MatchLocation {
-  std::vector<ReplicaEndpoint> replicas;
-  DisconnectReason refusal = DisconnectReason::kNone;
-};
-// Calls `respond` exactly once while the gateway exists, with nullopt if the store did not answer.
-using MatchLocator =
-    std::function<void(const std::string& match_id,
+// Calls `respond` exactly once while the gateway exists, with nullopt if the location is unknown.
+using LocationLookup =
+    std::function<void(const std::string& match_id, Incarnation incarnation,
                        std::function<void(std::optional<MatchLocation>, TimePoint now)> respond)>;
 
 struct GatewayState;
@@ -62,7 +58,7 @@ class ClientGateway {
   void set_keyring(std::shared_ptr<const Keyring> keyring);
   void set_join_filter(JoinFilter filter);
   // Lets the gateway refer clients to matches that have no replica on this worker.
-  void set_match_locator(MatchLocator locator);
+  void set_location_lookup(LocationLookup lookup);
 
   // Includes the counters of every MatchSessions, past and present.
   [[nodiscard]] const GatewayStats& get_stats() const;

@@ -57,7 +57,7 @@ struct GatewayState {
 
   // Both are only searched, so their order has no effect.
   tsl::robin_map<ConnectionId, Session*> sessions;
-  std::multimap<std::string, SessionTable*, std::less<>> matches;
+  std::multimap<TokenMatchKey, SessionTable*> matches;
 
   ReferralService referrals;
   CookieSigner cookie_signer;

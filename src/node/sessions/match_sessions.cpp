@@ -55,7 +55,7 @@ class MatchSessions::Implementation {
     return true;
   }
 
-  // No tick repeats lost datagrams between the last frame and `close`, which waits for the store.
+  // No tick repeats lost datagrams between the last frame and `close`, which waits for the voters.
   void repeat_final_output(TimePoint now) {
     if (!context.is_primary()) {
       closing_time = kNever;

@@ -10,18 +10,18 @@ constexpr std::size_t kMaxWaitingRequestCount = 64;
 }  // namespace
 
 void ReferralService::handle_request(JoinRequest request, TimePoint now) {
-  if (!locator_) {
+  if (!locate_match_) {
     send_referral(request, MatchLocation{.refusal = DisconnectReason::kMatchNotFound});
     return;
   }
   std::erase_if(lookups_,
                 [&](const auto& entry) { return entry.second.end_time < now - kLocationLifetime; });
-  const std::string match_id = request.claims.match_id;
+  const TokenMatchKey key = request.get_match_key();
   // A request that is dropped here is repeated by its client.
-  if (lookups_.size() >= kMaxLookupCount && !lookups_.contains(match_id)) {
+  if (lookups_.size() >= kMaxLookupCount && !lookups_.contains(key)) {
     return;
   }
-  const auto [entry, is_new] = lookups_.try_emplace(match_id);
+  const auto [entry, is_new] = lookups_.try_emplace(key);
   Lookup& lookup = entry->second;
   if (lookup.end_time != kNever) {
     send_referral(request, lookup.location);
@@ -29,7 +29,7 @@ void ReferralService::handle_request(JoinRequest request, TimePoint now) {
     lookup.waiting_requests.push_back(std::move(request));
   }
   if (is_new) {
-    locator_(match_id, [this, &lookup](std::optional<MatchLocation> location, TimePoint end_time) {
+    locate_match_(key.first, key.second, [this, &lookup](std::optional<MatchLocation> location, TimePoint end_time) {
       lookup.location = std::move(location);
       lookup.end_time = end_time;
       for (JoinRequest& waiting_request : std::exchange(lookup.waiting_requests, {})) {

@@ -12,8 +12,8 @@ class ReferralService {
  public:
   explicit ReferralService(WorkerIo& io) : io_(io) {}
 
-  // Without a locator, every match is unknown.
-  void set_locator(MatchLocator locator) { locator_ = std::move(locator); }
+  // Without a lookup, every match is unknown.
+  void set_lookup(LocationLookup lookup) { locate_match_ = std::move(lookup); }
   void handle_request(JoinRequest request, TimePoint now);
 
  private:
@@ -26,8 +26,8 @@ class ReferralService {
   void send_referral(JoinRequest& request, const std::optional<MatchLocation>& location);
 
   WorkerIo& io_;
-  MatchLocator locator_;
-  std::map<std::string, Lookup> lookups_;  // By match id. Limits the reads of the store.
+  LocationLookup locate_match_;
+  std::map<TokenMatchKey, Lookup> lookups_;  // Limits the rate of lookups.
 };
 
 }  // namespace tickwire

@@ -50,7 +50,8 @@ std::optional<PlayerIndex> find_free_seat(const SeatTable& seats, const Frame& f
 
 SessionTable::SessionTable(SessionContext& context, TimePoint now)
     : context_(context), join_ticks_(context.seats.get_seats().size()) {
-  context_.gateway.matches.emplace(context_.match.get_spec().match_id, this);
+  const MatchSpec& spec = context_.match.get_spec();
+  context_.gateway.matches.emplace(TokenMatchKey{spec.match_id, spec.identity.incarnation}, this);
   create_sessions(now);
 }
 
@@ -111,8 +112,8 @@ void SessionTable::handle_join_request(JoinRequest request, TimePoint now) {
       pending_joins_.push_back({std::move(request), seat.has_value()});
       return;
     }
-    // A successor of this primary may have freed a seat. The client repeats its request.
-    if (reason == DisconnectReason::kMatchFull && !poll_leadership(now)) {
+    // A successor of this primary may have freed a seat, or may lack the kick. The client repeats its request.
+    if ((reason == DisconnectReason::kMatchFull || reason == DisconnectReason::kKicked) && !poll_leadership(now)) {
       return;
     }
     refusal = {request.identity.nonce, request.identity.token_id, reason};
@@ -270,6 +271,10 @@ DisconnectReason SessionTable::check_token(const JoinRequest& request) const {
   }
   if (context_.seats.is_token_used(request.identity.token_id)) {
     return DisconnectReason::kTokenAlreadyUsed;
+  }
+  if (context_.seats.find_kick(request.claims.player_id) >
+      FramePosition{request.claims.issue_term, request.claims.issue_tick}) {
+    return DisconnectReason::kKicked;
   }
   return context_.seats.is_expiry_evicted(request.claims.expiry_time)
              ? DisconnectReason::kTokenExpired
