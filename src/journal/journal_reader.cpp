@@ -127,8 +127,8 @@ class JournalScanner {
     }
     if (history != nullptr) {
       index_history(*history, histories_[entry->second]);
-    } else {
-      log.saved_tick = std::max(log.saved_tick, std::get<SavedTickRecord>(record->body).saved_tick);
+    } else if (const auto* const saved = std::get_if<SavedTickRecord>(&record->body)) {
+      log.saved_tick = std::max(log.saved_tick, saved->saved_tick);
     }
     return true;
   }

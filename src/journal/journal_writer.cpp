@@ -57,6 +57,7 @@ void JournalWriter::adopt_segments(const std::vector<SegmentFile>& segments) {
     }
   }
   open_replica_indices_[kEarlierRunsId] = recovery_range_.first;
+  voter_entries_ = VoterEntries::read_entries(files_, segments);
 }
 
 JournalWriter::~JournalWriter() {
@@ -110,7 +111,7 @@ std::uint64_t JournalWriter::get_disk_bytes() const {
 
 Status JournalWriter::write_buffered_records() {
   while (file_ == nullptr || is_header_outdated_ || !record_sizes_.empty()) {
-    if (file_ == nullptr || is_header_outdated_ || synced_size_ >= options_.segment_bytes) {
+    if (file_ == nullptr || is_header_outdated_ || synced_size_ >= size_limit_) {
       TICKWIRE_RETURN_IF_ERROR(start_segment());
     } else {
       TICKWIRE_RETURN_IF_ERROR(write_batch());
@@ -131,19 +132,39 @@ Status JournalWriter::start_segment() {
   TICKWIRE_RETURN_IF_ERROR((*file)->append(encode_segment_header(header)));
   TICKWIRE_RETURN_IF_ERROR((*file)->sync());
   TICKWIRE_RETURN_IF_ERROR(files_.sync_directory());
+  const Result<std::uint64_t> snapshot_size = write_voter_snapshot(**file, index, header.salt);
+  TICKWIRE_RETURN_IF_ERROR(snapshot_size);
   file_ = std::move(*file);
   file_index_ = index;
   file_salt_ = header.salt;
-  synced_size_ = kSegmentHeaderBytes;
+  synced_size_ = kSegmentHeaderBytes + *snapshot_size;
+  segments_.back().size = synced_size_;
+  size_limit_ = options_.segment_bytes + *snapshot_size;
   is_header_outdated_ = false;
   return {};
+}
+
+Result<std::uint64_t> JournalWriter::write_voter_snapshot(WritableFile& file, SegmentIndex index,
+                                                          std::uint64_t salt) {
+  if (voter_entries_.get_segment_index() == 0) {
+    return std::uint64_t{0};
+  }
+  const Bytes entries = voter_entries_.encode_entries();
+  const JournalRecord snapshot{.body = VoterSnapshotRecord{entries}};
+  Bytes bytes(kRecordHeaderBytes);
+  ByteWriter writer(bytes);
+  write_values(writer, snapshot);
+  seal_record(bytes, salt, kSegmentHeaderBytes, kSegmentHeaderBytes);
+  TICKWIRE_RETURN_IF_ERROR(file.append(bytes));
+  TICKWIRE_RETURN_IF_ERROR(file.sync());
+  voter_entries_.apply_record(snapshot, index);
+  return std::uint64_t{bytes.size()};
 }
 
 Status JournalWriter::write_batch() {
   std::size_t record_count = 0;
   std::size_t batch_size = 0;
-  while (record_count < record_sizes_.size() &&
-         synced_size_ + batch_size < options_.segment_bytes) {
+  while (record_count < record_sizes_.size() && synced_size_ + batch_size < size_limit_) {
     const std::size_t size = record_sizes_[record_count++];
     seal_record(std::span(buffer_).subspan(batch_size, size), file_salt_, synced_size_ + batch_size,
                 synced_size_);
@@ -155,7 +176,7 @@ Status JournalWriter::write_batch() {
 
   const bool had_damaged_log = has_damaged_log();
   for (const std::size_t size : std::span(record_sizes_).first(record_count)) {
-    track_replica(batch.first(size).subspan(kRecordHeaderBytes));
+    track_record(batch.first(size).subspan(kRecordHeaderBytes));
     batch = batch.subspan(size);
   }
   // The next run must not recover from the damaged segment, which may have lost close records.
@@ -190,17 +211,21 @@ void JournalWriter::abandon_segment() {
   }
 }
 
-void JournalWriter::track_replica(ByteSpan record) {
+void JournalWriter::track_record(ByteSpan record) {
   const std::optional<JournalRecord> decoded = decode_record(record);
-  if (decoded && std::holds_alternative<ReplicaStartRecord>(decoded->body)) {
+  if (!decoded) {
+    return;
+  }
+  voter_entries_.apply_record(*decoded, file_index_);
+  if (std::holds_alternative<ReplicaStartRecord>(decoded->body)) {
     const auto history = history_indices_.extract(decoded->replica_id);
     open_replica_indices_[decoded->replica_id] = history ? history.mapped() : file_index_;
-  } else if (decoded && std::holds_alternative<EventHistoryRecord>(decoded->body)) {
+  } else if (std::holds_alternative<EventHistoryRecord>(decoded->body)) {
     if (const auto& history = std::get<EventHistoryRecord>(decoded->body);
         history.precedes_start && history.first_sequence == 1) {
       history_indices_[decoded->replica_id] = file_index_;
     }
-  } else if (decoded && std::holds_alternative<ReplicaCloseRecord>(decoded->body)) {
+  } else if (std::holds_alternative<ReplicaCloseRecord>(decoded->body)) {
     history_indices_.erase(decoded->replica_id);
     const bool was_open = open_replica_indices_.erase(decoded->replica_id) > 0;
     is_header_outdated_ |= was_open && decoded->replica_id == kEarlierRunsId;
@@ -231,7 +256,9 @@ std::deque<SegmentFile>::const_iterator JournalWriter::find_deletion_candidate()
       segment->index >= recovery_range_.first) {
     segment = std::ranges::upper_bound(segments_, recovery_range_.last, {}, &SegmentFile::index);
   }
-  return segments_.end() - segment <= 1 ? segments_.end() : segment;
+  const bool is_needed =
+      segments_.end() - segment <= 1 || segment->index == voter_entries_.get_segment_index();
+  return is_needed ? segments_.end() : segment;
 }
 
 Status JournalWriter::check_free_space() const {

@@ -8,7 +8,7 @@
 
 #include "common/endpoints.h"
 #include "common/entropy.h"
-#include "journal/segment.h"
+#include "journal/voter_entries.h"
 
 namespace tickwire {
 
@@ -56,6 +56,10 @@ class JournalWriter {
   [[nodiscard]] bool needs_trim() const { return needs_trim_; }
   // The segments in which earlier runs may have left replicas open. See kEarlierRunsId.
   [[nodiscard]] SegmentRange get_recovery_range() const { return recovery_range_; }
+  // By voter id. Those of earlier runs are durable once a commit of this run has succeeded.
+  [[nodiscard]] const std::map<ReplicaId, Bytes>& get_voter_entries() const {
+    return voter_entries_.get_entries();
+  }
   // The size of all segments.
   [[nodiscard]] std::uint64_t get_disk_bytes() const;
   // In order, with their synced sizes.
@@ -69,15 +73,18 @@ class JournalWriter {
   void adopt_segments(const std::vector<SegmentFile>& segments);
   Status write_buffered_records();
   Status start_segment();
+  // Returns the number of bytes that it has written and synced after the header.
+  Result<std::uint64_t> write_voter_snapshot(WritableFile& file, SegmentIndex index,
+                                             std::uint64_t salt);
   // Writes and syncs the records that fit the segment, and at least one.
   Status write_batch();
   Status write_marker();
   void abandon_segment();
-  void track_replica(ByteSpan record);
+  void track_record(ByteSpan record);
   // Like find_oldest_open_index, but without the replicas of earlier runs.
   [[nodiscard]] SegmentIndex find_oldest_running_index() const;
   // Returns the oldest segment that the recovery of earlier runs does not need, or the end if that
-  // is the last segment.
+  // is the last segment or has the voters' entries.
   [[nodiscard]] std::deque<SegmentFile>::const_iterator find_deletion_candidate() const;
   [[nodiscard]] Status check_free_space() const;
   [[nodiscard]] bool is_free_space_low() const;
@@ -93,12 +100,14 @@ class JournalWriter {
   std::map<ReplicaId, SegmentIndex> open_replica_indices_;  // The first segment that each needs.
   std::map<ReplicaId, SegmentIndex>
       history_indices_;  // Where the history of its next start begins.
+  VoterEntries voter_entries_;
 
   // The last segment that the node has written to. `file_` is null after an error.
   std::unique_ptr<WritableFile> file_;
   SegmentIndex file_index_ = 0;
   std::uint64_t file_salt_ = 0;
   std::uint64_t synced_size_ = 0;
+  std::uint64_t size_limit_ = 0;  // `segment_bytes` more than the snapshot of the voters.
   // Set when the recovery completes. The next run takes its recovery range from the last header,
   // so without a new one it would scan the same segments again.
   bool is_header_outdated_ = false;

@@ -1,7 +1,7 @@
 // The records that a replica appends to its node's journal: one start, then frames in tick order
 // with saved ticks between them, and one close. If the start's checkpoint lacks the older events,
 // history records follow it. A later start supersedes the replica's earlier records, and its
-// history records precede it.
+// history records precede it. The entries of the node's voters are independent of these.
 #pragma once
 
 #include <optional>
@@ -65,10 +65,22 @@ struct EventHistoryRecord {
   TICKWIRE_FIELDS(first_sequence, end_sequence, events, precedes_start)
 };
 
+// Supersedes the earlier entry of the voter `replica_id`. An empty `entry` deletes it.
+struct VoterEntryRecord {
+  ByteSpan entry;
+  TICKWIRE_FIELDS(entry)
+};
+
+// Supersedes all voters' entries. Only the JournalWriter appends it: see VoterEntries.
+struct VoterSnapshotRecord {
+  ByteSpan entries;
+  TICKWIRE_FIELDS(entries)
+};
+
 struct JournalRecord {
   ReplicaId replica_id = 0;
   std::variant<ReplicaStartRecord, FrameRecord, SavedTickRecord, ReplicaCloseRecord,
-               EventHistoryRecord>
+               EventHistoryRecord, VoterEntryRecord, VoterSnapshotRecord>
       body;
   TICKWIRE_FIELDS(replica_id, body)
 };

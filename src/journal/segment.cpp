@@ -94,7 +94,7 @@ Bytes encode_segment_header(const SegmentHeader& header) {
   bytes.reserve(kSegmentHeaderBytes);
   ByteWriter writer(bytes);
   writer.write_bytes(to_byte_span(kMagic));
-  writer.write_fixed(kJournalFormatVersion);
+  writer.write_fixed(header.format_version);
   for (const std::uint64_t field : {header.salt, header.previous_index, header.previous_synced_size,
                                     header.oldest_open_index}) {
     writer.write_fixed(field);
@@ -116,8 +116,8 @@ Result<SegmentHeader> read_segment_header(const FileSystem& files, SegmentIndex 
                       files.get_path(name), version, kJournalFormatVersion);
   }
   const SegmentHeader header{reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
-                             reader.read_fixed<std::uint64_t>(),
-                             reader.read_fixed<std::uint64_t>()};
+                             reader.read_fixed<std::uint64_t>(), reader.read_fixed<std::uint64_t>(),
+                             version};
   if (encode_segment_header(header) != bytes) {
     return make_error(StatusCode::kDataLoss, "{}, offset 0: the segment header is corrupt",
                       files.get_path(name));

@@ -11,7 +11,8 @@
 
 namespace tickwire {
 
-inline constexpr std::uint32_t kJournalFormatVersion = 1;
+// Version 2 adds the records of voters.
+inline constexpr std::uint32_t kJournalFormatVersion = 2;
 inline constexpr std::size_t kSegmentHeaderBytes = 48;
 inline constexpr std::size_t kRecordHeaderBytes = 20;
 
@@ -42,6 +43,7 @@ struct SegmentHeader {
   std::uint64_t previous_synced_size = 0;
   // No replica that was open at the time has a record in an earlier segment.
   SegmentIndex oldest_open_index = 0;
+  std::uint32_t format_version = kJournalFormatVersion;
 };
 
 [[nodiscard]] Bytes encode_segment_header(const SegmentHeader& header);
