@@ -1,123 +1,132 @@
-// The record that says who owns a match: one key in the configuration store, without a lease,
-// changed only by compare-and-swap.
+// The record of a match: its identity, its members and its outcome. The voters that one record
+// lists decide the next. See docs/replication.md.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "common/endpoints.h"
-#include "journal/copy_range.h"
+#include "journal/record.h"
 #include "match/match_spec.h"
-#include "replication/store/config_store.h"
 
 namespace tickwire {
 
+// Counts the records of one incarnation from 1. 0 means that no record is known.
+using Revision = std::uint64_t;
+// Random, nonzero and never reused. A replica's voter has the replica's id.
+using VoterId = ReplicaId;
+using VoterEndpoint = ReplicaEndpoint;
+
 inline constexpr int kMaxStandbyCount = 2;
-inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is stored truncated.
+inline constexpr int kMaxVoterCount = 5;
+inline constexpr std::size_t kMaxEndReasonBytes = 512;  // A longer reason is truncated.
 
-// The keys of all matches are in [kMatchKeyPrefix, kMatchKeyRangeEnd), in the order of match ids.
-inline constexpr std::string_view kMatchKeyPrefix = "matches/";
-inline constexpr std::string_view kMatchKeyRangeEnd = "matches0";
+// kUnresolved is never in a record. The API reports it for a running match without a quorum.
+enum class MatchPhase : std::uint8_t { kRunning, kEnded, kAborted, kUnresolved };
 
-// kRestoredEndReason marks a record that was rebuilt from an archive file, and so lacks the other
-// members. kReplacedEndReason is the end reason of a replica that found another match's record
-// under its match id.
-inline constexpr const char* kRestoredEndReason =
-    "the match's record was restored from a node's disk";
-inline constexpr const char* kReplacedEndReason =
-    "the match's record was lost, and another match has taken its id";
-
-enum class MatchPhase : std::uint8_t { kRunning, kEnded, kAborted };
-
-// Returns "running", "ended" or "aborted".
-[[nodiscard]] std::string_view to_string(MatchPhase phase);
-
-inline constexpr std::size_t kMaxArchiveCopyCount = 8;
-
-// A worker whose node has the events and the result of a finished match on disk.
-struct ArchiveCopy {
-  WorkerEndpoint worker;
-  LogPosition position;
-  EventSequence first_event = 1;  // Only in the store, not in messages.
-
-  [[nodiscard]] CopyRange get_range() const { return {position, first_event}; }
-
-  TICKWIRE_FIELDS(worker, position)
-  bool operator==(const ArchiveCopy&) const = default;
+// Values are stored, so they may only be appended. A voter accepts those of later releases.
+enum class AbortCause : std::uint8_t {
+  kNone,
+  kUnknown,       // The match was imported from a release without causes.
+  kRequested,     // By the backend.
+  kGameError,     // The game threw an exception or exceeded a limit.
+  kGameCrash,     // The game crashed or hung its primaries.
+  kLoadCrash,     // The game crashed the nodes of new standbys.
+  kDivergence,    // No replica can reproduce the frames.
+  kReplicasLost,  // The primary and a standby are gone.
+  kNoSuccessor,   // The primary is gone, and no standby can continue.
+  kQuorumLost,    // Outcome recovery found no final record.
 };
 
-struct MatchConfig {
-  // Fixed at creation.
+// Both return the enumerator in snake case, such as "running" or "game_error".
+[[nodiscard]] std::string_view to_string(MatchPhase phase);
+[[nodiscard]] std::string_view to_string(AbortCause cause);
+
+// Fixed by the creator.
+struct RecordIdentity {
+  Incarnation incarnation = 0;
   std::string build;
   std::uint64_t spec_hash = 0;  // Tells a repeated create request from a conflicting one.
-  int standby_count = 0;
-  // 0 if a release before 0.4.0 has created the match, or has rewritten its record.
-  Incarnation incarnation = 0;
   std::string stated_defaults;  // See encode_stated_defaults.
+  int standby_count = 0;
 
+  bool operator==(const RecordIdentity&) const = default;
+};
+
+// Changed by the records of a running match. A final record keeps the voters.
+struct ReplicaConfiguration {
   Term term = 0;
-  // A finished match keeps its last members.
   ReplicaEndpoint primary;
   std::vector<ReplicaEndpoint> standbys;  // The longest-serving one first.
+  std::vector<VoterEndpoint> witnesses;   // Voters without a game or frames.
   // No replica with a shorter log may become primary. In phase kEnded, the match's last tick.
   Tick min_tick = 0;
-  std::uint64_t attempt_id = 0;  // Random. A proposer recognises its own write by it.
+  std::map<VoterId, Revision> first_revisions;  // The revision that first listed each voter.
+  // Each earlier revision has a voter with a later record on disk.
+  Revision linked_revision = 1;
 
-  MatchPhase phase = MatchPhase::kRunning;
-  std::string end_reason;
-  WallTime end_time;
-  bool is_result_acknowledged = false;  // The backend has allowed the deletion of the copies.
-  std::vector<ArchiveCopy> archive_copies;
-  // A copy that reaches this position has every saved event. For an ended match it is that of the
-  // last frame, and is written with the first complete copy. For an aborted match it is known only
-  // if the last primary has outlived the match.
-  std::optional<LogPosition> complete_position;
-
-  // The remaining fields are only in the store, not in messages.
-  WallTime acknowledgement_time;
-  // From the copy of a member, if the match has no incarnation and the record may be from a backup.
-  // It identifies the copies of later members.
-  std::optional<WallTime> creation_time;
-  // The machine that set `acknowledgement_time`, until the clock of another has confirmed it.
-  std::string unconfirmed_clock_machine;
-  // What the backend could read when it acknowledged. Releases before 0.4.0 do not record it.
-  std::optional<CopyRange> acknowledged_range;
-  // Of the copy whose result was served last, if that read set or met an `acknowledged_range`.
-  std::optional<CopyRange> served_result_range;
-  // The nodes of the last members that were in `archive_copies`, and have been removed because
-  // another listed copy contains theirs.
-  std::vector<std::string> unlisted_nodes;
-
-  // Returns the standby with `id`, or nullptr.
+  // Both return nullptr if `id` is not listed as such.
   [[nodiscard]] const ReplicaEndpoint* find_standby(ReplicaId id) const;
+  [[nodiscard]] const VoterEndpoint* find_voter(VoterId id) const;
+  // True for the primary and the standbys.
   [[nodiscard]] bool has_member(ReplicaId id) const;
+  // The primary, the standbys and the witnesses, in that order.
+  [[nodiscard]] std::vector<VoterEndpoint> list_voters() const;
+  [[nodiscard]] std::size_t count_voters() const { return 1 + standbys.size() + witnesses.size(); }
+  [[nodiscard]] bool is_majority(std::size_t count) const { return 2 * count > count_voters(); }
 
-  TICKWIRE_FIELDS(build, spec_hash, standby_count, incarnation, term, primary, standbys, min_tick,
-                  attempt_id, phase, end_reason, end_time, is_result_acknowledged, archive_copies,
-                  stated_defaults, complete_position)
+  bool operator==(const ReplicaConfiguration&) const = default;
+};
+
+// Set once, by the final record.
+struct MatchOutcome {
+  MatchPhase phase = MatchPhase::kRunning;
+  AbortCause abort_cause = AbortCause::kNone;
+  std::string end_reason;  // For people; no decision reads it. It need not be valid UTF-8.
+  WallTime end_time;
+  // A log that reaches this position has every saved event. Absent if the proposer did not know it,
+  // as after an abort by anyone but the primary.
+  std::optional<LogPosition> complete_position;
+  bool is_abandoned = false;  // See ReplicaHost::is_abandoned.
+
+  [[nodiscard]] bool is_final() const {
+    return phase == MatchPhase::kEnded || phase == MatchPhase::kAborted;
+  }
+
+  bool operator==(const MatchOutcome&) const = default;
+};
+
+// The field list is frozen, because witnesses of any release store and forward it.
+struct MatchConfig : RecordIdentity, ReplicaConfiguration, MatchOutcome {
+  std::uint64_t attempt_id = 0;  // Random. A proposer recognises its own proposal by it.
+  Bytes extension;               // For the fields of later releases. Voters preserve it.
+
+  TICKWIRE_FIELDS(incarnation, build, spec_hash, stated_defaults, standby_count, term, primary,
+                  standbys, witnesses, min_tick, first_revisions, linked_revision, phase,
+                  abort_cause, end_reason, end_time, complete_position, is_abandoned, attempt_id,
+                  extension)
   bool operator==(const MatchConfig&) const = default;
 };
 
-[[nodiscard]] std::string get_match_key(std::string_view match_id);
-// A match's claim exists from its creation until its result is acknowledged. Every write by which a
-// replica creates the record compares and rewrites it, and so commits at most once, even if the
-// record is deleted in between. Its value has the `attempt_id` of the last such write, and the
-// `incarnation`.
-[[nodiscard]] std::string get_claim_key(std::string_view match_id);
-[[nodiscard]] std::string format_claim(const MatchConfig& config);
-// Returns 0 if `claim` is malformed, or of a release before 0.4.0.
-[[nodiscard]] Incarnation parse_claim_incarnation(std::string_view claim);
-// Returns kUnavailable, for a match that has a claim but no record.
-[[nodiscard]] Status make_missing_record_error(std::string_view match_id);
+// A decided record. Of two records of one incarnation, the higher revision is the newer.
+struct MatchRecord {
+  MatchConfig config;
+  Revision revision = 0;
 
-// Returns kDataLoss unless the values are in range and the members are distinct.
+  TICKWIRE_FIELDS(config, revision)
+  bool operator==(const MatchRecord&) const = default;
+};
+
+// Returns kDataLoss unless the values are in range and the voters are distinct.
 Status validate_match_config(const MatchConfig& config);
 
-// Returns the stored form: one JSON object with a format version.
-[[nodiscard]] std::string format_match_config(const MatchConfig& config);
-
-// Returns kDataLoss for a malformed or invalid record, or an unknown format version.
-Result<MatchConfig> parse_match_config(std::string_view text);
+// Returns the form for the journal and the store: a format version, and the fields.
+[[nodiscard]] Bytes encode_match_record(const MatchRecord& record);
+// Returns kDataLoss for a malformed or invalid record, or an unknown format version. The `config`
+// of revision 0 is not validated.
+Result<MatchRecord> decode_match_record(ByteSpan bytes);
 
 }  // namespace tickwire

@@ -10,9 +10,10 @@
 #include "replication/handover_reason.h"
 #include "replication/match_config.h"
 #include "replication/replica_host.h"
-#include "replication/store/store_client.h"
 
 namespace tickwire {
+
+class Voter;
 
 namespace replication {
 class FrameLog;
@@ -20,12 +21,12 @@ class FrameLog;
 
 enum class ReplicaRole : std::uint8_t {
   kEmpty,     // Loads the game, and waits for its seed.
-  kCreating,  // Loads the game, seeds the first standbys, and creates the key.
+  kCreating,  // Loads the game, finds the first standbys and witnesses, and registers the match.
   kStandby,   // Seeded, whether or not it is listed yet. A primary becomes one by a handover.
   kPrimary,
   // The last two are final: the replica has no deadline, and the host may destroy it.
-  kFinished,   // The match is over; get_config has the phase and the reason.
-  kDiscarded,  // The match goes on without this replica, or was not created.
+  kFinished,   // The outcome in get_config is decided, and may be published.
+  kDiscarded,  // The match goes on without this replica, was not created, or is unresolved.
 };
 
 struct ReplicaOptions {
@@ -68,16 +69,16 @@ struct HandoverRequest {
 //   4. reads get_next_deadline.
 class Replica {
  public:
-  // Starts in kEmpty. `host` and `store` must outlive the replica.
-  Replica(ReplicaOptions options, ReplicaHost& host, StoreClient& store, TimePoint now);
+  // Starts in kEmpty. `host` and `voter`, which has the replica's id, must outlive the replica.
+  Replica(ReplicaOptions options, ReplicaHost& host, Voter& voter, TimePoint now);
   ~Replica();
 
-  // Makes this the first primary of a new match. Requires kEmpty. Reads `build`, `spec_hash` and
-  // `standby_count` of `config`. If there are too few machines, the match starts with fewer
-  // standbys, but at least one; if they only lack capacity, it is refused. Once the key's creation
-  // is submitted, the role stays kCreating for as long as the store is unavailable. No standby is
+  // Makes this the first primary of a new match. Requires kEmpty. The incarnation must be
+  // the voter's. If there are too few machines, the match starts with fewer
+  // standbys, but at least one; if they only lack capacity, it is refused. The role stays
+  // kCreating until ReplicaHost::register_match has answered. No standby is
   // placed before `finish_game_load`, so that a level that crashes the game costs one node.
-  void create_match(const MatchConfig& config, TimePoint now);
+  void create_match(const RecordIdentity& identity, TimePoint now);
 
   // Reports that the host has an instance of the game, which in kCreating is at tick 0. A seed
   // waits for that, unless the match has no other standby. After an error the replica ends in
@@ -92,11 +93,18 @@ class Replica {
   // Returns false, and changes nothing, if `message` is malformed. `sender` is the worker that sent
   // it, of which only `id` and `peer_address` are read, to address a reply.
   bool handle_message(const WorkerEndpoint& sender, ByteSpan message, TimePoint now);
-  // Both are ignored unless they concern a replica of this match.
+  // Both are hints that speed up a repair, and are ignored unless they concern this match.
   void handle_replica_gone(ReplicaId id, TimePoint now);
   void handle_worker_gone(WorkerId id, TimePoint now);
-  // Reads the match's key, because the host has seen it at another revision.
-  void refresh_record(TimePoint now);
+  // Reports the authenticated answer of `successor` that it owns the address of worker `id`. If its
+  // `node`, `machine` and `peer_address` are those of that worker, this proves the worker's voters
+  // gone, which lets the last of two voters decide alone. Never call it on weaker evidence.
+  void handle_worker_successor(WorkerId id, const WorkerEndpoint& successor, TimePoint now);
+
+  // Queries the voters until is_confirmed_since(`now`), but for at most a second.
+  void start_quorum_read(TimePoint now);
+  // True if a quorum has shown that get_config was still the newest record at `time` or later.
+  [[nodiscard]] bool is_confirmed_since(TimePoint time) const;
 
   // In steady state the deadline moves with every tick and is never reached. Deliver the messages
   // that have arrived before calling `handle_timeout`.
@@ -160,9 +168,10 @@ class Replica {
   void request_handover(const HandoverRequest& request, TimePoint now);
   // Empty unless this is the primary.
   [[nodiscard]] std::vector<Successor> list_successors(TimePoint now) const;
-  // Stops ticking and proposes to abort the match. Requires kPrimary. Ends in kFinished, or in
-  // another role if another replica has become primary first.
-  void abort_match(std::string reason, TimePoint now);
+  // Stops ticking and proposes to abort the match. Ends in kFinished, unless another replica
+  // becomes primary first. Does nothing except on a primary, or a standby that has lost its
+  // primary.
+  void abort_match(AbortCause cause, std::string reason, TimePoint now);
 
   // Tells the standbys that this process is dying, so that they take over at once. Does not
   // allocate if `notice` has at most 256 bytes. Does nothing unless this is the primary.
@@ -212,13 +221,18 @@ class Replica {
   [[nodiscard]] bool may_resume_match(Duration max_stall, TimePoint now) const;
   // The term of get_config. It also rises when a primary re-elects itself.
   [[nodiscard]] Term get_term() const;
-  // The newest committed configuration that this replica knows, and its revision: 0 if it knows
-  // none. After a creation has failed with kAlreadyExists, that of the existing match.
+  // The newest publishable record that this replica knows, and its revision: 0 if it knows none.
   [[nodiscard]] const MatchConfig& get_config() const;
   [[nodiscard]] Revision get_revision() const;
   // Why the role is kDiscarded. A failed creation has kAlreadyExists, kResourceExhausted,
   // kUnavailable, kInternal if the game crashed its spares, or the error of `finish_game_load`.
   [[nodiscard]] const Status& get_discard_reason() const;
+  // True if the role is kDiscarded because the voter was stopped, or because the replica had
+  // neither a release nor a quorum for a minute. It may hold the last copy of saved events.
+  [[nodiscard]] bool is_unresolved() const;
+  // On a primary: the listed voters that answer, and the number that the cluster's layout allows.
+  [[nodiscard]] int count_live_voters() const;
+  [[nodiscard]] int get_desired_voter_count() const;
   // True on a primary with a listed standby that could take over now: it answers, has not
   // diverged, and has its game.
   [[nodiscard]] bool has_promotable_standby() const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -21,7 +22,6 @@ enum class ReplicaEventKind : std::uint8_t {
   kStandbySetComplete,      // The configuration lists `standby_count` standbys again.
   kStandbyDiverged,         // Reported by the diverged replica.
   kNoPromotableStandby,     // Reported by the primary, when the condition begins.
-  kRecordLost,              // This replica has found the key of its running match missing.
   kMatchEnded,              // This replica's proposal has ended the match.
   kMatchAborted,            // This replica's proposal has aborted the match.
 };
@@ -36,6 +36,8 @@ struct StandbyRequest {
   std::vector<WorkerId> excluded_workers;
   // Nodes on which the game has recently failed to load.
   std::vector<std::string> excluded_nodes{};
+  // Machines on which a standby has just been silent or has lagged.
+  std::vector<std::string> excluded_machines{};
   bool is_new_match = false;  // False if the replica restores the redundancy of a running match.
   bool is_urgent = false;     // The match is stalled until it has the new replica.
   // False if the match has never had this many standbys. A cordoned node would otherwise get one of
@@ -44,6 +46,18 @@ struct StandbyRequest {
   // The search fails unless a worker in another zone than all retained ones has room.
   bool requires_unused_zone = false;
 };
+
+struct WitnessRequest {
+  // The witness adopts it. During a creation, its revision is 0 and only its identity is set.
+  MatchRecord record;
+  // Those of the other voters, and of witnesses that have just failed.
+  std::vector<std::string> excluded_machines;
+  // Zones that have their share of the voters. After a failure the replica may ask without them.
+  std::vector<std::string> excluded_zones;
+};
+
+// The number of machines that can host a voter, by zone.
+using ZoneSizes = std::map<std::string, int>;
 
 // What a worker knows about its side of a possible partition.
 struct Connectivity {
@@ -61,6 +75,8 @@ class ReplicaHost {
   // On failure: kResourceExhausted if eligible workers refused because of their load, and any other
   // code if there is no eligible worker or none answered.
   using StandbyCallback = std::function<void(const Result<ReplicaEndpoint>&, TimePoint now)>;
+  using WitnessCallback = std::function<void(const Result<VoterEndpoint>&, TimePoint now)>;
+  using RegistrationCallback = std::function<void(const Status&, TimePoint now)>;
 
   virtual ~ReplicaHost() = default;
 
@@ -74,6 +90,17 @@ class ReplicaHost {
   // discards itself.
   virtual void find_standby(const StandbyRequest& request, StandbyCallback callback) = 0;
 
+  // Has a worker of any build construct a Voter, whose id that worker draws. Calls `callback`
+  // exactly once, after returning. A witness that is never listed dismisses itself.
+  virtual void find_witness(const WitnessRequest& request, WitnessCallback callback) = 0;
+  // From the cached list of nodes, without those that drain. Called a few times per second.
+  virtual ZoneSizes get_zone_sizes() = 0;
+  // Claims the match id for the incarnation of `record`, whose revision is 1. Calls `callback`
+  // once, after returning: with success if the incarnation owns the id, and with an error, such as
+  // kAlreadyExists, only if this call can no longer claim it. The replica is then discarded with
+  // that error. A standby whose creator has fallen silent repeats the call with the same record.
+  virtual void register_match(const MatchRecord& record, RegistrationCallback callback) = 0;
+
   // Captures a checkpoint at the simulated tick now, and passes it to Replica::provide_seed later.
   virtual void create_seed(ReplicaId spare_id) = 0;
   // Restores and journals the seed of `tick`, and then calls Replica::finish_seed_load. Called at
@@ -84,8 +111,8 @@ class ReplicaHost {
   // this standby has not simulated yet. Hints are not retransmitted, and never arrive out of order.
   virtual void handle_hints(ByteSpan hints, Tick tick) = 0;
 
-  // Called after the callback of a store request or of `find_standby` has run. As after any call
-  // into the Replica, the host must then read its state again.
+  // Called after one of the callbacks above or the replica's Voter has driven the replica. As after
+  // any call into the Replica, the host must then read its state again.
   virtual void schedule_poll() = 0;
 
   // Returns the worker's rank as it will be once its candidates (Replica::is_candidate) lead. Of
@@ -93,6 +120,8 @@ class ReplicaHost {
   virtual StandbyRank get_takeover_rank() = 0;
   // Returns the term of the last frame in the replica's log, or 0 if it is unknown.
   virtual Term get_last_frame_term() { return 0; }
+  // True if the last frame has ended the match because nobody ever used it.
+  virtual bool is_abandoned() { return false; }
   // True while this machine's own network has a queue, which may be why a standby is silent.
   virtual bool has_local_queue() { return false; }
   // The interval at which all matches of the cluster can afford to search for an unused zone.
