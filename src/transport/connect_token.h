@@ -35,10 +35,12 @@ struct TokenClaims {
   WallTime issue_time;
   WallTime expiry_time;
   std::uint64_t incarnation = 0;  // Another match with the same id refuses the token.
-  Tick issue_tick = 0;            // A kick at a later tick invalidates the token.
+  // The end of the issuer's log. A later kick of the player invalidates the token.
+  Term issue_term = 0;
+  Tick issue_tick = 0;
 
   TICKWIRE_FIELDS(match_id, player_id, player_data, is_spectator, build, schema_hash, issue_time,
-                  expiry_time, incarnation, issue_tick)
+                  expiry_time, incarnation, issue_term, issue_tick)
   bool operator==(const TokenClaims&) const = default;
 };
 
