@@ -26,9 +26,12 @@
 #include "tickwire/address.h"
 #include "tickwire/status.h"
 
-#define TICKWIRE_FIELDS(...)                          \
-  auto tie_fields() { return std::tie(__VA_ARGS__); } \
-  auto tie_fields() const { return std::tie(__VA_ARGS__); }
+// The functions are templates, so that a unit which serializes nothing does not pay to compile
+// them.
+#define TICKWIRE_FIELDS(...)                                       \
+  using HasFields = void;                                          \
+  void visit_fields(const auto& visitor) { visitor(__VA_ARGS__); } \
+  void visit_fields(const auto& visitor) const { visitor(__VA_ARGS__); }
 
 namespace tickwire {
 
@@ -63,13 +66,13 @@ template <class Value>
 }
 
 template <class Value>
-  requires requires(Value value) { value.tie_fields(); }
+  requires requires { typename Value::HasFields; }
 struct Serializer<Value> {
   static void write(ByteWriter& writer, const Value& value) {
-    std::apply([&](const auto&... fields) { write_values(writer, fields...); }, value.tie_fields());
+    value.visit_fields([&](const auto&... fields) { write_values(writer, fields...); });
   }
   static void read(ByteReader& reader, Value& value) {
-    std::apply([&](auto&... fields) { read_values(reader, fields...); }, value.tie_fields());
+    value.visit_fields([&](auto&... fields) { read_values(reader, fields...); });
   }
 };
 

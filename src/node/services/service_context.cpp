@@ -13,7 +13,8 @@ ServiceContext::ServiceContext(WorkerOptions service_options, const GameDefiniti
       store(io, scheduler),
       archive(io),
       messages(io, options.worker_count),
-      link(to_peer(options.endpoint), options.keyring),
+      link(to_peer(options.endpoint), options.keyring, options.endpoint.node,
+           options.endpoint.machine),
       sender(link, scheduler),
       rpc(sender, scheduler),
       nodes(std::make_shared<const NodeList>()) {

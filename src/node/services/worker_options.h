@@ -28,6 +28,8 @@ struct WorkerOptions {
   // A replica keeps at least this many bytes of its newest events in memory and in the checkpoints
   // that it sends to new standbys.
   std::size_t min_resident_event_bytes = std::size_t{256} << 10;
+  // For worker 0: JournalWriter::get_voter_entries at the start of the node.
+  std::map<ReplicaId, Bytes> recovered_voter_entries{};
   bool allows_fault_injection = false;
   CrashHook crash_hook;  // Optional.
   // Optional, for the simulator. Returns true if a call of the method gets no answer.

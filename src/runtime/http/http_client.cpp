@@ -1,8 +1,6 @@
 #include "runtime/http/http_client.h"
 
 #include <curl/curl.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <future>
@@ -16,9 +14,6 @@ namespace {
 constexpr std::size_t kMaxReplyBytes = 64 << 20;
 constexpr long kMaxPooledConnectionCount = 16;
 constexpr Duration kLookupPollInterval = 2ms;
-// A request's timeout does not close a shared connection. After a partition, later requests would
-// wait for TCP's backoff, which reaches two minutes.
-constexpr unsigned kMaxUnacknowledgedTimeMs = 1000;
 
 using StringList = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
 
@@ -53,12 +48,6 @@ std::string format_error_hint(int curl_code, const HttpCall& call, const TlsClie
   return {};
 }
 
-int limit_unacknowledged_time(void* /*context*/, curl_socket_t socket, curlsocktype /*type*/) {
-  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &kMaxUnacknowledgedTimeMs,
-             sizeof kMaxUnacknowledgedTimeMs);
-  return CURL_SOCKOPT_OK;
-}
-
 std::size_t append_to_body(char* data, std::size_t /*item_size*/, std::size_t size, void* body) {
   auto& text = *static_cast<std::string*>(body);
   text.append(data, size);
@@ -68,8 +57,7 @@ std::size_t append_to_body(char* data, std::size_t /*item_size*/, std::size_t si
 std::map<std::string, std::string> read_headers(CURL* handle) {
   std::map<std::string, std::string> headers;
   for (curl_header* header = nullptr;
-       (header = curl_easy_nextheader(handle, CURLH_HEADER | CURLH_TRAILER, -1, header)) !=
-       nullptr;) {
+       (header = curl_easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;) {
     std::string name = header->name;
     std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::tolower(c); });
     headers[name] = header->value;
@@ -102,21 +90,17 @@ struct HttpClient::Transfer {
   HttpCall call;
   Callback callback;
   HttpReply reply;
-  TimePoint start_time = read_monotonic_clock();
-  std::shared_ptr<ConnectionPools::Pool> pool;  // Outlives `handle`.
   std::array<char, CURL_ERROR_SIZE> error_text{};
   StringList headers{nullptr, curl_slist_free_all};
   StringList resolved_hosts{nullptr, curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle{curl_easy_init(), curl_easy_cleanup};
 };
 
-HttpClient::HttpClient(TlsClientOptions tls, ConnectionPolicy policy)
-    : tls_(std::move(tls)), policy_(policy) {
+HttpClient::HttpClient(TlsClientOptions tls) : tls_(std::move(tls)) {
   static const CURLcode initialization_code = curl_global_init(CURL_GLOBAL_DEFAULT);
   multi_handle_ = curl_multi_init();
   check(initialization_code == CURLE_OK && multi_handle_ != nullptr, "cannot initialize libcurl");
-  curl_multi_setopt(multi_handle_, CURLMOPT_MAX_HOST_CONNECTIONS,
-                    policy == ConnectionPolicy::kPooled ? kMaxPooledConnectionCount : 0L);
+  curl_multi_setopt(multi_handle_, CURLMOPT_MAX_HOST_CONNECTIONS, kMaxPooledConnectionCount);
   curl_multi_setopt(multi_handle_, CURLMOPT_MAXCONNECTS, 256L);
   thread_ = std::thread([this] { run_loop(); });
 }
@@ -129,8 +113,6 @@ HttpClient::~HttpClient() {
 }
 
 void HttpClient::submit(HttpCall call, Callback callback) {
-  check(!call.is_grpc || policy_ == ConnectionPolicy::kLowLatency,
-        "HttpCall::is_grpc needs the HTTP/2 of ConnectionPolicy::kLowLatency");
   schedule_task(TimePoint(),
                 [this, call = std::move(call), callback = std::move(callback)]() mutable {
                   const TimePoint deadline = read_monotonic_clock() + call.timeout;
@@ -213,10 +195,7 @@ void HttpClient::start_transfer(HttpCall call, Callback callback,
     curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDS, request.body.data());
     curl_easy_setopt(handle, CURLOPT_POSTFIELDSIZE, static_cast<long>(request.body.size()));
-    request.headers.insert(
-        request.headers.end(),
-        {request.is_grpc ? "Content-Type: application/grpc" : "Content-Type: application/json",
-         "Expect:"});
+    request.headers.insert(request.headers.end(), {"Content-Type: application/json", "Expect:"});
   }
   for (const std::string& header : request.headers) {
     transfer->headers.reset(curl_slist_append(transfer->headers.release(), header.c_str()));
@@ -235,26 +214,13 @@ void HttpClient::start_transfer(HttpCall call, Callback callback,
     transfer->resolved_hosts.reset(curl_slist_append(nullptr, resolved_host.c_str()));
     curl_easy_setopt(handle, CURLOPT_RESOLVE, transfer->resolved_hosts.get());
   }
-  set_connection_options(handle, request.url);
-  if (policy_ == ConnectionPolicy::kLowLatency) {
-    transfer->pool = pools_.acquire_pool(
-        get_url_part(request.url, CURLUPART_HOST) + ":" + get_url_part(request.url, CURLUPART_PORT),
-        transfer->start_time);
-    curl_easy_setopt(handle, CURLOPT_SHARE, transfer->pool->share_handle.get());
-  }
+  curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
+  set_tls_options(handle);
   transfers_[handle] = std::move(transfer);
   curl_multi_add_handle(multi_handle_, handle);
 }
 
-void HttpClient::set_connection_options(void* handle, const std::string& url) const {
-  // Without TLS, etcd treats every HTTP/2 connection as gRPC.
-  if (policy_ == ConnectionPolicy::kLowLatency && url.starts_with("https://")) {
-    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2TLS});
-    curl_easy_setopt(handle, CURLOPT_PIPEWAIT, 1L);
-    curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, limit_unacknowledged_time);
-  } else {
-    curl_easy_setopt(handle, CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-  }
+void HttpClient::set_tls_options(void* handle) const {
   if (!tls_.ca_file.empty()) {
     curl_easy_setopt(handle, CURLOPT_CAINFO, tls_.ca_file.c_str());
     // libcurl otherwise trusts the system's directory too, and keeps the file's content for a day.
@@ -267,9 +233,6 @@ void HttpClient::set_connection_options(void* handle, const std::string& url) co
 
 void HttpClient::finish_transfer(void* handle, int curl_code) {
   const std::unique_ptr<Transfer> transfer = std::move(transfers_.extract(handle).mapped());
-  if (transfer->pool && curl_code != CURLE_OPERATION_TIMEDOUT) {
-    transfer->pool->record_reply(read_monotonic_clock() - transfer->start_time);
-  }
   HttpReply& reply = transfer->reply;
   if (curl_code == CURLE_OK) {
     long status_code = 0;

@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "common/time.h"
-#include "runtime/http/connection_pools.h"
 #include "runtime/http/host_resolver.h"
 #include "runtime/system/mailbox.h"
 #include "tickwire/status.h"
@@ -27,65 +26,51 @@ struct TlsClientOptions {
 struct HttpCall {
   std::string method = "GET";
   std::string url;
-  std::string body;
+  std::string body;  // JSON.
   std::vector<std::string> headers;
   Duration timeout = 5s;
-  bool is_grpc = false;  // Needs https and kLowLatency. If false, `body` is JSON.
 };
 
 struct HttpReply {
   Status transport_status;  // kUnavailable if no complete reply arrived.
   bool was_sent = true;     // False only if the server cannot have received the request.
   int status_code = 0;
-  std::map<std::string, std::string> headers;  // And trailers. The names are in lower case.
+  std::map<std::string, std::string> headers;  // The names are in lower case.
   std::string body;
 };
 
 // Returns `text` with every reserved character percent-encoded.
 std::string escape_url_component(std::string_view text);
 
-enum class ConnectionPolicy : std::uint8_t {
-  // Each request in flight has a connection. Above 16 per server, requests wait for one.
-  kPooled,
-  // For servers in the same data centre. No request waits for another, and those to an https server
-  // share one HTTP/2 connection, so that a burst needs no TLS handshake. After 1 s without a reply
-  // from a server, further requests use a new connection.
-  kLowLatency,
-};
-
-// Keeps connections alive, uses no proxy and follows no redirect. Thread-safe.
+// Keeps connections alive, uses no proxy and follows no redirect. Each request in flight has a
+// connection; above 16 per server, requests wait for one. Thread-safe.
 class HttpClient {
  public:
   using Callback = std::function<void(HttpReply)>;
 
-  explicit HttpClient(TlsClientOptions tls = {},
-                      ConnectionPolicy policy = ConnectionPolicy::kPooled);
+  explicit HttpClient(TlsClientOptions tls = {});
   // Pending tasks run at once, and pending requests fail, before it returns.
   ~HttpClient();
 
   // `callback` runs exactly once, on the client's thread.
   void submit(HttpCall call, Callback callback);
   HttpReply call(HttpCall call);
-  // Runs `task` on the client's thread, not before `time`.
-  void schedule_task(TimePoint time, std::function<void()> task);
-  // True during the destructor. A task that repeats itself must then stop.
-  [[nodiscard]] bool is_stopping() const { return is_stopping_; }
 
  private:
   struct Transfer;
 
+  // Runs `task` on the client's thread, not before `time`.
+  void schedule_task(TimePoint time, std::function<void()> task);
   void run_loop();
   void run_due_tasks(TimePoint now);
   void resolve_host(HttpCall call, Callback callback, TimePoint deadline);
   // `resolved_host` is a value for CURLOPT_RESOLVE, or empty.
   void start_transfer(HttpCall call, Callback callback, const std::string& resolved_host);
-  void set_connection_options(void* handle, const std::string& url) const;
+  void set_tls_options(void* handle) const;
   void finish_transfer(void* handle, int curl_code);
 
   TlsClientOptions tls_;
-  ConnectionPolicy policy_;
   HostResolver resolver_;
-  ConnectionPools pools_;  // For kLowLatency.
   void* multi_handle_ = nullptr;
   Mailbox<std::pair<TimePoint, std::function<void()>>> new_tasks_;
   std::multimap<TimePoint, std::function<void()>> tasks_;

@@ -82,7 +82,7 @@ class NodeProcess {
   [[nodiscard]] NodeState get_state() const;
   [[nodiscard]] Json describe_node() const;
 
-  // First, so that every thread starts with these signals blocked.
+  // First, so that no signal ends the process while it starts.
   SignalReceiver signals_{SIGTERM, SIGINT, SIGHUP, SIGPIPE};
   HeapMaintainer heap_maintainer_;
   NodeConfig config_;
@@ -98,6 +98,7 @@ class NodeProcess {
   ApiCredentials credentials_;
   std::unique_ptr<DiskFileSystem> journal_files_;
   std::unique_ptr<JournalThread> journal_;
+  std::map<ReplicaId, Bytes> recovered_voter_entries_;  // Until the threads start.
   NodeThreads threads_;
   std::unique_ptr<ArchiveThread> archive_;
   std::unique_ptr<StoreClient> store_;
@@ -173,6 +174,7 @@ Status NodeProcess::start_journal() {
   SystemEntropy entropy;
   auto writer = JournalWriter::open(*journal_files_, config_.journal, entropy);
   TICKWIRE_RETURN_IF_ERROR(writer);
+  recovered_voter_entries_ = (*writer)->get_voter_entries();
   archive_ = std::make_unique<ArchiveThread>(
       ArchiveStore(*journal_files_, (*writer)->get_recovery_range()));
   journal_ = std::make_unique<JournalThread>(
@@ -193,6 +195,7 @@ Status NodeProcess::start_threads() {
                         .is_standalone = config_.is_standalone,
                         .is_witness_only = config_.is_witness_only,
                         .outbox_retention = config_.outbox_retention,
+                        .recovered_voter_entries = std::move(recovered_voter_entries_),
                         .allows_fault_injection = config_.enables_fault_injection};
   options.get_unready_reason = [this] { return get_process_state().unready_reason; };
   return threads_.start(config_, std::move(options),

@@ -75,6 +75,7 @@ Status NodeThreads::start(const NodeConfig& config, WorkerOptions options, NodeS
     worker_endpoints_.push_back(options.endpoint);
     workers_.push_back(std::make_unique<WorkerThread>(
         options, std::move(*channel), std::move(peer->socket), services, journal.get_queue(index)));
+    options.recovered_voter_entries.clear();
   }
   Result<BoundListener> peer = bind_listener(config.peer, config.thread_count);
   TICKWIRE_RETURN_IF_ERROR(peer);
