@@ -30,9 +30,10 @@ Status write_node_list_file(FileSystem& files, const NodeList& list) {
   }
   content.checksum = content.compute_checksum();
   std::ignore = files.remove_file(kTemporaryFileName);  // A crash may have left it.
-  TICKWIRE_ASSIGN_OR_RETURN(const auto file, files.create_file(kTemporaryFileName));
-  TICKWIRE_RETURN_IF_ERROR(file->append(serialize(content)));
-  TICKWIRE_RETURN_IF_ERROR(file->sync());
+  const auto file = files.create_file(kTemporaryFileName);
+  TICKWIRE_RETURN_IF_ERROR(file.get_status());
+  TICKWIRE_RETURN_IF_ERROR((*file)->append(serialize(content)));
+  TICKWIRE_RETURN_IF_ERROR((*file)->sync());
   TICKWIRE_RETURN_IF_ERROR(files.rename_file(kTemporaryFileName, kNodeListFileName));
   return files.sync_directory();
 }
@@ -50,7 +51,9 @@ Result<std::vector<NodeRecord>> read_node_list_file(const FileSystem& files) {
   }
   std::vector<NodeRecord> records;
   for (const Bytes& encoded_record : content.records) {
-    TICKWIRE_ASSIGN_OR_RETURN(records.emplace_back(), decode_node_record(encoded_record));
+    Result<NodeRecord> record = decode_node_record(encoded_record);
+    TICKWIRE_RETURN_IF_ERROR(record.get_status());
+    records.push_back(*std::move(record));
   }
   return records;
 }

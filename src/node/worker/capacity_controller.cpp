@@ -21,6 +21,15 @@ constexpr int kMinReportedRateChange = 10;
 constexpr double kMinRemeasurementHeadroom = 0.5;
 // By this age of a primary, its worker has timed its ticks and has probed its peers.
 constexpr Duration kMinMeasuredMatchAge = 500ms;
+constexpr std::size_t kMaxRecentSettingsCount = 16;
+
+Demand get_primary_demand(const MatchSpec& spec) {
+  Demand demand;
+  demand.add_primary(spec.tick_rate, spec.player_capacity);
+  // On average, this worker will host as many standbys as its own primaries need elsewhere.
+  demand.standby_ticks = std::clamp(spec.standby_count, 0, kMaxStandbyCount) * demand.primary_ticks;
+  return demand;
+}
 
 double Headroom::* select_headroom(const ReplicaDescription& replica) {
   if (replica.is_new_match) {
@@ -39,7 +48,7 @@ CapacityController::CapacityController(WorkerContext& context, const HostedMatch
       gateway_(gateway),
       costs_(context.get_now()),
       plan_(plan_capacity(input_)),
-      prober_(context, matches, directory, costs_),
+      prober_(context, matches, costs_),
       balancer_(context, matches, costs_, plan_) {}
 
 void CapacityController::update() {
@@ -56,10 +65,29 @@ void CapacityController::update() {
   for (const auto& match : matches_) {
     match->set_rank(rank);
   }
+  directory_.set_load_level(get_load_level());
+}
+
+void CapacityController::set_accepting(bool is_accepting) {
+  is_accepting_ = is_accepting;
+  balancer_.set_accepting(is_accepting);
+  directory_.set_load_level(get_load_level());
+}
+
+LoadLevel CapacityController::get_load_level() const {
+  if (!is_accepting_) {
+    return LoadLevel::kUnavailable;
+  }
+  if (!matches_.empty() &&
+      !can_fit(get_primary_demand(matches_.back()->get_spec()), &Headroom::new_work)) {
+    return LoadLevel::kFull;
+  }
+  return plan_.admitted_load > kMaxIgnoredLoad ? LoadLevel::kHigh : LoadLevel::kLow;
 }
 
 void CapacityController::update_demand() {
-  const std::size_t machine_count = directory_.count_sampled_machines();
+  const std::size_t machine_count =
+      context_.nodes->get_build_counts(context_.game.build).machine_count;
   input_.current = sum_workload(matches_, SeatCounting::kOccupied, machine_count);
   input_.admitted = sum_workload(matches_, SeatCounting::kAdmitted, machine_count);
   update_plan();
@@ -130,10 +158,7 @@ Demand CapacityController::get_demand(const ReplicaDescription& replica) const {
                                                : std::ranges::any_of(matches_, is_same_match);
   Demand demand;
   if (replica.is_primary) {
-    demand.add_primary(replica.spec.tick_rate, replica.spec.player_capacity);
-    // On average, this worker will host as many standbys as its own primaries need elsewhere.
-    demand.standby_ticks =
-        std::clamp(replica.spec.standby_count, 0, kMaxStandbyCount) * demand.primary_ticks;
+    demand = get_primary_demand(replica.spec);
   } else if (!is_counted) {
     demand.add_standby(replica.spec.tick_rate);
   }
@@ -191,9 +216,7 @@ bool CapacityController::admit_demand(const Demand& demand, double Headroom::* h
     return true;
   }
   if (can_fit_without_expired_costs(demand, headroom)) {
-    costs_.discard_expired_samples(context_.get_now(), get_peer_snapshot_cost());
-    input_.recent_costs = costs_.get_recent_costs();
-    input_.steady_costs = costs_.get_steady_costs();
+    discard_expired_costs(get_peer_snapshot_cost());
     return true;
   }
   hold_minimum_rate();
@@ -201,7 +224,33 @@ bool CapacityController::admit_demand(const Demand& demand, double Headroom::* h
 }
 
 bool CapacityController::admit_replica(const ReplicaDescription& replica) {
-  return admit_demand(get_demand(replica), select_headroom(replica));
+  if (!admit_demand(get_demand(replica), select_headroom(replica))) {
+    return false;
+  }
+  if (replica.is_primary) {
+    discard_costs_of_other_settings(replica.spec);
+  }
+  return true;
+}
+
+// An expired cost is the best estimate for a burst of the matches that it was measured for, and
+// says nothing about others. For those the worker calibrates again, as after its start.
+void CapacityController::discard_costs_of_other_settings(const MatchSpec& spec) {
+  Bytes settings;
+  ByteWriter writer(settings);
+  write_values(writer, spec.tick_rate, spec.player_capacity, spec.parameters);
+  if (!recent_settings_.empty() && std::erase(recent_settings_, settings) == 0 &&
+      !has_admitted_seats()) {
+    discard_expired_costs(prober_.get_peer_snapshot_cost());
+  }
+  recent_settings_.push_front(std::move(settings));
+  recent_settings_.resize(std::min(recent_settings_.size(), kMaxRecentSettingsCount));
+}
+
+void CapacityController::discard_expired_costs(double peer_snapshot_cost) {
+  costs_.discard_expired_samples(context_.get_now(), peer_snapshot_cost);
+  input_.recent_costs = costs_.get_recent_costs();
+  input_.steady_costs = costs_.get_steady_costs();
 }
 
 // The session counts from now, because it appears in its match only with the next tick.

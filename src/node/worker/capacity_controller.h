@@ -1,6 +1,7 @@
 // Gathers the inputs of the capacity policy on one worker, and carries out its plan.
 #pragma once
 
+#include "node/placement/placement_calls.h"
 #include "node/worker/load_balancer.h"
 #include "node/worker/peer_prober.h"
 
@@ -40,7 +41,6 @@ class CapacityController {
   [[nodiscard]] const CostModel& get_cost_model() const { return costs_; }
   PeerProber& get_prober() { return prober_; }
   [[nodiscard]] const PeerProber& get_prober() const { return prober_; }
-  LoadBalancer& get_balancer() { return balancer_; }
 
  private:
   [[nodiscard]] Demand get_demand(const ReplicaDescription& replica) const;
@@ -50,7 +50,10 @@ class CapacityController {
   [[nodiscard]] bool can_fit_without_expired_costs(const Demand& demand,
                                                    double Headroom::* headroom) const;
   bool admit_demand(const Demand& demand, double Headroom::* headroom);
+  void discard_costs_of_other_settings(const MatchSpec& spec);
+  void discard_expired_costs(double peer_snapshot_cost);
   void hold_minimum_rate();
+  [[nodiscard]] LoadLevel get_load_level() const;
   void update_plan();
   void report_rate_change();
 
@@ -63,6 +66,8 @@ class CapacityController {
   CapacityPlan plan_;
   PeerProber prober_;
   LoadBalancer balancer_;
+  bool is_accepting_ = true;
+  std::deque<Bytes> recent_settings_;  // Of the last primaries that were admitted.
   TimePoint earliest_raise_time_ = TimePoint::min();
   TimePoint backlog_start_time_ = kNever;           // Every tick since then has started late.
   TimePoint creation_end_time_ = TimePoint::min();  // Of the one-time work of all creations.
