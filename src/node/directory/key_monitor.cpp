@@ -27,7 +27,7 @@ KeyMonitor::KeyMonitor(ServiceContext& context, Callback<bool> handle_result)
 }
 
 void KeyMonitor::request_check() {
-  if (!std::exchange(is_check_pending_, true)) {
+  if (is_started_ && !std::exchange(is_check_pending_, true)) {
     const TimePoint now = context_.get_now();
     context_.scheduler.run_after(std::max(next_check_time_, now) - now, [this] { start_check(); });
   }

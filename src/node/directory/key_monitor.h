@@ -22,6 +22,11 @@ class KeyMonitor {
   // `context` must outlive the monitor. `handle_result` gets `are_keys_accepted` after each check.
   KeyMonitor(ServiceContext& context, Callback<bool> handle_result);
 
+  // Call when the node knows its peers. Earlier requests are ignored.
+  void start_checks() {
+    is_started_ = true;
+    request_check();
+  }
   // Starts a check, or queues one if the last has started too recently.
   void request_check();
   // `datagram` came from `source` and has failed authentication.
@@ -49,6 +54,7 @@ class KeyMonitor {
   std::size_t pending_probe_count_ = 0;
   TimePoint next_check_time_ = TimePoint::min();
   TimePoint next_report_time_ = TimePoint::min();
+  bool is_started_ = false;
   bool is_check_pending_ = false;
   bool are_keys_accepted_ = false;
 };

@@ -4,11 +4,16 @@
 
 namespace tickwire {
 
-void NodeTable::merge_record(NodeRecord record, TimePoint alive_time) {
+void NodeTable::merge_record(NodeRecord record, TimePoint alive_time, bool is_expired) {
+  if (is_expired) {
+    for (WorkerRecord& worker : record.workers) {
+      worker.load = LoadLevel::kUnavailable;
+    }
+  }
   Entry& entry = entries_[record.get_name()];
   const bool is_same_run =
       entry.record && entry.record->control_plane.id == record.control_plane.id;
-  if (is_same_run ? record.sequence > entry.record->sequence
+  if (is_same_run ? record.sequence >= entry.record->sequence && record != *entry.record
                   : !entry.record || alive_time > entry.alive_time) {
     has_changed_ = true;
     membership_version_ += is_same_run && record.state == entry.record->state ? 0 : 1;
@@ -25,10 +30,8 @@ void NodeTable::remove_nodes_silent_since(TimePoint time) {
   }
 }
 
-std::shared_ptr<const NodeList> NodeTable::take_changed_list() {
-  if (!std::exchange(has_changed_, false)) {
-    return nullptr;
-  }
+std::shared_ptr<const NodeList> NodeTable::build_list() {
+  has_changed_ = false;
   NodeList::Nodes nodes;
   for (const auto& [name, entry] : entries_) {
     if (entry.record->state != MembershipState::kDeregistered) {

@@ -10,15 +10,17 @@ namespace tickwire {
 // later wins. So neither a restored store nor a delayed message brings back an older record.
 class NodeTable {
  public:
-  // The run of `record` was alive at `alive_time`, on the local clock.
-  void merge_record(NodeRecord record, TimePoint alive_time);
+  // The run of `record` was alive at `alive_time`, on the local clock. While its registration
+  // `is_expired`, its workers are listed as LoadLevel::kUnavailable.
+  void merge_record(NodeRecord record, TimePoint alive_time, bool is_expired = false);
   void remove_nodes_silent_since(TimePoint time);
 
   [[nodiscard]] bool contains_node(const std::string& name) const {
     return entries_.contains(name);
   }
-  // Returns null if no record has changed since the last call.
-  [[nodiscard]] std::shared_ptr<const NodeList> take_changed_list();
+  // True if `build_list` would return another list than at its last call.
+  [[nodiscard]] bool has_changed() const { return has_changed_; }
+  [[nodiscard]] std::shared_ptr<const NodeList> build_list();
   // Increases when a run is added, deregistered or removed, but not with its load.
   [[nodiscard]] std::uint64_t get_membership_version() const { return membership_version_; }
 
