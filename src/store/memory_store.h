@@ -34,6 +34,7 @@ class MemoryStore {
  private:
   std::unique_ptr<SqliteConnection> connection_;
   Bytes empty_backup_;
+  bool is_full_ = false;
 };
 
 }  // namespace tickwire

@@ -97,6 +97,7 @@ struct MatchReport {
   MatchActivity activity = MatchActivity::kUnknown;
   bool is_unused = false;  // With a final record: the match acknowledges itself.
   std::vector<ResultCopy> copies{};
+  WallTime creation_time{};  // If known. Dates a match without a final record for `is_pruned`.
 };
 
 struct MatchReceipt {
@@ -201,7 +202,7 @@ struct StoreListStaleMatches {
 // events or a final frame clears the acknowledgement. Returns the state afterwards, which has no
 // `match` for an unknown one. Returns kFailedPrecondition for another `result_revision`, or a match
 // without a final record unless `is_unresolved`, and kUnavailable for an ended match of which no
-// replica has reported yet.
+// replica has reported yet, unless `result_revision` is given.
 struct StoreAcknowledge {
   using Response = MatchLookup;
   std::string match_id;
@@ -217,7 +218,7 @@ struct PruneProgress {
   bool has_more = false;
 };
 
-// Deletes up to `limit` finished matches that were acknowledged more than `min_age` ago, which
+// Deletes up to `limit` matches that were acknowledged more than `min_age` ago, which
 // frees their chosen ids, and raises the prune watermark.
 struct StorePrune {
   using Response = PruneProgress;

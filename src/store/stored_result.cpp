@@ -1,1 +1,150 @@
 #include "store/stored_result.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+// A saved event is in every log that ends in the same or a later term, as far as that log reaches.
+EventSequence count_saved_events(std::span<const ResultCopy> copies, Term max_term) {
+  EventSequence count = 0;
+  for (const ResultCopy& copy : copies) {
+    if (!copy.is_lost && copy.position.term <= max_term) {
+      count = std::max(count, copy.saved_event_count);
+    }
+  }
+  return count;
+}
+
+// Returns the events of `source` that are provably in the log of `best`.
+EventRange get_shared_events(std::span<const ResultCopy> copies, const ResultCopy& source,
+                             const ResultCopy& best) {
+  const Term term = source.position.term;
+  EventSequence shared_count =
+      term == best.position.term ? best.event_count : count_saved_events(copies, term);
+  for (const ResultCopy& copy : copies) {
+    if (!copy.is_lost && copy.history_term != 0 && term >= copy.history_term) {
+      shared_count = std::max(shared_count, copy.events.first - 1);
+    }
+  }
+  return {source.events.first,
+          std::min({source.events.end, shared_count + 1, best.event_count + 1})};
+}
+
+void select_sources(std::span<const ResultCopy> copies, const ResultCopy& best,
+                    MergedCopies& merged) {
+  std::vector<EventSource> candidates;
+  for (std::size_t index = 0; index < copies.size(); ++index) {
+    const EventRange events = get_shared_events(copies, copies[index], best);
+    if (!copies[index].is_lost && !events.is_empty()) {
+      candidates.push_back({events, index});
+    }
+  }
+  std::ranges::sort(candidates, {}, [](const EventSource& source) {
+    return std::pair(source.events.first, source.copy_index);
+  });
+  EventSequence next = 1;
+  const auto skip_to = [&](EventSequence sequence) {
+    if (sequence > next) {
+      merged.result.missing_events.push_back({std::exchange(next, sequence), sequence});
+    }
+  };
+  for (const auto& [events, copy_index] : candidates) {
+    skip_to(events.first);
+    if (events.end > next) {
+      merged.sources.push_back({{std::exchange(next, events.end), events.end}, copy_index});
+    }
+  }
+  skip_to(best.event_count + 1);
+}
+
+std::vector<ReplicaEndpoint> list_replicas(const MatchConfig& record) {
+  std::vector<ReplicaEndpoint> replicas = record.standbys;
+  if (record.primary.id != 0) {
+    replicas.insert(replicas.begin(), record.primary);
+  }
+  return replicas;
+}
+
+void list_absent_nodes(const MatchConfig& record, std::span<const ResultCopy> copies,
+                       StoredResult& result) {
+  for (const ReplicaEndpoint& replica : list_replicas(record)) {
+    const auto has_reported = [&](bool is_lost) {
+      return std::ranges::any_of(copies, [&](const ResultCopy& copy) {
+        return copy.replica_id == replica.id && copy.is_lost == is_lost;
+      });
+    };
+    if (!has_reported(false)) {
+      (has_reported(true) ? result.lost_nodes : result.missing_nodes)
+          .push_back(replica.worker.node);
+    }
+  }
+}
+
+// A deposed primary may have a final frame too. That one is never saved, and its replica is not in
+// a decided final record. Outcome recovery can abort a match from an older record, so after an
+// abort membership is proof only once every member has uploaded.
+bool has_last_frame(const MatchConfig& record, const ResultCopy& copy, const StoredResult& result) {
+  if (copy.is_lost || !copy.is_over) {
+    return false;
+  }
+  const bool are_members_final = record.phase == MatchPhase::kEnded ||
+                                 (record.phase == MatchPhase::kAborted &&
+                                  result.missing_nodes.empty() && result.lost_nodes.empty());
+  return copy.saved_tick >= copy.position.tick ||
+         (are_members_final &&
+          std::ranges::count(list_replicas(record), copy.replica_id, &ReplicaEndpoint::id) > 0);
+}
+
+}  // namespace
+
+bool MergedCopies::has_content_of(const MergedCopies& later) const {
+  const auto get_content = [](const StoredResult& value) {
+    return std::tie(value.is_over, value.result, value.event_count, value.missing_events);
+  };
+  return get_content(result) == get_content(later.result) &&
+         (term == later.term || saved_event_count >= result.event_count);
+}
+
+MergedCopies merge_copies(const MatchConfig& record, std::span<const ResultCopy> copies) {
+  MergedCopies merged;
+  StoredResult& result = merged.result;
+  list_absent_nodes(record, copies, result);
+  const ResultCopy* best = nullptr;
+  for (const ResultCopy& copy : copies) {
+    if (!copy.is_lost) {
+      result.saved_tick =
+          std::max(result.saved_tick, std::min(copy.saved_tick, copy.position.tick));
+      if (best == nullptr ||
+          std::tie(copy.position, copy.is_over) > std::tie(best->position, best->is_over)) {
+        best = &copy;
+      }
+    }
+  }
+  if (best == nullptr) {
+    return merged;
+  }
+  const bool is_final = std::ranges::any_of(copies, [&](const ResultCopy& copy) {
+    return copy.position == best->position && has_last_frame(record, copy, result);
+  });
+  const bool has_ended = record.phase == MatchPhase::kEnded;
+  merged.term = best->position.term;
+  merged.saved_event_count = count_saved_events(copies, merged.term);
+  result.has_copy = true;
+  result.is_over = has_ended ? is_final : best->is_over;
+  result.result = result.is_over ? best->result : "";
+  result.last_tick = best->position.tick;
+  if (has_ended && is_final) {
+    result.saved_tick = result.last_tick;
+  }
+  result.event_count = best->event_count;
+  select_sources(copies, *best, merged);
+  result.may_lack_events = !is_final || !result.missing_events.empty();
+  if (!result.may_lack_events) {
+    result.missing_nodes.clear();
+    result.lost_nodes.clear();
+  }
+  return merged;
+}
+
+}  // namespace tickwire

@@ -33,8 +33,9 @@ struct ResultCopy {
   std::string result;
   EventSequence event_count = 0;        // Through `position`, including those that the copy lacks.
   EventSequence saved_event_count = 0;  // Through `saved_tick`. A lower bound is safe.
-  Term history_term = 0;                // See ArchiveSummary.
-  EventRange events;                    // Those that the node can upload.
+  // The term of the saved event before `events`, or 0 if unknown, as after a damaged page.
+  Term history_term = 0;
+  EventRange events;  // Those that the node can upload.
 
   TICKWIRE_FIELDS(replica_id, is_lost, position, saved_tick, is_over, result, event_count,
                   saved_event_count, history_term, events)
@@ -68,6 +69,11 @@ struct EventSource {
 struct MergedCopies {
   StoredResult result;
   std::vector<EventSource> sources;  // Ascending and disjoint.
+  Term term = 0;                     // Of the last frame.
+  EventSequence saved_event_count = 0;
+
+  // True if a backend that has read this result would learn nothing from `later`.
+  [[nodiscard]] bool has_content_of(const MergedCopies& later) const;
 };
 
 // `record` is the match's newest. The result does not depend on the order of `copies`.

@@ -1,0 +1,336 @@
+#include "store/match_row.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+#include "match/event_log.h"
+
+namespace tickwire {
+namespace {
+
+constexpr std::size_t kPagesPerQuery = 4;
+
+bool has_newer_record(const MatchReport& report, const MatchRow& row) {
+  if (row.has_final_record()) {
+    // The outcome never changes, but a record with its members replaces one without.
+    return row.match.revision == 0 && report.revision > 0 &&
+           report.record.phase == row.match.record.phase;
+  }
+  return report.record.phase != MatchPhase::kRunning || report.revision > row.match.revision;
+}
+
+bool changes_row(const MatchReport& report, const MatchRow& row) {
+  const MatchActivity opposite_activity =
+      row.match.is_unresolved ? MatchActivity::kLive : MatchActivity::kUnresolved;
+  return has_newer_record(report, row) ||
+         (row.has_final_record() ? report.is_unused && !row.match.is_acknowledged
+                                 : report.activity == opposite_activity);
+}
+
+bool is_before_watermark(const MatchReport& report, WallTime prune_watermark) {
+  const WallTime time = std::max(report.creation_time, report.record.end_time);
+  return report.activity != MatchActivity::kLive && time != WallTime() && time < prune_watermark;
+}
+
+MatchReceipt make_receipt(const MatchRow& row, std::size_t copy_count) {
+  return {.has_final_record = row.has_final_record(),
+          .is_acknowledged = row.match.is_acknowledged,
+          .is_complete = row.is_complete,
+          .next_events = std::vector<std::optional<EventSequence>>(copy_count)};
+}
+
+void refresh_live_time(SqlTransaction& transaction, const MatchReport& report, const MatchRow& row,
+                       WallTime now) {
+  if (report.activity == MatchActivity::kLive && !row.has_final_record()) {
+    transaction.execute(R"(UPDATE tickwire_unfinished_matches SET live_time = $3
+                           WHERE match_id = $1 AND ordinal = $2)",
+                        report.match_id, row.ordinal, now);
+  }
+}
+
+}  // namespace
+
+std::optional<MatchReceipt> apply_repeated_report(SqlTransaction& transaction,
+                                                  const ClusterRow& cluster,
+                                                  const MatchReport& report) {
+  const std::vector<MatchRow> rows =
+      select_match_rows(transaction, "WHERE match_id = $1 AND incarnation = $2", report.match_id,
+                        report.record.incarnation);
+  if (rows.empty() || changes_row(report, rows.front()) ||
+      (!rows.front().is_complete && !report.copies.empty())) {
+    return std::nullopt;
+  }
+  refresh_live_time(transaction, report, rows.front(), cluster.now);
+  return make_receipt(rows.front(), report.copies.size());
+}
+
+void delete_uploads(SqlTransaction& transaction, const std::string& match_id, std::size_t ordinal) {
+  transaction.execute("DELETE FROM tickwire_event_pages WHERE match_id = $1 AND ordinal = $2",
+                      match_id, ordinal);
+  transaction.execute("DELETE FROM tickwire_uploads WHERE match_id = $1 AND ordinal = $2", match_id,
+                      ordinal);
+}
+
+void delete_live_time(SqlTransaction& transaction, const std::string& match_id,
+                      std::size_t ordinal) {
+  transaction.execute(
+      "DELETE FROM tickwire_unfinished_matches WHERE match_id = $1 AND ordinal = $2", match_id,
+      ordinal);
+}
+
+LockedMatch::LockedMatch(SqlTransaction& transaction, const ClusterRow& cluster,
+                         const std::string& match_id, std::optional<Incarnation> incarnation)
+    : transaction_(transaction), cluster_(cluster) {
+  transaction_.execute("SELECT tickwire_lock($1)", match_id);
+  row_.match.match_id = match_id;
+  for (MatchRow& row :
+       select_match_rows(transaction_, "WHERE match_id = $1 ORDER BY ordinal", match_id)) {
+    if (!incarnation || row.match.record.incarnation == *incarnation) {
+      has_row_ = true;
+      row_ = std::move(row);
+      break;
+    }
+    row_.ordinal = row.ordinal + 1;
+    row_.match.owns_id = false;
+  }
+  if (!has_row_) {
+    return;
+  }
+  for (const auto& [header, next_event, is_finished] :
+       transaction_.execute<Bytes, EventSequence, bool>(
+           R"(SELECT header, next_event, is_finished FROM tickwire_uploads
+              WHERE match_id = $1 AND ordinal = $2 ORDER BY upload_index)",
+           match_id, row_.ordinal)) {
+    uploads_.push_back({{}, next_event, is_finished});
+    if (!deserialize(header, uploads_.back().copy)) {
+      transaction_.fail(make_error(StatusCode::kDataLoss,
+                                   R"(the store has a malformed upload of match "{}")", match_id));
+    }
+  }
+}
+
+MatchLookup LockedMatch::get_lookup() const {
+  const bool has_result = has_row_ && !row_.match.is_acknowledged;
+  return {has_row_ ? std::optional(row_.match) : std::nullopt,
+          has_result ? merge_uploads().result : StoredResult{}, cluster_.is_recovering,
+          cluster_.prune_watermark};
+}
+
+std::vector<StoredEvent> LockedMatch::read_events(const StoreReadEvents& request) {
+  std::vector<StoredEvent> events;
+  if (row_.match.is_acknowledged) {
+    return events;
+  }
+  const std::vector<EventSource> sources = merge_uploads().sources;
+  EventSequence next = request.first_sequence;
+  std::size_t payload_bytes = 0;
+  while (events.size() < request.limit) {
+    const auto source = std::ranges::find_if(sources, [&](const EventSource& candidate) {
+      return candidate.events.first <= next && next < candidate.events.end;
+    });
+    if (source == sources.end()) {
+      break;
+    }
+    const auto pages = transaction_.execute<EventSequence, Bytes>(
+        R"(SELECT first_event, events FROM tickwire_event_pages
+           WHERE match_id = $1 AND ordinal = $2 AND upload_index = $3 AND end_event > $4
+           ORDER BY end_event LIMIT $5)",
+        request.match_id, row_.ordinal, source->copy_index, next, kPagesPerQuery);
+    EventLog log(pages.empty() ? next : std::get<0>(pages.front()));
+    const bool is_intact = std::ranges::all_of(pages, [&](const auto& page) {
+      return std::get<0>(page) == log.get_next_sequence() && log.load(std::get<1>(page));
+    });
+    if (!is_intact || next < log.get_first_sequence() || next >= log.get_next_sequence()) {
+      transaction_.fail(make_error(
+          StatusCode::kDataLoss,
+          R"(the store has a missing or malformed page at or after event {} of match "{}")", next,
+          request.match_id));
+      break;
+    }
+    for (; next < std::min(log.get_next_sequence(), source->events.end); ++next) {
+      const EventView event = log.get_event(next);
+      payload_bytes += event.payload.size();
+      if (events.size() == request.limit ||
+          (!events.empty() && payload_bytes > request.max_payload_bytes)) {
+        return events;
+      }
+      events.push_back({event.to_event(), event.audience});
+    }
+  }
+  return events;
+}
+
+MatchReceipt LockedMatch::apply_report(const MatchReport& report, EventSequence first_event,
+                                       std::span<const UploadPage> pages) {
+  const bool is_new = !has_row_;
+  std::vector<std::optional<EventSequence>> next_events(report.copies.size());
+  if (is_new && is_before_watermark(report, cluster_.prune_watermark)) {
+    return {.is_pruned = true, .next_events = next_events};
+  }
+  StoredMatch& match = row_.match;
+  const bool was_final = row_.has_final_record();
+  bool is_changed = is_new || changes_row(report, row_);
+  const MergedCopies before = merge_uploads();
+  if (is_new || has_newer_record(report, row_)) {
+    match.revision = report.revision;
+    match.record = report.record;
+  }
+  if (row_.has_final_record()) {
+    match.is_unresolved = false;
+    if (report.is_unused) {
+      row_.is_complete = true;
+      set_acknowledged(true);
+    }
+  } else if (report.activity != MatchActivity::kUnknown) {
+    match.is_unresolved = report.activity == MatchActivity::kUnresolved;
+  }
+
+  if (!row_.is_complete) {
+    std::ranges::transform(report.copies, next_events.begin(), [&](const ResultCopy& copy) {
+      return continue_upload(copy, first_event, pages);
+    });
+    const MergedCopies after = merge_uploads();
+    const bool has_new_content = !before.has_content_of(after);
+    if (has_new_content || before.result.has_copy != after.result.has_copy) {
+      ++match.result_revision;
+      set_acknowledged(match.is_acknowledged && !has_new_content);
+      is_changed = true;
+    }
+    row_.is_complete = !after.result.may_lack_events;
+    is_changed |= row_.is_complete;
+  }
+
+  if (is_changed) {
+    save_row();
+  }
+  if (is_new && !row_.has_final_record()) {
+    transaction_.execute("INSERT INTO tickwire_unfinished_matches VALUES ($1, $2, $3)",
+                         match.match_id, row_.ordinal, cluster_.now);
+  } else if (!was_final && row_.has_final_record()) {
+    delete_live_time(transaction_, match.match_id, row_.ordinal);
+  } else {
+    refresh_live_time(transaction_, report, row_, cluster_.now);
+  }
+  MatchReceipt receipt = make_receipt(row_, next_events.size());
+  if (!row_.is_complete) {
+    receipt.next_events = std::move(next_events);
+  }
+  return receipt;
+}
+
+Status LockedMatch::acknowledge_result(const StoreAcknowledge& request) {
+  const StoredMatch& match = row_.match;
+  if (!has_row_ || match.is_acknowledged) {
+    return {};
+  }
+  if (!row_.has_final_record() && !request.is_unresolved) {
+    return make_error(StatusCode::kFailedPrecondition, R"(match "{}" is still running)",
+                      match.match_id);
+  }
+  if (request.result_revision && *request.result_revision != match.result_revision) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      R"(the result of match "{}" has result_revision {}, not {}; read it again)",
+                      match.match_id, match.result_revision, *request.result_revision);
+  }
+  if (match.record.phase == MatchPhase::kEnded && !request.result_revision &&
+      std::ranges::none_of(uploads_, &Upload::is_finished)) {
+    return make_error(StatusCode::kUnavailable,
+                      R"(no replica has uploaded the result of match "{}" yet; to give it up, )"
+                      "acknowledge result_revision 0",
+                      match.match_id);
+  }
+  row_.match.is_unresolved = !row_.has_final_record();
+  set_acknowledged(true);
+  save_row();
+  return {};
+}
+
+MergedCopies LockedMatch::merge_uploads(const ResultCopy* candidate) const {
+  std::vector<ResultCopy> copies;
+  std::vector<std::size_t> upload_indices;
+  for (std::size_t index = 0; index < uploads_.size(); ++index) {
+    if (uploads_[index].is_finished) {
+      copies.push_back(uploads_[index].copy);
+      copies.back().events.end = uploads_[index].next_event;
+      upload_indices.push_back(index);
+    }
+  }
+  if (candidate != nullptr) {
+    copies.push_back(*candidate);
+    upload_indices.push_back(uploads_.size());
+  }
+  MergedCopies merged = merge_copies(row_.match.record, copies);
+  for (EventSource& source : merged.sources) {
+    source.copy_index = upload_indices[source.copy_index];
+  }
+  return merged;
+}
+
+bool LockedMatch::needs_pages(const Upload& upload) const {
+  ResultCopy uploaded_part = upload.copy;
+  uploaded_part.events.end = upload.next_event;
+  return merge_uploads(&uploaded_part).result.missing_events !=
+         merge_uploads(&upload.copy).result.missing_events;
+}
+
+std::optional<EventSequence> LockedMatch::continue_upload(const ResultCopy& copy,
+                                                          EventSequence first_event,
+                                                          std::span<const UploadPage> pages) {
+  const auto index =
+      static_cast<std::size_t>(std::ranges::find(uploads_, copy, &Upload::copy) - uploads_.begin());
+  bool is_changed = index == uploads_.size();
+  if (is_changed) {
+    uploads_.push_back({copy, copy.events.first});
+  }
+  Upload& upload = uploads_[index];
+  if (first_event == upload.next_event && needs_pages(upload)) {
+    for (const UploadPage& page : pages) {
+      transaction_.execute("INSERT INTO tickwire_event_pages VALUES ($1, $2, $3, $4, $5, $6)",
+                           row_.match.match_id, row_.ordinal, index,
+                           upload.next_event + page.event_count, upload.next_event, page.events);
+      upload.next_event += page.event_count;
+      is_changed = true;
+    }
+  }
+  // A later copy can prove that more of a finished upload's events belong to the result.
+  const bool is_needed = needs_pages(upload);
+  if (!is_needed && !upload.is_finished) {
+    upload.is_finished = true;
+    is_changed = true;
+  }
+  if (is_changed) {
+    transaction_.execute(R"(INSERT INTO tickwire_uploads VALUES ($1, $2, $3, $4, $5, $6)
+                            ON CONFLICT (match_id, ordinal, upload_index)
+                            DO UPDATE SET next_event = $5, is_finished = $6)",
+                         row_.match.match_id, row_.ordinal, index, serialize(copy),
+                         upload.next_event, upload.is_finished);
+  }
+  return is_needed ? std::optional(upload.next_event) : std::nullopt;
+}
+
+void LockedMatch::set_acknowledged(bool is_acknowledged) {
+  if (std::exchange(row_.match.is_acknowledged, is_acknowledged) != is_acknowledged) {
+    // A node with a fast clock may have set `end_time`. Pruning must leave the watermark above it.
+    row_.acknowledgement_time =
+        is_acknowledged ? std::max({cluster_.now, row_.match.record.end_time, WallTime(1us)})
+                        : WallTime();
+  }
+}
+
+void LockedMatch::save_row() {
+  const StoredMatch& match = row_.match;
+  has_row_ = true;
+  transaction_.execute(
+      R"(INSERT INTO tickwire_matches VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)
+         ON CONFLICT (match_id, ordinal) DO UPDATE SET revision = $4, phase = $5, record = $6,
+           result_revision = $7, is_complete = $8, acknowledgement_time = $9)",
+      match.match_id, row_.ordinal, match.record.incarnation, match.revision,
+      to_string(match.is_unresolved ? MatchPhase::kUnresolved : match.record.phase),
+      serialize(match.record), match.result_revision, row_.is_complete, row_.acknowledgement_time);
+  if (match.is_acknowledged && row_.is_complete && !uploads_.empty()) {
+    delete_uploads(transaction_, match.match_id, row_.ordinal);
+    uploads_.clear();
+  }
+}
+
+}  // namespace tickwire

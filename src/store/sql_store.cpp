@@ -1,0 +1,292 @@
+#include "store/sql_store.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+
+#include "common/error.h"
+#include "match/event_log.h"
+#include "store/match_row.h"
+
+namespace tickwire {
+namespace {
+
+// A change becomes visible some time after its transaction has read the clock.
+constexpr Duration kCursorOverlap = 2s;
+constexpr Duration kNodeRetention = 24h;
+constexpr std::size_t kMaxListedMatches = 10'000;
+
+Status validate_report(const MatchReport& report) {
+  if (report.match_id.empty() || report.record.phase == MatchPhase::kUnresolved) {
+    return {StatusCode::kInvalidArgument,
+            "a report requires a match_id, and a record that is running, ended or aborted"};
+  }
+  for (const ResultCopy& copy : report.copies) {
+    if (!copy.is_lost &&
+        (copy.events.first == 0 || copy.events.first > copy.events.end ||
+         std::max(copy.events.end - 1, copy.saved_event_count) > copy.event_count)) {
+      return make_error(
+          StatusCode::kInvalidArgument,
+          R"(a copy of match "{}" has event_count {}, but saved_event_count {} and events [{}, {}))",
+          report.match_id, copy.event_count, copy.saved_event_count, copy.events.first,
+          copy.events.end);
+    }
+  }
+  return {};
+}
+
+Status validate_upload(const StoreUploadCopy& request) {
+  if (request.report.copies.size() != 1 || request.first_event == 0) {
+    return {StatusCode::kInvalidArgument, "an upload requires one copy and a first_event above 0"};
+  }
+  EventLog events(request.first_event);
+  std::size_t byte_count = 0;
+  for (const UploadPage& page : request.pages) {
+    byte_count += page.events.size();
+    if (byte_count > kMaxUploadBytes) {
+      return make_error(StatusCode::kInvalidArgument, "the pages of an upload exceed {} bytes",
+                        kMaxUploadBytes);
+    }
+    const EventSequence first = events.get_next_sequence();
+    if (page.event_count == 0 || !events.load(page.events) ||
+        events.get_next_sequence() != first + page.event_count ||
+        events.get_next_sequence() > request.report.copies.front().events.end) {
+      return make_error(StatusCode::kInvalidArgument,
+                        R"(the page at event {} of match "{}" is not {} events of its copy)", first,
+                        request.report.match_id, page.event_count);
+    }
+  }
+  return validate_report(request.report);
+}
+
+class RequestHandler {
+ public:
+  using Response = Result<StoreResponse>;
+
+  RequestHandler(SqlTransaction& transaction, const ClusterRow& cluster)
+      : transaction_(transaction), cluster_(cluster) {}
+
+  // A heartbeat that was delayed past its run's deregistration does not undo it.
+  Response operator()(const StoreHeartbeat& request) {
+    transaction_.execute(
+        R"(INSERT INTO tickwire_nodes AS stored VALUES ($1, $2, $3, $4, $5, $4, 0, 0)
+           ON CONFLICT (node) DO UPDATE SET
+             run_id = $2, record = $3, heartbeat_time = $4, expiry_time = $5, is_deregistered = 0,
+             change_time = CASE WHEN stored.run_id = $2 AND stored.record = $3
+                                 AND stored.expiry_time > $6 THEN stored.change_time ELSE $4 END
+           WHERE stored.run_id <> $2 OR stored.is_deregistered = 0)",
+        request.node, request.run_id, request.record, cluster_.now,
+        cluster_.now + request.time_to_live, cluster_.now + kCursorOverlap);
+    return {std::monostate()};
+  }
+
+  Response operator()(const StoreDeregisterNode& request) {
+    transaction_.execute(R"(UPDATE tickwire_nodes SET is_deregistered = 1, change_time = $3
+                            WHERE node = $1 AND run_id = $2)",
+                         request.node, request.run_id, cluster_.now);
+    return {std::monostate()};
+  }
+
+  Response operator()(const StoreListNodes& request) {
+    StoredNodes list{.nodes = {}, .next_cursor = cluster_.now - kCursorOverlap};
+    // A cursor from the future is from a server with another clock.
+    const WallTime cursor = request.cursor > cluster_.now ? WallTime() : request.cursor;
+    for (auto& [node, record, heartbeat_time, expiry_time, is_deregistered] :
+         transaction_.execute<std::string, Bytes, WallTime, WallTime, bool>(
+             R"(SELECT node, record, heartbeat_time, expiry_time, is_deregistered
+                FROM tickwire_nodes
+                WHERE heartbeat_time > $3 AND (change_time >= $1 OR expiry_time BETWEEN $1 AND $2)
+                ORDER BY node)",
+             cursor, cluster_.now, cluster_.now - kNodeRetention)) {
+      const RegistrationState state =
+          expiry_time > cluster_.now ? RegistrationState::kLive : RegistrationState::kExpired;
+      list.nodes.push_back({std::move(node), std::move(record),
+                            is_deregistered ? RegistrationState::kDeregistered : state,
+                            std::max<Duration>(cluster_.now - heartbeat_time, {})});
+    }
+    return {std::move(list)};
+  }
+
+  Response operator()(const StoreRegisterMatch& request) {
+    const MatchReport report{request.match_id, request.revision, request.record,
+                             MatchActivity::kLive};
+    TICKWIRE_RETURN_IF_ERROR(validate_report(report));
+    LockedMatch match(transaction_, cluster_, request.match_id, std::nullopt);
+    if (!match.has_row()) {
+      if (cluster_.is_recovering) {
+        return make_error(StatusCode::kUnavailable,
+                          R"(the store is in recovery mode, so the id "{}" may be taken)",
+                          request.match_id);
+      }
+      match.apply_report(report);
+    }
+    return {match.get_match()};
+  }
+
+  Response operator()(const StoreReportMatches& request) {
+    const std::vector<MatchReport>& reports = request.reports;
+    if (reports.size() > kMaxReportsPerRequest) {
+      return make_error(StatusCode::kInvalidArgument, "{} reports exceed the limit of {}",
+                        reports.size(), kMaxReportsPerRequest);
+    }
+    // All transactions take their locks in this order, so none deadlock.
+    std::vector<std::size_t> indices(reports.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    std::ranges::sort(indices, {}, [&](const std::size_t& index) {
+      return std::tie(reports[index].match_id, reports[index].record.incarnation, index);
+    });
+    std::vector<MatchReceipt> receipts(reports.size());
+    for (const std::size_t index : indices) {
+      const MatchReport& report = reports[index];
+      TICKWIRE_RETURN_IF_ERROR(validate_report(report));
+      const auto receipt = apply_repeated_report(transaction_, cluster_, report);
+      receipts[index] = receipt ? *receipt : lock_match(report).apply_report(report);
+    }
+    return {std::move(receipts)};
+  }
+
+  Response operator()(const StoreUploadCopy& request) {
+    TICKWIRE_RETURN_IF_ERROR(validate_upload(request));
+    return {lock_match(request.report)
+                .apply_report(request.report, request.first_event, request.pages)};
+  }
+
+  Response operator()(const StoreFinishReconciliation& request) {
+    transaction_.execute("UPDATE tickwire_nodes SET reconciliation_time = $2 WHERE node = $1",
+                         request.node, cluster_.now - request.duration);
+    return {std::monostate()};
+  }
+
+  Response operator()(const StoreGetMatch& request) {
+    return {
+        LockedMatch(transaction_, cluster_, request.match_id, request.incarnation).get_lookup()};
+  }
+
+  Response operator()(const StoreReadEvents& request) {
+    LockedMatch match(transaction_, cluster_, request.match_id, request.incarnation);
+    return {StoredEvents{match.get_lookup(), match.read_events(request)}};
+  }
+
+  Response operator()(const StoreListMatches& request) {
+    const std::size_t limit = std::min(request.limit, kMaxListedMatches);
+    StoredMatches page;
+    append_matches(page, "WHERE match_id > $1 AND ordinal = 0 ORDER BY match_id LIMIT $2",
+                   request.after_match_id, limit + 1);
+    page.has_more = page.matches.size() > limit;
+    page.matches.resize(std::min(page.matches.size(), limit));
+    return {std::move(page)};
+  }
+
+  Response operator()(const StoreListStaleMatches& request) {
+    const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxListedMatches);
+    const WallTime max_live_time = cluster_.now - request.min_age;
+    const auto ids = transaction_.execute<std::string>(
+        R"(SELECT DISTINCT match_id FROM tickwire_unfinished_matches
+           WHERE match_id > $1 AND live_time <= $2 ORDER BY match_id LIMIT $3)",
+        request.after_match_id, max_live_time, limit + 1);
+    StoredMatches page{.matches = {}, .has_more = ids.size() > limit};
+    for (const auto& [match_id] : std::span(ids).first(std::min(ids.size(), limit))) {
+      append_matches(page, R"(JOIN tickwire_unfinished_matches USING (match_id, ordinal)
+                              WHERE match_id = $1 AND live_time <= $2 ORDER BY ordinal)",
+                     match_id, max_live_time);
+    }
+    return {std::move(page)};
+  }
+
+  Response operator()(const StoreAcknowledge& request) {
+    LockedMatch match(transaction_, cluster_, request.match_id, request.incarnation);
+    TICKWIRE_RETURN_IF_ERROR(match.acknowledge_result(request));
+    return {match.get_lookup()};
+  }
+
+  Response operator()(const StorePrune& request) {
+    const WallTime watermark = cluster_.now - request.min_age;
+    // The incarnations of an id are deleted together, so that an id with a row has an owner.
+    const std::string is_prunable = R"(NOT EXISTS (
+        SELECT 1 FROM tickwire_matches AS other
+        LEFT JOIN tickwire_unfinished_matches USING (match_id, ordinal)
+        WHERE other.match_id = tickwire_matches.match_id
+          AND (other.acknowledgement_time NOT BETWEEN 1 AND $1 - 1 OR live_time >= $1)))";
+    const std::size_t limit = std::clamp<std::size_t>(request.limit, 1, kMaxListedMatches);
+    const auto ids = transaction_.execute<std::string>(
+        R"(SELECT match_id FROM tickwire_matches
+           WHERE acknowledgement_time > 0 AND acknowledgement_time < $1 AND )" +
+            is_prunable + " ORDER BY acknowledgement_time LIMIT $2",
+        watermark, limit);
+    PruneProgress progress{.has_more = ids.size() == limit};
+    for (const auto& [match_id] : std::set(ids.begin(), ids.end())) {
+      transaction_.execute("SELECT tickwire_lock($1)", match_id);
+      for (const auto& [ordinal, is_complete] : transaction_.execute<std::size_t, bool>(
+               "DELETE FROM tickwire_matches WHERE match_id = $2 AND " + is_prunable +
+                   " RETURNING ordinal, is_complete",
+               watermark, match_id)) {
+        ++progress.match_count;
+        if (!is_complete) {
+          delete_uploads(transaction_, match_id, ordinal);
+        }
+        delete_live_time(transaction_, match_id, ordinal);
+      }
+    }
+    transaction_.execute("DELETE FROM tickwire_nodes WHERE heartbeat_time <= $1",
+                         cluster_.now - kNodeRetention);
+    transaction_.execute(
+        "UPDATE tickwire_cluster SET prune_watermark = $1 WHERE prune_watermark < $1", watermark);
+    return {progress};
+  }
+
+  Response operator()(const StoreGetState& /*request*/) {
+    StoreState state{cluster_.is_recovering, cluster_.prune_watermark, {}, {}};
+    for (auto& [node, time] : transaction_.execute<std::string, WallTime>(
+             R"(SELECT node, reconciliation_time FROM tickwire_nodes WHERE is_deregistered = 0
+                ORDER BY node)")) {
+      (time > cluster_.recovery_time ? state.reconciled_nodes : state.unreconciled_nodes)
+          .push_back(std::move(node));
+    }
+    return {std::move(state)};
+  }
+
+  Response operator()(const StoreSetRecoveryMode& request) {
+    cluster_.is_recovering = request.is_recovering;
+    if (request.is_recovering) {
+      cluster_.recovery_time = cluster_.now;
+    }
+    transaction_.execute("UPDATE tickwire_cluster SET is_recovering = $1, recovery_time = $2",
+                         cluster_.is_recovering, cluster_.recovery_time);
+    return (*this)(StoreGetState());
+  }
+
+ private:
+  template <class... Parameters>
+  void append_matches(StoredMatches& page, const std::string& clauses,
+                      const Parameters&... parameters) {
+    for (MatchRow& row : select_match_rows(transaction_, clauses, parameters...)) {
+      page.matches.push_back(std::move(row.match));
+    }
+  }
+
+  LockedMatch lock_match(const MatchReport& report) {
+    return {transaction_, cluster_, report.match_id, report.record.incarnation};
+  }
+
+  SqlTransaction& transaction_;
+  ClusterRow cluster_;
+};
+
+}  // namespace
+
+Result<StoreResponse> execute_sql_request(SqlConnection& connection,
+                                          const std::string& cluster_name,
+                                          const StoreRequest& request) {
+  SqlTransaction transaction(connection);
+  const ClusterRow cluster = read_cluster_row(transaction, cluster_name);
+  TICKWIRE_RETURN_IF_ERROR(transaction.get_status());
+  Result<StoreResponse> response = std::visit(RequestHandler(transaction, cluster), request);
+  // kFailedPrecondition describes a row, so it needs a confirmation too.
+  if (response.is_ok() || response.get_status().get_code() == StatusCode::kFailedPrecondition) {
+    TICKWIRE_RETURN_IF_ERROR(transaction.commit());
+  }
+  TICKWIRE_RETURN_IF_ERROR(transaction.get_status());
+  return response;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <tuple>
+
+#include "store/sql_connection.h"
+
+namespace tickwire {
+
+// Converts between C++ and SQL values. After the first error, statements do nothing and return no
+// rows, and `commit` returns that error. Without a commit, the destructor rolls back.
+class SqlTransaction {
+ public:
+  explicit SqlTransaction(SqlConnection& connection)
+      : connection_(connection), status_(connection.begin_transaction()) {}
+  SqlTransaction(const SqlTransaction&) = delete;
+  SqlTransaction& operator=(const SqlTransaction&) = delete;
+  ~SqlTransaction() {
+    if (!is_committed_) {
+      std::ignore = connection_.execute("ROLLBACK", {});
+    }
+  }
+
+  template <class... Columns, class... Parameters>
+  std::vector<std::tuple<Columns...>> execute(const std::string& sql,
+                                              const Parameters&... parameters) {
+    std::vector<std::tuple<Columns...>> rows;
+    if (!status_.is_ok()) {
+      return rows;
+    }
+    const std::array<SqlParameter, sizeof...(Parameters)> values{to_parameter(parameters)...};
+    Result<SqlResult> result = connection_.execute(sql, values);
+    if (!result.is_ok()) {
+      fail(result.get_status());
+      return rows;
+    }
+    has_written_ |= result->has_written;
+    for (SqlRow& row : result->rows) {
+      [[maybe_unused]] std::size_t index = 0;
+      rows.push_back({read_column<Columns>(row.at(index++))...});
+    }
+    return rows;
+  }
+
+  void fail(const Status& error) {
+    if (status_.is_ok()) {
+      status_ = error;
+    }
+  }
+  [[nodiscard]] const Status& get_status() const { return status_; }
+
+  // PostgreSQL can show a commit that no standby has, and a deposed primary still answers reads.
+  // The log is replicated in order, so one replicated write confirms all that was read before it.
+  Status commit() {
+    if (!has_written_) {
+      execute("SELECT tickwire_confirm()");
+    }
+    execute("COMMIT");
+    is_committed_ = status_.is_ok();
+    return status_;
+  }
+
+ private:
+  template <class Value>
+  static SqlParameter to_parameter(const Value& value) {
+    if constexpr (std::is_same_v<Value, WallTime>) {
+      return std::chrono::floor<std::chrono::microseconds>(value.time_since_epoch()).count();
+    } else if constexpr (std::is_integral_v<Value>) {
+      return static_cast<std::int64_t>(value);
+    } else if constexpr (std::is_same_v<Value, Bytes>) {
+      return ByteSpan(value);
+    } else {
+      return std::string_view(value);
+    }
+  }
+
+  template <class Column>
+  Column read_column(SqlValue& value) {
+    if constexpr (std::is_same_v<Column, std::int64_t> || std::is_same_v<Column, std::string>) {
+      if (Column* const column = std::get_if<Column>(&value)) {
+        return std::move(*column);
+      }
+      fail({StatusCode::kDataLoss, "a column of the store has an unexpected type"});
+      return {};
+    } else if constexpr (std::is_same_v<Column, WallTime>) {
+      return WallTime(std::chrono::microseconds(read_column<std::int64_t>(value)));
+    } else if constexpr (std::is_same_v<Column, Bytes>) {
+      const auto text = read_column<std::string>(value);
+      const ByteSpan bytes = std::as_bytes(std::span(text));
+      return Bytes(bytes.begin(), bytes.end());
+    } else {
+      return static_cast<Column>(read_column<std::int64_t>(value));
+    }
+  }
+
+  SqlConnection& connection_;
+  Status status_;
+  bool has_written_ = false;
+  bool is_committed_ = false;
+};
+
+}  // namespace tickwire

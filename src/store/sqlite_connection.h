@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <unordered_map>
+
+#include "store/sql_connection.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace tickwire {
+
+// Several processes of one machine may open the same file. Their transactions run one at a time.
+class SqliteConnection final : public SqlConnection {
+ public:
+  // Creates a missing file. The `path` ":memory:" performs no I/O.
+  static Result<std::unique_ptr<SqliteConnection>> open(const std::string& path,
+                                                        std::function<WallTime()> get_time);
+
+  [[nodiscard]] SqlDialect get_dialect() const override { return SqlDialect::kSqlite; }
+  Status begin_transaction() override;
+  Result<SqlResult> execute(const std::string& sql,
+                            std::span<const SqlParameter> parameters) override;
+
+  // For a database in memory.
+  [[nodiscard]] Bytes serialize_database() const;
+  void deserialize_database(const Bytes& image);
+
+ private:
+  struct Deleter {
+    void operator()(sqlite3* database) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+
+  SqliteConnection(std::string path, std::function<WallTime()> get_time)
+      : path_(std::move(path)), get_time_(std::move(get_time)) {}
+  void define_functions();
+  [[nodiscard]] Status get_last_error() const;
+
+  std::string path_;
+  std::function<WallTime()> get_time_;
+  std::unique_ptr<sqlite3, Deleter> database_;
+  std::unordered_map<std::string, std::unique_ptr<sqlite3_stmt, Deleter>> statements_;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,109 @@
+#include "store/store_schema.h"
+
+#include "common/error.h"
+
+namespace tickwire {
+namespace {
+
+// Times are microseconds since 1970, and 0 means never. {0} makes a column compare bytewise.
+constexpr std::array kTables{
+    R"(CREATE TABLE tickwire_cluster (
+         name TEXT PRIMARY KEY, schema_version BIGINT NOT NULL, is_recovering BIGINT NOT NULL,
+         recovery_time BIGINT NOT NULL, prune_watermark BIGINT NOT NULL))",
+    // No time has an index, so that a heartbeat is a heap-only update.
+    R"(CREATE TABLE tickwire_nodes (
+         node TEXT {0} PRIMARY KEY, run_id BIGINT NOT NULL, record BYTEA NOT NULL,
+         heartbeat_time BIGINT NOT NULL, expiry_time BIGINT NOT NULL, change_time BIGINT NOT NULL,
+         is_deregistered BIGINT NOT NULL, reconciliation_time BIGINT NOT NULL))",
+    // The incarnation with ordinal 0 owns the id.
+    R"(CREATE TABLE tickwire_matches (
+         match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, incarnation BIGINT NOT NULL,
+         revision BIGINT NOT NULL, phase TEXT NOT NULL, record BYTEA NOT NULL,
+         result_revision BIGINT NOT NULL, is_complete BIGINT NOT NULL,
+         acknowledgement_time BIGINT NOT NULL, PRIMARY KEY (match_id, ordinal)))",
+    R"(CREATE INDEX tickwire_acknowledged_matches ON tickwire_matches (acknowledgement_time)
+         WHERE acknowledgement_time > 0)",
+    R"(CREATE TABLE tickwire_unfinished_matches (
+         match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, live_time BIGINT NOT NULL,
+         PRIMARY KEY (match_id, ordinal)))",
+    R"(CREATE TABLE tickwire_uploads (
+         match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, upload_index BIGINT NOT NULL,
+         header BYTEA NOT NULL, next_event BIGINT NOT NULL, is_finished BIGINT NOT NULL,
+         PRIMARY KEY (match_id, ordinal, upload_index)))",
+    R"(CREATE TABLE tickwire_event_pages (
+         match_id TEXT {0} NOT NULL, ordinal BIGINT NOT NULL, upload_index BIGINT NOT NULL,
+         end_event BIGINT NOT NULL, first_event BIGINT NOT NULL, events BYTEA NOT NULL,
+         PRIMARY KEY (match_id, ordinal, upload_index, end_event)))",
+};
+
+constexpr std::array kPostgresqlStatements{
+    R"(CREATE FUNCTION tickwire_now() RETURNS BIGINT LANGUAGE sql
+         AS 'SELECT (extract(epoch FROM clock_timestamp()) * 1000000)::BIGINT')",
+    R"(CREATE FUNCTION tickwire_lock(TEXT) RETURNS void LANGUAGE sql
+         AS 'SELECT pg_advisory_xact_lock(hashtextextended($1, 0))')",
+    // A row stays locked until its commit is replicated, so connections use different rows.
+    "CREATE TABLE tickwire_confirmations (slot BIGINT PRIMARY KEY) WITH (fillfactor = 20)",
+    R"(CREATE FUNCTION tickwire_confirm() RETURNS void LANGUAGE sql
+         AS 'INSERT INTO tickwire_confirmations VALUES (pg_backend_pid() % 4096)
+             ON CONFLICT (slot) DO UPDATE SET slot = excluded.slot')",
+    // The default compression would take most of the server's CPU time.
+    "ALTER TABLE tickwire_event_pages ALTER events SET STORAGE EXTERNAL",
+    // Truncation by a vacuum takes an exclusive lock on the table.
+    "ALTER TABLE tickwire_event_pages SET (vacuum_truncate = off, toast.vacuum_truncate = off)",
+    "ALTER TABLE tickwire_nodes SET (fillfactor = 50)",
+    "ALTER TABLE tickwire_unfinished_matches SET (fillfactor = 50)",
+};
+
+}  // namespace
+
+ClusterRow read_cluster_row(SqlTransaction& transaction, const std::string& cluster_name) {
+  const auto rows = transaction.execute<std::string, int, WallTime, bool, WallTime, WallTime>(
+      R"(SELECT name, schema_version, tickwire_now(), is_recovering, recovery_time, prune_watermark
+         FROM tickwire_cluster)");
+  if (rows.size() != 1) {
+    transaction.fail(make_error(StatusCode::kUnavailable,
+                                "the store's table tickwire_cluster has {} rows instead of 1",
+                                rows.size()));
+    return {};
+  }
+  const auto& [name, version, now, is_recovering, recovery_time, prune_watermark] = rows.front();
+  if (version != kStoreSchemaVersion) {
+    transaction.fail(make_error(StatusCode::kUnavailable,
+                                "the store has schema version {}, but this release requires {}",
+                                version, kStoreSchemaVersion));
+  } else if (name != cluster_name) {
+    transaction.fail(
+        make_error(StatusCode::kUnavailable,
+                   R"(the store belongs to cluster "{}", but store.cluster_name is "{}")", name,
+                   cluster_name));
+  }
+  return {now, is_recovering, recovery_time, prune_watermark};
+}
+
+Status create_store_schema(SqlConnection& connection, const std::string& cluster_name) {
+  const bool is_postgresql = connection.get_dialect() == SqlDialect::kPostgresql;
+  SqlTransaction transaction(connection);
+  if (is_postgresql) {
+    transaction.execute("SELECT pg_advisory_xact_lock(0)");
+  }
+  const auto tables = transaction.execute(
+      is_postgresql ? R"(SELECT 1 FROM pg_tables WHERE tablename = 'tickwire_cluster'
+                         AND schemaname = ANY (current_schemas(false)))"
+                    : "SELECT 1 FROM sqlite_master WHERE name = 'tickwire_cluster'");
+  if (tables.empty()) {
+    for (const char* const table : kTables) {
+      transaction.execute(fmt::format(fmt::runtime(table), is_postgresql ? R"(COLLATE "C")" : ""));
+    }
+    if (is_postgresql) {
+      for (const char* const statement : kPostgresqlStatements) {
+        transaction.execute(statement);
+      }
+    }
+    transaction.execute("INSERT INTO tickwire_cluster VALUES ($1, $2, 0, 0, 0)", cluster_name,
+                        kStoreSchemaVersion);
+  }
+  read_cluster_row(transaction, cluster_name);
+  return transaction.commit();
+}
+
+}  // namespace tickwire
