@@ -50,9 +50,9 @@ set(development_packages libfmt-dev libhwy-dev libisal-dev libssl-dev libxxhash-
 if(TICKWIRE_BUILD_SERVER)
   list(APPEND development_packages libcivetweb-dev libcli11-dev libcurl4-openssl-dev
     libmicrohttpd-dev libspdlog-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
-    libbpf-dev libmnl-dev libxdp-dev pkg-config prometheus-cpp-dev zlib1g-dev)
-  # `scenario run` and `cluster up` start their own etcd. A node needs none on its machine.
-  set(CPACK_DEBIAN_PACKAGE_SUGGESTS etcd-server)
+    libbpf-dev libmnl-dev libpq-dev libsqlite3-dev libxdp-dev pkg-config prometheus-cpp-dev zlib1g-dev)
+  # `scenario run` starts its own PostgreSQL. A node needs none on its machine.
+  set(CPACK_DEBIAN_PACKAGE_SUGGESTS postgresql)
 endif()
 if(TICKWIRE_USE_IPSEC_MB)
   list(APPEND development_packages libipsec-mb-dev)

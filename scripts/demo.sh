@@ -6,5 +6,5 @@ root=$(cd "$(dirname "$0")/.." && pwd)
 
 "$root/scripts/build.sh" tickwire
 echo
-echo "Starting etcd and 4 nodes. 64 bots play at 10% burst loss; the primary is killed after 9 s."
+echo "Starting PostgreSQL and 4 nodes. 64 bots play at 10% burst loss; the primary is killed after 9 s."
 exec "$root/build/release/bin/tickwire" scenario run "$root/scenarios/demo.toml" "$@"

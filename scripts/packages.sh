@@ -4,11 +4,11 @@
 # shellcheck disable=SC2034
 BUILD_PACKAGES=(
   fonts-dejavu-core libsdl2-dev libsdl2-ttf-dev
-  ccache cmake dpkg-dev etcd-server file g++ make mold ninja-build pkg-config
+  ccache cmake dpkg-dev file g++ make mold ninja-build pkg-config postgresql
   libcivetweb-dev libcli11-dev libmicrohttpd-dev libcurl4-openssl-dev libfmt-dev
   libhwy-dev libisal-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev
   libzstd-dev nlohmann-json3-dev prometheus-cpp-dev robin-map-dev zlib1g-dev
-  libmbedtls-dev libprotozero-dev
+  libmbedtls-dev libpq-dev libsqlite3-dev
   clang-19 libbpf-dev libmnl-dev libxdp-dev
   libbenchmark-dev libbox2d-dev libgmock-dev libgtest-dev librapidcheck-dev liburing-dev
 )
@@ -16,8 +16,8 @@ BUILD_PACKAGES=(
 
 # shellcheck disable=SC2034
 TEST_PACKAGES=(
-  clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19
-  git
+  clang-format-19 clang-tidy-22 libclang-rt-19-dev libclang-rt-22-dev libc++-19-dev llvm-19
+  git spin
   ethtool iproute2 tayga
   openssl prometheus python3-jsonschema
   shellcheck
@@ -37,11 +37,11 @@ install_packages() {
   ((EUID == 0)) || sudo=(sudo)
   echo "Installing: ${missing[*]}"
   # These packages start a system service when they are installed. Tickwire starts its own
-  # processes, so the service is masked first. `systemctl unmask etcd prometheus` undoes this.
+  # processes, so the service is masked first. `systemctl unmask postgresql prometheus` undoes this.
   for package in "${missing[@]}"; do
-    if [[ $package == etcd-server || $package == prometheus ]]; then
+    if [[ $package == postgresql || $package == prometheus ]]; then
       "${sudo[@]}" mkdir -p /etc/systemd/system
-      "${sudo[@]}" ln -sf /dev/null "/etc/systemd/system/${package%-server}.service"
+      "${sudo[@]}" ln -sf /dev/null "/etc/systemd/system/$package.service"
     fi
   done
   "${sudo[@]}" apt-get update -qq

@@ -15,7 +15,7 @@ constexpr Duration kStandbyRetryInterval = 250ms;
 // while the primary has never answered, because a standby is then likely to replace it.
 constexpr Duration kUrgentRetryInterval = 80ms;
 constexpr int kUrgentSendCount = 3;
-// A referral costs a read of etcd, and an ordinary join or failover needs none.
+// A referral costs a search for the match, and an ordinary join or failover needs none.
 constexpr Duration kFallbackDelay = 1s;
 // Without any reply by then, every replica that this client knows has probably gone.
 constexpr Duration kUnansweredFallbackDelay = 500ms;

@@ -1,7 +1,6 @@
-// Decodes HTTP API requests and etcd replies. The input mutates a valid request of any route.
+// Decodes HTTP API requests. The input mutates a valid request of any route.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "runtime/etcd/etcd_protocol.h"
 #include "runtime/http/api_codec.h"
 
 namespace tickwire {
@@ -39,33 +38,11 @@ void fuzz_request(FuzzedDataProvider& input) {
   }
 }
 
-void fuzz_etcd_reply(FuzzedDataProvider& input) {
-  HttpReply reply{.status_code = input.PickValueInArray({200, 503}),
-                  .body = R"({"header":{},"message":"m","responses":[{"response_range":{"kvs":)"
-                          R"([{"key":"L2E=","value":"Yg==","mod_revision":"7"}]}}]})"};
-  mutate_text(input, reply.body);
-  check(!get_gateway_protocol()
-                .decode_reply(reply, {StoreRequest::Kind::kCompareAndSwap}, "/")
-                .is_ok() ||
-            reply.status_code == 200,
-        "an error counts as an answer");
-
-  const std::string message = input.ConsumeRandomLengthString(127);
-  reply.body = std::string(4, '\0') + static_cast<char>(message.size()) + message;
-  reply.headers["grpc-status"] = input.ConsumeBool() ? "0" : "14";
-  const auto kind =
-      input.PickValueInArray({StoreRequest::Kind::kGet, StoreRequest::Kind::kCompareAndSwap});
-  const bool is_answer = get_grpc_protocol().decode_reply(reply, {kind}, "/").is_ok() ||
-                         get_grpc_protocol().decode_status(reply).is_ok();
-  check(!is_answer || (reply.status_code == 200 && reply.headers["grpc-status"] == "0"),
-        "a gRPC error counts as an answer");
-}
-
 }  // namespace
 }  // namespace tickwire
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
-  input.ConsumeBool() ? tickwire::fuzz_etcd_reply(input) : tickwire::fuzz_request(input);
+  tickwire::fuzz_request(input);
   return 0;
 }

@@ -14,6 +14,9 @@ namespace tickwire {
 struct ControlPlaneStats {
   std::size_t outbox_file_count = 0;
   std::size_t pending_upload_count = 0;  // Outbox files whose data the store may lack.
+  // While uploads are pending: when the store last accepted a part of one.
+  TimePoint last_upload_time = TimePoint::min();
+  bool is_empty = false;  // A drain or cordon waits for nothing but requests.
 };
 
 // Performs no I/O and reads no clock. `now` must not decrease between calls. Not thread-safe.
@@ -48,6 +51,8 @@ class ControlPlane {
   void set_keyring(std::shared_ptr<const Keyring> keyring, TimePoint now);
   void start_cordon(TimePoint now);
   void start_drain(TimePoint now);
+  // A drain or cordon answers requests until `time` at least.
+  void set_min_stop_time(TimePoint time);
 
   // True while the node knows its peers and has their keys, until a drain or cordon.
   [[nodiscard]] bool is_ready() const;

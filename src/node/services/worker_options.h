@@ -18,6 +18,7 @@ struct WorkerOptions {
   WorkerEndpoint endpoint;
   std::size_t worker_index = 0;  // With the node's name, it identifies the worker across restarts.
   std::size_t worker_count = 1;  // Of the node.
+  std::string cluster_name = "tickwire";
   std::shared_ptr<const Keyring> keyring;
   Duration failure_timeout = 100ms;  // The silence after which a replica counts as lost.
   bool is_standalone = false;        // Matches get no standby.

@@ -218,7 +218,7 @@ std::vector<Finding> diagnose_node(const NodeConfig& config) {
   if (!config.is_standalone) {
     findings = diagnose_store(config.store);
     if (std::ranges::count(findings, Severity::kError, &Finding::severity) == 0) {
-      findings.push_back(check_cluster_layout(config));
+      findings.push_back(check_cluster_layout(config.store));
     }
   }
   if (!config.key_directory.empty()) {

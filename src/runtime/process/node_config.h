@@ -43,6 +43,7 @@ struct NodeConfig {
   Address api_address;
   std::string api_certificate_file;
   std::string api_key_file;
+  Duration api_drain_delay{};
   bool allows_plaintext_api = false;
   StoreOptions store;
   JournalOptions journal;

@@ -16,6 +16,7 @@ namespace tickwire {
 namespace {
 
 constexpr Duration kMaxStandaloneStartTime = 5s;
+constexpr Duration kUploadProgressTimeout = 10s;
 constexpr std::chrono::seconds kShutdownTimeout = 10s;
 constexpr std::chrono::seconds kStalledShutdownTimeout = 1s;  // For the log's last lines.
 constexpr std::chrono::seconds kLogFlushTimeout = 3s;
@@ -91,6 +92,8 @@ class NodeProcess {
   WakeupEvent wakeup_;
   Mailbox<std::function<void()>> tasks_;
   std::atomic<NodeMode> mode_ = NodeMode::kServing;
+  // Until then, a load balancer that has seen /readyz succeed may still send requests.
+  std::atomic<TimePoint> min_stop_time_ = TimePoint();
 
   std::unique_ptr<JournalGuard> journal_guard_;
   mutable std::mutex keyring_mutex_;  // The HTTP server's thread reads `keyring_`.
@@ -190,7 +193,8 @@ void NodeProcess::start_store() {
 }
 
 Status NodeProcess::start_threads() {
-  WorkerOptions options{.keyring = keyring_,
+  WorkerOptions options{.cluster_name = config_.store.cluster_name,
+                        .keyring = keyring_,
                         .failure_timeout = config_.failure_timeout,
                         .is_standalone = config_.is_standalone,
                         .is_witness_only = config_.is_witness_only,
@@ -233,11 +237,12 @@ void NodeProcess::add_node_routes() {
   });
   router_->add_route("GET", "/readyz", std::nullopt, [this] {
     const NodeState state = get_state();
-    return state.unready_reason.empty()
-               ? make_json_response({{"state", state.name}})
-               : make_error_response(make_error(StatusCode::kUnavailable,
-                                                "the node's state is {}: {}", state.name,
-                                                state.unready_reason));
+    if (!state.unready_reason.empty()) {
+      return make_error_response(make_error(StatusCode::kUnavailable, "the node's state is {}: {}",
+                                            state.name, state.unready_reason));
+    }
+    min_stop_time_ = read_monotonic_clock() + config_.api_drain_delay;
+    return make_json_response({{"state", state.name}});
   });
   router_->add_route("GET", "/metrics", std::nullopt, [this] {
     monitor_.get_metrics().record_health(
@@ -282,6 +287,10 @@ void NodeProcess::change_mode(NodeMode mode) {
   } while (!mode_.compare_exchange_weak(previous, mode));
   const bool is_drain = mode == NodeMode::kDraining;
   monitor_.get_logger().log(LogLevel::kInfo, is_drain ? "drain_started" : "cordon_started");
+  threads_.find_control_thread()->post_task(
+      [time = min_stop_time_.load()](ControlPlane& control_plane, TimePoint /*now*/) {
+        control_plane.set_min_stop_time(time);
+      });
   threads_.post_to_all([is_drain](auto& service, TimePoint now) {
     is_drain ? service.start_drain(now) : service.start_cordon(now);
   });
@@ -334,7 +343,9 @@ Status NodeProcess::supervise() {
     if (mode_ == NodeMode::kDraining) {
       drain_deadline = std::min(drain_deadline, now + config_.drain_timeout);
     }
-    if (now > drain_deadline && !is_transferring_results(now)) {
+    const ControlPlaneStats stats = get_control_state().stats;
+    if (now > drain_deadline && !stats.is_empty &&
+        now > stats.last_upload_time + kUploadProgressTimeout) {
       if (const Status status = check_pending_uploads(); !status.is_ok()) {
         logger.log(LogLevel::kError, "archive_error", {{"detail", status.get_message()}});
       }
