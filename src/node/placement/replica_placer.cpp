@@ -300,10 +300,8 @@ void ReplicaPlacer::place_primary(PrimaryRequest request, Callback<PlacementResu
 
 void ReplicaPlacer::place_standby(const MatchSpec& spec, const StandbyRequest& request,
                                   Callback<Result<ReplicaEndpoint>> callback) {
-  for (const WorkerId worker : request.excluded_workers) {
-    if (const NodeRecord* const node = context_.nodes->find_node_of_worker(worker)) {
-      record_machine_failure(node->get_machine());
-    }
+  for (const std::string& machine : request.excluded_machines) {
+    record_machine_failure(machine);
   }
   const auto placement = std::make_shared<Placement>(
       *this,

@@ -42,8 +42,7 @@ class ReplicaPlacer {
   // Both call `callback` once, after returning. A placement that finds no worker requests a refresh
   // of the list, for the next attempt.
   void place_primary(PrimaryRequest request, Callback<PlacementResult> callback);
-  // The other workers on the machines of `request.excluded_workers` are used only if no other
-  // machine takes the standby.
+  // Calls `record_machine_failure` for each of `request.excluded_machines`.
   void place_standby(const MatchSpec& spec, const StandbyRequest& request,
                      Callback<Result<ReplicaEndpoint>> callback);
 
