@@ -1,14 +1,14 @@
-// Pages through the matches and the workers of the cluster.
+// Pages of the store's matches, and of the workers in this node's list.
 #pragma once
 
-#include "node/services/worker_context.h"
+#include "node/requests/operation.h"
 
 namespace tickwire {
 
-// Each makes one attempt and calls `callback` once, after returning.
-void list_matches(WorkerContext& context, const ListMatchesRequest& request,
-                  const Callback<ControlResponse>& callback);
-void list_workers(WorkerContext& context, const ListWorkersRequest& request,
-                  const Callback<ControlResponse>& callback);
+// Both complete `operation`.
+void list_matches(ServiceContext& context, const ListMatchesRequest& request,
+                  const OperationPointer& operation);
+void list_workers(ServiceContext& context, const ListWorkersRequest& request,
+                  const OperationPointer& operation);
 
 }  // namespace tickwire

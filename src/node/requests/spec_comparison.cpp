@@ -1,6 +1,7 @@
-#include "node/control/spec_comparison.h"
+#include "node/requests/spec_comparison.h"
 
-#include <xxhash.h>
+#include "node/services/node_list.h"
+#include "node/services/spec_hash.h"
 
 namespace tickwire {
 namespace {
@@ -12,18 +13,13 @@ constexpr std::size_t kMaxCandidateCount = 1024 + 2;
 
 // Asks whether `spec` would have `spec_hash` if it stated other defaults.
 struct CompareSpecRequest {
-  static constexpr RpcMethod kMethod = RpcMethod::kHashSpec;
+  static constexpr RpcMethod kMethod = RpcMethod{100};
   using Response = bool;
   MatchSpec spec;
   std::uint64_t spec_hash = 0;
-  std::optional<std::string> stated_defaults;  // Absent if the record has lost them.
+  std::string stated_defaults;
   TICKWIRE_FIELDS(spec, spec_hash, stated_defaults)
 };
-
-bool is_default_stated(const MatchSpec& spec, const ParameterSpec& parameter) {
-  const auto entry = spec.parameters.find(parameter.name);
-  return entry != spec.parameters.end() && entry->second == parameter.default_value;
-}
 
 std::uint64_t hash_with_defaults(MatchSpec spec, std::string stated_defaults,
                                  const GameDefinition& game) {
@@ -73,69 +69,42 @@ bool search_stated_defaults(const CompareSpecRequest& request, const GameDefinit
 
 // `game` must be of the match's build.
 bool has_equal_settings(const CompareSpecRequest& request, const GameDefinition& game) {
-  return request.stated_defaults
-             ? hash_with_defaults(request.spec, *request.stated_defaults, game) == request.spec_hash
+  return request.stated_defaults != kUnknownStatedDefaults
+             ? hash_with_defaults(request.spec, request.stated_defaults, game) == request.spec_hash
              : search_stated_defaults(request, game, /*may_remove=*/true);
 }
 
 }  // namespace
 
-std::uint64_t hash_spec(MatchSpec spec) {
-  spec.build.clear();
-  const Bytes bytes = serialize(spec);
-  return XXH3_64bits(bytes.data(), bytes.size());
-}
-
-std::string encode_stated_defaults(const MatchSpec& spec, const GameDefinition& game) {
-  std::string digits;
-  for (const ParameterSpec& parameter : game.parameters) {
-    digits += is_default_stated(spec, parameter) ? '1' : '0';
-  }
-  digits.erase(digits.rfind('1') + 1);
-  return digits;
-}
-
-void serve_spec_hashes(WorkerContext& context) {
+void serve_spec_comparisons(ServiceContext& context) {
   context.rpc.serve<CompareSpecRequest>(
       [&context](const CompareSpecRequest& request, const Callback<bool>& respond) {
         respond(has_equal_settings(request, context.game));
       });
 }
 
-void compare_spec(WorkerContext& context, WorkerDirectory& directory, const MatchSpec& spec,
-                  const MatchConfig& config, const Callback<Result<bool>>& callback) {
-  const bool has_stated_defaults =
-      config.incarnation != 0 && config.end_reason != kRestoredEndReason;
-  const CompareSpecRequest request{
-      spec, config.spec_hash,
-      has_stated_defaults ? std::optional(config.stated_defaults) : std::nullopt};
-  const auto handle_answer = [=](const Result<bool>& is_equal) {
-    if (is_equal.is_ok()) {
-      callback(*is_equal);
-    } else {
-      callback(Status(StatusCode::kUnavailable, is_equal.get_status().get_message()));
-    }
-  };
-  if (!spec.build.empty() && spec.build != config.build) {
+void compare_spec(ServiceContext& context, const MatchSpec& spec, const RecordIdentity& identity,
+                  const Callback<Result<bool>>& callback) {
+  const CompareSpecRequest request{spec, identity.spec_hash, identity.stated_defaults};
+  if (!spec.build.empty() && !identity.build.empty() && spec.build != identity.build) {
     callback(false);
-  } else if (config.spec_hash == 0 || config.spec_hash == hash_spec(spec)) {
-    callback(true);  // The hash is 0 in a record that was restored from a file without one.
-  } else if (config.build == context.game.build) {
+  } else if (identity.spec_hash == 0 || identity.spec_hash == hash_spec(spec)) {
+    callback(true);  // The hash is 0 for a match that is known only from a file without one.
+  } else if (identity.build == context.game.build) {
     callback(has_equal_settings(request, context.game));
   } else {
-    // Only the match's build knows its defaults. A release before 0.4.0 lacks the call.
-    directory.get_sample(
-        config.build, SampleAge::kUsable,
-        [=, &context, has_call = config.incarnation != 0](const WorkerDirectory::Sample& workers) {
-          if (workers.empty() || !has_call) {
-            // A request without a build asks for this build's defaults, which the first request
-            // may have stated.
-            callback(request.spec.build.empty() &&
-                     search_stated_defaults(request, context.game, /*may_remove=*/false));
-          } else {
-            context.rpc.call(workers.front(), request, {kHashTimeout}, handle_answer);
-          }
-        });
+    // Only the match's build knows its defaults.
+    for (const NodeRecord* const node :
+         context.nodes->shuffle_nodes(context.io.get_entropy().draw_id())) {
+      if (node->build == identity.build) {
+        context.rpc.call(node->control_plane, request, {kHashTimeout}, callback);
+        return;
+      }
+    }
+    // A request without a build asks for this build's defaults, which the first request may have
+    // stated.
+    callback(spec.build.empty() &&
+             search_stated_defaults(request, context.game, /*may_remove=*/false));
   }
 }
 

@@ -8,6 +8,7 @@ namespace tickwire {
 namespace {
 
 constexpr std::size_t kMaxPageSize = 1000;
+constexpr std::size_t kMaxCursorBytes = 512;
 constexpr std::size_t kMaxSpecBytes = 16 * 1024;
 constexpr std::size_t kMaxAbortReasonBytes = 256;
 constexpr std::size_t kMaxTokenLifetimeSeconds = 3600;
@@ -55,7 +56,7 @@ Status validate_fields(const ListMatchesRequest& request) {
 
 Status validate_fields(const ListWorkersRequest& request) {
   TICKWIRE_RETURN_IF_ERROR(
-      validate_range("the size of the cursor", request.cursor.size(), 0, kMaxIdentifierBytes));
+      validate_range("the size of the cursor", request.cursor.size(), 0, kMaxCursorBytes));
   return validate_range("limit", request.limit, 1, kMaxPageSize);
 }
 

@@ -129,8 +129,10 @@ struct MatchSummary {
   bool is_result_acknowledged = false;
   Incarnation incarnation = 0;
   std::vector<ReplicaEndpoint> witnesses{};
-  // For the machines that the cluster has. The router sets it, and only for a running match.
+  // For the machines that the cluster has. 0 unless the primary has answered.
   std::size_t desired_voter_count = 0;
+  // False if the store has not answered. Not in messages, which summarize only running matches.
+  bool is_acknowledgement_known = true;
 
   [[nodiscard]] std::size_t count_voters() const {
     return (primary.id == 0 ? 0 : 1) + standbys.size() + witnesses.size();
@@ -192,7 +194,8 @@ struct EventPage {
   std::vector<SavedEvent> events;
   bool is_last_page = false;          // The match is over and no event follows.
   std::uint64_t result_revision = 0;  // See MatchResult. 0 in a page from the primary.
-  TICKWIRE_FIELDS(events, is_last_page, result_revision)
+  bool may_lack_events = false;       // See MatchResult.
+  TICKWIRE_FIELDS(events, is_last_page, result_revision, may_lack_events)
 };
 
 struct MatchResult {
@@ -206,13 +209,15 @@ struct MatchResult {
   std::vector<std::string> missing_nodes;
   // Nothing proves that every saved event is in the result.
   bool may_lack_events = false;
-  // The events from 1 to this one are only on the disks of earlier replicas, whose nodes are down.
+  // The last event that no node has uploaded. All later ones can be read.
   EventSequence missing_event_count = 0;
   Incarnation incarnation = 0;
   // Increases whenever an upload changes the result or its events.
   std::uint64_t result_revision = 0;
+  std::vector<std::string>
+      lost_nodes{};  // Replicas' nodes that have reported the loss of their data.
   TICKWIRE_FIELDS(phase, end_reason, result, last_tick, saved_tick, missing_nodes, may_lack_events,
-                  missing_event_count, incarnation, result_revision)
+                  missing_event_count, incarnation, result_revision, lost_nodes)
 };
 
 // What a worker says about itself.

@@ -6,6 +6,9 @@
 
 namespace tickwire {
 
+// Replaces the stated defaults of an imported match that did not record them.
+inline constexpr std::string_view kUnknownStatedDefaults = "?";
+
 // Omits the build, because a request that names none gets that of the node that receives it.
 [[nodiscard]] std::uint64_t hash_spec(MatchSpec spec);
 

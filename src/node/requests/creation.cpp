@@ -1,0 +1,221 @@
+#include "node/requests/creation.h"
+
+#include "match/match_id.h"
+#include "node/placement/replica_placer.h"
+#include "node/requests/forwarding.h"
+#include "node/requests/match_resolution.h"
+#include "node/requests/spec_comparison.h"
+#include "node/services/node_list.h"
+#include "node/services/scatter_gather.h"
+#include "node/services/spec_hash.h"
+
+namespace tickwire {
+namespace {
+
+// A load that gets its process killed would end every node in turn. One loss can be a node's fault.
+constexpr std::size_t kMaxSilentCreatorCount = 2;
+constexpr Duration kProbeTimeout = 200ms;
+
+bool is_build_registered(const StoredNodes& stored, const std::string& build) {
+  return std::ranges::any_of(stored.nodes, [&](const StoredNode& node) {
+    const Result<NodeRecord> record = decode_node_record(node.record);
+    return node.state != RegistrationState::kDeregistered && record.is_ok() &&
+           record->can_host_build(build);
+  });
+}
+
+class Creation : public std::enable_shared_from_this<Creation> {
+ public:
+  Creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer, MatchSpec spec,
+           OperationPointer operation, std::function<bool()> is_draining)
+      : context_(context),
+        locator_(locator),
+        placer_(placer),
+        spec_(std::move(spec)),
+        build_(spec_.build.empty() ? context.game.build : spec_.build),
+        operation_(std::move(operation)),
+        is_draining_(std::move(is_draining)) {}
+
+  void start_attempt() {
+    if (spec_.match_id.empty()) {
+      probe_silent_creators();
+    } else {
+      resolve_match(context_, locator_, {spec_.match_id},
+                    bind_method(&Creation::handle_resolution));
+    }
+  }
+
+ private:
+  auto bind_method(auto method, auto... arguments) {
+    return std::bind_front(method, shared_from_this(), std::move(arguments)...);
+  }
+
+  void schedule_retry(std::string cause) {
+    operation_->schedule_retry(std::move(cause), bind_method(&Creation::start_attempt));
+  }
+
+  void handle_resolution(const ResolvedMatch& match) {
+    if (match.state == ResolvedMatch::State::kAbsent) {
+      probe_silent_creators();
+    } else if (match.state == ResolvedMatch::State::kUnknown) {
+      schedule_retry(match.error.get_message());
+    } else {
+      compare_spec(context_, spec_, match.record,
+                   bind_method(&Creation::handle_comparison, match.record.incarnation));
+    }
+  }
+
+  void handle_comparison(Incarnation incarnation, const Result<bool>& is_equal) {
+    if (!is_equal.is_ok()) {
+      schedule_retry(is_equal.get_status().get_message());
+    } else if (*is_equal) {
+      forward_request(context_, locator_, GetMatchRequest{spec_.match_id, incarnation}, operation_);
+    } else {
+      operation_->send_response({make_error(
+          StatusCode::kAlreadyExists, R"(match "{}" exists with other settings)", spec_.match_id)});
+    }
+  }
+
+  void probe_silent_creators() {
+    if (silent_creators_.size() < kMaxSilentCreatorCount) {
+      place_primary();
+      return;
+    }
+    scatter_gather<Result<LoadReport>>(
+        silent_creators_,
+        [this](const WorkerEndpoint& worker, const auto& respond) {
+          context_.rpc.call(worker, ProbeLoadRequest{}, {kProbeTimeout}, respond);
+        },
+        bind_method(&Creation::handle_probe_replies));
+  }
+
+  // A worker that answers was only slow or cut off, and so may be one that stays silent.
+  void handle_probe_replies(const GatheredReplies<Result<LoadReport>>& replies) {
+    const std::vector<WorkerEndpoint> workers = std::exchange(silent_creators_, {});
+    std::vector<std::string> nodes;
+    std::size_t stopped_count = 0;
+    for (std::size_t index = 0; index < workers.size(); ++index) {
+      if (!replies[index]->is_ok()) {
+        silent_creators_.push_back(workers[index]);
+        nodes.push_back(workers[index].node);
+        stopped_count += context_.link.is_proven_gone(workers[index]) ? 1 : 0;
+      }
+    }
+    if (stopped_count >= kMaxSilentCreatorCount) {
+      operation_->send_response(
+          {make_error(StatusCode::kInternal, "{} nodes stopped while loading the match: {}",
+                      stopped_count, fmt::join(nodes, ", "))});
+    } else if (nodes.size() >= kMaxSilentCreatorCount) {
+      schedule_retry(fmt::format("the nodes that were creating the match do not answer: {}",
+                                 fmt::join(nodes, ", ")));
+    } else {
+      place_primary();
+    }
+  }
+
+  Result<MatchSpec> complete_spec() {
+    MatchSpec spec = spec_;
+    EntropySource& entropy = context_.io.get_entropy();
+    // Each placement draws another id, so that no two matches ever share a generated one.
+    if (spec.match_id.empty()) {
+      spec.match_id =
+          generate_match_id(context_.options.cluster_name, context_.io.get_wall_time(), entropy);
+    }
+    spec.build = build_;
+    spec.seed = spec.seed == 0 ? entropy.draw_id() : spec.seed;
+    if (build_ == context_.game.build) {
+      TICKWIRE_RETURN_IF_ERROR(validate_match_spec(spec, context_.game));
+    }
+    if (context_.options.is_standalone) {
+      spec.standby_count = 0;
+    } else if (spec.standby_count == 0) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "standby_count (0) must be from 1 to {}, except on a standalone node",
+                        kMaxStandbyCount);
+    }
+    return spec;
+  }
+
+  void place_primary() {
+    const Result<MatchSpec> spec = complete_spec();
+    if (!spec.is_ok()) {
+      operation_->send_response({spec.get_status()});
+    } else if (!operation_->is_complete()) {
+      placer_.place_primary({*spec, hash_spec(spec_), excluded_machines_,
+                             bind_method(&Creation::handle_load_progress)},
+                            bind_method(&Creation::handle_placement, spec->match_id));
+    }
+  }
+
+  bool handle_load_progress() {
+    const Status error(StatusCode::kUnavailable, "the game is still loading");
+    operation_->set_timeout_cause(error.get_message());
+    operation_->set_deadline(std::min(context_.get_now() + kRequestTimeout,
+                                      operation_->get_start_time() + kMaxCreationTime));
+    if (is_draining_()) {
+      operation_->send_response({error});
+    }
+    return !operation_->is_complete();
+  }
+
+  void handle_placement(const std::string& match_id, const PlacementResult& placement) {
+    const WorkerEndpoint& worker = placement.replica.worker;
+    switch (placement.outcome) {
+      case PlacementResult::Outcome::kHosted:
+        operation_->record_possible_effect();
+        forward_request(context_, locator_, GetMatchRequest{match_id}, operation_, worker);
+        break;
+      case PlacementResult::Outcome::kUnknown:
+        operation_->record_possible_effect();
+        if (std::ranges::count(silent_creators_, worker) == 0) {
+          silent_creators_.push_back(worker);
+          excluded_machines_.push_back(worker.machine);
+        }
+        schedule_retry(placement.status.get_message());
+        break;
+      case PlacementResult::Outcome::kUnknownBuild:
+        // The cached list may be older than the build's first node.
+        context_.store.submit(StoreListNodes{}, bind_method(&Creation::handle_node_list,
+                                                            placement.status.get_message()));
+        break;
+      case PlacementResult::Outcome::kRefused:
+        // If another creation has taken the id, the next attempt compares the settings.
+        if (placement.status.get_code() == StatusCode::kAlreadyExists) {
+          schedule_retry(placement.status.get_message());
+        } else {
+          operation_->respond_or_retry(bind_method(&Creation::start_attempt), {placement.status});
+        }
+        break;
+    }
+  }
+
+  void handle_node_list(const std::string& cause, const Result<StoredNodes>& nodes) {
+    if (nodes.is_ok() && !is_build_registered(*nodes, build_)) {
+      operation_->send_response({Status(StatusCode::kInvalidArgument, cause)});
+    } else {
+      schedule_retry(cause + "; this node's list from the store may be outdated");
+    }
+  }
+
+  ServiceContext& context_;
+  MatchLocator& locator_;
+  ReplicaPlacer& placer_;
+  MatchSpec spec_;  // As requested.
+  std::string build_;
+  OperationPointer operation_;
+  std::function<bool()> is_draining_;
+  std::vector<WorkerEndpoint>
+      silent_creators_;  // They gave no outcome, and have not answered since.
+  std::vector<std::string> excluded_machines_;
+};
+
+}  // namespace
+
+void start_creation(ServiceContext& context, MatchLocator& locator, ReplicaPlacer& placer,
+                    MatchSpec spec, OperationPointer operation, std::function<bool()> is_draining) {
+  std::make_shared<Creation>(context, locator, placer, std::move(spec), std::move(operation),
+                             std::move(is_draining))
+      ->start_attempt();
+}
+
+}  // namespace tickwire

@@ -1,0 +1,295 @@
+#include "node/requests/forwarding.h"
+
+#include "node/replica/primary_calls.h"
+#include "node/requests/event_page_fetch.h"
+#include "node/requests/results.h"
+#include "node/services/retry_policy.h"
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kQueryTimeout = 200ms;
+constexpr Duration kCommandTimeout = 2s;
+// A command with an id can follow a failover, so it gives up on a silent primary sooner.
+constexpr Duration kRepeatableCommandTimeout = 500ms;
+// A request that is this old has outlasted a failover. It then asks the voters before each attempt,
+// accepts a status without progress, and doubles kQueryTimeout for a relay's or a quorum read's
+// second round trip.
+constexpr Duration kSlowRequestAge = 500ms;
+constexpr RetryPolicy kHedgePolicy{.min_delay = 100ms, .max_delay = 400ms};
+
+bool is_queued_for_tick(const ControlRequest& request) {
+  return std::holds_alternative<SendCommandRequest>(request) ||
+         std::holds_alternative<KickPlayerRequest>(request);
+}
+
+// False for a request that would have its effect again if it were sent twice.
+bool is_repeatable(const ControlRequest& request) {
+  const auto* const command = std::get_if<SendCommandRequest>(&request);
+  return !is_queued_for_tick(request) || (command != nullptr && !command->command_id.empty());
+}
+
+std::optional<MatchPhase> get_requested_phase(const ControlRequest& request) {
+  if (std::holds_alternative<EndMatchRequest>(request)) {
+    return MatchPhase::kEnded;
+  }
+  return std::holds_alternative<AbortMatchRequest>(request) ? std::optional(MatchPhase::kAborted)
+                                                            : std::nullopt;
+}
+
+bool has_effect(const ControlRequest& request) {
+  return is_queued_for_tick(request) || get_requested_phase(request);
+}
+
+std::optional<Incarnation> get_requested_incarnation(const ControlRequest& request) {
+  return std::visit(
+      [](const auto& fields) -> std::optional<Incarnation> {
+        if constexpr (requires { fields.incarnation; }) {
+          return fields.incarnation;
+        } else {
+          return std::nullopt;
+        }
+      },
+      request);
+}
+
+class Forwarding : public std::enable_shared_from_this<Forwarding> {
+ public:
+  Forwarding(ServiceContext& context, MatchLocator& locator, ControlRequest request,
+             OperationPointer operation)
+      : context_(context),
+        locator_(locator),
+        request_(std::move(request)),
+        query_{get_match_id(request_), get_requested_incarnation(request_),
+               is_result_request(request_)},
+        operation_(std::move(operation)) {}
+
+  void start_first_attempt(const std::optional<WorkerEndpoint>& creator) {
+    if (std::holds_alternative<IssueTokenRequest>(request_) ||
+        std::holds_alternative<AbortMatchRequest>(request_)) {
+      schedule_standby_calls();
+    }
+    const auto cached = locator_.find_cached_record(query_.match_id, query_.incarnation);
+    if (creator) {
+      record_.primary.worker = *creator;
+      call_primary();
+    } else if (cached && !cached->config.is_final()) {
+      record_ = cached->config;
+      call_primary();
+    } else {
+      start_resolution();
+    }
+  }
+
+ private:
+  using Outcome = ServeResponse::Outcome;
+  using State = ResolvedMatch::State;
+
+  auto bind_method(auto method) { return std::bind_front(method, shared_from_this()); }
+  [[nodiscard]] bool is_slow() const { return operation_->get_elapsed_time() >= kSlowRequestAge; }
+
+  void start_resolution() {
+    resolve_match(context_, locator_, query_, bind_method(&Forwarding::route_request));
+  }
+
+  void route_request(const ResolvedMatch& match) {
+    const bool is_status_request = std::holds_alternative<GetMatchRequest>(request_);
+    if (operation_->is_complete()) {
+      return;
+    }
+    if (match.state == State::kUnknown || match.state == State::kAbsent) {
+      operation_->respond_or_retry(bind_method(&Forwarding::start_resolution), {match.error});
+    } else if (is_status_request &&
+               (match.state != State::kRunning ||
+                (match.is_current && is_slow() && match.record.primary == record_.primary))) {
+      answer_status_request(match);
+    } else if (match.state == State::kRunning) {
+      record_ = match.record;
+      reachable_voters_ = match.reachable_voters;
+      call_primary();
+    } else if (is_result_request(request_)) {
+      serve_result_request(context_, request_, match, operation_,
+                           bind_method(&Forwarding::start_resolution));
+    } else if (match.state == State::kFinished) {
+      answer_from_final_record(match.record);
+    } else {
+      operation_->send_response({make_error(
+          StatusCode::kUnavailable,
+          R"(match "{}" is unresolved, because a majority of its voters is down or cut off)",
+          query_.match_id)});
+    }
+  }
+
+  void answer_status_request(const ResolvedMatch& match) {
+    MatchSummary summary = summarize_match(query_.match_id, match.record);
+    if (match.state == State::kUnresolved) {
+      summary.phase = MatchPhase::kUnresolved;
+    }
+    summary.is_result_acknowledged =
+        match.lookup && match.lookup->match && match.lookup->match->is_acknowledged;
+    summary.is_acknowledgement_known = match.lookup || match.state == State::kRunning;
+    operation_->send_response({.body = MatchStatus{std::move(summary)}});
+  }
+
+  void answer_from_final_record(const MatchConfig& record) {
+    if (get_requested_phase(request_) == record.phase) {
+      operation_->send_response(
+          {.body = AppliedTick{
+               std::max(record.min_tick, record.complete_position.value_or(LogPosition()).tick)}});
+      return;
+    }
+    const bool may_be_applied = is_queued_for_tick(request_) && operation_->may_take_effect();
+    operation_->send_response(
+        {make_error(StatusCode::kFailedPrecondition, R"(match "{}" is over ({}){})",
+                    query_.match_id, to_string(record.phase),
+                    may_be_applied ? "; the request may have been applied before that" : "")});
+  }
+
+  // A standby without a primary serves these requests too, so they need not wait for the primary's
+  // timeout. The calls run beside the attempts, which also find the outcome of an abort.
+  void schedule_standby_calls() {
+    context_.scheduler.run_after(kHedgePolicy.get_mean_delay(operation_->get_elapsed_time()),
+                                 bind_method(&Forwarding::call_standbys));
+  }
+
+  void call_standbys() {
+    if (operation_->is_complete()) {
+      return;
+    }
+    for (const ReplicaEndpoint& standby : record_.standbys) {
+      call_replica(standby.worker, request_, [operation = operation_](Result<ServeResponse> reply) {
+        if (reply.is_ok() && reply->outcome == Outcome::kAnswered &&
+            reply->response.status.is_ok()) {
+          operation->send_response(std::move(reply->response));
+        }
+      });
+    }
+    schedule_standby_calls();
+  }
+
+  void call_primary() {
+    const auto* const events = std::get_if<ReadEventsRequest>(&request_);
+    // The first attempt may go to a cached primary that has failed, and must give up on it quickly.
+    if (++attempt_count_ > 1 && events != nullptr) {
+      fetch_event_page(
+          context_.scheduler, *events,
+          std::bind_front(&Forwarding::call_replica, shared_from_this(), record_.primary.worker),
+          operation_->get_deadline() - 2 * kQueryTimeout - kInteractiveRetryPolicy.min_delay,
+          bind_method(&Forwarding::handle_reply));
+    } else if (is_queued_for_tick(request_)) {
+      // A call to a failed primary has an unknown outcome, so a harmless one goes first.
+      call_replica(record_.primary.worker, GetMatchRequest{query_.match_id},
+                   bind_method(&Forwarding::handle_probe_reply));
+    } else {
+      call_replica(record_.primary.worker, request_, bind_method(&Forwarding::handle_reply));
+    }
+  }
+
+  void call_replica(const WorkerEndpoint& worker, const ControlRequest& request,
+                    Callback<Result<ServeResponse>> callback) {
+    Duration timeout = is_slow() ? 2 * kQueryTimeout : kQueryTimeout;
+    if (is_queued_for_tick(request)) {
+      timeout = is_repeatable(request) ? kRepeatableCommandTimeout : kCommandTimeout;
+    }
+    context_.rpc.call(worker, ServeRequest{request, record_.incarnation},
+                      {timeout, !has_effect(request), list_relays(worker)}, std::move(callback));
+  }
+
+  // Returns the voters on other machines. Those that have answered this node come first, and
+  // otherwise each attempt starts with another one.
+  [[nodiscard]] std::vector<Peer> list_relays(const WorkerEndpoint& server) const {
+    const std::vector<VoterEndpoint> voters = record_.list_voters();
+    std::vector<Peer> relays;
+    for (std::size_t index = 0; index < voters.size(); ++index) {
+      const WorkerEndpoint& worker = voters[(index + attempt_count_) % voters.size()].worker;
+      if (worker.machine != context_.options.endpoint.machine && worker.machine != server.machine) {
+        relays.push_back(to_peer(worker));
+      }
+    }
+    std::ranges::stable_partition(relays, [this](const Peer& relay) {
+      return std::ranges::count(reachable_voters_, relay.id, &Peer::id) > 0;
+    });
+    return relays;
+  }
+
+  void handle_probe_reply(const Result<ServeResponse>& reply) {
+    if (!reply.is_ok() || reply->outcome != Outcome::kAnswered) {
+      handle_unserved_call(reply);
+    } else if (!operation_->is_complete()) {
+      operation_->set_timeout_cause("the request may or may not have been applied");
+      call_replica(record_.primary.worker, request_, bind_method(&Forwarding::handle_reply));
+    }
+  }
+
+  void handle_reply(Result<ServeResponse> reply) {
+    const Outcome outcome = reply.is_ok() ? reply->outcome : Outcome::kUnknown;
+    if ((outcome == Outcome::kUnknown && has_effect(request_)) ||
+        (outcome == Outcome::kFinishing && get_requested_phase(request_))) {
+      operation_->record_possible_effect();
+      query_.incarnation = record_.incarnation;  // No other match with this id may get a repeat.
+    }
+    if (outcome == Outcome::kAnswered && is_repeatable(request_)) {
+      operation_->respond_or_retry(bind_method(&Forwarding::start_resolution),
+                                   std::move(reply->response));
+    } else if (outcome == Outcome::kAnswered) {
+      operation_->send_response(std::move(reply->response));
+    } else if (outcome == Outcome::kUnknown && !is_repeatable(request_)) {
+      operation_->send_response(
+          {make_error(StatusCode::kUnavailable, "{}; the request may or may not have been applied",
+                      describe_unserved_call(reply))});
+    } else {
+      handle_unserved_call(reply);
+    }
+  }
+
+  void handle_unserved_call(const Result<ServeResponse>& reply) {
+    const Outcome outcome = reply.is_ok() ? reply->outcome : Outcome::kUnknown;
+    const bool needs_row =
+        is_result_request(request_) || std::holds_alternative<GetMatchRequest>(request_);
+    if (outcome == Outcome::kFinished && reply->record && !needs_row) {
+      answer_from_final_record(*reply->record);
+    } else if (outcome == Outcome::kFinishing && !is_slow()) {
+      operation_->schedule_retry(describe_unserved_call(reply),
+                                 bind_method(&Forwarding::call_primary));
+    } else if (attempt_count_ == 1) {
+      operation_->set_timeout_cause(describe_unserved_call(reply));
+      start_resolution();
+    } else {
+      operation_->schedule_retry(describe_unserved_call(reply),
+                                 bind_method(&Forwarding::start_resolution));
+    }
+  }
+
+  [[nodiscard]] std::string describe_unserved_call(const Result<ServeResponse>& reply) const {
+    if (!reply.is_ok()) {
+      return reply.get_status().get_message();
+    }
+    if (reply->outcome == Outcome::kUnknown) {
+      return reply->response.status.get_message();
+    }
+    return fmt::format(
+        R"(match "{}" {})", query_.match_id,
+        reply->outcome == Outcome::kNotPrimary
+            ? "has no working primary"
+            : "has run its last tick, but its voters have not recorded the outcome yet");
+  }
+
+  ServiceContext& context_;
+  MatchLocator& locator_;
+  ControlRequest request_;
+  MatchQuery query_;
+  OperationPointer operation_;
+  MatchConfig record_;  // Its primary gets the current attempt.
+  std::vector<Peer> reachable_voters_;
+  std::size_t attempt_count_ = 0;
+};
+
+}  // namespace
+
+void forward_request(ServiceContext& context, MatchLocator& locator, ControlRequest request,
+                     OperationPointer operation, const std::optional<WorkerEndpoint>& creator) {
+  std::make_shared<Forwarding>(context, locator, std::move(request), std::move(operation))
+      ->start_first_attempt(creator);
+}
+
+}  // namespace tickwire

@@ -1,0 +1,15 @@
+// Takes a request for one match to where it can be answered: the primary of a running match, or the
+// record and the stored result of any other.
+#pragma once
+
+#include "node/requests/operation.h"
+
+namespace tickwire {
+
+class MatchLocator;
+
+// Completes `operation`. `creator` is the worker that has just created the match, if any.
+void forward_request(ServiceContext& context, MatchLocator& locator, ControlRequest request,
+                     OperationPointer operation, const std::optional<WorkerEndpoint>& creator = {});
+
+}  // namespace tickwire

@@ -1,0 +1,154 @@
+#include "node/requests/results.h"
+
+#include "node/services/event_page.h"
+
+namespace tickwire {
+namespace {
+
+// An incomplete result is served only this long after the match's end, because the other replicas'
+// uploads are probably in progress.
+constexpr Duration kUploadGracePeriod = 3s;
+
+bool may_gain_saved_events(const StoredResult& result) {
+  return result.may_lack_events && !result.missing_nodes.empty();
+}
+
+// Returns why `lookup` cannot answer a read.
+Status check_readability(const std::string& match_id, const MatchLookup& lookup) {
+  if (!lookup.match) {
+    return make_error(StatusCode::kUnavailable, R"(the store has lost match "{}")", match_id);
+  }
+  if (lookup.match->is_acknowledged) {
+    return make_error(StatusCode::kNotFound,
+                      R"(the events and result of match "{}" were acknowledged)", match_id);
+  }
+  const StoredResult& result = lookup.result;
+  if (lookup.match->record.phase != MatchPhase::kEnded || result.is_over) {
+    return {};
+  }
+  if (result.missing_nodes.empty() && !result.lost_nodes.empty()) {
+    return make_error(
+        StatusCode::kDataLoss,
+        R"(the complete copies of match "{}" on {} were corrupt or lost before their upload)",
+        match_id, fmt::join(result.lost_nodes, ", "));
+  }
+  return make_error(StatusCode::kUnavailable,
+                    R"(no complete copy of match "{}" has been uploaded; the store waits for {})",
+                    match_id, fmt::join(result.missing_nodes, ", "));
+}
+
+ControlResponse make_result_response(const StoredMatch& row, const MatchLookup& lookup) {
+  if (Status status = check_readability(row.match_id, lookup); !status.is_ok()) {
+    return {std::move(status)};
+  }
+  const StoredResult& stored = lookup.result;
+  return {.body = MatchResult{
+              .phase = row.record.is_final() ? row.record.phase : MatchPhase::kUnresolved,
+              .end_reason = row.record.end_reason,
+              .result = stored.result,
+              .last_tick = stored.last_tick,
+              .saved_tick = stored.saved_tick,
+              .missing_nodes = stored.missing_nodes,
+              .may_lack_events = stored.may_lack_events || !row.record.is_final(),
+              .missing_event_count =
+                  stored.missing_events.empty() ? 0 : stored.missing_events.back().end - 1,
+              .incarnation = row.record.incarnation,
+              .result_revision = row.result_revision,
+              .lost_nodes = stored.lost_nodes}};
+}
+
+Result<EventPage> make_event_page(const ReadEventsRequest& request, StoredEvents stored) {
+  TICKWIRE_RETURN_IF_ERROR(check_readability(request.match_id, stored.lookup));
+  const StoredMatch& row = *stored.lookup.match;
+  const StoredResult& result = stored.lookup.result;
+  if (request.result_revision && *request.result_revision != row.result_revision) {
+    return make_error(
+        StatusCode::kFailedPrecondition,
+        R"(result_revision ({}) is not that of match "{}" ({}); read the result again)",
+        *request.result_revision, request.match_id, row.result_revision);
+  }
+  for (const EventRange& gap : result.missing_events) {
+    if (gap.first <= request.first_sequence && request.first_sequence < gap.end) {
+      return make_error(StatusCode::kUnavailable,
+                        R"(no node has uploaded events {} to {} of match "{}")", gap.first,
+                        gap.end - 1, request.match_id);
+    }
+  }
+  EventPageBuilder builder(request.limit);
+  for (StoredEvent& event : stored.events) {
+    if (!builder.add_saved_event({std::move(event.event), event.audience})) {
+      break;
+    }
+  }
+  EventPage page = builder.take_page();
+  page.result_revision = row.result_revision;
+  page.may_lack_events = result.may_lack_events || !row.record.is_final();
+  // A backend that names the revision has been told what that revision lacks.
+  const bool has_last_page =
+      request.result_revision || (row.record.is_final() && !may_gain_saved_events(result));
+  page.is_last_page =
+      has_last_page && request.first_sequence + page.events.size() > result.event_count;
+  if (page.events.empty() && !has_last_page && row.record.is_final()) {
+    return make_error(StatusCode::kUnavailable,
+                      "any further events are only on {}; to continue without them, pass the "
+                      "result_revision ({})",
+                      fmt::join(result.missing_nodes, ", "), row.result_revision);
+  }
+  return page;
+}
+
+void read_events(ServiceContext& context, const ReadEventsRequest& request, Incarnation incarnation,
+                 const Callback<ControlResponse>& respond) {
+  context.store.submit(
+      StoreReadEvents{request.match_id, incarnation, request.first_sequence, request.limit,
+                      EventPageBuilder::kMaxPageBytes},
+      [request, respond](Result<StoredEvents> stored) {
+        Result<EventPage> page =
+            stored.is_ok() ? make_event_page(request, *std::move(stored)) : stored.get_status();
+        page.is_ok() ? respond({.body = *std::move(page)}) : respond({page.get_status()});
+      });
+}
+
+}  // namespace
+
+bool is_result_request(const ControlRequest& request) {
+  return std::holds_alternative<GetResultRequest>(request) ||
+         std::holds_alternative<ReadEventsRequest>(request) ||
+         std::holds_alternative<AcknowledgeResultRequest>(request);
+}
+
+void serve_result_request(ServiceContext& context, const ControlRequest& request,
+                          const ResolvedMatch& match, const OperationPointer& operation,
+                          const std::function<void()>& start_attempt) {
+  const auto respond = std::bind_front(&Operation::respond_or_retry, operation, start_attempt);
+  const std::string& match_id = get_match_id(request);
+  if (!match.lookup || !match.lookup->match ||
+      match.lookup->match->record.is_final() != match.record.is_final()) {
+    respond(ControlResponse{make_error(
+        StatusCode::kUnavailable, R"(the store {} the result of match "{}")",
+        match.lookup ? "has not yet received" : "has not answered a request for", match_id)});
+    return;
+  }
+  const StoredMatch& row = *match.lookup->match;
+  const Duration time_since_end =
+      std::max(context.io.get_wall_time() - row.record.end_time, operation->get_elapsed_time());
+  if (!row.is_acknowledged && may_gain_saved_events(match.lookup->result) &&
+      time_since_end < kUploadGracePeriod) {
+    operation->schedule_retry("the replicas are still uploading the result to the store",
+                              start_attempt);
+  } else if (const auto* const events = std::get_if<ReadEventsRequest>(&request)) {
+    read_events(context, *events, row.record.incarnation, respond);
+  } else if (const auto* const acknowledgement = std::get_if<AcknowledgeResultRequest>(&request)) {
+    context.store.submit(StoreAcknowledge{match_id, row.record.incarnation,
+                                          acknowledgement->result_revision, !row.record.is_final()},
+                         [match_id, respond](const Result<MatchLookup>& lookup) {
+                           respond(ControlResponse{lookup.is_ok() && !lookup->match
+                                                       ? check_readability(match_id, *lookup)
+                                                       : lookup.get_status()});
+                         });
+  } else {
+    respond(make_result_response(row, *match.lookup));
+  }
+}
+
+}  // namespace tickwire
