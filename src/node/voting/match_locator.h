@@ -17,7 +17,7 @@ enum class MatchState : std::uint8_t {
 
 struct LocatedMatch {
   MatchState state = MatchState::kUnknown;
-  MatchRecord record;  // The newest that was found.
+  PublishedRecord record;  // The newest that was found.
   // For kRunning: a quorum has confirmed that no later record was decided before the lookup.
   // Otherwise the match may have finished.
   bool is_current = false;
@@ -36,10 +36,10 @@ class MatchLocator {
                     Callback<const LocatedMatch&> callback);
   // Returns the newest record that this node knows, however old. It saves a lookup if its primary
   // answers for itself.
-  [[nodiscard]] std::optional<MatchRecord> find_cached_record(
+  [[nodiscard]] std::optional<PublishedRecord> find_cached_record(
       const std::string& match_id, std::optional<Incarnation> incarnation = {}) const;
   // Adds a hint, such as a row of the store. It replaces one of another incarnation.
-  void cache_record(const MatchRecord& record);
+  void cache_record(const PublishedRecord& record);
 
  private:
   struct Lookup;
@@ -47,12 +47,12 @@ class MatchLocator {
 
   void read_row(const LookupPointer& lookup);
   void search_nodes(const LookupPointer& lookup);
-  void query_voters(const LookupPointer& lookup, const MatchRecord& record);
+  void query_voters(const LookupPointer& lookup);
   void advance_lookup(const LookupPointer& lookup);
 
   ServiceContext& context_;
   VoterRegistry& registry_;
-  std::map<std::string, MatchRecord> cache_;
+  std::map<std::string, PublishedRecord> cache_;
   std::deque<std::string> cached_ids_;  // The oldest first.
   TimePoint next_full_search_time_ = TimePoint::min();
 };

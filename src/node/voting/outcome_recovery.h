@@ -1,6 +1,7 @@
 // Determines the outcome of matches that have lost their quorum, or marks them as unresolved.
 #pragma once
 
+#include "node/voting/quorum_probe.h"
 #include "node/voting/voter_registry.h"
 
 namespace tickwire {
@@ -12,8 +13,27 @@ class OutcomeRecovery {
   OutcomeRecovery(ServiceContext& context, VoterRegistry& registry);
 
  private:
+  struct ProbeSchedule {
+    TimePoint start_time;
+    TimePoint next_time;
+  };
+
+  void run_round();
+  void probe_local_matches();
+  void scan_stale_rows(const std::string& after_match_id, bool includes_unresolved);
+  void check_stale_row(const StoredMatch& row, const Callback<std::monostate>& finish);
+  // These three call `callback` once, with the last probe. It has the outcome if there is one.
+  void recover_match(const PublishedRecord& record, const Callback<const QuorumProbe&>& callback);
+  void collect_reports(const QuorumProbe& probe, const Callback<const QuorumProbe&>& callback);
+  void abort_match(const PublishedRecord& record, const Callback<const QuorumProbe&>& callback);
+  void confirm_stall(const PublishedRecord& record);
+  void report_activity(const PublishedRecord& record, MatchActivity activity);
+  void report_event(NodeEventKind kind, const PublishedRecord& record, std::string detail);
+
   ServiceContext& context_;
   VoterRegistry& registry_;
+  std::map<Incarnation, ProbeSchedule> schedules_;  // Of the local matches without progress.
+  bool is_scanning_ = false;
 };
 
 }  // namespace tickwire

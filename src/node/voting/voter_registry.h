@@ -15,8 +15,9 @@ inline constexpr Duration kLiveReportInterval = 4s;
 // A match of which this node has a voter, or the journal entry of one that has stopped, or of which
 // it has recovered the outcome.
 struct LocalMatch {
-  MatchRecord record;    // The newest. Its revision is at least 1.
-  bool is_live = false;  // This node has its primary, and that releases ticks.
+  PublishedRecord record;                    // The newest. Its revision is at least 1.
+  bool is_live = false;                      // This node has its primary, and that releases ticks.
+  std::set<VoterId> voters_with_progress{};  // See VoterUpdate::sees_progress.
 };
 
 class VoterRegistry {
@@ -33,19 +34,19 @@ class VoterRegistry {
   // from `get_matches`, and deletes its voters and their journal entries.
   void release_match(Incarnation incarnation);
 
-  // Adds the match, or updates its record.
-  void add_record(const MatchRecord& record);
+  // Adds the match, or updates its record. The node's voters adopt `record`.
+  void add_record(const PublishedRecord& record);
   [[nodiscard]] FindMatchResponse find_match(const FindMatchRequest& request) const;
 
  private:
   void handle_update(const VoterUpdate& update);
-  void update_match(const MatchRecord& record, std::optional<bool> is_live);
+  void update_match(const VoterUpdate& update);
 
   ServiceContext& context_;
   bool is_loaded_ = false;
   std::map<Incarnation, LocalMatch> matches_;
   std::set<std::pair<std::string, Incarnation>> match_ids_;  // Of `matches_`.
-  std::map<ReplicaId, Peer> voter_workers_;
+  std::map<VoterId, Peer> voter_workers_;
   std::vector<Callback<const LocalMatch&>> listeners_;
 };
 

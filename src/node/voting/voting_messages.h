@@ -3,7 +3,7 @@
 #pragma once
 
 #include "node/services/peer_messages.h"
-#include "node/voting/match_record.h"
+#include "node/voting/published_record.h"
 
 namespace tickwire {
 
@@ -13,38 +13,45 @@ inline constexpr Duration kMatchStallTimeout = 10s;
 // To a worker. The response is the id of the new witness, or 0 if the worker declines.
 struct CreateWitnessRequest {
   static constexpr RpcMethod kMethod = RpcMethod{80};
-  using Response = ReplicaId;
+  using Response = VoterId;
 
   std::string match_id;
-  Incarnation incarnation = 0;
-  TICKWIRE_FIELDS(match_id, incarnation)
+  MatchRecord record;
+  TICKWIRE_FIELDS(match_id, record)
+};
+
+enum class VoterState : std::uint8_t {
+  kUnknown,  // The worker has no entry of the voter.
+  kStopped,  // Permanently. The worker has its entry.
+  kLive,
 };
 
 struct VoterDescription {
-  MatchRecord record;
-  bool is_live = false;  // Otherwise the voter has stopped permanently, or is unknown.
+  VoterState state = VoterState::kUnknown;
+  PublishedRecord record{};
   bool has_replica = false;
   bool may_have_later_record = false;  // It has accepted a value, or cannot publish its record yet.
   bool has_recent_release = false;     // Within kMatchStallTimeout.
-  TICKWIRE_FIELDS(record, is_live, has_replica, may_have_later_record, has_recent_release)
+  TICKWIRE_FIELDS(state, record, has_replica, may_have_later_record, has_recent_release)
 };
 
-// To a worker. It changes nothing.
+// To a worker. A live voter first adopts `record`.
 struct DescribeVoterRequest {
   static constexpr RpcMethod kMethod = RpcMethod{81};
   using Response = VoterDescription;
 
-  ReplicaId voter_id = 0;
-  TICKWIRE_FIELDS(voter_id)
+  VoterId voter_id = 0;
+  MatchRecord record;
+  TICKWIRE_FIELDS(voter_id, record)
 };
 
 // To a worker. Stops the voter and its replica permanently. The response is the voter's newest
 // record once that is on disk, or no value if the worker has no entry of the voter.
 struct ReportVoterRequest {
   static constexpr RpcMethod kMethod = RpcMethod{82};
-  using Response = std::optional<MatchRecord>;
+  using Response = std::optional<PublishedRecord>;
 
-  ReplicaId voter_id = 0;
+  VoterId voter_id = 0;
   TICKWIRE_FIELDS(voter_id)
 };
 
@@ -53,11 +60,11 @@ struct FindVoterRequest {
   static constexpr RpcMethod kMethod = RpcMethod{83};
   using Response = std::optional<Peer>;
 
-  ReplicaId voter_id = 0;
+  VoterId voter_id = 0;
   TICKWIRE_FIELDS(voter_id)
 };
 
-using FindMatchResponse = std::optional<MatchRecord>;
+using FindMatchResponse = std::optional<PublishedRecord>;
 
 // To a control plane.
 struct FindMatchRequest {
@@ -67,7 +74,6 @@ struct FindMatchRequest {
   std::string match_id;
   std::optional<Incarnation> incarnation;
   TICKWIRE_FIELDS(match_id, incarnation)
-  auto operator<=>(const FindMatchRequest&) const = default;
 };
 
 // To a control plane, which queries the voters. The response is false if they let the match make
@@ -76,21 +82,26 @@ struct ConfirmStallRequest {
   static constexpr RpcMethod kMethod = RpcMethod{85};
   using Response = bool;
 
-  MatchRecord record;
+  PublishedRecord record;
   TICKWIRE_FIELDS(record)
 };
 
 // From a worker to its control plane, when a voter is created, changes or is deleted.
 struct VoterUpdate {
-  ReplicaId voter_id = 0;
-  Peer worker;
-  MatchRecord record;
-  std::optional<bool> is_live_primary{};  // Set if it has changed.
+  VoterId voter_id = 0;
+  Peer worker{};
+  PublishedRecord record;
+  bool sees_progress = false;  // It is listed, and has seen a release within kMatchStallTimeout.
   bool is_deleted = false;
 };
 
 // From worker 0 to its control plane, after the updates for the voters of earlier runs.
 struct VotersLoaded {};
+
+// From a control plane to its workers, whose voters may have missed their removal or the end.
+struct AdoptRecord {
+  MatchRecord record;
+};
 
 // From a control plane to its workers.
 struct ReleaseVoters {

@@ -1,0 +1,78 @@
+#include "node/voting/voter_registry.h"
+
+namespace tickwire {
+
+VoterRegistry::VoterRegistry(ServiceContext& context) : context_(context) {
+  context_.messages.subscribe<VoterUpdate>(
+      [this](const VoterUpdate& update) { handle_update(update); });
+  context_.messages.subscribe<VotersLoaded>(
+      [this](const VotersLoaded& /*message*/) { is_loaded_ = true; });
+  context_.rpc.serve<FindMatchRequest>(
+      [this](const auto& request, const auto& respond) { respond(find_match(request)); });
+  context_.rpc.serve<FindVoterRequest>([this](const auto& request, const auto& respond) {
+    const auto entry = voter_workers_.find(request.voter_id);
+    respond(entry == voter_workers_.end() ? std::nullopt : std::optional(entry->second));
+  });
+}
+
+void VoterRegistry::add_listener(Callback<const LocalMatch&> listener) {
+  listeners_.push_back(std::move(listener));
+}
+
+void VoterRegistry::release_match(Incarnation incarnation) {
+  if (const auto match = matches_.extract(incarnation)) {
+    match_ids_.erase({match.mapped().record.match_id, incarnation});
+    context_.messages.broadcast_to_workers(ReleaseVoters{incarnation});
+  }
+}
+
+void VoterRegistry::add_record(const PublishedRecord& record) {
+  update_match({.record = record});
+  // The record of outcome recovery was not decided by a ballot, so no voter may pass it on as such.
+  if (record.config.abort_cause != AbortCause::kQuorumLost) {
+    context_.messages.broadcast_to_workers(AdoptRecord{{record.config, record.revision}});
+  }
+}
+
+FindMatchResponse VoterRegistry::find_match(const FindMatchRequest& request) const {
+  const auto entry = match_ids_.lower_bound({request.match_id, request.incarnation.value_or(0)});
+  if (entry == match_ids_.end() || entry->first != request.match_id ||
+      entry->second != request.incarnation.value_or(entry->second)) {
+    return std::nullopt;
+  }
+  return matches_.at(entry->second).record;
+}
+
+void VoterRegistry::handle_update(const VoterUpdate& update) {
+  if (update.is_deleted) {
+    voter_workers_.erase(update.voter_id);
+    return;
+  }
+  voter_workers_[update.voter_id] = update.worker;
+  if (update.record.revision > 0) {
+    update_match(update);
+  }
+}
+
+void VoterRegistry::update_match(const VoterUpdate& update) {
+  LocalMatch& match = matches_[update.record.config.incarnation];
+  match_ids_.emplace(update.record.match_id, update.record.config.incarnation);
+  const bool is_newer = update.record.supersedes(match.record);
+  if (is_newer) {
+    match.record = update.record;
+  }
+  if (update.sees_progress) {
+    match.voters_with_progress.insert(update.voter_id);
+  } else {
+    match.voters_with_progress.erase(update.voter_id);
+  }
+  const bool is_live = !match.record.is_final() &&
+                       match.voters_with_progress.contains(match.record.config.primary.id);
+  if (std::exchange(match.is_live, is_live) != is_live || is_newer) {
+    for (const auto& listener : listeners_) {
+      listener(match);
+    }
+  }
+}
+
+}  // namespace tickwire

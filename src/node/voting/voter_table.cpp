@@ -1,0 +1,320 @@
+#include "node/voting/voter_table.h"
+
+#include <algorithm>
+
+namespace tickwire {
+namespace {
+
+constexpr Duration kSweepInterval = 250ms;
+// After these times without a request, a voter without a replica is destroyed. A drain cannot wait
+// for the replacement of a witness whose match has no primary.
+constexpr Duration kIdleTimeout = 24h;
+constexpr Duration kDrainingIdleTimeout = 2 * kMatchStallTimeout;
+constexpr Duration kDrainingFinalIdleTimeout = 1s;
+// A released voter still tells the outcome to those that have missed it.
+constexpr Duration kReleasedVoterLifetime = 10s;
+// The store may have a record that lists a voter, although the voter has never received one.
+constexpr Duration kEmptyEntryLifetime = 24h;
+// A primary queries its witnesses more often. One that it does not query may have been removed.
+constexpr Duration kMaxReferralAge = 1s;
+constexpr std::size_t kMaxWaitingReportCount = 16;  // Per voter, while the disk is stalled.
+
+struct StoredEntry {
+  std::string match_id;
+  ByteSpan record;  // From encode_match_record.
+  TICKWIRE_FIELDS(match_id, record)
+};
+
+WorkerEndpoint to_endpoint(const Peer& peer) {
+  WorkerEndpoint endpoint;
+  endpoint.id = peer.id;
+  endpoint.peer_address = peer.address;
+  return endpoint;
+}
+
+}  // namespace
+
+VoterTable::VoterTable(WorkerContext& context) : context_(context) {
+  context_.rpc.serve<CreateWitnessRequest>(
+      [this](const auto& request, const auto& respond) { respond(create_witness(request)); });
+  context_.rpc.serve<DescribeVoterRequest>(
+      [this](const auto& request, const auto& respond) { respond(describe_voter(request)); });
+  context_.rpc.serve<ReportVoterRequest>([this](const auto& request, const auto& respond) {
+    report_voter(request.voter_id, respond);
+  });
+  context_.messages.subscribe<ReleaseVoters>(
+      [this](const ReleaseVoters& release) { release_voters(release.incarnation); });
+  context_.messages.subscribe<AdoptRecord>([this](const AdoptRecord& message) {
+    for (const VoterId id : list_voter_ids(message.record.config.incarnation)) {
+      if (const std::shared_ptr<Voter>& voter = entries_.at(id).voter) {
+        voter->adopt_record(message.record, context_.get_now());
+      }
+    }
+  });
+  if (context_.options.worker_index == 0) {
+    context_.scheduler.run_after({}, [this] { recover_entries(); });
+  }
+}
+
+// The earlier run may not have synced what this one has read. So each entry is written again, and
+// its record is published once that write is durable.
+void VoterTable::recover_entries() {
+  for (const auto& [id, bytes] : std::exchange(context_.options.recovered_voter_entries, {})) {
+    StoredEntry stored;
+    if (!deserialize(bytes, stored)) {
+      continue;
+    }
+    if (const Result<MatchRecord> record = decode_match_record(stored.record); record.is_ok()) {
+      const PublishedRecord recovered{stored.match_id, record->revision, record->config};
+      Entry& entry = add_entry(stored.match_id, record->config.incarnation, id);
+      write_entry(id, recovered);
+      if (record->config.phase != MatchPhase::kEnded) {
+        publish_entry(id, entry, &recovered);
+      }
+    }
+  }
+  context_.messages.send_to_control_plane(VotersLoaded{});
+}
+
+std::shared_ptr<Voter> VoterTable::create_voter(const std::string& match_id,
+                                                Incarnation incarnation, VoterId id) {
+  Entry& entry = add_entry(match_id, incarnation, id);
+  VoterHost& host = *this;
+  entry.voter = std::make_shared<Voter>(match_id, incarnation, id, host, context_.get_now());
+  // A record can list the voter before the voter learns of it.
+  write_entry(id, entry.published);
+  return entry.voter;
+}
+
+VoterTable::Entry& VoterTable::add_entry(const std::string& match_id, Incarnation incarnation,
+                                         VoterId id) {
+  check(!entries_.contains(id), "a voter id is used twice");
+  Entry& entry = entries_[id];
+  entry.published.match_id = match_id;
+  entry.published.config.incarnation = incarnation;
+  entry.deletion_time = context_.get_now() + kEmptyEntryLifetime;
+  ids_by_incarnation_.emplace(incarnation, id);
+  send_update(id, entry, /*is_deleted=*/false);
+  if (!std::exchange(is_sweep_scheduled_, true)) {
+    context_.scheduler.run_after(kSweepInterval, [this] { sweep_entries(); });
+  }
+  return entry;
+}
+
+VoterId VoterTable::create_witness(const CreateWitnessRequest& request) {
+  if (!accepts_witnesses()) {
+    return 0;
+  }
+  const VoterId id = context_.io.get_entropy().draw_id();
+  create_voter(request.match_id, request.record.config.incarnation, id)
+      ->adopt_record(request.record, context_.get_now());
+  return id;
+}
+
+bool VoterTable::handle_message(const Peer& source, const VoterEnvelope& envelope) {
+  VoterMessage message;
+  if (!decode_voter_message(envelope.body, message)) {
+    return false;
+  }
+  if (const auto entry = entries_.find(message.receiver);
+      entry != entries_.end() && entry->second.voter) {
+    entry->second.voter->handle_message(to_endpoint(source), message, context_.get_now());
+    publish_entry(entry->first, entry->second);
+  } else if (const std::optional<VoterMessage> reply = make_gone_reply(message)) {
+    send_voter_message(to_endpoint(source), *reply);
+  }
+  return true;
+}
+
+void VoterTable::send_voter_message(const WorkerEndpoint& destination,
+                                    const VoterMessage& message) {
+  context_.sender.send(to_peer(destination), VoterEnvelope{encode_voter_message(message)});
+}
+
+void VoterTable::store_record(const Voter& voter) {
+  write_entry(voter.get_id(),
+              {voter.get_match_id(), voter.get_record().revision, voter.get_record().config});
+  publish_entry(voter.get_id(), entries_.at(voter.get_id()));
+}
+
+void VoterTable::write_entry(VoterId id, PublishedRecord record) {
+  const Bytes entry = serialize(
+      StoredEntry{record.match_id, encode_match_record({record.config, record.revision})});
+  const std::uint64_t number = context_.append_journal_record(
+      serialize(JournalRecord{id, VoterEntryRecord{entry}}), /*is_urgent=*/true);
+  ++entries_.at(id).undurable_write_count;
+  pending_writes_.push_back({number, id, std::move(record)});
+}
+
+void VoterTable::handle_journal_progress() {
+  while (!pending_writes_.empty() &&
+         pending_writes_.front().record_number <= context_.journal_progress.durable_record_count) {
+    const PendingWrite write = std::move(pending_writes_.front());
+    pending_writes_.pop_front();
+    if (!entries_.contains(write.voter_id)) {
+      continue;
+    }
+    Entry& entry = entries_.at(write.voter_id);
+    if (entry.voter) {
+      entry.voter->set_durable_revision(write.record.revision, context_.get_now());
+    }
+    publish_entry(write.voter_id, entry, &write.record);
+    if (--entry.undurable_write_count == 0) {
+      for (const auto& respond : std::exchange(entry.report_callbacks, {})) {
+        respond(entry.published);
+      }
+    }
+  }
+}
+
+void VoterTable::publish_entry(VoterId id, Entry& entry,
+                               const PublishedRecord* publishable_record) {
+  const auto previous_state = std::pair(entry.published.revision, entry.sees_progress);
+  const Voter* const voter = entry.voter.get();
+  if (voter != nullptr && voter->get_record().revision > entry.published.revision &&
+      voter->is_publishable()) {
+    entry.published.revision = voter->get_record().revision;
+    entry.published.config = voter->get_record().config;
+  } else if (publishable_record != nullptr &&
+             publishable_record->revision > entry.published.revision) {
+    entry.published = *publishable_record;
+  }
+  if (entry.published.revision > 0 && !entry.is_released) {
+    entry.deletion_time = kNever;
+  }
+  entry.sees_progress = voter != nullptr && voter->is_listed() && !voter->is_stopped() &&
+                        voter->get_status(context_.get_now()).release_age < kMatchStallTimeout;
+  if (previous_state != std::pair(entry.published.revision, entry.sees_progress)) {
+    send_update(id, entry, /*is_deleted=*/false);
+  }
+}
+
+void VoterTable::send_update(VoterId id, const Entry& entry, bool is_deleted) {
+  if (!entry.is_released) {
+    context_.messages.send_to_control_plane(VoterUpdate{
+        id, to_peer(context_.options.endpoint), entry.published, entry.sees_progress, is_deleted});
+  }
+}
+
+VoterDescription VoterTable::describe_voter(const DescribeVoterRequest& request) {
+  if (!entries_.contains(request.voter_id)) {
+    return {};
+  }
+  const Entry& entry = entries_.at(request.voter_id);
+  if (!entry.voter || entry.voter->is_stopped()) {
+    return {.state = VoterState::kStopped, .record = entry.published};
+  }
+  entry.voter->adopt_record(request.record, context_.get_now());
+  const VoterStatus status = entry.voter->get_status(context_.get_now());
+  return {.state = VoterState::kLive,
+          .record = entry.published,
+          .has_replica = status.has_replica,
+          .may_have_later_record = status.has_accepted_value || !status.is_publishable,
+          .has_recent_release = status.release_age < kMatchStallTimeout};
+}
+
+void VoterTable::report_voter(VoterId id, const Callback<ReportVoterRequest::Response>& respond) {
+  if (!entries_.contains(id)) {
+    respond(std::nullopt);
+    return;
+  }
+  Entry& entry = entries_.at(id);
+  if (entry.voter) {
+    entry.voter->stop(context_.get_now());
+  }
+  if (entry.undurable_write_count == 0) {
+    respond(entry.published);
+  } else if (entry.report_callbacks.size() < kMaxWaitingReportCount) {
+    entry.report_callbacks.push_back(respond);
+  } else {
+    respond(std::nullopt);
+  }
+}
+
+void VoterTable::release_voters(Incarnation incarnation) {
+  for (const VoterId id : list_voter_ids(incarnation)) {
+    Entry& entry = entries_.at(id);
+    send_update(id, entry, /*is_deleted=*/true);
+    if (!std::exchange(entry.is_released, true)) {
+      entry.deletion_time = context_.get_now() + kReleasedVoterLifetime;
+    }
+  }
+}
+
+std::vector<VoterId> VoterTable::list_voter_ids(Incarnation incarnation) const {
+  std::vector<VoterId> ids;
+  for (auto entry = ids_by_incarnation_.lower_bound({incarnation, 0});
+       entry != ids_by_incarnation_.end() && entry->first == incarnation; ++entry) {
+    ids.push_back(entry->second);
+  }
+  return ids;
+}
+
+bool VoterTable::accepts_witnesses() const {
+  return !is_draining_ && context_.journal_progress.is_healthy;
+}
+
+bool VoterTable::is_needed(const Entry& entry) const {
+  if (entry.voter.use_count() != 1) {
+    return entry.voter != nullptr;  // Its replica holds the other reference.
+  }
+  Duration idle_timeout = kIdleTimeout;
+  if (is_draining_) {
+    idle_timeout = entry.is_released || entry.published.is_final() ? kDrainingFinalIdleTimeout
+                                                                   : kDrainingIdleTimeout;
+  }
+  return !entry.voter->is_dismissed(context_.get_now()) &&
+         context_.get_now() - entry.voter->get_request_time() < idle_timeout;
+}
+
+void VoterTable::sweep_entries() {
+  for (auto next = entries_.begin(); next != entries_.end();) {
+    const auto current = next++;
+    auto& [id, entry] = *current;
+    const bool is_expired = context_.get_now() >= entry.deletion_time;
+    if (!is_needed(entry)) {
+      entry.voter.reset();
+    } else if (is_expired) {
+      entry.voter->stop(context_.get_now());
+    } else {
+      entry.voter->set_draining(!accepts_witnesses());
+    }
+    publish_entry(id, entry);
+    if (is_expired && entry.voter.use_count() <= 1 && entry.report_callbacks.empty()) {
+      send_update(id, entry, /*is_deleted=*/true);
+      context_.append_journal_record(serialize(JournalRecord{id, VoterEntryRecord{}}),
+                                     /*is_urgent=*/false);
+      ids_by_incarnation_.erase({entry.published.config.incarnation, id});
+      entries_.erase(current);
+    }
+  }
+  is_sweep_scheduled_ = !entries_.empty();
+  if (is_sweep_scheduled_) {
+    context_.scheduler.run_after(kSweepInterval, [this] { sweep_entries(); });
+  }
+}
+
+bool VoterTable::is_drained() const {
+  return std::ranges::none_of(entries_, [&](const auto& entry) { return is_needed(entry.second); });
+}
+
+std::size_t VoterTable::count_witnesses() const {
+  return static_cast<std::size_t>(std::ranges::count_if(entries_, [](const auto& item) {
+    const auto& [id, entry] = item;
+    return entry.voter && entry.voter->is_listed() && !entry.published.is_final() &&
+           !entry.published.config.has_member(id);
+  }));
+}
+
+const MatchConfig* VoterTable::find_running_config(Incarnation incarnation) const {
+  for (const VoterId id : list_voter_ids(incarnation)) {
+    const Entry& entry = entries_.at(id);
+    if (entry.sees_progress && !entry.published.is_final() &&
+        context_.get_now() - entry.voter->get_request_time() < kMaxReferralAge) {
+      return &entry.published.config;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace tickwire

@@ -1,0 +1,80 @@
+// The voters of one worker, and their entries in the journal.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "node/services/worker_context.h"
+#include "node/voting/voting_messages.h"
+#include "replication/consensus/voter.h"
+
+namespace tickwire {
+
+// An entry outlives its voter, also across restarts, until the store holds the match's final
+// record: outcome recovery needs a report for every voter of a record.
+class VoterTable final : private VoterHost {
+ public:
+  // Serves the calls of voting_messages.h that go to a worker.
+  explicit VoterTable(WorkerContext& context);
+
+  // Creates the voter of the new replica `id`. Hold the pointer for as long as the Replica exists.
+  std::shared_ptr<Voter> create_voter(const std::string& match_id, Incarnation incarnation,
+                                      VoterId id);
+
+  // Returns false if the message is malformed.
+  bool handle_message(const Peer& source, const VoterEnvelope& envelope);
+  // Call after WorkerContext::journal_progress has changed.
+  void handle_journal_progress();
+  // Declines new witnesses, and has the existing ones replaced.
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+
+  // True if no match would lose a voter that it needs if this worker stopped.
+  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] std::size_t count_witnesses() const;  // Of running matches.
+  // Returns the record with which to refer a client, or null unless a listed voter knows that the
+  // match is playing. It is valid until the next call that is not const.
+  [[nodiscard]] const MatchConfig* find_running_config(Incarnation incarnation) const;
+
+ private:
+  struct Entry {
+    std::shared_ptr<Voter> voter{};  // Null once it is dismissed, and after a restart.
+    PublishedRecord published{};
+    std::size_t undurable_write_count = 0;
+    std::vector<Callback<ReportVoterRequest::Response>> report_callbacks{};
+    bool sees_progress = false;  // As the control plane knows.
+    bool is_released = false;
+    TimePoint deletion_time = kNever;
+  };
+  struct PendingWrite {
+    std::uint64_t record_number = 0;
+    VoterId voter_id = 0;
+    PublishedRecord record;
+  };
+
+  void send_voter_message(const WorkerEndpoint& destination, const VoterMessage& message) override;
+  void store_record(const Voter& voter) override;
+
+  void recover_entries();
+  Entry& add_entry(const std::string& match_id, Incarnation incarnation, VoterId id);
+  void write_entry(VoterId id, PublishedRecord record);
+  // Tells the control plane of any change. `publishable_record` may be null.
+  void publish_entry(VoterId id, Entry& entry, const PublishedRecord* publishable_record = nullptr);
+  void send_update(VoterId id, const Entry& entry, bool is_deleted);
+  VoterId create_witness(const CreateWitnessRequest& request);
+  VoterDescription describe_voter(const DescribeVoterRequest& request);
+  void report_voter(VoterId id, const Callback<ReportVoterRequest::Response>& respond);
+  void release_voters(Incarnation incarnation);
+  [[nodiscard]] std::vector<VoterId> list_voter_ids(Incarnation incarnation) const;
+  [[nodiscard]] bool accepts_witnesses() const;
+  [[nodiscard]] bool is_needed(const Entry& entry) const;
+  void sweep_entries();
+
+  WorkerContext& context_;
+  std::map<VoterId, Entry> entries_;
+  std::set<std::pair<Incarnation, VoterId>> ids_by_incarnation_;
+  std::deque<PendingWrite> pending_writes_;
+  bool is_draining_ = false;
+  bool is_sweep_scheduled_ = false;
+};
+
+}  // namespace tickwire

@@ -1,0 +1,36 @@
+// Chooses the machines of witnesses by rendezvous hashing, so that any node can guess them.
+#pragma once
+
+#include "node/services/node_list.h"
+#include "node/services/service_context.h"
+#include "node/voting/voting_messages.h"
+#include "replication/replica_host.h"
+
+namespace tickwire {
+
+// Returns all of `nodes`, by descending hash of `match_id` and their machine.
+[[nodiscard]] NodeList::Nodes rank_nodes(const NodeList& nodes, std::string_view match_id);
+// Counts the machines that have a node which is not draining.
+[[nodiscard]] ZoneSizes count_machines_by_zone(const NodeList& nodes);
+
+// One per worker. Implements the functions of ReplicaHost that have the same names.
+class WitnessPlacer {
+ public:
+  explicit WitnessPlacer(ServiceContext& context) : context_(context) {}
+
+  void find_witness(const std::string& match_id, const WitnessRequest& request,
+                    Callback<const Result<VoterEndpoint>&> callback);
+  const ZoneSizes& get_zone_sizes();
+
+ private:
+  // Tries `candidates` in order.
+  void create_witness(const CreateWitnessRequest& request, std::vector<WorkerEndpoint> candidates,
+                      Callback<const Result<VoterEndpoint>&> callback);
+
+  ServiceContext& context_;
+  std::map<std::string, TimePoint> failure_times_;  // By node.
+  std::shared_ptr<const NodeList> counted_nodes_;
+  ZoneSizes zone_sizes_;  // Of `counted_nodes_`.
+};
+
+}  // namespace tickwire
